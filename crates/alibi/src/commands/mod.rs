@@ -1,0 +1,9 @@
+//! The subcommands, grouped by who uses them.
+
+pub mod explain;
+pub mod lab;
+pub mod nodes;
+pub mod planner;
+pub mod receipts;
+pub mod relay;
+pub mod reporter;

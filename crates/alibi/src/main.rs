@@ -1,0 +1,64 @@
+//! The `alibi` command line.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use alibi_base::BadInput;
+use clap::Parser;
+use commands::{explain, lab, nodes, planner, receipts, relay, reporter};
+
+/// An onion relay network whose round trips prove which countries they avoided.
+#[derive(Parser)]
+#[command(name = "alibi", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// How much to log: error, warn, info or debug
+    #[arg(long, global = true, env = "ALIBI_LOG", default_value = "info")]
+    log_level: tracing::Level,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Reporter(reporter::Command),
+    #[command(flatten)]
+    Explain(explain::Command),
+    #[command(flatten)]
+    Receipts(receipts::Command),
+    #[command(flatten)]
+    Relay(relay::Command),
+    #[command(flatten)]
+    Nodes(nodes::Command),
+    #[command(flatten)]
+    Planner(planner::Command),
+    #[command(flatten)]
+    Lab(lab::Command),
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    start_logging(cli.log_level);
+    let outcome = match cli.command {
+        Command::Reporter(command) => reporter::run(command),
+        Command::Explain(command) => explain::run(command),
+        Command::Receipts(command) => receipts::run(command),
+        Command::Relay(command) => relay::run(command),
+        Command::Nodes(command) => nodes::run(command),
+        Command::Planner(command) => planner::run(command),
+        Command::Lab(command) => lab::run(command),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("alibi: {error:#}");
+        ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
+    })
+}
+
+/// Logs our own crates only: a library's messages may hold a peer's address.
+fn start_logging(level: tracing::Level) {
+    use tracing_subscriber::prelude::*;
+    let ours = tracing_subscriber::filter::Targets::new().with_target("alibi", level);
+    let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+    tracing_subscriber::registry().with(lines).with(ours).init();
+}

@@ -1,0 +1,45 @@
+//! The one binary encoding (postcard) for packets, signed bytes and stored records, and hex for people.
+
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::BadInput;
+
+pub use hex::encode as to_hex;
+
+/// Bytes that are not the encoding of the expected type.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("malformed message")]
+pub struct Malformed;
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our types encode infallibly")
+}
+
+/// Decodes exactly one value; trailing bytes are an error.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(Malformed),
+    }
+}
+
+/// Decodes one value, and returns what follows it.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|_| Malformed)
+}
+
+pub fn from_hex<const N: usize>(text: &str) -> Result<[u8; N], BadInput> {
+    let mut bytes = [0; N];
+    hex::decode_to_slice(text, &mut bytes).map_err(|why| BadInput(format!("expected {} hex digits: {why}", 2 * N)))?;
+    Ok(bytes)
+}
+
+#[doc(hidden)]
+pub fn deserialize_array<'de, D: Deserializer<'de>, const N: usize>(from: D) -> Result<[u8; N], D::Error> {
+    if from.is_human_readable() {
+        from_hex(&String::deserialize(from)?).map_err(D::Error::custom)
+    } else {
+        serde_bytes::ByteArray::deserialize(from).map(serde_bytes::ByteArray::into_array)
+    }
+}

@@ -1,0 +1,24 @@
+//! SHA-256.
+
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+
+crate::byte_string!(
+    /// A SHA-256 digest.
+    Hash,
+    32
+);
+
+impl Hash {
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// The digest of the parts, one after another.
+    pub fn of_parts(parts: &[&[u8]]) -> Self {
+        Self(parts.iter().fold(Sha256::new(), Digest::chain_update).finalize().into())
+    }
+
+    /// The digest of a value's encoding. The domain keeps equal bytes of different types apart.
+    pub fn of<T: Serialize + ?Sized>(domain: &str, value: &T) -> Self {
+        Self::of_parts(&[domain.as_bytes(), &[0], &crate::codec::encode(value)])
+    }
+}

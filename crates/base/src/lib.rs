@@ -1,0 +1,28 @@
+//! What every other crate shares: keys, hashes, time stamps, encoding and a node's home folder.
+//!
+//! It knows nothing of geography, circuits or receipts, and opens no socket.
+
+mod bytes;
+pub mod codec;
+pub mod files;
+mod hash;
+mod home;
+mod keys;
+pub mod planted;
+mod stamp;
+
+pub use hash::Hash;
+pub use home::Home;
+pub use keys::{Identity, Peer, PublicKey, Signature};
+pub use stamp::Stamp;
+
+/// The user's mistake, as opposed to the network's or ours. The command line exits 2 on it.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(pub String);
+
+impl BadInput {
+    pub fn new(cause: impl std::fmt::Display) -> Self {
+        Self(cause.to_string())
+    }
+}

@@ -1,0 +1,51 @@
+//! A moment on two clocks, so that every interval can be rounded the safe way.
+
+use std::time::Duration;
+
+/// A reading of the raw clock (never slewed, stops in suspend) and the boot-time clock (slewed, keeps running).
+///
+/// Stamps order by the raw clock, which suits timers. No verdict may use a wall clock.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Stamp {
+    pub raw_ns: u64,
+    pub boot_ns: u64,
+}
+
+impl Stamp {
+    /// The longer of the two clocks' intervals: for an RTT or a lease's age.
+    pub fn at_most_since(self, earlier: Self) -> Duration {
+        let (raw, boot) = self.both_since(earlier);
+        Duration::from_nanos(raw.max(boot))
+    }
+
+    /// The shorter of the two clocks' intervals: for a hold that will be subtracted.
+    pub fn at_least_since(self, earlier: Self) -> Duration {
+        let (raw, boot) = self.both_since(earlier);
+        Duration::from_nanos(raw.min(boot))
+    }
+
+    fn both_since(self, earlier: Self) -> (u64, u64) {
+        (self.raw_ns.saturating_sub(earlier.raw_ns), self.boot_ns.saturating_sub(earlier.boot_ns))
+    }
+}
+
+impl std::ops::Add<Duration> for Stamp {
+    type Output = Self;
+
+    fn add(self, wait: Duration) -> Self {
+        let nanos = u64::try_from(wait.as_nanos()).unwrap_or(u64::MAX);
+        Self { raw_ns: self.raw_ns.saturating_add(nanos), boot_ns: self.boot_ns.saturating_add(nanos) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_suspend_lengthens_an_rtt_but_not_a_hold() {
+        let later = Stamp { raw_ns: 10, boot_ns: 500 };
+        assert_eq!(later.at_most_since(Stamp::default()), Duration::from_nanos(500));
+        assert_eq!(later.at_least_since(Stamp::default()), Duration::from_nanos(10));
+    }
+}

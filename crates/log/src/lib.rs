@@ -1,0 +1,1 @@
+//! Alibi's log crate.
