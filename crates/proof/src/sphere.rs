@@ -1,0 +1,100 @@
+//! The one model of the Earth: WGS84 points, projected from the centre onto a sphere below the deepest sea floor.
+//!
+//! Projecting onto a sphere from outside never lengthens a path, so an angle here times [`RADIUS_M`] is a lower bound
+//! on any real way between two points. Only `+ − × ÷ √` are used. IEEE 754 rounds those correctly and Rust never fuses
+//! them, so every platform gets the same bits, which the system's `sin` and `atan` would not give.
+
+use std::f64::consts::{FRAC_PI_2, PI};
+
+pub const RADIUS_M: f64 = 6_345_000.0;
+/// (b/a)² of WGS84: the tangent of a geocentric latitude over that of the geodetic one.
+pub const AXES_SQUARED: f64 = 0.993_305_620_009_858_7;
+
+/// A unit vector from the Earth's centre.
+#[derive(Debug, Clone, Copy)]
+pub struct Direction(pub [f64; 3]);
+
+impl Direction {
+    pub fn new(latitude: Angle, longitude: Angle) -> Self {
+        Self([latitude.cos * longitude.cos, latitude.cos * longitude.sin, latitude.sin])
+    }
+
+    pub fn dot(self, other: Self) -> f64 {
+        dot(self.0, other.0)
+    }
+
+    pub fn cross(self, Self([x, y, z]): Self) -> [f64; 3] {
+        let [a, b, c] = self.0;
+        [b * z - c * y, c * x - a * z, a * y - b * x]
+    }
+
+    /// Radians between two directions, right to 1e-12 (6 µm) for neighbours and antipodes alike.
+    pub fn angle(self, other: Self) -> f64 {
+        let normal = self.cross(other);
+        Angle { sin: dot(normal, normal).sqrt(), cos: self.dot(other) }.radians()
+    }
+}
+
+pub fn dot(a: [f64; 3], b: [f64; 3]) -> f64 {
+    a[0] * b[0] + a[1] * b[1] + a[2] * b[2]
+}
+
+/// An angle, as its sine and cosine.
+#[derive(Debug, Clone, Copy)]
+pub struct Angle {
+    pub sin: f64,
+    pub cos: f64,
+}
+
+impl Angle {
+    /// For −180° to 180°, by Taylor series of the half angle, whose first dropped term is under 1e-16.
+    pub fn from_degrees(degrees: f64) -> Self {
+        let half = degrees * (PI / 360.0);
+        let series = |first: u32| {
+            (0..10)
+                .rev()
+                .map(|k| f64::from(first + 2 * k))
+                .fold(1.0, |sum, n| 1.0 - sum * (half * half / (n * (n + 1.0))))
+        };
+        let (sin, cos) = (half * series(2), series(1));
+        Self { sin: 2.0 * sin * cos, cos: cos * cos - sin * sin }
+    }
+
+    /// The latitude, seen from the Earth's centre, of a point at this geodetic latitude.
+    pub fn geocentric(self) -> Self {
+        let sin = self.sin * AXES_SQUARED;
+        let length = (sin * sin + self.cos * self.cos).sqrt();
+        Self { sin: sin / length, cos: self.cos / length }
+    }
+
+    /// For 0 to π. The angle is turned back by the multiple of 22.5° that is nearest to it, which leaves a tangent
+    /// under 0.2, where the arctangent's series has dropped below 1e-13 after eight terms.
+    pub fn radians(self) -> f64 {
+        const TAN_STEP: [f64; 3] = [0.0, std::f64::consts::SQRT_2 - 1.0, 1.0];
+        const ODD_RECIPROCALS: [f64; 8] =
+            [1.0, 1.0 / 3.0, 1.0 / 5.0, 1.0 / 7.0, 1.0 / 9.0, 1.0 / 11.0, 1.0 / 13.0, 1.0 / 15.0];
+        let steep = self.sin > self.cos.abs();
+        let (rise, run) = if steep { (self.cos.abs(), self.sin) } else { (self.sin, self.cos.abs()) };
+        let step = usize::from(rise > 0.198_912 * run) + usize::from(rise > 0.668_179 * run);
+        let tan = (rise - TAN_STEP[step] * run) / (run + TAN_STEP[step] * rise);
+        let rest = tan * ODD_RECIPROCALS.iter().rev().fold(0.0, |sum, term| term - sum * (tan * tan));
+        let octant = step as f64 * (PI / 8.0) + rest;
+        let quadrant = if steep { FRAC_PI_2 - octant } else { octant };
+        if self.cos < 0.0 { PI - quadrant } else { quadrant }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn series_agree_with_the_system_library() {
+        for step in -180_000..=180_000 {
+            let degrees = f64::from(step) / 1000.0;
+            let (ours, radians) = (Angle::from_degrees(degrees), degrees.to_radians());
+            assert!((ours.sin - radians.sin()).abs() < 1e-14 && (ours.cos - radians.cos()).abs() < 1e-14, "{degrees}");
+            assert!((Angle { sin: ours.sin.abs(), ..ours }.radians() - radians.abs()).abs() < 1e-12, "{degrees}");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! What was measured of a round trip, and what was concluded.
+
+use serde::{Deserialize, Serialize};
+
+/// A round trip's times, each rounded up and each the worst of its cells.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Timings {
+    /// Client to endpoint and back, less the endpoint's hold.
+    pub rtt_us: u32,
+    /// Client to entry relay and back. Only never-twice circuits time it.
+    pub entry_rtt_us: Option<u32>,
+    /// Endpoint to exit relay and back. Only never-twice circuits time it.
+    pub exit_rtt_us: Option<u32>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Proved,
+    Unproved(Reason),
+}
+
+impl Verdict {
+    pub fn is_proved(self) -> bool {
+        self == Self::Proved
+    }
+
+    pub fn reason(self) -> Option<Reason> {
+        match self {
+            Self::Proved => None,
+            Self::Unproved(reason) => Some(reason),
+        }
+    }
+}
+
+macro_rules! reasons {
+    ($($variant:ident $name:literal $text:literal,)*) => {
+        /// Why a round trip is Unproved. Receipts store its position in this list, so new ones go last.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error)]
+        #[repr(u8)]
+        pub enum Reason {
+            $(#[error($text)] #[serde(rename = $name)] $variant,)*
+        }
+
+        impl Reason {
+            /// Every reason, indexed by `reason as usize`.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// The name used in exported receipts and metrics. `Display` gives a sentence.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+reasons! {
+    TooSlow "too_slow" "the round trip took long enough to have touched a forbidden region",
+    LegTooSlow "leg_too_slow" "the entry and exit legs took long enough to have both touched one country",
+    TooFast "too_fast" "the round trip was too fast for the declared positions, so one of them is wrong",
+    StaleLease "stale_lease" "the directory lease had run out",
+    LostCell "lost_cell" "a cell was lost or sent again, so its path was not timed",
+    TimedOut "timed_out" "no reply came in time",
+    MissingLegTime "missing_leg_time" "the time of the entry or exit leg never came",
+    PositionExpired "position_expired" "the client's position had expired",
+    AnchorsNotInSnapshot "anchors_not_in_snapshot" "the snapshot does not list the endpoint or a landmark as claimed",
+    UnknownBorders "unknown_borders" "the border set is not known",
+    UnknownCountry "unknown_country" "the policy names a country that the border set does not have",
+    BadMargin "bad_margin" "the margin is not between 2% and 100%",
+    EmptyPolicy "empty_policy" "the policy asks for nothing",
+    PastLimits "past_limits" "there are more areas, alliances or landmarks than a proof may have",
+}
