@@ -1,1 +1,11 @@
-//! Alibi's records crate.
+//! The network's public records: its keys, who is in it, and the directory's signed snapshots.
+//!
+//! It opens no socket. Receipts, which name these snapshots, have a crate of their own.
+
+pub mod merkle;
+mod network;
+pub mod registration;
+pub mod roster;
+pub mod snapshot;
+
+pub use network::{DirectoryReplica, Network};

@@ -1,0 +1,221 @@
+//! How a relay or endpoint gets into the directory: two datagram exchanges, with no connection.
+//!
+//! It asks for a ticket, which shows that it receives at its address, and sends it back inside a signed
+//! descriptor. Requests are padded to be longer than any answer.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::{Identity, PublicKey, Signature, Stamp, codec};
+use alibi_proof::Point;
+use serde::{Deserialize, Serialize};
+
+use crate::Network;
+use crate::snapshot::CircuitKey;
+
+/// The length of every request.
+pub const REQUEST_BYTES: usize = 400;
+const REGISTER_PURPOSE: &str = "alibi registration 1";
+const ENDORSE_PURPOSE: &str = "alibi relay endorsement 1";
+
+const FIRST_RETRY: Duration = Duration::from_millis(300);
+const LONGEST_RETRY: Duration = Duration::from_secs(5);
+/// A node that nobody has challenged for this long may have been dropped, and registers again.
+const NEGLECT: Duration = Duration::from_secs(20);
+/// How often a node that is being challenged confirms its standing anyway.
+const REFRESH: Duration = Duration::from_secs(300);
+
+/// What a node says of itself. Its IP address is the one that its registration comes from.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Descriptor {
+    pub port: u16,
+    pub circuit_key: CircuitKey,
+    pub claimed: Point,
+    pub capacity: u32,
+    pub endorsement: Endorsement,
+}
+
+/// An operator's word that a relay is theirs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub operator: PublicKey,
+    pub signature: Signature,
+}
+
+impl Endorsement {
+    pub fn new(operator: &Identity, relay: &PublicKey) -> Self {
+        Self { operator: operator.public(), signature: operator.sign(ENDORSE_PURPOSE, &relay.0) }
+    }
+}
+
+/// The directory's note that an address asked at some point in its history. It dates a registration, so that
+/// an old one cannot be replayed over a newer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub position: u64,
+    pub seal: [u8; 16],
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub key: PublicKey,
+    pub descriptor: Descriptor,
+    pub ticket: Ticket,
+    signature: Signature,
+}
+
+impl Registration {
+    pub fn new(identity: &Identity, descriptor: Descriptor, ticket: Ticket) -> Self {
+        let signature = identity.sign(REGISTER_PURPOSE, &codec::encode(&(&descriptor, ticket)));
+        Self { key: identity.public(), descriptor, ticket, signature }
+    }
+
+    /// Whether both the node and its operator signed.
+    #[must_use]
+    pub fn is_signed(&self) -> bool {
+        let Endorsement { operator, signature } = &self.descriptor.endorsement;
+        self.key.verifies(REGISTER_PURPOSE, &codec::encode(&(&self.descriptor, self.ticket)), &self.signature)
+            && operator.verifies(ENDORSE_PURPOSE, &self.key.0, signature)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Echoed in the answer, so that only someone on the path could forge one.
+    pub nonce: u64,
+    /// `None` asks for a ticket.
+    pub registration: Option<Registration>,
+}
+
+impl Request {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = codec::encode(self);
+        bytes.resize(REQUEST_BYTES, 0);
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let padded = (bytes.len() == REQUEST_BYTES).then_some(bytes)?;
+        codec::decode_prefix(padded).ok().map(|(request, _)| request)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Ticket { nonce: u64, ticket: Ticket },
+    Standing { nonce: u64, standing: Standing },
+}
+
+/// Whether the directory lists a node, and if not, why.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Volunteer,
+    Landmark,
+    Endpoint,
+    /// It stopped answering challenges. Registering again lists it.
+    Silent,
+    /// The surveyors' timings show that it is not where it says.
+    Contradicted,
+    /// A landmark or endpoint says that it is outside its surveyed disc.
+    NeedsSurvey,
+    Banned,
+    /// The directory, or this IP address, has all the relays that it may.
+    Full,
+}
+
+impl Standing {
+    pub fn is_listed(self) -> bool {
+        matches!(self, Self::Volunteer | Self::Landmark | Self::Endpoint)
+    }
+}
+
+impl std::fmt::Display for Standing {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Volunteer => "listed as a volunteer relay",
+            Self::Landmark => "listed as a landmark",
+            Self::Endpoint => "listed as an endpoint",
+            Self::Silent => "not listed: it stopped answering challenges",
+            Self::Contradicted => "not listed: it answers too fast to be at its stated place; correct the place",
+            Self::NeedsSurvey => "not listed: its place is not the surveyed one; the operator must enrol it again",
+            Self::Banned => "not listed: the network's operator banned it",
+            Self::Full => "not listed: too many relays are registered, in all or at this address",
+        })
+    }
+}
+
+/// The node's side. It has no I/O: send what it returns, from the socket that carries cells.
+pub struct Registrar {
+    identity: Identity,
+    descriptor: Descriptor,
+    registries: Vec<SocketAddr>,
+    nonce: u64,
+    due: Stamp,
+    retry: Duration,
+    /// When the latest standing came; `None` while a registration is under way.
+    settled: Option<Stamp>,
+    standing: Option<Standing>,
+}
+
+impl Registrar {
+    pub fn new(network: &Network, identity: Identity, descriptor: Descriptor) -> Self {
+        let registries = network.directory.iter().map(|replica| replica.registry).collect();
+        let (nonce, due) = (rand::random(), Stamp::default());
+        Self { identity, descriptor, registries, nonce, due, retry: FIRST_RETRY, settled: None, standing: None }
+    }
+
+    /// When to call [`Self::poll`].
+    pub fn deadline(&self) -> Stamp {
+        self.due
+    }
+
+    pub fn standing(&self) -> Option<Standing> {
+        self.standing
+    }
+
+    /// The datagrams that are due. Every replica is asked, and the leader answers.
+    pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Vec<u8>)> {
+        if now < self.due {
+            return Vec::new();
+        }
+        self.settled = None;
+        self.due = now + jittered(self.retry);
+        self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
+        let ask = Request { nonce: self.nonce, registration: None }.encode();
+        self.registries.iter().map(|registry| (*registry, ask.clone())).collect()
+    }
+
+    /// Whether a datagram from this address belongs to [`Self::handle`].
+    pub fn is_registry(&self, from: SocketAddr) -> bool {
+        self.registries.contains(&from)
+    }
+
+    /// Takes a registry's datagram, and returns any to send back to it.
+    pub fn handle(&mut self, bytes: &[u8], now: Stamp) -> Option<Vec<u8>> {
+        match codec::decode(bytes).ok()? {
+            Answer::Ticket { nonce, ticket } if nonce == self.nonce => {
+                let registration = Registration::new(&self.identity, self.descriptor.clone(), ticket);
+                Some(Request { nonce, registration: Some(registration) }.encode())
+            }
+            Answer::Standing { nonce, standing } if nonce == self.nonce => {
+                (self.standing, self.settled) = (Some(standing), Some(now));
+                (self.nonce, self.retry, self.due) = (rand::random(), FIRST_RETRY, now + jittered(NEGLECT));
+                None
+            }
+            _ => None,
+        }
+    }
+
+    /// Notes a surveyor's challenge, which suggests that the node is still listed.
+    pub fn challenged(&mut self, now: Stamp) {
+        if let Some(settled) = self.settled.filter(|_| self.standing.is_some_and(Standing::is_listed)) {
+            self.due = (now + NEGLECT).min(settled + REFRESH).max(self.due);
+        }
+    }
+}
+
+/// Between one and one and a half times as long, so that nodes started together drift apart.
+fn jittered(wait: Duration) -> Duration {
+    wait.mul_f64(rand::random_range(1.0..1.5))
+}

@@ -1,0 +1,122 @@
+//! Who belongs to the cooperative, and as what. The roster is private: no snapshot holds it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use alibi_base::{Peer, PublicKey};
+use alibi_proof::Disc;
+use serde::{Deserialize, Serialize};
+
+/// Every enrolled key.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Roster {
+    /// Reporters and invitations are kept apart, so that finding a node never scans them.
+    people: foldhash::HashMap<PublicKey, Member>,
+    nodes: BTreeMap<PublicKey, Member>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub key: PublicKey,
+    /// What the operator calls it. An endpoint's instances share one name, by which clients choose it.
+    pub name: String,
+    pub role: Role,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// A reporter's client.
+    Client,
+    /// A key that can be exchanged, once, for a client's.
+    Invitation,
+    /// `None` reads every story.
+    Editor {
+        stories: Option<Vec<String>>,
+    },
+    Landmark {
+        surveyed: Disc,
+    },
+    Endpoint {
+        surveyed: Disc,
+    },
+    Planner {
+        address: SocketAddr,
+    },
+    Log {
+        shard: u16,
+        address: SocketAddr,
+    },
+    /// A relay's key, or a relay operator's, that may not be listed.
+    Banned,
+}
+
+impl Role {
+    fn is_node(&self) -> bool {
+        matches!(self, Self::Landmark { .. } | Self::Endpoint { .. } | Self::Planner { .. } | Self::Log { .. })
+    }
+}
+
+impl Roster {
+    pub fn get(&self, key: &PublicKey) -> Option<&Member> {
+        self.people.get(key).or_else(|| self.nodes.get(key))
+    }
+
+    pub fn role(&self, key: &PublicKey) -> Option<&Role> {
+        self.get(key).map(|member| &member.role)
+    }
+
+    pub fn is_client(&self, key: &PublicKey) -> bool {
+        self.role(key) == Some(&Role::Client)
+    }
+
+    /// Whether the key is one of the cooperative's landmarks, endpoints, planners or log replicas.
+    pub fn is_node(&self, key: &PublicKey) -> bool {
+        self.nodes.contains_key(key)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.nodes.values().chain(self.people.values())
+    }
+
+    /// The cooperative's own nodes, in key order.
+    pub fn nodes(&self) -> impl Iterator<Item = &Member> {
+        self.nodes.values()
+    }
+
+    pub fn planners(&self) -> Vec<Peer> {
+        self.peers(|role| match role {
+            Role::Planner { address } => Some(*address),
+            _ => None,
+        })
+    }
+
+    pub fn log_replicas(&self, of_shard: u16) -> Vec<Peer> {
+        self.peers(|role| match role {
+            Role::Log { shard, address } if *shard == of_shard => Some(*address),
+            _ => None,
+        })
+    }
+
+    /// Shards are numbered from 0, with no gap.
+    pub fn log_shards(&self) -> u16 {
+        (0..u16::MAX).find(|shard| self.log_replicas(*shard).is_empty()).unwrap_or(u16::MAX)
+    }
+
+    fn peers(&self, address: impl Fn(&Role) -> Option<SocketAddr>) -> Vec<Peer> {
+        self.nodes().filter_map(|node| Some(Peer { key: node.key, address: address(&node.role)? })).collect()
+    }
+
+    /// Adds a member, or replaces the one with the same key.
+    pub fn insert(&mut self, member: Member) {
+        self.remove(&member.key);
+        if member.role.is_node() {
+            self.nodes.insert(member.key, member);
+        } else {
+            self.people.insert(member.key, member);
+        }
+    }
+
+    pub fn remove(&mut self, key: &PublicKey) -> Option<Member> {
+        self.people.remove(key).or_else(|| self.nodes.remove(key))
+    }
+}

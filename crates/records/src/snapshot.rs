@@ -1,0 +1,225 @@
+//! Snapshots: numbered, hash-chained, signed lists of the relays and endpoints in service.
+//!
+//! A head has two Merkle roots. A proof rests only on *anchors* (landmarks and endpoints), whose places were
+//! surveyed and which seldom change, so a client can follow the volunteers' churn without fetching new paths.
+
+use std::net::SocketAddr;
+
+use alibi_base::{Hash, Identity, Peer, PublicKey, Signature, codec};
+use alibi_proof::{Disc, Point};
+use serde::{Deserialize, Serialize};
+
+use crate::merkle;
+
+const HEAD_PURPOSE: &str = "alibi snapshot head 1";
+
+alibi_base::byte_string!(
+    /// The X25519 key that a node made at its latest start, and keeps in memory only.
+    CircuitKey,
+    32
+);
+
+/// One relay or endpoint in service.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    pub key: PublicKey,
+    pub address: SocketAddr,
+    pub circuit_key: CircuitKey,
+    pub operator: PublicKey,
+    /// The packets a second that it says it can send.
+    pub capacity: u32,
+    pub kind: Kind,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum Kind {
+    /// `claimed` is only the volunteer's word: it may guide a plan, and never enters an inequality.
+    Volunteer {
+        claimed: Point,
+    },
+    Landmark {
+        surveyed: Disc,
+    },
+    Endpoint {
+        name: String,
+        surveyed: Disc,
+    },
+}
+
+impl Entry {
+    pub fn peer(&self) -> Peer {
+        Peer { key: self.key, address: self.address }
+    }
+
+    /// The disc that a proof may rely on. A volunteer has none.
+    pub fn surveyed(&self) -> Option<Disc> {
+        match self.kind {
+            Kind::Volunteer { .. } => None,
+            Kind::Landmark { surveyed } | Kind::Endpoint { surveyed, .. } => Some(surveyed),
+        }
+    }
+
+    /// Where it is said to be: for planning only.
+    pub fn place(&self) -> Point {
+        match self.kind {
+            Kind::Volunteer { claimed } => claimed,
+            Kind::Landmark { surveyed } | Kind::Endpoint { surveyed, .. } => surveyed.centre,
+        }
+    }
+
+    pub fn is_anchor(&self) -> bool {
+        self.surveyed().is_some()
+    }
+
+    pub fn endpoint_name(&self) -> Option<&str> {
+        match &self.kind {
+            Kind::Endpoint { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
+    pub fn leaf(&self) -> Hash {
+        merkle::leaf_hash(&codec::encode(self))
+    }
+}
+
+/// What the directory signs. Both trees hold their entries in key order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Head {
+    /// Counts from 1.
+    pub number: u64,
+    pub previous: Hash,
+    pub anchors_root: Hash,
+    pub anchor_count: u32,
+    pub relays_root: Hash,
+}
+
+impl Head {
+    pub fn hash(&self) -> Hash {
+        Hash::of(HEAD_PURPOSE, self)
+    }
+
+    pub fn sign(self, key: &Identity) -> SignedHead {
+        SignedHead { head: self, signature: key.sign(HEAD_PURPOSE, &codec::encode(&self)) }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedHead {
+    pub head: Head,
+    pub signature: Signature,
+}
+
+/// A head whose signature was checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct VerifiedHead(SignedHead);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    #[error("snapshot {0} is not signed by one of this network's snapshot keys")]
+    Signature(u64),
+    #[error("an anchor is not in snapshot {0}")]
+    NotListed(u64),
+}
+
+impl SignedHead {
+    pub fn verify(&self, snapshot_keys: &[PublicKey]) -> Result<VerifiedHead, SnapshotError> {
+        let bytes = codec::encode(&self.head);
+        let signed = snapshot_keys.iter().rev().any(|key| key.verifies(HEAD_PURPOSE, &bytes, &self.signature));
+        signed.then_some(VerifiedHead(*self)).ok_or(SnapshotError::Signature(self.head.number))
+    }
+}
+
+impl VerifiedHead {
+    pub fn signed(&self) -> &SignedHead {
+        &self.0
+    }
+
+    /// Returns the entry if this snapshot lists it as an anchor.
+    pub fn check<'a>(&self, anchor: &'a ProvenAnchor) -> Result<&'a Entry, SnapshotError> {
+        let ProvenAnchor { entry, index, path } = anchor;
+        let root = merkle::root_from_path(entry.leaf(), u64::from(*index), u64::from(self.anchor_count), path);
+        (root == Some(self.anchors_root)).then_some(entry).ok_or(SnapshotError::NotListed(self.number))
+    }
+}
+
+impl std::ops::Deref for VerifiedHead {
+    type Target = Head;
+
+    fn deref(&self) -> &Head {
+        &self.0.head
+    }
+}
+
+/// An anchor's entry, with its path to an anchors root.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProvenAnchor {
+    pub entry: Entry,
+    pub index: u32,
+    pub path: Vec<Hash>,
+}
+
+/// All the anchors of a snapshot, each with its path.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Entry>", into = "Vec<Entry>")]
+pub struct Anchors {
+    proven: Vec<ProvenAnchor>,
+    root: Hash,
+}
+
+impl Anchors {
+    pub fn root(&self) -> Hash {
+        self.root
+    }
+
+    pub fn count(&self) -> u32 {
+        self.proven.len() as u32
+    }
+
+    pub fn prove(&self, key: &PublicKey) -> Option<&ProvenAnchor> {
+        self.proven.binary_search_by_key(key, |anchor| anchor.entry.key).ok().map(|index| &self.proven[index])
+    }
+
+    pub fn get(&self, key: &PublicKey) -> Option<&Entry> {
+        self.prove(key).map(|anchor| &anchor.entry)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.proven.iter().map(|anchor| &anchor.entry)
+    }
+}
+
+impl Default for Anchors {
+    fn default() -> Self {
+        Vec::new().into()
+    }
+}
+
+impl From<Vec<Entry>> for Anchors {
+    fn from(mut entries: Vec<Entry>) -> Self {
+        entries.sort_by_key(|entry| entry.key);
+        let leaves: Vec<Hash> = entries.iter().map(Entry::leaf).collect();
+        let prove = |(index, entry)| ProvenAnchor { entry, index: index as u32, path: merkle::path(&leaves, index) };
+        Self { proven: entries.into_iter().enumerate().map(prove).collect(), root: merkle::root(&leaves) }
+    }
+}
+
+impl From<Anchors> for Vec<Entry> {
+    fn from(anchors: Anchors) -> Self {
+        anchors.proven.into_iter().map(|anchor| anchor.entry).collect()
+    }
+}
+
+/// The difference between a snapshot and the one before it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    pub head: SignedHead,
+    /// New entries, and those that changed.
+    pub listed: Vec<Entry>,
+    pub dropped: Vec<PublicKey>,
+}
