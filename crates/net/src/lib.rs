@@ -1,1 +1,9 @@
-//! Alibi's net crate.
+//! Clocks and UDP sockets: the only way by which a node learns the time or reaches another.
+//!
+//! Both pass the [`seam`], where the lab can delay packets and skew clocks. Outside the lab it does nothing.
+//! Encryption, retries and framing are left to the callers.
+
+pub mod clock;
+pub mod quic;
+pub mod seam;
+pub mod udp;

@@ -1,0 +1,73 @@
+//! The clocks. Stamp before sending and after receiving.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use alibi_base::Stamp;
+use parking_lot::RwLock;
+use rustix::time::{ClockId, clock_gettime};
+
+/// The moment, on the two clocks that verdicts use.
+pub fn now() -> Stamp {
+    let (raw_ns, boot_ns) = (raw_ns(), read(ClockId::Boottime));
+    Stamp { raw_ns, boot_ns: boot_ns.saturating_add_signed(skew().map_or(0, |skew| skew.slewed_ns(raw_ns))) }
+}
+
+/// The raw clock alone. All processes of one machine share it, and nothing can adjust it.
+pub fn raw_ns() -> u64 {
+    read(ClockId::MonotonicRaw)
+}
+
+/// The wall clock, as time since 1970. It may jump either way, so it serves for labels and never for a verdict.
+pub fn wall() -> Duration {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+    let error_ns = skew().map_or(0, |skew| skew.stepped_ns + skew.slewed_ns(raw_ns()));
+    Duration::from_nanos(since_1970.saturating_add_signed(error_ns))
+}
+
+/// Does to this process what a time daemon can do to a machine: steps the wall clock, and from now on slews both
+/// the wall clock and the boot-time clock. Only the lab calls it.
+pub fn adjust(step_ms: i64, slew_ppm: i64) {
+    let (mut skew, since_ns) = (SKEW.write(), raw_ns());
+    let stepped_ns = skew.stepped_ns + step_ms * 1_000_000;
+    *skew = Skew { stepped_ns, earlier_slew_ns: skew.slewed_ns(since_ns), since_ns, slew_ppm };
+    SKEWED.store(true, Ordering::Release);
+}
+
+#[derive(Clone, Copy)]
+struct Skew {
+    stepped_ns: i64,
+    earlier_slew_ns: i64,
+    since_ns: u64,
+    slew_ppm: i64,
+}
+
+static SKEWED: AtomicBool = AtomicBool::new(false);
+static SKEW: RwLock<Skew> = RwLock::new(Skew { stepped_ns: 0, earlier_slew_ns: 0, since_ns: 0, slew_ppm: 0 });
+
+impl Skew {
+    fn slewed_ns(&self, raw_ns: u64) -> i64 {
+        let elapsed_us = (raw_ns.saturating_sub(self.since_ns) / 1_000) as i64;
+        self.earlier_slew_ns + elapsed_us * self.slew_ppm / 1_000
+    }
+}
+
+fn skew() -> Option<Skew> {
+    SKEWED.load(Ordering::Acquire).then(|| *SKEW.read())
+}
+
+fn read(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slew_builds_on_the_one_before() {
+        let skew = Skew { stepped_ns: 0, earlier_slew_ns: 7, since_ns: 1_000_000_000, slew_ppm: -80_000 };
+        assert_eq!(skew.slewed_ns(2_000_000_000), 7 - 80_000_000);
+    }
+}

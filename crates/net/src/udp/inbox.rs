@@ -1,0 +1,93 @@
+//! One batch of received packets.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+
+use quinn::udp::RecvMeta;
+
+use super::Socket;
+use crate::seam::Frame;
+
+const SLOTS: usize = 32;
+/// The kernel may join a peer's packets up to this length. Pages that it never writes take no memory.
+const SLOT_BYTES: usize = 1 << 16;
+
+/// A received packet.
+#[derive(Debug)]
+pub struct Datagram<'a> {
+    pub peer: SocketAddr,
+    /// The address that it was sent to, which an answer should come from.
+    pub local: Option<IpAddr>,
+    /// The lab's mark on a round trip's payload, or 0.
+    pub tag: u64,
+    pub bytes: &'a mut [u8],
+}
+
+/// The buffers that [`Socket::receive`] fills. Make one and use it again.
+pub struct Inbox {
+    buffer: Vec<u8>,
+    packets: Vec<Packet>,
+}
+
+struct Packet {
+    peer: SocketAddr,
+    local: Option<IpAddr>,
+    tag: u64,
+    at: Range<usize>,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        Self { buffer: vec![0; SLOTS * SLOT_BYTES], packets: Vec::new() }
+    }
+}
+
+impl Inbox {
+    /// The batch, in the order of arrival. The bytes can be changed in place.
+    pub fn datagrams(&mut self) -> impl ExactSizeIterator<Item = Datagram<'_>> {
+        let (mut rest, mut passed) = (&mut self.buffer[..], 0);
+        self.packets.iter().map(move |Packet { peer, local, tag, at }| {
+            let (bytes, after) = std::mem::take(&mut rest)[at.start - passed..].split_at_mut(at.len());
+            (rest, passed) = (after, at.end);
+            Datagram { peer: *peer, local: *local, tag: *tag, bytes }
+        })
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.packets.clear();
+    }
+
+    pub(super) fn fill(&mut self, socket: &Socket) -> io::Result<bool> {
+        let mut metas = [RecvMeta::default(); SLOTS];
+        let mut slots = self.buffer.chunks_mut(SLOT_BYTES);
+        let mut slots: [_; SLOTS] = std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
+        let count = match socket.state.recv((&socket.socket).into(), &mut slots, &mut metas) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            received => received?,
+        };
+        for (slot, meta) in metas[..count].iter().enumerate() {
+            let end = slot * SLOT_BYTES + meta.len;
+            for start in (slot * SLOT_BYTES..end).step_by(meta.stride.max(1)) {
+                self.add(socket, meta, start..end.min(start + meta.stride));
+            }
+        }
+        Ok(true)
+    }
+
+    fn add(&mut self, socket: &Socket, meta: &RecvMeta, at: Range<usize>) {
+        let Some(seam) = socket.seam else {
+            let peer = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
+            return self.packets.push(Packet { peer, local: meta.dst_ip, tag: 0, at });
+        };
+        if let Some((frame, bytes)) = seam.open(meta.addr, &self.buffer[at.clone()]) {
+            let (start, local) = (at.start + Frame::BYTES, Some((*frame.to.ip()).into()));
+            self.packets.push(Packet {
+                peer: frame.from.into(),
+                local,
+                tag: frame.tag,
+                at: start..start + bytes.len(),
+            });
+        }
+    }
+}

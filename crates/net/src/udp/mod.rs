@@ -1,0 +1,144 @@
+//! A batched UDP socket for a thread that runs its own loop.
+//!
+//! ```no_run
+//! # use alibi_net::udp::{Inbox, Outbox, Socket};
+//! let socket = Socket::bind("127.0.0.1:9000".parse().unwrap())?;
+//! let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+//! loop {
+//!     socket.receive(&mut inbox, None)?;
+//!     for datagram in inbox.datagrams() {
+//!         outbox.push(datagram.peer, datagram.local, datagram.tag, datagram.bytes);
+//!     }
+//!     socket.send(&mut outbox);
+//! }
+//! # std::io::Result::Ok(())
+//! ```
+
+mod inbox;
+mod outbox;
+mod waker;
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::OnceLock;
+use std::time::Duration;
+
+pub use inbox::{Datagram, Inbox};
+use nix::libc;
+pub use outbox::Outbox;
+use quinn::udp::UdpSocketState;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+pub use waker::Waker;
+
+use crate::seam::{Attachment, Seam};
+
+/// Room in the kernel for a burst. It takes memory only while packets wait, and the system's limit caps it.
+const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+
+/// A UDP socket behind the lab's seam. Its descriptor never blocks, so it can join any poll set.
+#[derive(Debug)]
+pub struct Socket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    address: SocketAddr,
+    seam: Option<Attachment>,
+    waker: OnceLock<Waker>,
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        Self::bind_behind(address, Seam::current())
+    }
+
+    /// Binds behind the given seam, whatever the environment says.
+    pub fn bind_behind(address: SocketAddr, seam: Option<Seam>) -> io::Result<Self> {
+        Self::new(open(address, false)?, seam)
+    }
+
+    /// Binds `count` sockets to one address, one for each thread. A peer's packets always reach the same one,
+    /// for as long as all of them stay open.
+    pub fn bind_group(address: SocketAddr, count: usize) -> io::Result<Vec<Self>> {
+        // Binding alone first fails if another process has the address, rather than splitting its traffic with it.
+        let address = open(address, false)?.local_addr()?;
+        let seam = Seam::current();
+        let group = (0..count).map(|_| Self::new(open(address, true)?, seam)).collect::<io::Result<Vec<_>>>()?;
+        if let (Some(first), Some(_)) = (group.first(), seam) {
+            first.steer_by_frame(count as u32)?;
+        }
+        Ok(group)
+    }
+
+    fn new(socket: UdpSocket, seam: Option<Seam>) -> io::Result<Self> {
+        let (state, address) = (UdpSocketState::new((&socket).into())?, socket.local_addr()?);
+        Ok(Self { socket, state, address, seam: seam.map(|seam| seam.attach(address)), waker: OnceLock::new() })
+    }
+
+    /// Behind the seam every packet comes from the wire, so the kernel must pick by the sender in its frame.
+    fn steer_by_frame(&self, count: u32) -> io::Result<()> {
+        let step = |code: u32, k| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
+        let mut steps = [
+            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0),
+            step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count),
+            step(libc::BPF_RET | libc::BPF_A, 0),
+        ];
+        let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        Ok(nix::sys::socket::setsockopt(&self.socket, nix::sys::socket::sockopt::AttachReusePortCbpf, &program)?)
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// A handle by which other threads cut short a wait in [`Self::receive`]. Take it before the first wait.
+    pub fn waker(&self) -> io::Result<Waker> {
+        let fresh = Waker::new()?;
+        Ok(self.waker.get_or_init(|| fresh).clone())
+    }
+
+    /// Waits for packets, a wake or the timeout (`None` is for ever, and zero doesn't wait), then fills `inbox`
+    /// with one batch. Returns whether the socket had anything: it is drained once this is false.
+    pub fn receive(&self, inbox: &mut Inbox, timeout: Option<Duration>) -> io::Result<bool> {
+        inbox.clear();
+        if timeout != Some(Duration::ZERO) && !self.wait(timeout)? {
+            return Ok(false);
+        }
+        inbox.fill(self)
+    }
+
+    fn wait(&self, timeout: Option<Duration>) -> io::Result<bool> {
+        let waker = self.waker.get();
+        let mut waited = [self.as_fd(), waker.map_or(self.as_fd(), Waker::as_fd)]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        match poll(&mut waited[..1 + usize::from(waker.is_some())], timeout.as_ref()) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        if let Some(waker) = waker.filter(|_| !waited[1].revents().is_empty()) {
+            waker.reset();
+        }
+        Ok(!waited[0].revents().is_empty())
+    }
+
+    /// Sends everything in `outbox` now, and empties it. A packet that the kernel refuses is lost, like any other.
+    pub fn send(&self, outbox: &mut Outbox) {
+        outbox.flush(self);
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// A bound socket with large buffers. `shared` lets others of this user bind the same address.
+pub fn open(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
+    let socket = socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::DGRAM, None)?;
+    socket.set_reuse_port(shared)?;
+    socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}

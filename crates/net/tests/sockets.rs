@@ -1,0 +1,62 @@
+//! Sockets on loopback, without the seam. The wire's tests cover them behind it.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use alibi_net::udp::{Inbox, Outbox, Socket};
+
+const PATIENCE: Option<Duration> = Some(Duration::from_secs(10));
+
+fn loopback() -> Socket {
+    Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap()
+}
+
+#[test]
+fn a_batch_arrives_as_the_packets_that_were_sent() {
+    let (sender, receiver) = (loopback(), loopback());
+    let sent: Vec<_> = (0..70u8).map(|n| vec![n; if n % 60 == 7 { 90 } else { 1200 }]).collect();
+    let (mut inbox, mut outbox, mut got) = (Inbox::default(), Outbox::default(), Vec::new());
+    sent.iter().for_each(|bytes| outbox.push(receiver.local_addr(), None, 5, bytes));
+    sender.send(&mut outbox);
+    while got.len() < sent.len() {
+        assert!(receiver.receive(&mut inbox, PATIENCE).unwrap());
+        for datagram in inbox.datagrams() {
+            assert_eq!((datagram.peer, datagram.tag), (sender.local_addr(), 0));
+            got.push(datagram.bytes.to_vec());
+        }
+    }
+    assert_eq!(got, sent);
+}
+
+#[test]
+fn each_wake_ends_an_endless_wait() {
+    let socket = loopback();
+    let waker = socket.waker().unwrap();
+    for _ in 0..3 {
+        std::thread::scope(|scope| {
+            scope.spawn(|| waker.wake());
+            assert!(!socket.receive(&mut Inbox::default(), None).unwrap());
+        });
+    }
+}
+
+#[test]
+fn a_group_keeps_each_peer_on_one_socket_and_its_address_to_itself() {
+    let group = Socket::bind_group("127.0.0.1:0".parse().unwrap(), 4).unwrap();
+    assert!(Socket::bind_group(group[0].local_addr(), 4).is_err());
+    let peers: Vec<_> = (0..20).map(|_| loopback()).collect();
+    let (mut inbox, mut outbox, mut homes, mut count) = (Inbox::default(), Outbox::default(), HashMap::new(), 0);
+    for peer in peers.iter().cycle().take(60) {
+        outbox.push(group[0].local_addr(), None, 0, b"cell");
+        peer.send(&mut outbox);
+    }
+    for (index, socket) in group.iter().enumerate() {
+        while socket.receive(&mut inbox, Some(Duration::from_millis(100))).unwrap() {
+            for datagram in inbox.datagrams() {
+                assert_eq!(*homes.entry(datagram.peer).or_insert(index), index);
+                count += 1;
+            }
+        }
+    }
+    assert_eq!(count, 60);
+}
