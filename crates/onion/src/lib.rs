@@ -1,1 +1,56 @@
-//! Alibi's onion crate.
+//! Cells and circuits: onion encryption over UDP in which every payload cell is timed.
+//!
+//! A *circuit* runs from a [`ClientCircuit`] through three relays to an [`Endpoint`]. It carries timed round
+//! trips, probes, and unreliable control messages. `docs/wire.md` has the formats and the timing argument.
+//!
+//! Nothing here does I/O or reads a clock, and nothing here judges a timing. Callers owe it one rule:
+//! **the `now` given with a packet is read after that packet was received, and packets that a call hands out
+//! are sent after its `now` was read.** Any further delay then only lengthens a measured time.
+#![allow(unused)]
+
+pub mod client;
+pub mod endpoint;
+mod keys;
+mod packet;
+pub mod survey;
+
+use std::time::Duration;
+
+pub use client::ClientCircuit;
+pub use endpoint::Endpoint;
+pub use keys::{Binding, NodeKeys};
+pub use packet::{CELL_BYTES, Incoming, LinkId, Outgoing, Purpose};
+
+/// The relays in a circuit.
+pub const RELAYS: usize = 3;
+/// The longest request or reply.
+pub const MAX_MESSAGE_BYTES: usize = 64 * CHUNK_BYTES;
+/// The payload that one cell carries.
+pub const CHUNK_BYTES: usize = 1024;
+/// The longest control message.
+pub const MAX_CONTROL_BYTES: usize = 32 * 1024;
+/// The longest hello, welcome or reason for a refusal.
+pub const MAX_GREETING_BYTES: usize = 512;
+/// A round trip or probe may start only while the oldest unfinished one is fewer than this many before it.
+pub const WINDOW: u32 = 256;
+/// Relays and endpoints forget a circuit on which the client has sent nothing for this long.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// Why a message was not queued. Nothing of it leaves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    #[error("the circuit is not open")]
+    NotOpen,
+    #[error("the circuit carries no payload")]
+    NoPayload,
+    #[error("{bytes} bytes are more than the limit of {limit}")]
+    TooLong { bytes: usize, limit: usize },
+    #[error("too much is already waiting on the circuit")]
+    Full,
+}
+
+impl SendError {
+    fn check_length(message: &[u8], limit: usize) -> Result<(), Self> {
+        if message.len() > limit { Err(Self::TooLong { bytes: message.len(), limit }) } else { Ok(()) }
+    }
+}

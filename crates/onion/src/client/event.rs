@@ -1,0 +1,114 @@
+//! What a circuit tells its client.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use serde::{Deserialize, Serialize};
+
+/// A round trip's or probe's number on its circuit.
+pub type Trip = u32;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    /// The endpoint accepted the hello.
+    Ready {
+        welcome: Vec<u8>,
+    },
+    /// A payload cell was handed out at this time.
+    PayloadSent {
+        trip: Trip,
+        at: Stamp,
+        resend: bool,
+    },
+    /// The round trip can no longer be proved, though its reply may still come. This comes at most once, and
+    /// before any resend leaves, so a client that counts it can stop the resend.
+    Spoiled {
+        trip: Trip,
+        flaw: Flaw,
+    },
+    /// The whole reply is here. Its timings follow at once, or with the trailer if legs are timed.
+    Replied {
+        trip: Trip,
+        reply: Vec<u8>,
+    },
+    /// The last event of every round trip. A flaw here is the first that it had.
+    Finished {
+        trip: Trip,
+        outcome: Result<Timed, Flaw>,
+    },
+    /// The only event of every probe.
+    Probed {
+        trip: Trip,
+        outcome: Result<Timed, Flaw>,
+    },
+    /// A relay answered a ping. Its word is all that this rests on, so it is advice and never proof.
+    Pong {
+        hop: usize,
+        rtt: Duration,
+    },
+    Control(Vec<u8>),
+    /// The circuit's last event, after every round trip's. Transmit once more, then drop it.
+    Closed(Ending),
+}
+
+/// Upper bounds on a flawless round trip's times.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Timed {
+    /// The worst pair's RTT, less only the endpoint's hold.
+    pub rtt_us: u32,
+    /// The worst exchange on the client's own leg, if legs are timed.
+    pub entry_rtt_us: Option<u32>,
+    /// The worst exchange on the endpoint's own leg, if legs are timed.
+    pub exit_rtt_us: Option<u32>,
+}
+
+/// Why some payload cell of a round trip has no timing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error("a cell was lost")]
+    Lost,
+    #[error("no whole reply came in time")]
+    TimedOut,
+    #[error("a cell on an outer leg came without its token")]
+    NoToken,
+    #[error("a cell on an outer leg was not acknowledged")]
+    NoAck,
+    #[error("the endpoint's trailer did not come")]
+    NoTrailer,
+    #[error("the endpoint's hold was longer than the whole round trip, so a clock is wrong")]
+    Impossible,
+    #[error("payload was stopped before the round trip was done")]
+    Stopped,
+    #[error("the circuit closed first")]
+    Closed,
+}
+
+/// Why a circuit closed, or never opened.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Ending {
+    /// `hop` indexes the route. Unless it is the entry, the hop before it may be the one at fault, or lying.
+    #[error("hop {hop} {cause}")]
+    Hop { hop: usize, cause: Cause },
+    /// The endpoint refused the hello or closed the circuit, and gave this reason.
+    #[error("the endpoint refused the circuit")]
+    Endpoint { reason: Vec<u8> },
+    #[error("the circuit was idle for too long")]
+    Idle,
+    #[error("the client closed the circuit")]
+    Local,
+}
+
+/// What went wrong at one hop.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Cause {
+    #[error("did not answer")]
+    Silent,
+    #[error("has a newer circuit key")]
+    StaleKey,
+    #[error("is too busy")]
+    Busy,
+    #[error("will not send to the next hop's address")]
+    ForbiddenAddress,
+    #[error("no longer knows the circuit")]
+    Forgotten,
+}

@@ -1,0 +1,80 @@
+//! Datagrams, as the caller's socket sees them.
+
+use std::net::SocketAddr;
+
+/// The length of every cell.
+pub const CELL_BYTES: usize = 1200;
+pub(crate) type Cell = [u8; CELL_BYTES];
+
+/// A cell's kind and link id, which are all that it shows in the clear.
+pub(crate) const HEADER_BYTES: usize = 9;
+
+/// A circuit's random name on one link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+impl LinkId {
+    /// The circuit that a datagram is for, if it is for any. Nothing is authenticated yet.
+    pub fn of(datagram: &[u8]) -> Option<Self> {
+        parse_header(datagram).map(|(_, id)| id)
+    }
+}
+
+/// A datagram that arrived. Cells are decrypted in place.
+pub struct Incoming<'a> {
+    pub from: SocketAddr,
+    pub bytes: &'a mut [u8],
+    /// The lab's mark on a payload cell; otherwise 0.
+    pub tag: u64,
+}
+
+/// A datagram to send.
+#[derive(Debug, Clone, Copy)]
+pub struct Outgoing<'a> {
+    pub to: SocketAddr,
+    pub bytes: &'a [u8],
+    /// The lab's mark on a payload cell; otherwise 0.
+    pub tag: u64,
+    pub purpose: Purpose,
+}
+
+/// What its sender knows a datagram to be.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Building, refusing or destroying a circuit.
+    Setup,
+    /// A cell toward the endpoint.
+    Forward,
+    /// A cell toward the client.
+    Backward,
+    Ack,
+    Doorbell,
+    Token,
+    Survey,
+}
+
+/// A datagram's first byte. The high half is the protocol's version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum Kind {
+    Create = 0x10,
+    Created,
+    Forward,
+    Backward,
+    Reject,
+    Challenge,
+    Answer,
+}
+
+pub(crate) fn parse_header(datagram: &[u8]) -> Option<(Kind, LinkId)> {
+    use Kind::*;
+    let (&first, rest) = datagram.split_first()?;
+    let kind = *[Create, Created, Forward, Backward, Reject, Challenge, Answer]
+        .get(usize::from(first.checked_sub(Create as u8)?))?;
+    Some((kind, LinkId(u64::from_be_bytes(*rest.first_chunk()?))))
+}
+
+pub(crate) fn write_header(datagram: &mut [u8], kind: Kind, id: LinkId) {
+    datagram[0] = kind as u8;
+    datagram[1..HEADER_BYTES].copy_from_slice(&id.0.to_be_bytes());
+}

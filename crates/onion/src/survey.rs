@@ -1,0 +1,69 @@
+//! The stateless challenge by which surveyors time a relay or endpoint, and its answer.
+//!
+//! Neither is signed: what they show is advice, and no proof rests on it. A node answers only a challenge that
+//! names its identity key, and an answer is no longer than a challenge.
+
+use alibi_base::{PublicKey, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::packet::{HEADER_BYTES, Kind, LinkId, parse_header, write_header};
+
+/// The length of a challenge, and of an answer.
+pub const SURVEY_BYTES: usize = 64;
+
+/// How busy a node says that it is.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// The packets a second that it has been sending lately.
+    pub packets_per_s: u32,
+    /// The further packets a second that it would admit.
+    pub spare_per_s: u32,
+    pub circuits: u32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Challenge {
+    pub node: PublicKey,
+    /// Fresh and unpredictable, so that no answer can be early.
+    pub nonce: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Answer {
+    pub nonce: u64,
+    pub circuit_key: [u8; 32],
+    pub load: Load,
+}
+
+impl Challenge {
+    pub fn encode(&self) -> [u8; SURVEY_BYTES] {
+        encode(Kind::Challenge, self.nonce, &self.node)
+    }
+
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        decode(Kind::Challenge, datagram).map(|(nonce, node)| Self { node, nonce })
+    }
+}
+
+impl Answer {
+    pub fn encode(&self) -> [u8; SURVEY_BYTES] {
+        encode(Kind::Answer, self.nonce, &(self.circuit_key, self.load))
+    }
+
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        decode(Kind::Answer, datagram).map(|(nonce, (circuit_key, load))| Self { nonce, circuit_key, load })
+    }
+}
+
+fn encode(kind: Kind, nonce: u64, body: &impl Serialize) -> [u8; SURVEY_BYTES] {
+    let (mut datagram, body) = ([0; SURVEY_BYTES], codec::encode(body));
+    write_header(&mut datagram, kind, LinkId(nonce));
+    datagram[HEADER_BYTES..][..body.len()].copy_from_slice(&body);
+    datagram
+}
+
+fn decode<T: serde::de::DeserializeOwned>(expected: Kind, datagram: &[u8]) -> Option<(u64, T)> {
+    let (_, LinkId(nonce)) = parse_header(datagram).filter(|(kind, _)| *kind == expected)?;
+    let body = datagram.get(HEADER_BYTES..).filter(|_| datagram.len() == SURVEY_BYTES)?;
+    codec::decode_prefix(body).ok().map(|(body, _)| (nonce, body))
+}
