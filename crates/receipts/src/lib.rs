@@ -1,1 +1,31 @@
-//! Alibi's receipts crate.
+//! Receipts: what a client signs, what the log makes of it, and how anyone rechecks the result offline.
+//!
+//! A client signs a [`Run`] of [`Claim`]s under a [`Context`]. The log gives each claim a verdict with
+//! [`Circuit::judge`], and keeps the [`Record`] as one leaf of its tree. A [`Receipt`] is one claim, exported whole.
+//! This crate has no I/O. Storing, replicating and fetching records are left to `alibi-log`.
+
+mod answer;
+mod checkpoint;
+mod context;
+mod day;
+mod export;
+mod judge;
+mod record;
+mod run;
+pub mod tree;
+mod verify;
+
+pub use answer::{NotSaved, Saved};
+pub use checkpoint::Checkpoint;
+pub use context::{Anchor, Context, Hop, MAX_CONTEXT_BYTES, MAX_LABEL_BYTES, Session, SessionId};
+pub use day::Day;
+pub use export::{Closing, Evidence, Line, Listing, Logged, Place, Receipt};
+pub use judge::{Circuit, Circuits};
+pub use record::Record;
+pub use run::{Body, Claim, ClaimId, MAX_CLAIMS, Run, RunId, check_signatures};
+pub use verify::{Flaw, Verified, Verifier};
+
+/// The first half of a value's hash, which is enough for a name.
+fn short_hash(domain: &str, value: &impl serde::Serialize) -> [u8; 16] {
+    *alibi_base::Hash::of(domain, value).0.first_chunk().expect("a hash has 32 bytes")
+}

@@ -1,0 +1,39 @@
+//! The coarse date on a receipt.
+
+use std::fmt;
+use std::time::SystemTime;
+
+use alibi_base::BadInput;
+use jiff::SignedDuration;
+use jiff::civil::{Date, date};
+use serde::{Deserialize, Serialize};
+
+const EPOCH: Date = date(1970, 1, 1);
+const SECONDS: i64 = 86_400;
+
+/// A UTC day, counted from 1970. It labels a receipt for search and retention; no verdict depends on it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Day(pub u16);
+
+impl Day {
+    pub fn of(time: SystemTime) -> Self {
+        let days = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() / SECONDS as u64;
+        Self(days.try_into().unwrap_or(u16::MAX))
+    }
+}
+
+impl fmt::Display for Day {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        EPOCH.saturating_add(SignedDuration::from_secs(i64::from(self.0) * SECONDS)).fmt(f)
+    }
+}
+
+impl std::str::FromStr for Day {
+    type Err = BadInput;
+
+    fn from_str(text: &str) -> Result<Self, BadInput> {
+        let date = Date::strptime("%Y-%m-%d", text).ok();
+        let days = date.and_then(|date| u16::try_from(date.duration_since(EPOCH).as_secs() / SECONDS).ok());
+        days.map(Self).ok_or_else(|| BadInput(format!("{text:?} is not a date from 1970 to 2148, such as 2027-01-31")))
+    }
+}

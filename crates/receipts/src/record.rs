@@ -1,0 +1,35 @@
+//! One leaf of the log.
+
+use alibi_base::{Hash, codec};
+use alibi_proof::Verdict;
+use alibi_records::merkle;
+use serde::{Deserialize, Serialize};
+
+use crate::{Claim, Day, Run};
+
+const FORMAT: u8 = 1;
+
+/// A run, with what the log added to it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// When the log saved it.
+    pub day: Day,
+    pub run: Run,
+    /// One for each claim.
+    pub verdicts: Vec<Verdict>,
+}
+
+impl Record {
+    pub fn leaf(&self) -> Hash {
+        merkle::leaf_hash(&codec::encode(&(FORMAT, self)))
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.run.is_well_formed() && self.verdicts.len() == self.run.claims().len()
+    }
+
+    /// Each claim with the log's verdict.
+    pub fn receipts(&self) -> impl Iterator<Item = (&Claim, Verdict)> {
+        self.run.claims().iter().zip(self.verdicts.iter().copied())
+    }
+}

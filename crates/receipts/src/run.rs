@@ -1,0 +1,128 @@
+//! What a client signs: a run of claims, or the count that closes a session.
+
+use alibi_base::{Hash, Identity, PublicKey, Signature, codec};
+use alibi_proof::{Reason, Timings};
+use ed25519_zebra::batch;
+use serde::{Deserialize, Serialize};
+
+use crate::SessionId;
+
+/// The most claims under one signature.
+pub const MAX_CLAIMS: usize = 64;
+const PURPOSE: &str = "alibi run 1";
+
+/// A signed statement under one context. Once signed it is resent unchanged: a retry is known by its bytes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The hash of its [`Context`](crate::Context).
+    pub context: Hash,
+    pub body: Body,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// From 1 to [`MAX_CLAIMS`], by rising `seq`. They need not be consecutive.
+    Claims(Vec<Claim>),
+    /// The session is over, and its claims are those numbered `0..count`.
+    Close { count: u64 },
+}
+
+/// What the client measured of one round trip. The verdict is the log's to give.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    pub seq: u64,
+    /// The snapshot in use when the payload left.
+    pub snapshot: u64,
+    /// The age of the lease on that snapshot when the round trip ended.
+    pub lease_age_ms: u32,
+    /// The times, or why the client has none that it can vouch for.
+    pub measured: Result<Timings, Reason>,
+}
+
+/// A claim's name, which is also its receipt's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClaimId {
+    pub session: SessionId,
+    pub seq: u64,
+}
+
+alibi_base::byte_string!(
+    /// A hash of a whole run, by which the log's answer names it.
+    RunId,
+    16
+);
+
+impl std::fmt::Display for ClaimId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}", self.session, self.seq)
+    }
+}
+
+impl Run {
+    /// Signs claims, in any order, of the context with this hash. There must be from 1 to [`MAX_CLAIMS`].
+    pub fn sign(client: &Identity, context: Hash, mut claims: Vec<Claim>) -> Self {
+        claims.sort_unstable_by_key(|claim| claim.seq);
+        let run = Self::with_body(client, context, Body::Claims(claims));
+        assert!(run.is_well_formed(), "a run holds 1 to {MAX_CLAIMS} distinct claims");
+        run
+    }
+
+    /// Signs a session's closing count, under any of its contexts.
+    pub fn close(client: &Identity, context: Hash, count: u64) -> Self {
+        Self::with_body(client, context, Body::Close { count })
+    }
+
+    fn with_body(client: &Identity, context: Hash, body: Body) -> Self {
+        let signature = client.sign(PURPOSE, &codec::encode(&(context, &body)));
+        Self { context, body, signature }
+    }
+
+    pub fn id(&self) -> RunId {
+        RunId(crate::short_hash(PURPOSE, self))
+    }
+
+    pub fn claims(&self) -> &[Claim] {
+        self.body.claims()
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        match &self.body {
+            Body::Claims(claims) => {
+                (1..=MAX_CLAIMS).contains(&claims.len()) && claims.is_sorted_by(|a, b| a.seq < b.seq)
+            }
+            Body::Close { .. } => true,
+        }
+    }
+
+    fn signed_by(&self, client: &PublicKey) -> batch::Item {
+        let message = Signature::message(PURPOSE, &codec::encode(&(self.context, &self.body)));
+        (client.0.into(), ed25519_zebra::Signature::from_bytes(&self.signature.0), &message).into()
+    }
+}
+
+impl Body {
+    /// Empty for a closing count.
+    pub fn claims(&self) -> &[Claim] {
+        match self {
+            Self::Claims(claims) => claims,
+            Self::Close { .. } => &[],
+        }
+    }
+}
+
+/// Says of each run whether that client signed it.
+///
+/// The rules are ZIP 215's, under which a batch and a single check always agree. With others, a client could craft
+/// a signature that the log takes and an auditor rejects. A batch costs least when keys repeat in it.
+pub fn check_signatures<'a>(runs: impl IntoIterator<Item = (&'a PublicKey, &'a Run)>) -> Vec<bool> {
+    let items: Vec<batch::Item> = runs.into_iter().map(|(client, run)| run.signed_by(client)).collect();
+    if items.len() > 1 {
+        let mut all = batch::Verifier::new();
+        items.iter().for_each(|item| all.queue(item.clone()));
+        if all.verify(rand::rng()).is_ok() {
+            return vec![true; items.len()];
+        }
+    }
+    items.into_iter().map(|item| item.verify_single().is_ok()).collect()
+}
