@@ -1,1 +1,47 @@
-//! Alibi's rpc crate.
+//! Typed calls among the cooperative's nodes, over QUIC with Ed25519 keys pinned both ways.
+//!
+//! A [`Node`] is one UDP port that both makes and serves calls. Each call is one QUIC stream, so a long poll or a large
+//! reply delays no other. A call is tried once: retries, and so idempotence, are left to the caller.
+
+mod dial;
+mod frame;
+mod node;
+mod serve;
+mod tls;
+mod transport;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use node::Node;
+
+/// A request, with the reply that it gets.
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Names the call on the wire, as in `"log.submit"`. A call whose encoding changes takes a new name.
+    const NAME: &'static str;
+    /// The most bytes that an encoded request may take. A longer one is refused unread.
+    const MAX_REQUEST: usize = 64 << 10;
+    /// The most bytes that an encoded reply may take.
+    const MAX_REPLY: usize = 1 << 20;
+
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Why a call got no reply. After `TimedOut` or `Unreachable` it may or may not have been carried out.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("no reply in time")]
+    TimedOut,
+    #[error("unreachable: {0}")]
+    Unreachable(String),
+    #[error("the node at that address has another key")]
+    WrongKey,
+    #[error("the peer does not allow this key to do that")]
+    Denied,
+    #[error("the peer does not serve this call")]
+    UnknownCall,
+    #[error("the message is over its size limit")]
+    TooLarge,
+    #[error("malformed message")]
+    Malformed,
+}

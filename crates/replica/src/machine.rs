@@ -1,0 +1,32 @@
+//! What a replicated service implements.
+
+use std::io;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Files;
+
+/// A deterministic state machine, whose durable state is a blob and some append-only [`Files`].
+///
+/// The same commands must give the same bytes in the files on every replica: that is what lets one replica repair or
+/// extend another's files. The blob need only mean the same. No method runs on an async worker, so all may block.
+pub trait Machine: Send + Sync + Sized + 'static {
+    /// What a replica knows without being told by a command, such as the group's signing key.
+    type Config: Send + Sync + 'static;
+    /// Encoded, a command may take up to [`crate::MAX_COMMAND`] bytes. A caller's retry may commit it twice.
+    type Command: Serialize + DeserializeOwned;
+    /// What the proposer of a command gets back. It never leaves the process.
+    type Outcome: Send + Sync + 'static;
+
+    /// Rebuilds the machine from a blob that [`Machine::save`] gave on any replica, with the files as they were then.
+    /// `None` is a new machine. This happens at each start, and after a replica fell far behind.
+    fn open(config: &Self::Config, saved: Option<&[u8]>, files: Files) -> io::Result<Self>;
+
+    /// Applies a committed command. A command that makes no sense is an outcome; only a failed read is an error,
+    /// after which the machine is dropped and opened again.
+    fn apply(&mut self, command: Self::Command) -> io::Result<Self::Outcome>;
+
+    /// All the state that is not in the files. Replicas save at different moments, so this must not change the files.
+    fn save(&self) -> Vec<u8>;
+}

@@ -1,0 +1,72 @@
+//! Outgoing connections: one for each peer, shared by all calls, and replaced when it falls silent.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use alibi_base::{Identity, Peer};
+use parking_lot::Mutex;
+use quinn::{ClientConfig, Connection, Endpoint};
+use tokio::sync::watch;
+
+use crate::{Error, tls, transport};
+
+/// QUIC doubles its wait after each lost packet. Giving up early, and dialling afresh, finds a returning peer sooner.
+const HANDSHAKE: Duration = Duration::from_secs(2);
+
+/// A handshake under way, then its result.
+type Attempt = watch::Receiver<Option<Result<Connection, Error>>>;
+
+pub(crate) struct Dialler {
+    identity: Identity,
+    endpoint: Endpoint,
+    attempts: Mutex<HashMap<Peer, Attempt>>,
+}
+
+impl Dialler {
+    pub fn new(identity: Identity, endpoint: Endpoint) -> Self {
+        Self { identity, endpoint, attempts: Mutex::default() }
+    }
+
+    pub async fn connection(&self, peer: Peer) -> Result<Connection, Error> {
+        let mut attempt = {
+            let mut attempts = self.attempts.lock();
+            if !attempts.get(&peer).is_some_and(is_usable) {
+                attempts.retain(|_, attempt| is_usable(attempt));
+                attempts.insert(peer, self.dial(peer)?);
+            }
+            attempts[&peer].clone()
+        };
+        let result = attempt.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
+        result.unwrap_or(Err(Error::Unreachable("shutting down".into())))
+    }
+
+    /// Has later calls dial afresh. Calls in flight keep the old connection.
+    pub fn forget(&self, peer: Peer, old: &Connection) {
+        let is_old =
+            |attempt: &Attempt| matches!(&*attempt.borrow(), Some(Ok(it)) if it.stable_id() == old.stable_id());
+        let mut attempts = self.attempts.lock();
+        if attempts.get(&peer).is_some_and(is_old) {
+            attempts.remove(&peer);
+        }
+    }
+
+    /// The handshake is its own task, so that it outlives a caller whose timeout is shorter than the link's RTT.
+    fn dial(&self, peer: Peer) -> Result<Attempt, Error> {
+        let mut config = ClientConfig::new(tls::client(&self.identity, peer.key));
+        config.transport_config(transport::settings(true));
+        let connecting = self.endpoint.connect_with(config, peer.address, "alibi");
+        let connecting = connecting.map_err(|why| Error::Unreachable(why.to_string()))?;
+        let (done, attempt) = watch::channel(None);
+        tokio::spawn(async move {
+            done.send_replace(Some(match tokio::time::timeout(HANDSHAKE, connecting).await {
+                Ok(result) => result.map_err(Error::from),
+                Err(_) => Err(Error::Unreachable(format!("no answer from {}", peer.address))),
+            }))
+        });
+        Ok(attempt)
+    }
+}
+
+fn is_usable(attempt: &Attempt) -> bool {
+    attempt.borrow().as_ref().is_none_or(|result| result.as_ref().is_ok_and(|it| it.close_reason().is_none()))
+}

@@ -1,0 +1,112 @@
+//! The handle that makes and serves calls.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Identity, Peer, PublicKey};
+use quinn::{Connection, Endpoint, ServerConfig};
+use tokio::time::{Instant, timeout_at};
+
+use crate::dial::Dialler;
+use crate::serve::{self, Routes};
+use crate::{Call, Error, frame, tls, transport};
+
+/// A live peer acknowledges a request within three RTTs and this long.
+const ACKNOWLEDGEMENT: Duration = Duration::from_millis(250);
+
+/// One identity on one UDP port. Clones share it, and it closes with the last of them.
+#[derive(Clone)]
+pub struct Node(Arc<Shared>);
+
+struct Shared {
+    own: Peer,
+    endpoint: Endpoint,
+    dialler: Dialler,
+    routes: Arc<Routes>,
+}
+
+impl Node {
+    /// Opens the port, inside a tokio runtime. Every caller is refused until [`Node::serve`] allows it a call.
+    pub fn bind(identity: &Identity, address: SocketAddr) -> io::Result<Self> {
+        let routes = Arc::new(Routes::default());
+        let admitting = routes.clone();
+        let server = ServerConfig::with_crypto(tls::server(identity, move |key| admitting.admit(key)));
+        let endpoint = transport::endpoint(identity, address, server)
+            .map_err(|why| io::Error::new(why.kind(), format!("cannot listen on {address}: {why}")))?;
+        let own = Peer { key: identity.public(), address: endpoint.local_addr()? };
+        tokio::spawn(serve::accept(endpoint.clone(), routes.clone()));
+        Ok(Self(Arc::new(Shared { own, dialler: Dialler::new(identity.clone(), endpoint.clone()), endpoint, routes })))
+    }
+
+    /// Opens any free port from which addresses of the same family as `toward` can be called.
+    pub fn caller(identity: &Identity, toward: SocketAddr) -> io::Result<Self> {
+        let any = if toward.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        Self::bind(identity, SocketAddr::new(any, 0))
+    }
+
+    /// This node's key and bound address.
+    pub fn peer(&self) -> Peer {
+        self.0.own
+    }
+
+    /// Serves a call to the keys that `allow` accepts, replacing any earlier handler of it.
+    ///
+    /// `allow` is asked at every call, before the request is read, so revoking a key takes effect at once. A key that
+    /// no call allows fails the handshake. The handler gets the caller's key, and is dropped if the caller gives up.
+    pub fn serve<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
+        &self,
+        allow: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
+        handler: impl Fn(PublicKey, C) -> F + Send + Sync + 'static,
+    ) {
+        self.0.routes.add(Some(Box::new(allow)), handler);
+    }
+
+    /// Serves a call to every key that some other call allows.
+    pub fn serve_admitted<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
+        &self,
+        handler: impl Fn(PublicKey, C) -> F + Send + Sync + 'static,
+    ) {
+        self.0.routes.add(None, handler);
+    }
+
+    /// Makes one call, connecting first if need be. A dead peer fails it within 4 s, whatever the timeout.
+    pub async fn call<C: Call>(&self, peer: Peer, call: &C, timeout: Duration) -> Result<C::Reply, Error> {
+        let deadline = Instant::now() + timeout;
+        let request = frame::encode(call, C::MAX_REQUEST)?;
+        let connection = timeout_at(deadline, self.0.dialler.connection(peer)).await.map_err(|_| Error::TimedOut)??;
+        let (sent, heard) = (Instant::now(), connection.stats().udp_rx.datagrams);
+        timeout_at(deadline, exchange::<C>(&connection, request)).await.unwrap_or_else(|_| {
+            // A silent connection has backed off its resends, and would be slow to notice the peer's return.
+            if connection.stats().udp_rx.datagrams == heard && sent.elapsed() > 3 * connection.rtt() + ACKNOWLEDGEMENT {
+                self.0.dialler.forget(peer, &connection);
+            }
+            Err(Error::TimedOut)
+        })
+    }
+
+    /// Ends every connection and drops every handler, for all clones.
+    pub fn close(&self) {
+        self.0.close();
+    }
+}
+
+impl Shared {
+    fn close(&self) {
+        self.endpoint.close(0u32.into(), b"stopping");
+        self.routes.clear();
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+async fn exchange<C: Call>(connection: &Connection, request: Vec<u8>) -> Result<C::Reply, Error> {
+    let (mut sending, mut receiving) = connection.open_bi().await?;
+    frame::write(&mut sending, &frame::tag::<C>(), request).await;
+    frame::read(&mut receiving, C::MAX_REPLY).await
+}

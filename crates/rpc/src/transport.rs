@@ -1,0 +1,59 @@
+//! QUIC's settings, chosen so that a dead peer is noticed soon and a restarted one at once.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, Identity};
+use aws_lc_rs::hmac;
+use quinn::congestion::CubicConfig;
+use quinn::{Endpoint, EndpointConfig, ServerConfig, TokioRuntime, TransportConfig};
+use quinn_proto::RandomConnectionIdGenerator;
+
+/// A connection that hears nothing for this long ends, and its calls fail, long polls included.
+const SILENCE: Duration = Duration::from_secs(4);
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// Sets how soon a lost first packet is resent. Guessing low only costs a duplicate.
+const INITIAL_RTT: Duration = Duration::from_millis(60);
+const INITIAL_WINDOW: u64 = 128 << 10;
+const CALLS_PER_CONNECTION: u32 = 1024;
+/// The bytes that one call, and one connection, may have sent and unread: 50 MB/s at an RTT of 300 ms.
+const RECEIVE_WINDOW: u32 = 16 << 20;
+const CONNECTION_ID_BYTES: usize = 8;
+/// Bounds on connection attempts that are not yet looked at.
+const WAITING_HANDSHAKES: usize = 1024;
+const WAITING_HANDSHAKE_BYTES: u64 = 16 << 10;
+
+pub(crate) fn settings(keep_alive: bool) -> Arc<TransportConfig> {
+    let mut congestion = CubicConfig::default();
+    congestion.initial_window(INITIAL_WINDOW);
+    let mut config = TransportConfig::default();
+    config
+        .max_idle_timeout(SILENCE.try_into().ok())
+        .keep_alive_interval(keep_alive.then_some(KEEP_ALIVE))
+        .initial_rtt(INITIAL_RTT)
+        .congestion_controller_factory(Arc::new(congestion))
+        .max_concurrent_bidi_streams(CALLS_PER_CONNECTION.into())
+        .max_concurrent_uni_streams(0u32.into())
+        .datagram_receive_buffer_size(None)
+        .stream_receive_window(RECEIVE_WINDOW.into())
+        .receive_window((2 * RECEIVE_WINDOW).into())
+        .send_window((2 * RECEIVE_WINDOW).into());
+    Arc::new(config)
+}
+
+pub(crate) fn endpoint(identity: &Identity, address: SocketAddr, mut server: ServerConfig) -> io::Result<Endpoint> {
+    // With the same reset key after a restart, and ids that carry no per-start secret, a restarted node answers
+    // a packet of an old connection with a reset that its peer believes.
+    let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi rpc reset key", &identity.seed()).0);
+    let mut config = EndpointConfig::new(Arc::new(reset_key));
+    config
+        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
+        .min_reset_interval(Duration::from_micros(100));
+    server
+        .transport_config(settings(false))
+        .max_incoming(WAITING_HANDSHAKES)
+        .incoming_buffer_size(WAITING_HANDSHAKE_BYTES);
+    Endpoint::new(config, Some(server), std::net::UdpSocket::bind(address)?, Arc::new(TokioRuntime))
+}

@@ -1,0 +1,130 @@
+//! Calls between real nodes on loopback.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use alibi_base::{Identity, Peer, PublicKey};
+use alibi_rpc::{Call, Error, Node};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Asks for so many bytes.
+#[derive(Serialize, Deserialize)]
+struct Fill(usize);
+
+impl Call for Fill {
+    const NAME: &'static str = "test.fill";
+    const MAX_REQUEST: usize = 16;
+    const MAX_REPLY: usize = 40 << 20;
+    type Reply = (PublicKey, ByteBuf);
+}
+
+/// Any bytes at all under `Fill`'s name.
+#[derive(Serialize, Deserialize)]
+struct Junk(ByteBuf);
+
+impl Call for Junk {
+    const NAME: &'static str = Fill::NAME;
+    const MAX_REQUEST: usize = usize::MAX;
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+struct Poll;
+
+impl Call for Poll {
+    const NAME: &'static str = "test.poll";
+    type Reply = ();
+}
+
+fn node(seed: u8) -> Node {
+    Node::bind(&Identity::from_seed([seed; 32]), ([127, 0, 0, 1], 0).into()).unwrap()
+}
+
+fn serve_fill(server: &Node, allow: impl Fn(&PublicKey) -> bool + Send + Sync + 'static) {
+    server.serve(allow, |caller, Fill(len)| async move { (caller, ByteBuf::from(vec![7; len])) });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_reply_arrives_and_the_handler_knows_the_caller() {
+    let (server, client) = (node(1), node(2));
+    serve_fill(&server, |_| true);
+    let (caller, bytes) = client.call(server.peer(), &Fill(30 << 20), PATIENCE).await.unwrap();
+    assert_eq!(caller, client.peer().key);
+    assert!(bytes == vec![7; 30 << 20]);
+}
+
+#[tokio::test]
+async fn bad_calls_are_refused_with_their_cause() {
+    let (server, client) = (node(1), node(2));
+    serve_fill(&server, |_| true);
+    let to = server.peer();
+    assert_eq!(client.call(to, &Poll, PATIENCE).await, Err(Error::UnknownCall));
+    assert_eq!(client.call(to, &Junk(vec![0; 50 << 20].into()), PATIENCE).await, Err(Error::TooLarge));
+    assert_eq!(client.call(to, &Junk(vec![0; 5].into()), PATIENCE).await, Err(Error::Malformed));
+    assert_eq!(client.call(to, &Fill(41 << 20), PATIENCE).await, Err(Error::TooLarge));
+    let impostor = Peer { key: node(3).peer().key, ..to };
+    assert_eq!(client.call(impostor, &Fill(1), PATIENCE).await, Err(Error::WrongKey));
+}
+
+#[tokio::test]
+async fn a_key_is_checked_at_the_handshake_and_at_every_call() {
+    let (server, client) = (node(1), node(2));
+    let allowed = Arc::new(AtomicBool::new(false));
+    let gate = allowed.clone();
+    serve_fill(&server, move |_| gate.load(Ordering::Relaxed));
+    server.serve_admitted(|_, Poll| async {});
+    for (allow, expected) in [(false, Err(Error::Denied)), (true, Ok(())), (false, Err(Error::Denied))] {
+        allowed.store(allow, Ordering::Relaxed);
+        assert_eq!(client.call(server.peer(), &Fill(1), PATIENCE).await.map(drop), expected);
+        assert_eq!(client.call(server.peer(), &Poll, PATIENCE).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_long_poll_is_dropped_when_its_caller_gives_up() {
+    let (server, client) = (node(1), node(2));
+    let (started, mut polls) = tokio::sync::mpsc::unbounded_channel();
+    server.serve(
+        |_| true,
+        move |_, Poll| {
+            let (alive, dropped) = tokio::sync::oneshot::channel::<()>();
+            started.send(dropped).unwrap();
+            async move {
+                let _alive = alive;
+                std::future::pending().await
+            }
+        },
+    );
+    let dropped = tokio::select! {
+        reply = client.call(server.peer(), &Poll, PATIENCE) => panic!("{reply:?}"),
+        dropped = polls.recv() => dropped.unwrap(),
+    };
+    assert!(tokio::time::timeout(PATIENCE, dropped).await.unwrap().is_err());
+}
+
+#[test]
+fn a_restarted_peer_resets_the_old_connection() {
+    let start = |address| {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let server = runtime.block_on(async { Node::bind(&Identity::from_seed([1; 32]), address).unwrap() });
+        serve_fill(&server, |_| true);
+        (runtime, server)
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { node(2) });
+    let (first, server) = start(([127, 0, 0, 1], 0).into());
+    let to = server.peer();
+    let call = || runtime.block_on(client.call(to, &Fill(1), PATIENCE)).map(drop);
+    assert_eq!(call(), Ok(()));
+    // With its runtime gone first, the server can say no goodbye.
+    drop(first);
+    drop(server);
+    let _second = start(to.address);
+    let next = call();
+    assert!(next == Ok(()) || next == Err(Error::Unreachable("reset by peer".into())), "{next:?}");
+    assert_eq!(call(), Ok(()));
+}
