@@ -1,1 +1,19 @@
-//! Alibi's plan crate.
+//! Which circuits can prove, and which of them to use, with no I/O.
+//!
+//! Everything here is advice. A wrong prediction costs time, never a false proof: the client probes a circuit before
+//! it carries payload, and only `alibi-proof` gives verdicts.
+
+mod admission;
+mod advice;
+mod chooser;
+mod guards;
+mod herding;
+mod refusal;
+mod trial;
+
+pub use admission::Admission;
+pub use advice::{Answer, Feedback, Goal, Outcome, Ping, Plan, RelayId, Request, Route, Scout};
+pub use chooser::{Chooser, Ending, Memory, Step};
+pub use herding::Herding;
+pub use refusal::{Cause, Refusal};
+pub use trial::Probing;

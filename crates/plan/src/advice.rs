@@ -1,0 +1,137 @@
+//! What clients and planners say to each other, through an endpoint.
+
+use std::net::SocketAddr;
+
+use alibi_base::PublicKey;
+use alibi_proof::{Disc, Policy};
+use alibi_records::snapshot::Entry;
+use serde::{Deserialize, Serialize};
+
+use crate::{Herding, Refusal};
+
+/// The start of a relay's key: enough to tell relays apart in advice, at a quarter of the size.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RelayId([u8; 8]);
+
+impl From<&PublicKey> for RelayId {
+    fn from(key: &PublicKey) -> Self {
+        Self(*key.0.first_chunk().expect("a key is longer than an id"))
+    }
+}
+
+/// What a plan is for. Clients in one coarse disc share it, and it decides which planner answers.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Goal {
+    pub client: Disc,
+    /// The key of one of the endpoint's instances.
+    pub endpoint: PublicKey,
+    pub policy: Policy,
+}
+
+/// A place and a policy can identify a reporter, so neither is ever printed.
+impl std::fmt::Debug for Goal {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("Goal(..)")
+    }
+}
+
+/// A client's request for a plan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub goal: Goal,
+    /// Entry relays that the client would like to keep.
+    pub guards: Vec<RelayId>,
+    /// Relays that it has just found dead or full.
+    pub shunned: Vec<RelayId>,
+    /// Its own times to possible entry relays, which nobody else can measure.
+    pub pings: Vec<Ping>,
+    /// Whether [`Answer::Scout`] is still acceptable.
+    pub may_scout: bool,
+}
+
+impl Request {
+    pub const MOST_GUARDS: usize = 3;
+    pub const MOST_SHUNNED: usize = 16;
+    pub const MOST_PINGS: usize = 80;
+
+    pub fn new(goal: Goal) -> Self {
+        Self { goal, guards: Vec::new(), shunned: Vec::new(), pings: Vec::new(), may_scout: false }
+    }
+}
+
+/// The least time in which a relay answered the client.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ping {
+    pub relay: RelayId,
+    pub rtt_us: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Plan(Plan),
+    /// The bound is tight, and an unusually fast first link would decide it: ping these, and ask again.
+    Scout(Vec<Scout>),
+    Refused(Refusal),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scout {
+    pub relay: RelayId,
+    pub address: SocketAddr,
+}
+
+/// A few relays, and the circuits through them that should prove. It encodes to under 3 KB.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub herding: Herding,
+    pub relays: Vec<Entry>,
+    pub routes: Vec<Route>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// Entry, middle and exit, as places in [`Plan::relays`].
+    pub hops: [u8; 3],
+    /// The predicted mean RTT.
+    pub rtt_us: u32,
+    /// How far the predicted times are under their limits.
+    pub slack_us: u32,
+}
+
+impl Plan {
+    /// A route's relays, unless it names one that the plan lacks or two of one operator.
+    pub fn hops(&self, route: &Route) -> Option<[&Entry; 3]> {
+        let [entry, middle, exit] = route.hops.map(|index| self.relays.get(usize::from(index)));
+        let [entry, middle, exit] = [entry?, middle?, exit?];
+        let apart = entry.operator != middle.operator && middle.operator != exit.operator;
+        (apart && exit.operator != entry.operator).then_some([entry, middle, exit])
+    }
+
+    /// The landmarks among its relays, for which the client will need proofs of listing.
+    pub fn landmarks(&self) -> impl Iterator<Item = &Entry> {
+        self.relays.iter().filter(|relay| relay.is_anchor())
+    }
+}
+
+/// What a client learned of one circuit. It says nothing of the client.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feedback {
+    pub relays: [RelayId; 3],
+    pub outcome: Outcome,
+    /// How much longer than predicted its probes took.
+    pub late_us: Option<i32>,
+    /// The least times from the client to each relay and back, along the circuit.
+    pub pings_us: Option<[u32; 3]>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It passed its probes.
+    Good,
+    /// It failed, but was never expected to have much room, so its relays are not to blame.
+    Tight,
+    /// It broke, or was too slow although it should have had plenty of room.
+    Spoiled,
+    /// The relay at this hop refused it, or shed it.
+    Full { hop: u8 },
+}

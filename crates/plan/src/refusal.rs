@@ -1,0 +1,111 @@
+//! Why there is no circuit, and what would work.
+
+use std::fmt;
+
+use alibi_proof::{Country, Reason};
+use serde::{Deserialize, Serialize};
+
+/// `Display` gives the cause and the remedy, in a sentence or two for the reporter.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    pub cause: Cause,
+    /// Other endpoints that should prove from the same place under the same policy, nearest first.
+    pub bureaus: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    BadPolicy(Reason),
+    /// The directory does not list the endpoint just now.
+    UnknownEndpoint,
+    /// The client is in or beside a forbidden region: these countries, or else one of its own areas.
+    ClientInside(Vec<Country>),
+    EndpointInside(Vec<Country>),
+    /// Never-twice, with both ends in or beside one country or alliance.
+    SameCountry,
+    /// Even a signal at full speed would take long enough to touch a forbidden region.
+    NoWayAround,
+    /// The fastest circuit is too slow, by about this much.
+    TooSlow {
+        by_us: u32,
+    },
+    /// A circuit would prove but for the client's own connection, which adds about this much.
+    SlowLastMile {
+        adds_us: u32,
+    },
+    /// Never-twice, with no relay near enough to one of the ends.
+    NoNearRelay,
+    /// There are not three usable relays of different operators.
+    TooFewRelays,
+    /// The relays that could prove are full.
+    Busy,
+    /// Circuits that should have proved did not, when they were tried.
+    ProbesFail,
+    NoPlanner,
+}
+
+impl Cause {
+    /// Whether it follows from the map alone, so that asking again soon is pointless.
+    pub fn is_lasting(&self) -> bool {
+        matches!(self, Self::BadPolicy(_) | Self::ClientInside(_) | Self::EndpointInside(_) | Self::SameCountry)
+    }
+}
+
+impl From<Cause> for Refusal {
+    fn from(cause: Cause) -> Self {
+        Self { cause, bureaus: Vec::new() }
+    }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let ms = |us: &u32| f64::from(*us) / 1000.0;
+        let named = |countries: &[Country]| match countries {
+            [] => "a forbidden area".to_owned(),
+            _ => countries.iter().map(Country::as_str).collect::<Vec<_>>().join(", "),
+        };
+        match self {
+            Self::BadPolicy(reason) => write!(out, "{reason}"),
+            Self::UnknownEndpoint => write!(out, "the directory does not list that bureau just now"),
+            Self::ClientInside(countries) => {
+                write!(
+                    out,
+                    "you are in {}, or too near its border; move away or drop it from the policy",
+                    named(countries)
+                )
+            }
+            Self::EndpointInside(countries) => {
+                write!(out, "the bureau is in {}, or too near its border", named(countries))
+            }
+            Self::SameCountry => write!(out, "never-twice needs you and the bureau in different countries"),
+            Self::NoWayAround => {
+                write!(out, "a forbidden region lies on the way to the bureau, and no landmark leads around it")
+            }
+            Self::TooSlow { by_us } => {
+                write!(
+                    out,
+                    "a forbidden region is too near the way: the fastest circuit is {:.1} ms too slow",
+                    ms(by_us)
+                )
+            }
+            Self::SlowLastMile { adds_us } => {
+                write!(out, "your own connection adds {:.1} ms, which is too much; try a wired one", ms(adds_us))
+            }
+            Self::NoNearRelay => write!(out, "never-twice needs a relay nearer to you or to the bureau than any is"),
+            Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
+            Self::Busy => write!(out, "the relays that could prove this are full; try again shortly"),
+            Self::ProbesFail => write!(out, "every circuit that was tried was too slow or broke"),
+            Self::NoPlanner => write!(out, "no planner answers, and no earlier plan is left"),
+        }
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}", self.cause)?;
+        if !self.bureaus.is_empty() {
+            write!(out, "; these bureaus should work: {}", self.bureaus.join(", "))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! Judging a new circuit by its probes.
+
+use alibi_proof::{LegLimits, Terms, Timings};
+
+/// Slack that ordinary jitter almost never uses up.
+pub(crate) const AMPLE_US: i32 = 4_000;
+/// Slack at which about one round trip in a hundred fails.
+const GOOD_US: i32 = 2_000;
+/// With less slack than this, so many round trips fail that a refusal serves the reporter better.
+pub(crate) const LEAST_US: i32 = 600;
+/// Each failed circuit lowers the slack that the next must show by this much.
+const CONCESSION_US: i32 = 300;
+/// One leg has a quarter of a round trip's links, hence half its jitter, so its slack counts double.
+pub(crate) const LEG_WORTH: i32 = 2;
+/// Slack past this makes no difference to anything.
+pub(crate) const ENDLESS_US: i32 = 100_000_000;
+const FEW_PROBES: usize = 3;
+const MOST_PROBES: usize = 8;
+
+/// What to do after a probe.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Probing {
+    /// Send another probe.
+    Again,
+    /// The circuit may carry payload.
+    Use,
+    /// Close the circuit, and call [`crate::Chooser::next`].
+    Drop,
+}
+
+/// The probes of one circuit so far.
+#[derive(Debug, Clone)]
+pub(crate) struct Trial {
+    wanted_us: i32,
+    slacks_us: Vec<i32>,
+    rtts_us: Vec<i32>,
+}
+
+impl Trial {
+    /// A circuit should show the slack that was predicted for it, but less will do once others have failed.
+    pub fn new(predicted_slack_us: u32, failures: u32) -> Self {
+        let hoped_us = clamp(predicted_slack_us).min(GOOD_US + CONCESSION_US);
+        let wanted_us = (hoped_us - CONCESSION_US * (1 + clamp(failures).min(100))).max(LEAST_US);
+        Self { wanted_us, slacks_us: Vec::new(), rtts_us: Vec::new() }
+    }
+
+    /// Counts a probe, which has no timings if it was lost.
+    pub fn probed(&mut self, terms: &Terms, timings: Option<&Timings>) -> Probing {
+        self.slacks_us.push(timings.map_or(-ENDLESS_US, |timings| slack_us(terms, timings)));
+        self.rtts_us.extend(timings.map(|timings| clamp(timings.rtt_us)));
+        self.slacks_us.sort_unstable();
+        let count = self.slacks_us.len();
+        let (median, best) = (self.slacks_us[(count - 1) / 2], self.slacks_us[count - 1]);
+        let enough = match count {
+            ..FEW_PROBES => AMPLE_US,
+            FEW_PROBES..MOST_PROBES => self.wanted_us + LEAST_US,
+            _ => self.wanted_us,
+        };
+        if median >= enough {
+            Probing::Use
+        } else if count >= MOST_PROBES || count >= FEW_PROBES && best < self.wanted_us {
+            Probing::Drop
+        } else {
+            Probing::Again
+        }
+    }
+
+    /// How much longer than predicted the probes took, on average.
+    pub fn late_us(&self, predicted_us: u32) -> Option<i32> {
+        let total_us: i32 = self.rtts_us.iter().sum();
+        total_us.checked_div(self.rtts_us.len() as i32).map(|mean_us| mean_us - clamp(predicted_us))
+    }
+}
+
+pub(crate) fn clamp(time_us: u32) -> i32 {
+    time_us.min(ENDLESS_US as u32) as i32
+}
+
+/// How much slower a round trip could have been, and still have proved.
+fn slack_us(terms: &Terms, timings: &Timings) -> i32 {
+    let under =
+        |limit_us, time_us: Option<u32>| time_us.map_or(-ENDLESS_US, |time_us| clamp(limit_us) - clamp(time_us));
+    let by_way = |way: &LegLimits| {
+        LEG_WORTH * under(way.entry_rtt_us, timings.entry_rtt_us).min(under(way.exit_rtt_us, timings.exit_rtt_us))
+    };
+    let once = terms.max_rtt_us().map_or(ENDLESS_US, |limit_us| under(limit_us, Some(timings.rtt_us)));
+    let twice = terms.leg_limits().map_or(ENDLESS_US, |ways| ways.iter().map(by_way).max().unwrap_or(-ENDLESS_US));
+    if timings.rtt_us < terms.least_rtt_us() { -ENDLESS_US } else { once.min(twice) }
+}
