@@ -1,50 +1,123 @@
-//! The embedded border sets.
+//! The embedded border sets: for each country, a quadtree of the grid cells that hold any of its land.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Mutex};
 
 use alibi_base::Hash;
 
-use crate::{AtLeast, Country, Point, Policy, Reason, Regions};
+use crate::regions::Extent;
+use crate::{AtLeast, Country, Disc, Point, Policy, Reason, Regions};
 
-/// One region for every country.
-pub struct Borders {}
+/// Every set ever released, newest first. Old receipts name theirs by hash, so none may be changed or dropped.
+static RELEASED: [LazyLock<Borders>; 1] = [LazyLock::new(|| Borders::load(include_bytes!("../borders/1.bin")))];
+
+const FORMAT_VERSION: u8 = 1;
+/// Tables of gaps are 2 KB each. When this many are remembered, all are forgotten.
+const MOST_REMEMBERED: usize = 32_768;
+
+/// Two bits for each quarter of a mixed cell. Zero is a quarter with no land.
+const FULL: u8 = 0b01;
+const MIXED: u8 = 0b10;
+const ALL_MIXED: u8 = 0b10_10_10_10;
+
+/// One region for every country: its territories, the land that it holds or claims, and 30 km around.
+pub struct Borders {
+    bytes: &'static [u8],
+    hash: Hash,
+    countries: Vec<Country>,
+    /// The mixed cells, breadth first. The first of them are the countries' roots.
+    cells: &'static [u8],
+    /// For each mixed cell, the index of its first mixed quarter.
+    first_quarter: Vec<u32>,
+    gaps: Mutex<HashMap<Point, Arc<[AtLeast]>>>,
+}
 
 impl Borders {
     /// The newest border set. It is loaded on first use.
     pub fn current() -> &'static Self {
-        todo!()
+        &RELEASED[0]
     }
 
     /// A border set that some release has shipped.
-    pub fn by_hash(_hash: &Hash) -> Option<&'static Self> {
-        todo!()
+    pub fn by_hash(hash: &Hash) -> Option<&'static Self> {
+        RELEASED.iter().map(|borders| &**borders).find(|borders| borders.hash == *hash)
     }
 
+    fn load(bytes: &'static [u8]) -> Self {
+        let [FORMAT_VERSION, low, high, rest @ ..] = bytes else {
+            panic!("an embedded border set has an unknown format")
+        };
+        let count = u16::from_le_bytes([*low, *high]);
+        let (codes, cells) = rest.split_at(2 * usize::from(count));
+        let countries = codes.as_chunks().0.iter().map(|&code| Country::from_letters(code).expect("a code")).collect();
+        let mut next = u32::from(count);
+        let mut first_quarter = Vec::with_capacity(cells.len());
+        for cell in cells {
+            first_quarter.push(next);
+            next += (cell & ALL_MIXED).count_ones();
+        }
+        assert_eq!(next as usize, cells.len(), "an embedded border set is cut short");
+        Self { bytes, hash: Hash::of_parts(&[bytes]), countries, cells, first_quarter, gaps: Mutex::default() }
+    }
+
+    /// The set's file, for bundles that must be whole.
+    pub fn bytes(&self) -> &[u8] {
+        self.bytes
+    }
+
+    /// The SHA-256 of the set's file.
     pub fn hash(&self) -> Hash {
-        todo!()
+        self.hash
     }
 
     /// Every country with a region, in order of code.
     pub fn countries(&self) -> &[Country] {
-        todo!()
+        &self.countries
     }
 
-    /// The countries whose regions hold a point.
-    pub fn countries_at(&self, _point: Point) -> Vec<Country> {
-        todo!()
+    /// The countries whose regions hold a point. Regions overlap, and a territory is also part of its sovereign.
+    pub fn countries_at(&self, point: Point) -> Vec<Country> {
+        let regions = self.countries.iter().zip(self.each_region());
+        regions.filter(|(_, region)| region.touches(Disc::from(point))).map(|(&country, _)| country).collect()
     }
 
     /// The way from a point to each of [`Self::countries`]. Recent places are remembered.
-    pub fn gaps(&self, _point: Point) -> Arc<[AtLeast]> {
-        todo!()
+    pub fn gaps(&self, point: Point) -> Arc<[AtLeast]> {
+        let remembered = || self.gaps.lock().expect("nothing panics under this lock");
+        if let Some(gaps) = remembered().get(&point) {
+            return gaps.clone();
+        }
+        let gaps: Arc<[AtLeast]> = self.each_region().map(|region| region.gap(point)).collect();
+        let mut remembered = remembered();
+        if remembered.len() >= MOST_REMEMBERED {
+            remembered.clear();
+        }
+        remembered.insert(point, gaps.clone());
+        gaps
     }
 
     /// What a policy forbids outright: its countries and its own areas.
-    pub fn regions(&self, _policy: &Policy) -> Result<Regions<'_>, Reason> {
-        todo!()
+    pub fn regions(&self, policy: &Policy) -> Result<Regions<'_>, Reason> {
+        let roots = policy.never.iter().map(|&country| Ok(self.index_of(country)? as u32));
+        Ok(Regions::new(self, roots.collect::<Result<_, _>>()?, &policy.areas))
+    }
+
+    fn each_region(&self) -> impl Iterator<Item = Regions<'_>> {
+        (0..self.countries.len() as u32).map(|root| Regions::new(self, vec![root], &[]))
     }
 
     pub(crate) fn index_of(&self, country: Country) -> Result<usize, Reason> {
-        self.countries().binary_search(&country).map_err(|_| Reason::UnknownCountry)
+        self.countries.binary_search(&country).map_err(|_| Reason::UnknownCountry)
+    }
+
+    /// What is in one quarter of a mixed cell, if anything.
+    pub(crate) fn quarter(&self, mixed: u32, quarter: usize) -> Option<Extent> {
+        let cell = self.cells[mixed as usize];
+        let mixed_before = (cell & ALL_MIXED & ((1 << (2 * quarter)) - 1)).count_ones();
+        match (cell >> (2 * quarter)) & 0b11 {
+            FULL => Some(Extent::Full),
+            MIXED => Some(Extent::Mixed(self.first_quarter[mixed as usize] + mixed_before)),
+            _ => None,
+        }
     }
 }

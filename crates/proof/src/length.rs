@@ -3,8 +3,6 @@
 use std::iter::Sum;
 use std::ops::{Add, Sub};
 
-use alibi_base::planted::{Fault, planted};
-
 use crate::{LEAST_MARGIN_PPM, MOST_MARGIN_PPM, Reason, SPEED_M_PER_S, sphere};
 
 /// Whole metres that a real length is never under.
@@ -20,11 +18,9 @@ impl AtLeast {
     /// The way to a set with nothing in it: longer than any signal travels in a time that can be written down.
     pub const ENDLESS: Self = Self(1 << 48);
 
-    /// Rounds down, after giving up a centimetre: far more than all the floating-point error behind an angle.
+    /// Gives up any floating-point error, then rounds down. A negative angle becomes zero.
     pub(crate) fn of_angle(radians: f64) -> Self {
-        const EQUATORIAL_RADIUS_M: f64 = 6_378_137.0;
-        let radius_m = if planted(Fault::RoundedUp) { EQUATORIAL_RADIUS_M } else { sphere::RADIUS_M };
-        Self((radians * radius_m - 0.01) as u64).min(Self::ENDLESS)
+        Self(((radians - sphere::ROUNDING) * sphere::RADIUS_M) as u64)
     }
 
     pub fn metres(self) -> u64 {

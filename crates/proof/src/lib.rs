@@ -5,6 +5,7 @@
 
 mod borders;
 mod country;
+mod grid;
 mod length;
 mod place;
 mod policy;

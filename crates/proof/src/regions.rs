@@ -1,25 +1,125 @@
-//! The shortest ways that touch a set of regions.
+//! The shortest ways that touch a set of regions, by best-first search down the grid.
+//!
+//! The queue always covers all the regions, and each entry's length is a lower bound for all that it covers. So the
+//! least entry is a lower bound for the whole set at every step, and searching on only tightens it.
 
+use std::cmp::{Ordering, Reverse};
+use std::collections::BinaryHeap;
+
+use crate::grid::Cell;
+use crate::sphere::{Cap, RADIUS_M};
 use crate::{AtLeast, Borders, Disc, Point};
 
-/// A set of forbidden regions.
+/// How far a country's region reaches beyond its cells. It allows for errors in the maps and for territorial seas.
+const SURROUND_M: f64 = 30_000.0;
+
+/// A set of forbidden regions. With nothing in it, every way to it is [`AtLeast::ENDLESS`].
 pub struct Regions<'a> {
-    _borders: &'a Borders,
+    borders: &'a Borders,
+    roots: Vec<u32>,
+    areas: Vec<Cap>,
 }
 
-impl Regions<'_> {
-    /// The whole way from one point to another that touches any of the regions.
-    pub fn detour(&self, _from: Point, _to: Point) -> AtLeast {
-        todo!()
+/// How much of a cell is forbidden.
+#[derive(Clone, Copy)]
+pub(crate) enum Extent {
+    Full,
+    /// What this mixed cell of the border set says.
+    Mixed(u32),
+    /// What lies in this one of the policy's own areas.
+    Area(u32),
+}
+
+struct Entry {
+    length: AtLeast,
+    cell: Cell,
+    extent: Extent,
+}
+
+impl<'a> Regions<'a> {
+    pub(crate) fn new(borders: &'a Borders, roots: Vec<u32>, areas: &[Disc]) -> Self {
+        // Projection shortens every way, so all of a disc falls within this cap.
+        let cap = |area: &Disc| Cap { centre: area.centre.direction(), radius: f64::from(area.radius_m) / RADIUS_M };
+        Self { borders, roots, areas: areas.iter().map(cap).collect() }
+    }
+
+    /// The whole way from one point to another that touches any of the regions. It is never under
+    /// [`Point::distance`], and for a set it is exactly the least of its members'.
+    pub fn detour(&self, from: Point, to: Point) -> AtLeast {
+        let (from, to) = (from.direction(), to.direction());
+        self.least(AtLeast::of_angle(from.angle(to)), None, |cap| cap.least_way_through(from, to))
     }
 
     /// The way from a point to the nearest of the regions: zero inside one.
-    pub fn gap(&self, _point: Point) -> AtLeast {
-        todo!()
+    pub fn gap(&self, point: Point) -> AtLeast {
+        self.gap_up_to(point, None)
     }
 
-    /// Whether some of the disc may lie in one of the regions.
-    pub fn touches(&self, _disc: Disc) -> bool {
-        todo!()
+    /// Whether some of the disc may lie in one of the regions. Much quicker than [`Self::gap`].
+    pub fn touches(&self, disc: Disc) -> bool {
+        let radius_m = disc.radius_m.into();
+        self.gap_up_to(disc.centre, Some(radius_m)).metres() <= radius_m
+    }
+
+    fn gap_up_to(&self, point: Point, enough_m: Option<u64>) -> AtLeast {
+        let from = point.direction();
+        self.least(AtLeast::ZERO, enough_m, |cap| from.angle(cap.centre) - cap.radius)
+    }
+
+    /// The least length over the regions, given one that holds everywhere and a way to bound it in a cap. The search
+    /// ends early once the answer is known to be over `enough_m`.
+    fn least(&self, floor: AtLeast, enough_m: Option<u64>, least_in: impl Fn(Cap) -> f64) -> AtLeast {
+        let tighten = |known: AtLeast, cap| known.max(AtLeast::of_angle(least_in(cap)));
+        let root = |length, extent| Entry { length, cell: Cell::ROOT, extent };
+        let mut queue = BinaryHeap::with_capacity(128);
+        queue.extend(self.roots.iter().map(|&index| root(floor, Extent::Mixed(index))));
+        queue.extend((0..).zip(&self.areas).map(|(index, &area)| root(tighten(floor, area), Extent::Area(index))));
+        while let Some(Entry { length, cell, extent }) = queue.pop() {
+            if cell.is_smallest() || enough_m.is_some_and(|enough_m| length.metres() > enough_m) {
+                return length;
+            }
+            for (quarter, cell) in cell.quarters().enumerate() {
+                if let Some((extent, cap)) = self.narrow(extent, quarter, cell) {
+                    queue.push(Entry { length: tighten(length, cap), cell, extent });
+                }
+            }
+        }
+        AtLeast::ENDLESS
+    }
+
+    /// What an extent has in one of its cell's quarters, if anything, and a cap around that.
+    fn narrow(&self, extent: Extent, quarter: usize, cell: Cell) -> Option<(Extent, Cap)> {
+        let extent = match extent {
+            Extent::Full => extent,
+            Extent::Mixed(index) => self.borders.quarter(index, quarter)?,
+            Extent::Area(index) => {
+                let cap = cell.cap();
+                return cap.may_meet(self.areas[index as usize]).then_some((extent, cap));
+            }
+        };
+        let Cap { centre, radius } = cell.cap();
+        Some((extent, Cap { centre, radius: radius + SURROUND_M / RADIUS_M }))
     }
 }
+
+/// The shortest comes first and, among equals, the smallest cell, so that a search ends soon where lengths are flat.
+impl Ord for Entry {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let rank = |entry: &Self| (Reverse(entry.length), entry.cell.level);
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Entry {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Entry {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Entry {}

@@ -7,6 +7,8 @@
 use std::f64::consts::{FRAC_PI_2, PI};
 
 pub const RADIUS_M: f64 = 6_345_000.0;
+/// Radians (6 mm) that exceed all the floating-point error behind any angle computed here, a hundred times over.
+pub const ROUNDING: f64 = 1e-9;
 /// (b/a)² of WGS84: the tangent of a geocentric latitude over that of the geodetic one.
 pub const AXES_SQUARED: f64 = 0.993_305_620_009_858_7;
 
@@ -19,24 +21,55 @@ impl Direction {
         Self([latitude.cos * longitude.cos, latitude.cos * longitude.sin, latitude.sin])
     }
 
-    pub fn dot(self, other: Self) -> f64 {
-        dot(self.0, other.0)
-    }
-
-    pub fn cross(self, Self([x, y, z]): Self) -> [f64; 3] {
-        let [a, b, c] = self.0;
-        [b * z - c * y, c * x - a * z, a * y - b * x]
-    }
-
     /// Radians between two directions, right to 1e-12 (6 µm) for neighbours and antipodes alike.
     pub fn angle(self, other: Self) -> f64 {
-        let normal = self.cross(other);
-        Angle { sin: dot(normal, normal).sqrt(), cos: self.dot(other) }.radians()
+        self.arc(other).0.radians()
+    }
+
+    /// The angle to another direction, and the normal of their plane, whose length is that angle's sine.
+    fn arc(self, other: Self) -> (Angle, [f64; 3]) {
+        let ([a, b, c], [x, y, z]) = (self.0, other.0);
+        let normal = [b * z - c * y, c * x - a * z, a * y - b * x];
+        (Angle { sin: dot(normal, normal).sqrt(), cos: dot(self.0, other.0) }, normal)
     }
 }
 
-pub fn dot(a: [f64; 3], b: [f64; 3]) -> f64 {
+fn dot(a: [f64; 3], b: [f64; 3]) -> f64 {
     a[0] * b[0] + a[1] * b[1] + a[2] * b[2]
+}
+
+/// All directions within some radians of one.
+#[derive(Debug, Clone, Copy)]
+pub struct Cap {
+    pub centre: Direction,
+    pub radius: f64,
+}
+
+impl Cap {
+    pub fn may_meet(self, other: Self) -> bool {
+        self.centre.angle(other.centre) <= self.radius + other.radius + ROUNDING
+    }
+
+    /// A lower bound, in radians, on the way from one direction to another through any point of the cap.
+    ///
+    /// Moving that point out from the centre shortens the way at a rate of 2 at most. The rate at the centre is the
+    /// length of the sum of the unit tangents toward the two ends, far less than 2 where a route only grazes the cap.
+    /// It can grow further out only as the sphere bends a distance `d` of over 90°: by `−cot d < 1/(π − d)` a radian.
+    pub fn least_way_through(self, from: Direction, to: Direction) -> f64 {
+        /// Nearer than this to an end or its antipode, a tangent is too inexact to use.
+        const LEAST_SINE: f64 = 1e-4;
+        let [(first, first_normal), (second, second_normal)] = [self.centre.arc(from), self.centre.arc(to)];
+        let lengths = [first.radians(), second.radians()];
+        let farthest = lengths[0].max(lengths[1]) + self.radius;
+        let mut rate = 2.0_f64;
+        if first.sin.min(second.sin) > LEAST_SINE && farthest < PI - LEAST_SINE {
+            // Each normal is its tangent turned a right angle about the centre, so their sums are equally long.
+            let sum = [0, 1, 2].map(|axis| first_normal[axis] * second.sin + second_normal[axis] * first.sin);
+            let mean_growth = if farthest > FRAC_PI_2 { self.radius / (PI - farthest) } else { 0.0 };
+            rate = rate.min(dot(sum, sum).sqrt() / (first.sin * second.sin) + mean_growth);
+        }
+        lengths[0] + lengths[1] - rate * self.radius
+    }
 }
 
 /// An angle, as its sine and cosine.

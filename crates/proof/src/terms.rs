@@ -52,7 +52,8 @@ impl Terms {
             let detour = detours.min().expect("there is a leg");
             // A packet can detour one way and come straight back, so the detour counts once.
             let other_way = if planted(Fault::DoubledDetour) { detour } else { straight };
-            Some(first_reaching(less_radii(detour + other_way)))
+            let too_slow_us = first_reaching(less_radii(detour + other_way));
+            Some(if planted(Fault::RoundedUp) { too_slow_us.next_multiple_of(5_000) } else { too_slow_us })
         } else {
             None
         };
