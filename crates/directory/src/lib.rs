@@ -1,1 +1,21 @@
-//! Alibi's directory crate.
+//! The directory: a Raft group that keeps the roster, takes registrations and publishes signed snapshots.
+//!
+//! [`run`] is a replica. Other nodes keep up through a [`Follower`], and the operator makes changes through
+//! an [`Admin`]. Timing the relays is left to the surveyors, who report only what should be dropped.
+
+mod admin;
+mod calls;
+mod follower;
+mod history;
+mod listing;
+mod node;
+mod registry;
+mod state;
+mod view;
+
+pub use admin::Admin;
+pub use alibi_replica::GroupError as Error;
+pub use follower::{Follower, Read, Update};
+pub use listing::{Fault, Finding};
+pub use node::{Config, create, run};
+pub use view::View;

@@ -1,1 +1,12 @@
-//! Alibi's protocol crate.
+//! What a client and its endpoint say to each other inside a circuit, encoded with `alibi_base::codec`.
+//!
+//! Cells, timing and resends are the onion crate's. Control messages may be lost, so whoever asks asks again.
+
+mod control;
+mod hello;
+mod invitation;
+pub mod service;
+
+pub use control::{Claims, Down, Lease, LeaseRequest, Up};
+pub use hello::{Dismissal, Hello, Redemption};
+pub use invitation::{Bureau, Contacts, Invitation};

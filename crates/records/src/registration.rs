@@ -156,13 +156,25 @@ pub struct Registrar {
     /// When the latest standing came; `None` while a registration is under way.
     settled: Option<Stamp>,
     standing: Option<Standing>,
+    /// Whether this attempt still waits for its first ticket.
+    asking: bool,
 }
 
 impl Registrar {
     pub fn new(network: &Network, identity: Identity, descriptor: Descriptor) -> Self {
         let registries = network.directory.iter().map(|replica| replica.registry).collect();
         let (nonce, due) = (rand::random(), Stamp::default());
-        Self { identity, descriptor, registries, nonce, due, retry: FIRST_RETRY, settled: None, standing: None }
+        Self {
+            identity,
+            descriptor,
+            registries,
+            nonce,
+            due,
+            retry: FIRST_RETRY,
+            settled: None,
+            standing: None,
+            asking: false,
+        }
     }
 
     /// When to call [`Self::poll`].
@@ -174,12 +186,12 @@ impl Registrar {
         self.standing
     }
 
-    /// The datagrams that are due. Every replica is asked, and the leader answers.
+    /// The datagrams that are due. Every replica is asked, and the first to answer gets the registration.
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Vec<u8>)> {
         if now < self.due {
             return Vec::new();
         }
-        self.settled = None;
+        (self.settled, self.asking) = (None, true);
         self.due = now + jittered(self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
         let ask = Request { nonce: self.nonce, registration: None }.encode();
@@ -194,7 +206,8 @@ impl Registrar {
     /// Takes a registry's datagram, and returns any to send back to it.
     pub fn handle(&mut self, bytes: &[u8], now: Stamp) -> Option<Vec<u8>> {
         match codec::decode(bytes).ok()? {
-            Answer::Ticket { nonce, ticket } if nonce == self.nonce => {
+            Answer::Ticket { nonce, ticket } if nonce == self.nonce && self.asking => {
+                self.asking = false;
                 let registration = Registration::new(&self.identity, self.descriptor.clone(), ticket);
                 Some(Request { nonce, registration: Some(registration) }.encode())
             }

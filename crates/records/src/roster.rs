@@ -51,7 +51,8 @@ pub enum Role {
 }
 
 impl Role {
-    fn is_node(&self) -> bool {
+    /// Whether it is the role of one of the cooperative's processes, rather than of a person.
+    pub fn is_node(&self) -> bool {
         matches!(self, Self::Landmark { .. } | Self::Endpoint { .. } | Self::Planner { .. } | Self::Log { .. })
     }
 }

@@ -1,0 +1,84 @@
+//! What a directory replica can be asked. Every call may be repeated safely.
+
+use std::sync::Arc;
+
+use alibi_base::PublicKey;
+use alibi_records::registration::Standing;
+use alibi_records::roster::Member;
+use alibi_records::snapshot::{Anchors, Delta, SignedHead};
+use alibi_replica::Unavailable;
+use alibi_rpc::Call;
+use serde::{Deserialize, Serialize};
+
+use crate::listing::Application;
+use crate::view::Event;
+use crate::{Finding, View};
+
+macro_rules! call {
+    ($call:ty, $name:literal, $reply:ty, $max_request:expr) => {
+        impl Call for $call {
+            const NAME: &'static str = $name;
+            const MAX_REQUEST: usize = $max_request;
+            const MAX_REPLY: usize = 128 << 20;
+            type Reply = Result<$reply, Unavailable>;
+        }
+    };
+}
+
+/// What has happened since a position, as of a quorum-confirmed read that begins after the call arrives.
+#[derive(Serialize, Deserialize)]
+pub struct Follow {
+    pub after: u64,
+    /// Whether to wait a moment first if nothing has.
+    pub wait: bool,
+}
+call!(Follow, "directory.follow", Feed, 64);
+
+#[derive(Serialize, Deserialize)]
+pub enum Feed {
+    /// Everything that follows the position asked for.
+    Events(Vec<Event>),
+    /// For a follower that is too far behind, or ahead.
+    Whole(Box<View>),
+}
+
+/// An old snapshot's head and anchors; `None` if there is none of that number yet.
+#[derive(Serialize, Deserialize)]
+pub struct GetSnapshot(pub u64);
+call!(GetSnapshot, "directory.snapshot", Option<(SignedHead, Arc<Anchors>)>, 64);
+
+/// Some consecutive deltas from this number on, with which an auditor can rebuild every snapshot.
+#[derive(Serialize, Deserialize)]
+pub struct GetDeltas(pub u64);
+call!(GetDeltas, "directory.deltas", Vec<Delta>, 64);
+
+/// From another replica, which checked them.
+#[derive(Serialize, Deserialize)]
+pub struct Register(pub Vec<Application>);
+call!(Register, "directory.register", Vec<Option<Standing>>, 1 << 20);
+
+/// From a surveyor.
+#[derive(Serialize, Deserialize)]
+pub struct Report(pub Vec<Finding>);
+call!(Report, "directory.report", (), 4 << 20);
+
+/// From an endpoint, which checked that the client holds both keys.
+#[derive(Serialize, Deserialize)]
+pub struct Redeem {
+    pub invitation: PublicKey,
+    pub client: PublicKey,
+}
+call!(Redeem, "directory.redeem", bool, 128);
+
+/// From the operator.
+#[derive(Serialize, Deserialize)]
+pub struct ChangeRoster {
+    pub enrolled: Vec<Member>,
+    pub removed: Vec<PublicKey>,
+}
+call!(ChangeRoster, "directory.roster", (), 4 << 20);
+
+/// From the operator: every registered node's standing.
+#[derive(Serialize, Deserialize)]
+pub struct GetStandings;
+call!(GetStandings, "directory.standings", Vec<(PublicKey, Standing)>, 0);

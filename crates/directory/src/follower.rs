@@ -1,0 +1,196 @@
+//! A node's or editor's copy of the directory, kept fresh in the background.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_net::clock;
+use alibi_records::Network;
+use alibi_records::snapshot::{Anchors, Delta, SignedHead};
+use alibi_replica::{Group, Unavailable};
+use alibi_rpc::Node;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tokio::sync::{broadcast, watch};
+
+use crate::calls::{Feed, Follow, GetDeltas, GetSnapshot, Redeem, Report};
+use crate::view::Event;
+use crate::{Error, Finding, View};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(200);
+const REMEMBERED_SNAPSHOTS: usize = 4096;
+const WAITING_UPDATES: usize = 1024;
+
+/// Clones share one copy, which never moves backwards. It stops following when the last is dropped.
+#[derive(Clone)]
+pub struct Follower(Arc<Shared>);
+
+/// How the view changed. It may already have changed again. A receiver that lagged should act as on `Reset`.
+#[derive(Debug, Clone)]
+pub enum Update {
+    Reset,
+    Roster,
+    Snapshot(Arc<Delta>),
+}
+
+/// A quorum-confirmed read: the view is at least as new as the directory was at this moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Read {
+    pub begun: Stamp,
+}
+
+struct Shared {
+    group: Group,
+    view: RwLock<View>,
+    read: watch::Sender<Option<Read>>,
+    updates: broadcast::Sender<Update>,
+    snapshots: Mutex<BTreeMap<u64, (SignedHead, Arc<Anchors>)>>,
+    /// Lets callers of `refresh` share a read.
+    refreshing: tokio::sync::Mutex<()>,
+}
+
+impl Follower {
+    /// Starts following, inside a tokio runtime.
+    pub fn start(node: &Node, network: &Network) -> Self {
+        let follower = Self(Arc::new(Shared {
+            group: Group::new(node, &network.directory_peers()),
+            view: RwLock::default(),
+            read: watch::Sender::new(None),
+            updates: broadcast::Sender::new(WAITING_UPDATES),
+            snapshots: Mutex::default(),
+            refreshing: tokio::sync::Mutex::default(),
+        }));
+        tokio::spawn(follow(Arc::downgrade(&follower.0)));
+        follower
+    }
+
+    /// Hold it briefly: updates wait for it.
+    pub fn view(&self) -> RwLockReadGuard<'_, View> {
+        self.0.view.read_recursive()
+    }
+
+    /// The newest read. Take it before the view, which is then sure to be as new.
+    pub fn last_read(&self) -> Option<Read> {
+        *self.0.read.borrow()
+    }
+
+    /// Waits for the first read.
+    pub async fn ready(&self) {
+        drop(self.0.read.subscribe().wait_for(Option::is_some).await);
+    }
+
+    pub fn subscribe(&self) -> broadcast::Receiver<Update> {
+        self.0.updates.subscribe()
+    }
+
+    /// Brings the view up to a read that begins after this call does.
+    pub async fn refresh(&self) -> Result<(), Error> {
+        let asked = Read { begun: clock::now() };
+        let refreshed = async {
+            let _turn = self.0.refreshing.lock().await;
+            if self.last_read() > Some(asked) { Ok(()) } else { self.0.catch_up(false).await }
+        };
+        tokio::time::timeout(TIMEOUT, refreshed).await.unwrap_or(Err(alibi_rpc::Error::TimedOut.into()))
+    }
+
+    /// Any snapshot's head and anchors, or `None` if the directory has published none of that number.
+    pub async fn snapshot(&self, number: u64) -> Result<Option<(SignedHead, Arc<Anchors>)>, Error> {
+        if let Some(known) = self.known_snapshot(number) {
+            return Ok(Some(known));
+        }
+        let fetched = self.0.group.call_any(&GetSnapshot(number), TIMEOUT).await?;
+        Ok(fetched.map(|(head, anchors)| self.0.remember(head, anchors)))
+    }
+
+    /// The same, if it needs no call.
+    pub fn known_snapshot(&self, number: u64) -> Option<(SignedHead, Arc<Anchors>)> {
+        self.0.snapshots.lock().get(&number).cloned()
+    }
+
+    /// Some consecutive deltas from this number on; none past the newest.
+    pub async fn deltas(&self, first: u64) -> Result<Vec<Delta>, Error> {
+        self.0.group.call_any(&GetDeltas(first), TIMEOUT).await
+    }
+
+    /// For surveyors: has these nodes dropped.
+    pub async fn report(&self, findings: Vec<Finding>) -> Result<(), Error> {
+        self.0.group.call(&Report(findings), TIMEOUT).await
+    }
+
+    /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.
+    pub async fn redeem(&self, invitation: PublicKey, client: PublicKey) -> Result<bool, Error> {
+        let enrolled = self.0.group.call(&Redeem { invitation, client }, TIMEOUT).await?;
+        self.refresh().await.map(|()| enrolled)
+    }
+}
+
+async fn follow(shared: Weak<Shared>) {
+    let mut failing = false;
+    while let Some(shared) = shared.upgrade() {
+        let known = shared.read.borrow().is_some();
+        let outcome = shared.catch_up(known).await;
+        if let Err(error) = &outcome {
+            if !failing {
+                tracing::warn!(%error, "cannot read the directory");
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+        failing = outcome.is_err();
+    }
+}
+
+impl Shared {
+    async fn catch_up(&self, wait: bool) -> Result<(), Error> {
+        let (read, after) = (Read { begun: clock::now() }, self.view.read().position);
+        let feed = self.group.call_any(&Follow { after, wait }, TIMEOUT).await?;
+        self.take(after, feed)?;
+        self.read.send_modify(|newest| *newest = Some(read).max(*newest));
+        Ok(())
+    }
+
+    /// Another call may have brought some of the feed already.
+    fn take(&self, after: u64, feed: Feed) -> Result<(), Unavailable> {
+        let mut view = self.view.write();
+        match feed {
+            Feed::Whole(whole) if whole.position < after => {
+                tracing::error!(offered = whole.position, seen = after, "the directory went backwards; refusing it");
+                return Err(Unavailable::CatchingUp);
+            }
+            Feed::Whole(whole) if whole.position <= view.position => {}
+            Feed::Whole(whole) => {
+                *view = *whole;
+                self.announce(&view, Update::Reset);
+            }
+            Feed::Events(events) => {
+                for event in events.into_iter().skip((view.position - after) as usize) {
+                    view.apply(&event);
+                    match event {
+                        Event::Roster { .. } => self.announce(&view, Update::Roster),
+                        Event::Snapshot(delta) => self.announce(&view, Update::Snapshot(delta)),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn announce(&self, view: &View, update: Update) {
+        if let Some(head) = view.head {
+            self.remember(head, view.anchors.clone());
+        }
+        drop(self.updates.send(update));
+    }
+
+    fn remember(&self, head: SignedHead, anchors: Arc<Anchors>) -> (SignedHead, Arc<Anchors>) {
+        let mut snapshots = self.snapshots.lock();
+        if snapshots.len() >= REMEMBERED_SNAPSHOTS {
+            snapshots.pop_first();
+        }
+        // Neighbours nearly always have the same anchors, and can share one copy.
+        let before = snapshots.range(..head.head.number).next_back().map(|(_, (_, anchors))| anchors);
+        let anchors = before.filter(|before| before.root() == anchors.root()).cloned().unwrap_or(anchors);
+        snapshots.insert(head.head.number, (head, anchors.clone()));
+        (head, anchors)
+    }
+}

@@ -1,0 +1,71 @@
+//! Every snapshot ever published, in three append-only files, so that memory does not grow with them.
+
+use std::io;
+
+use alibi_base::codec;
+use alibi_records::snapshot::{Anchors, Delta, SignedHead};
+use alibi_replica::Files;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// One [`Row`] for each snapshot, padded to [`ROW_BYTES`].
+const ROWS: &str = "heads-1";
+const DELTAS: &str = "deltas-1";
+/// The whole list of anchors, each time that it changed.
+const ANCHORS: &str = "anchors-1";
+const ROW_BYTES: usize = 256;
+
+#[derive(Clone)]
+pub struct History(pub Files);
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    head: SignedHead,
+    delta: Span,
+    anchors: Span,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Span {
+    offset: u64,
+    len: usize,
+}
+
+impl History {
+    /// Adds the next snapshot, whose anchors these are.
+    pub fn append(&self, delta: &Delta, anchors: &Anchors) -> io::Result<()> {
+        let previous = (delta.head.head.number > 1).then(|| self.row(delta.head.head.number - 1)).transpose()?;
+        let anchors = match previous {
+            Some(row) if row.head.head.anchors_root == anchors.root() => row.anchors,
+            _ => self.write(ANCHORS, anchors),
+        };
+        let mut row = codec::encode(&Row { head: delta.head, delta: self.write(DELTAS, delta), anchors });
+        row.resize(ROW_BYTES, 0);
+        self.0.append(ROWS, &row);
+        Ok(())
+    }
+
+    /// `number` must be from 1 to the newest.
+    pub fn snapshot(&self, number: u64) -> io::Result<(SignedHead, Anchors)> {
+        let row = self.row(number)?;
+        Ok((row.head, self.read(ANCHORS, row.anchors)?))
+    }
+
+    pub fn delta(&self, number: u64) -> io::Result<Delta> {
+        self.read(DELTAS, self.row(number)?.delta)
+    }
+
+    fn row(&self, number: u64) -> io::Result<Row> {
+        self.read(ROWS, Span { offset: (number - 1) * ROW_BYTES as u64, len: ROW_BYTES })
+    }
+
+    fn write(&self, file: &str, value: &impl Serialize) -> Span {
+        let bytes = codec::encode(value);
+        Span { offset: self.0.append(file, &bytes), len: bytes.len() }
+    }
+
+    fn read<T: DeserializeOwned>(&self, file: &str, span: Span) -> io::Result<T> {
+        let bytes = self.0.read(file, span.offset, span.len)?;
+        codec::decode_prefix(&bytes).map(|(value, _)| value).map_err(io::Error::other)
+    }
+}

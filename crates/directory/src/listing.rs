@@ -1,0 +1,209 @@
+//! Who has registered, and which of them the next snapshot lists.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+
+use alibi_base::{Hash, Identity, PublicKey};
+use alibi_records::merkle;
+use alibi_records::registration::{Descriptor, Standing};
+use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::snapshot::{CircuitKey, Delta, Entry, Head, Kind};
+use serde::{Deserialize, Serialize};
+
+use crate::View;
+
+/// Anyone may register, so the table is bounded, and one machine cannot fill it.
+const MAX_VOLUNTEERS: usize = 200_000;
+const MAX_VOLUNTEERS_AT_AN_ADDRESS: u32 = 64;
+
+/// A surveyor's word that one run of a node should be dropped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    pub key: PublicKey,
+    /// Ties the finding to one start of the node, so that a late one cannot drop its successor.
+    pub circuit_key: CircuitKey,
+    pub fault: Fault,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    Silent,
+    Contradicted,
+}
+
+/// A registration whose ticket and signatures the leader has checked.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    pub key: PublicKey,
+    pub ip: IpAddr,
+    pub descriptor: Descriptor,
+    pub ticket_position: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Record {
+    ip: IpAddr,
+    descriptor: Descriptor,
+    fault: Option<Fault>,
+    /// The listing's position after this record last changed. An older ticket cannot change it.
+    changed_at: u64,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Listing {
+    /// Counts changes. Tickets carry it.
+    position: u64,
+    records: BTreeMap<PublicKey, Record>,
+    /// Records that are not silent, by address.
+    crowding: BTreeMap<IpAddr, u32>,
+}
+
+impl Listing {
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// The standing of a node whose application would change nothing.
+    pub fn settled(&self, application: &Application, roster: &Roster) -> Option<Standing> {
+        let record = self.records.get(&application.key)?;
+        let same = (record.ip, &record.descriptor) == (application.ip, &application.descriptor);
+        (same && record.fault != Some(Fault::Silent)).then(|| record.standing(&application.key, roster))
+    }
+
+    /// `None` if the ticket is older than what is on record, and the node must ask again.
+    pub fn register(&mut self, application: Application, roster: &Roster) -> Option<Standing> {
+        if let Some(standing) = self.settled(&application, roster) {
+            return Some(standing);
+        }
+        let Application { key, ip, descriptor, ticket_position } = application;
+        let old = self.records.get(&key);
+        if old.is_some_and(|old| ticket_position < old.changed_at) {
+            return None;
+        }
+        // A volunteer answers a contradiction by naming another place; an anchor, only by a new survey.
+        let contradicted = old.is_some_and(|old| {
+            old.fault == Some(Fault::Contradicted)
+                && (roster.is_node(&key) || old.descriptor.claimed == descriptor.claimed)
+        });
+        let counted = old.is_some_and(|old| old.ip == ip && old.fault != Some(Fault::Silent));
+        if !counted && !roster.is_node(&key) && !self.make_room(ip) {
+            return Some(Standing::Full);
+        }
+        let record = Record { ip, descriptor, fault: contradicted.then_some(Fault::Contradicted), changed_at: 0 };
+        let standing = record.standing(&key, roster);
+        self.replace(key, Some(record));
+        Some(standing)
+    }
+
+    fn make_room(&mut self, ip: IpAddr) -> bool {
+        if self.records.len() >= MAX_VOLUNTEERS {
+            self.records.retain(|_, record| record.fault != Some(Fault::Silent));
+        }
+        self.records.len() < MAX_VOLUNTEERS && self.crowding.get(&ip).is_none_or(|n| *n < MAX_VOLUNTEERS_AT_AN_ADDRESS)
+    }
+
+    pub fn note(&mut self, finding: Finding) {
+        let Some(record) = self.records.get(&finding.key) else { return };
+        let news =
+            record.fault.is_none() || (record.fault, finding.fault) == (Some(Fault::Silent), Fault::Contradicted);
+        if news && record.descriptor.circuit_key == finding.circuit_key {
+            self.replace(finding.key, Some(Record { fault: Some(finding.fault), ..record.clone() }));
+        }
+    }
+
+    /// Enrolling an anchor is the operator's word that it was surveyed, which lifts a suspension.
+    pub fn enrolled(&mut self, member: &Member) {
+        self.position += 1;
+        if let Some(record) = self.records.get_mut(&member.key).filter(|_| member.role.is_node()) {
+            record.fault.take_if(|fault| *fault == Fault::Contradicted);
+        }
+    }
+
+    /// A removed endpoint must not live on as a volunteer relay.
+    pub fn forget(&mut self, key: PublicKey) {
+        self.replace(key, None);
+    }
+
+    fn replace(&mut self, key: PublicKey, new: Option<Record>) {
+        self.position += 1;
+        if let Some(old) = self.records.remove(&key).filter(|old| old.fault != Some(Fault::Silent)) {
+            match self.crowding.get_mut(&old.ip) {
+                Some(count) if *count > 1 => *count -= 1,
+                _ => drop(self.crowding.remove(&old.ip)),
+            }
+        }
+        if let Some(new) = new {
+            if new.fault != Some(Fault::Silent) {
+                *self.crowding.entry(new.ip).or_default() += 1;
+            }
+            self.records.insert(key, Record { changed_at: self.position, ..new });
+        }
+    }
+
+    pub fn standings<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = (PublicKey, Standing)> + 'a {
+        self.records.iter().map(|(key, record)| (*key, record.standing(key, roster)))
+    }
+
+    /// The snapshot that should follow the view's, unless it would list the same.
+    pub fn next_snapshot(&self, view: &View, signing_key: &Identity) -> Option<Delta> {
+        let wanted: BTreeMap<PublicKey, Entry> = self
+            .records
+            .iter()
+            .filter_map(|(key, record)| Some((*key, record.entry(key, &view.roster).ok()?)))
+            .collect();
+        let listed: Vec<Entry> = wanted.values().filter(|e| view.entries.get(&e.key) != Some(e)).cloned().collect();
+        let dropped: Vec<PublicKey> = view.entries.keys().filter(|key| !wanted.contains_key(key)).copied().collect();
+        if listed.is_empty() && dropped.is_empty() {
+            return None;
+        }
+        let leaves = |anchor: bool| -> Vec<Hash> {
+            wanted.values().filter(|entry| entry.is_anchor() == anchor).map(Entry::leaf).collect()
+        };
+        let anchors = leaves(true);
+        let head = Head {
+            number: view.number() + 1,
+            previous: view.head.map_or(Hash::ZERO, |signed| signed.head.hash()),
+            anchors_root: merkle::root(&anchors),
+            anchor_count: anchors.len() as u32,
+            relays_root: merkle::root(&leaves(false)),
+        };
+        Some(Delta { head: head.sign(signing_key), listed, dropped })
+    }
+}
+
+impl Record {
+    fn standing(&self, key: &PublicKey, roster: &Roster) -> Standing {
+        match self.entry(key, roster).map(|entry| entry.kind) {
+            Ok(Kind::Volunteer { .. }) => Standing::Volunteer,
+            Ok(Kind::Landmark { .. }) => Standing::Landmark,
+            Ok(Kind::Endpoint { .. }) => Standing::Endpoint,
+            Err(standing) => standing,
+        }
+    }
+
+    /// Its entry, or why it has none.
+    fn entry(&self, key: &PublicKey, roster: &Roster) -> Result<Entry, Standing> {
+        let Descriptor { port, circuit_key, claimed, capacity, endorsement } = self.descriptor;
+        if [key, &endorsement.operator].iter().any(|key| roster.role(key) == Some(&Role::Banned)) {
+            return Err(Standing::Banned);
+        }
+        match self.fault {
+            Some(Fault::Silent) => return Err(Standing::Silent),
+            Some(Fault::Contradicted) => return Err(Standing::Contradicted),
+            None => {}
+        }
+        let kind = match roster.get(key) {
+            Some(Member { role: Role::Landmark { surveyed }, .. }) => Kind::Landmark { surveyed: *surveyed },
+            Some(Member { role: Role::Endpoint { surveyed }, name, .. }) => {
+                Kind::Endpoint { name: name.clone(), surveyed: *surveyed }
+            }
+            _ => Kind::Volunteer { claimed },
+        };
+        let address = SocketAddr::new(self.ip, port);
+        let entry = Entry { key: *key, address, circuit_key, operator: endorsement.operator, capacity, kind };
+        match entry.surveyed() {
+            Some(disc) if disc.centre.distance(claimed).metres() > disc.radius_m.into() => Err(Standing::NeedsSurvey),
+            _ => Ok(entry),
+        }
+    }
+}

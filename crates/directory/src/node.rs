@@ -1,0 +1,176 @@
+//! A directory replica's process: who may ask what, and the leader's publishing.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{BadInput, Home, Identity, PublicKey};
+use alibi_records::Network;
+use alibi_records::roster::Role;
+use alibi_replica::{Options, Replica, Unavailable};
+use alibi_rpc::{Call, Node};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::{ChangeRoster, Feed, Follow, GetDeltas, GetSnapshot, GetStandings, Redeem, Register, Report};
+use crate::history::History;
+use crate::registry;
+use crate::state::{Command, State};
+
+/// The least time between snapshots.
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a follower's call waits for news. Its lease is renewed this often.
+const FOLLOW_WAIT: Duration = Duration::from_secs(1);
+const DELTAS_A_CALL: u64 = 256;
+
+/// A replica's `node.toml`. Its addresses are in `network.toml`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {}
+
+/// Formats this replica as a founding member of a new directory.
+pub fn create(home: &Home) -> anyhow::Result<()> {
+    Ok(alibi_replica::create(&home.data(), &Network::of(home)?.directory_peers())?)
+}
+
+/// Runs a replica until the process ends.
+pub fn run(home: &Home) -> anyhow::Result<()> {
+    let (Config {}, network) = (home.config()?, Network::of(home)?);
+    let (identity, signing_key) = (home.identity()?, home.signing_key()?);
+    let own = network.directory.iter().find(|replica| replica.key == identity.public());
+    let own = *own.ok_or(BadInput::new("network.toml does not list this replica's key under `directory`"))?;
+    if !network.snapshot_keys.contains(&signing_key.public()) {
+        return Err(BadInput::new("network.toml does not list signing.key under `snapshot_keys`").into());
+    }
+    let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
+    tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(async {
+        let node = Node::bind(&identity, own.address)?;
+        let options = Options { data: home.data(), members: network.directory_peers(), operator };
+        let replica = Replica::<State>::start(&node, options, ()).await?;
+        registry::start(own.registry, &signing_key, &node, &network, replica.clone())?;
+        Server { node, replica: replica.clone(), network: Arc::new(network) }.serve_all();
+        tracing::info!(address = %own.address, "directory replica started");
+        publish(&replica, &signing_key).await
+    })
+}
+
+/// While this replica leads, signs a snapshot whenever the list should change.
+async fn publish(replica: &Replica<State>, signing_key: &Identity) -> ! {
+    let mut published_for = None;
+    loop {
+        tokio::time::sleep(PUBLISH_INTERVAL).await;
+        let Ok(term) = replica.leading() else { continue };
+        let next = replica.local(|state| {
+            let now = Some((term, state.listing.position(), state.view.position));
+            (now, (now != published_for).then(|| state.listing.next_snapshot(&state.view, signing_key)).flatten())
+        });
+        match next {
+            // If the proposal fails, the next turn makes it again.
+            Ok((_, Some(delta))) => drop(replica.propose(&Command::Publish(Box::new(delta))).await),
+            Ok((now, None)) => published_for = now,
+            Err(_) => {}
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Server {
+    node: Node,
+    replica: Replica<State>,
+    network: Arc<Network>,
+}
+
+/// Whom a call is for. The operator may make any.
+#[derive(Clone, Copy)]
+enum Callers {
+    Operator,
+    Replicas,
+    Endpoints,
+    Surveyors,
+    /// Those who must know which reporters and editors are enrolled.
+    Gatekeepers,
+    NodesAndEditors,
+}
+
+impl Server {
+    fn allows(&self, callers: Callers, key: &PublicKey) -> bool {
+        let role = || self.replica.local(|state| state.view.roster.role(key).cloned()).ok().flatten();
+        self.network.operator_keys.contains(key)
+            || match callers {
+                Callers::Operator => false,
+                Callers::Replicas => self.network.directory.iter().any(|replica| replica.key == *key),
+                Callers::Endpoints => matches!(role(), Some(Role::Endpoint { .. })),
+                Callers::Surveyors => {
+                    matches!(role(), Some(Role::Endpoint { .. } | Role::Landmark { .. } | Role::Planner { .. }))
+                }
+                Callers::Gatekeepers => matches!(role(), Some(Role::Endpoint { .. } | Role::Log { .. })),
+                Callers::NodesAndEditors => {
+                    role().is_some_and(|role| role.is_node() || matches!(role, Role::Editor { .. }))
+                }
+            }
+    }
+
+    fn serve<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
+        &self,
+        callers: Callers,
+        handler: impl Fn(Self, PublicKey, C) -> F + Send + Sync + 'static,
+    ) {
+        let (gate, server) = (self.clone(), self.clone());
+        self.node.serve(move |key| gate.allows(callers, key), move |key, call| handler(server.clone(), key, call));
+    }
+
+    fn serve_all(&self) {
+        self.serve(Callers::NodesAndEditors, Self::follow);
+        self.serve(Callers::NodesAndEditors, |server, _, GetSnapshot(number)| async move {
+            server
+                .read_history(move |history, newest| {
+                    let snapshot = (1..=newest).contains(&number).then(|| history.snapshot(number)).transpose()?;
+                    Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))
+                })
+                .await
+        });
+        self.serve(Callers::NodesAndEditors, |server, _, GetDeltas(first)| async move {
+            server
+                .read_history(move |history, newest| {
+                    (first.max(1)..=newest).take(DELTAS_A_CALL as usize).map(|number| history.delta(number)).collect()
+                })
+                .await
+        });
+        self.serve(Callers::Replicas, |server, _, Register(all)| server.replica.propose(&Command::Register(all)));
+        self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
+            server.replica.propose(&Command::Report(findings)).await.map(drop)
+        });
+        self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
+            server.replica.propose(&Command::Redeem { invitation, client }).await?;
+            server.replica.local(|state| state.view.roster.is_client(&client))
+        });
+        self.serve(Callers::Operator, |server, _, ChangeRoster { enrolled, removed }| async move {
+            server.replica.propose(&Command::Roster { enrolled, removed }).await.map(drop)
+        });
+        self.serve(Callers::Operator, |server, _, GetStandings| async move {
+            server.replica.read(|state| state.listing.standings(&state.view.roster).collect()).await
+        });
+    }
+
+    async fn follow(self, caller: PublicKey, Follow { after, wait }: Follow) -> Result<Feed, Unavailable> {
+        if wait {
+            let mut applied = self.replica.applied();
+            let news = async {
+                while self.replica.local(|state| state.view.position) == Ok(after) && applied.changed().await.is_ok() {}
+            };
+            drop(tokio::time::timeout(FOLLOW_WAIT, news).await);
+        }
+        let with_people = self.allows(Callers::Gatekeepers, &caller);
+        self.replica.read(|state| state.feed(after, with_people)).await
+    }
+
+    /// Gives `read` the files and the newest snapshot's number.
+    async fn read_history<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&History, u64) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let (history, newest) = self.replica.read(|state| (state.history.clone(), state.view.number())).await?;
+        let read =
+            tokio::task::spawn_blocking(move || read(&history, newest)).await.map_err(io::Error::other).flatten();
+        read.inspect_err(|error| tracing::warn!(%error, "cannot read old snapshots")).or(Err(Unavailable::CatchingUp))
+    }
+}

@@ -1,0 +1,112 @@
+//! The UDP port at which relays and endpoints register.
+//!
+//! A stranger's datagram costs one HMAC and gets a shorter answer. Signatures are checked only once a ticket shows
+//! that the sender receives at its address.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, Identity, codec};
+use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_records::Network;
+use alibi_records::registration::{Answer, Request, Ticket};
+use alibi_replica::{Group, Replica};
+use alibi_rpc::Node;
+use aws_lc_rs::{constant_time, hmac};
+use tokio::sync::mpsc;
+
+use crate::calls::Register;
+use crate::listing::Application;
+use crate::state::State;
+
+/// Applications beyond this are dropped, and their senders try again.
+const MAX_WAITING: usize = 8192;
+const BATCH: usize = 2048;
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+
+struct Waiting {
+    from: SocketAddr,
+    nonce: u64,
+    application: Application,
+}
+
+struct Registry {
+    seal_key: hmac::Key,
+    replica: Replica<State>,
+    waiting: mpsc::Sender<Waiting>,
+}
+
+/// Starts a thread that reads the port, and a task that passes applications to the leader.
+pub fn start(
+    address: SocketAddr,
+    signing_key: &Identity,
+    node: &Node,
+    network: &Network,
+    replica: Replica<State>,
+) -> io::Result<()> {
+    let socket = Arc::new(Socket::bind(address)?);
+    let (waiting, queue) = mpsc::channel(MAX_WAITING);
+    tokio::spawn(commit(queue, Group::new(node, &network.directory_peers()), socket.clone()));
+    let seal_key = hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0);
+    let registry = Registry { seal_key, replica, waiting };
+    std::thread::Builder::new().name("registry".into()).spawn(move || {
+        let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+        loop {
+            socket.receive(&mut inbox, None).expect("a bound socket can be read");
+            for datagram in inbox.datagrams() {
+                if let Some(answer) =
+                    Request::decode(datagram.bytes).and_then(|ask| registry.answer(datagram.peer, ask))
+                {
+                    outbox.push(datagram.peer, None, 0, &codec::encode(&answer));
+                }
+            }
+            socket.send(&mut outbox);
+        }
+    })?;
+    Ok(())
+}
+
+impl Registry {
+    fn ticket(&self, ip: IpAddr, position: u64) -> Ticket {
+        let tag = hmac::sign(&self.seal_key, &codec::encode(&(ip, position)));
+        Ticket { position, seal: *tag.as_ref().first_chunk().expect("an HMAC is longer") }
+    }
+
+    /// The answer, if there is one at once.
+    fn answer(&self, from: SocketAddr, Request { nonce, registration }: Request) -> Option<Answer> {
+        let Some(registration) = registration else {
+            let position = self.replica.local(|state| state.listing.position()).ok()?;
+            return Some(Answer::Ticket { nonce, ticket: self.ticket(from.ip(), position) });
+        };
+        let Ticket { position, seal } = registration.ticket;
+        constant_time::verify_slices_are_equal(&seal, &self.ticket(from.ip(), position).seal).ok()?;
+        let descriptor = registration.descriptor.clone();
+        let application = Application { key: registration.key, ip: from.ip(), descriptor, ticket_position: position };
+        if let Some(standing) =
+            self.replica.local(|state| state.listing.settled(&application, &state.view.roster)).ok()?
+        {
+            return Some(Answer::Standing { nonce, standing });
+        }
+        let place = self.waiting.try_reserve().ok()?;
+        if registration.is_signed() {
+            place.send(Waiting { from, nonce, application });
+        }
+        None
+    }
+}
+
+async fn commit(mut queue: mpsc::Receiver<Waiting>, group: Group, socket: Arc<Socket>) {
+    let (mut batch, mut outbox) = (Vec::new(), Outbox::default());
+    while queue.recv_many(&mut batch, BATCH).await > 0 {
+        let call = Register(batch.iter().map(|waiting| waiting.application.clone()).collect());
+        let standings = group.call(&call, COMMIT_TIMEOUT).await.unwrap_or_default();
+        for (Waiting { from, nonce, .. }, standing) in batch.drain(..).zip(standings) {
+            if let Some(standing) = standing {
+                outbox.push(from, None, 0, &codec::encode(&Answer::Standing { nonce, standing }));
+            }
+        }
+        socket.send(&mut outbox);
+    }
+}

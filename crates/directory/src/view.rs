@@ -1,0 +1,80 @@
+//! The directory as a follower sees it, and the events that move it on. Replicas apply the same events.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alibi_base::PublicKey;
+use alibi_records::roster::{Member, Roster};
+use alibi_records::snapshot::{Anchors, Delta, Entry, SignedHead};
+use serde::{Deserialize, Serialize};
+
+/// The roster and the newest snapshot.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct View {
+    /// How many events led here.
+    pub position: u64,
+    /// Reporters and editors are in it only for endpoints, logs and the operator.
+    pub roster: Roster,
+    /// `None` until the first snapshot.
+    pub head: Option<SignedHead>,
+    pub anchors: Arc<Anchors>,
+    /// Every entry of the snapshot, anchors included.
+    pub entries: BTreeMap<PublicKey, Entry>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Event {
+    Roster { enrolled: Vec<Member>, removed: Vec<PublicKey> },
+    Snapshot(Arc<Delta>),
+}
+
+impl View {
+    /// The newest snapshot's number, or 0.
+    pub fn number(&self) -> u64 {
+        self.head.map_or(0, |signed| signed.head.number)
+    }
+
+    pub(crate) fn apply(&mut self, event: &Event) {
+        self.position += 1;
+        match event {
+            Event::Roster { enrolled, removed } => {
+                for key in removed {
+                    self.roster.remove(key);
+                }
+                enrolled.iter().cloned().for_each(|member| self.roster.insert(member));
+            }
+            Event::Snapshot(delta) => {
+                for key in &delta.dropped {
+                    self.entries.remove(key);
+                }
+                self.entries.extend(delta.listed.iter().map(|entry| (entry.key, entry.clone())));
+                self.head = Some(delta.head);
+                if self.anchors.root() != delta.head.head.anchors_root {
+                    let anchors: Vec<Entry> = self.entries.values().filter(|e| e.is_anchor()).cloned().collect();
+                    self.anchors = Arc::new(anchors.into());
+                }
+            }
+        }
+    }
+
+    /// A copy for a follower that has no business knowing who the reporters are.
+    pub(crate) fn without_people(&self) -> Self {
+        let mut roster = Roster::default();
+        self.roster.nodes().cloned().for_each(|node| roster.insert(node));
+        let (anchors, entries) = (self.anchors.clone(), self.entries.clone());
+        Self { position: self.position, roster, head: self.head, anchors, entries }
+    }
+}
+
+impl Event {
+    /// The same for an event.
+    pub(crate) fn without_people(&self) -> Self {
+        match self {
+            Self::Roster { enrolled, removed } => Self::Roster {
+                enrolled: enrolled.iter().filter(|member| member.role.is_node()).cloned().collect(),
+                removed: removed.clone(),
+            },
+            Self::Snapshot(_) => self.clone(),
+        }
+    }
+}
