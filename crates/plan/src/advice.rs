@@ -1,8 +1,6 @@
 //! What clients and planners say to each other, through an endpoint.
 
-use std::net::SocketAddr;
-
-use alibi_base::PublicKey;
+use alibi_base::{Peer, PublicKey};
 use alibi_proof::{Disc, Policy};
 use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
@@ -70,14 +68,8 @@ pub struct Ping {
 pub enum Answer {
     Plan(Plan),
     /// The bound is tight, and an unusually fast first link would decide it: ping these, and ask again.
-    Scout(Vec<Scout>),
+    Scout(Vec<Peer>),
     Refused(Refusal),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scout {
-    pub relay: RelayId,
-    pub address: SocketAddr,
 }
 
 /// A few relays, and the circuits through them that should prove. It encodes to under 3 KB.
@@ -118,8 +110,6 @@ impl Plan {
 pub struct Feedback {
     pub relays: [RelayId; 3],
     pub outcome: Outcome,
-    /// How much longer than predicted its probes took.
-    pub late_us: Option<i32>,
     /// The least times from the client to each relay and back, along the circuit.
     pub pings_us: Option<[u32; 3]>,
 }
@@ -134,4 +124,21 @@ pub enum Outcome {
     Spoiled,
     /// The relay at this hop refused it, or shed it.
     Full { hop: u8 },
+}
+
+/// What one surveyor's challenge showed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    pub node: RelayId,
+    pub heard: Heard,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Heard {
+    /// An answer to one of the node's nearest surveyors, with the packets a second that it says it is sending.
+    Near { rtt_us: u32, load: u32 },
+    /// An answer to any other surveyor, which says more about the link than about the node.
+    Far { rtt_us: u32 },
+    /// Several challenges in a row went unanswered, while other nodes did answer.
+    Nothing,
 }

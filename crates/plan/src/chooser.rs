@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::Stamp;
+use alibi_base::{Peer, Stamp};
 use alibi_proof::{Terms, Timings};
 use alibi_records::snapshot::Entry;
 use rand::rngs::SmallRng;
@@ -13,10 +13,8 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::guards::Guards;
-use crate::trial::{AMPLE_US, Trial, clamp};
-use crate::{
-    Answer, Cause, Feedback, Goal, Herding, Outcome, Ping, Plan, Probing, Refusal, RelayId, Request, Route, Scout,
-};
+use crate::trial::{AMPLE_US, GOOD_US, Trial, clamp};
+use crate::{Answer, Cause, Feedback, Goal, Herding, Outcome, Ping, Plan, Probing, Refusal, RelayId, Request, Route};
 
 /// Circuits tried from one plan before a new one is asked for.
 const TRIES_PER_PLAN: u32 = 3;
@@ -25,13 +23,15 @@ const FREE_FAILURES: u32 = 2;
 const QUIET_FAILURES: u32 = 6;
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
-const FIRST_REFUSAL_WAIT: Duration = Duration::from_secs(1);
+const FIRST_REFUSAL_WAIT: Duration = Duration::from_millis(1500);
 const LONGEST_REFUSAL_WAIT: Duration = Duration::from_secs(60);
 const LASTING_REFUSAL_WAIT: Duration = Duration::from_secs(600);
 const PLAN_LIFE: Duration = Duration::from_secs(900);
 const SHUN_FULL: Duration = Duration::from_secs(3);
 const SHUN_DEAD: Duration = Duration::from_secs(30);
 const SCOUTING_ROUNDS: u32 = 3;
+/// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
+const REFUSALS_PER_SCOUTING: u32 = 4;
 /// Proved round trips after which a circuit's entry is forgiven its earlier failures.
 const GOOD_SPELL: u32 = 20;
 const MOST_FEEDBACK: usize = 8;
@@ -43,9 +43,9 @@ type Triple = [RelayId; 3];
 pub enum Step {
     /// Send this to the endpoint, over any circuit, and call [`Chooser::answered`].
     Ask(Request),
-    /// Send each address two survey challenges, give the times to [`Chooser::scouted`], and when all have answered
+    /// Send each relay two survey challenges, give the times to [`Chooser::scouted`], and when all have answered
     /// or 500 ms have passed call [`Chooser::next`].
-    Scout(Vec<SocketAddr>),
+    Scout(Vec<Peer>),
     /// Build through entry, middle and exit, then probe and call [`Chooser::probed`]. If `ping` is set, ping each hop
     /// beside each probe and call [`Chooser::pinged`]. Call [`Chooser::ended`] if it fails at any time.
     Build { hops: Box<[Entry; 3]>, ping: bool },
@@ -91,7 +91,7 @@ pub struct Chooser {
     /// Each in order of id, so that no other order of the same relays is drawn either.
     stopped: BTreeSet<Triple>,
     shunned: Vec<(RelayId, Stamp)>,
-    scouts: Vec<Scout>,
+    scouts: Vec<Peer>,
     scouting_rounds: u32,
     pings: Vec<Ping>,
     failures: u32,
@@ -170,7 +170,7 @@ impl Chooser {
             }
             _ if self.attempt.is_some() => return,
             Some(Answer::Scout(scouts)) => {
-                self.pending = Some(Step::Scout(scouts.iter().map(|scout| scout.address).collect()));
+                self.pending = Some(Step::Scout(scouts.clone()));
                 (self.scouts, self.tries_left) = (scouts, 0);
                 self.scouting_rounds += 1;
                 return;
@@ -189,7 +189,7 @@ impl Chooser {
 
     pub fn scouted(&mut self, address: SocketAddr, rtt_us: u32) {
         if let Some(scout) = self.scouts.iter().find(|scout| scout.address == address) {
-            self.note_ping(scout.relay, rtt_us);
+            self.note_ping(RelayId::from(&scout.key), rtt_us);
         }
     }
 
@@ -291,8 +291,9 @@ impl Chooser {
         } else {
             // Whichever relay spoiled the last circuit, one that shares none with it avoids that relay.
             let last = self.tried.last().map_or(&[][..], |relays| &relays[1..]);
-            let rank = |(relays, _): &(Triple, Route)| {
-                (self.memory.guards.reluctance(relays[0]), relays.iter().filter(|id| last.contains(id)).count())
+            let rank = |(relays, route): &(Triple, Route)| {
+                let shared = relays.iter().filter(|id| last.contains(id)).count();
+                (clamp(route.slack_us) < GOOD_US, self.memory.guards.reluctance(relays[0]), shared)
             };
             let best = usable.iter().map(rank).min()?;
             usable.retain(|route| rank(route) == best);
@@ -323,8 +324,7 @@ impl Chooser {
             [Some(entry), Some(middle), Some(exit)] => Some([entry, middle, exit]),
             _ => None,
         };
-        let late_us = attempt.trial.late_us(attempt.route.rtt_us);
-        self.feedback.push(Feedback { relays: attempt.relays, outcome, late_us, pings_us });
+        self.feedback.push(Feedback { relays: attempt.relays, outcome, pings_us });
     }
 
     fn fail(&mut self, now: Stamp, broke: bool) {
@@ -348,11 +348,14 @@ impl Chooser {
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
         let wait = match refusal.cause {
             ref cause if cause.is_lasting() => LASTING_REFUSAL_WAIT,
-            Cause::Busy | Cause::NoPlanner => doubled(FIRST_REFUSAL_WAIT, self.refusals.min(2)),
+            Cause::Busy | Cause::NoPlanner => doubled(FIRST_REFUSAL_WAIT, self.refusals.min(1)),
             _ => doubled(FIRST_REFUSAL_WAIT, self.refusals).min(LONGEST_REFUSAL_WAIT),
         };
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
         self.refusals += 1;
+        if self.refusals.is_multiple_of(REFUSALS_PER_SCOUTING) {
+            (self.pings, self.scouting_rounds) = (Vec::new(), 0);
+        }
         self.tries_left = 0;
     }
 

@@ -12,7 +12,7 @@ mod refusal;
 mod trial;
 
 pub use admission::Admission;
-pub use advice::{Answer, Feedback, Goal, Outcome, Ping, Plan, RelayId, Request, Route, Scout};
+pub use advice::{Answer, Feedback, Goal, Heard, Outcome, Ping, Plan, RelayId, Request, Route, Timing};
 pub use chooser::{Chooser, Ending, Memory, Step};
 pub use herding::Herding;
 pub use refusal::{Cause, Refusal};

@@ -5,7 +5,7 @@ use alibi_proof::{LegLimits, Terms, Timings};
 /// Slack that ordinary jitter almost never uses up.
 pub(crate) const AMPLE_US: i32 = 4_000;
 /// Slack at which about one round trip in a hundred fails.
-const GOOD_US: i32 = 2_000;
+pub(crate) const GOOD_US: i32 = 2_000;
 /// With less slack than this, so many round trips fail that a refusal serves the reporter better.
 pub(crate) const LEAST_US: i32 = 600;
 /// Each failed circuit lowers the slack that the next must show by this much.
@@ -33,7 +33,6 @@ pub enum Probing {
 pub(crate) struct Trial {
     wanted_us: i32,
     slacks_us: Vec<i32>,
-    rtts_us: Vec<i32>,
 }
 
 impl Trial {
@@ -41,13 +40,12 @@ impl Trial {
     pub fn new(predicted_slack_us: u32, failures: u32) -> Self {
         let hoped_us = clamp(predicted_slack_us).min(GOOD_US + CONCESSION_US);
         let wanted_us = (hoped_us - CONCESSION_US * (1 + clamp(failures).min(100))).max(LEAST_US);
-        Self { wanted_us, slacks_us: Vec::new(), rtts_us: Vec::new() }
+        Self { wanted_us, slacks_us: Vec::new() }
     }
 
     /// Counts a probe, which has no timings if it was lost.
     pub fn probed(&mut self, terms: &Terms, timings: Option<&Timings>) -> Probing {
         self.slacks_us.push(timings.map_or(-ENDLESS_US, |timings| slack_us(terms, timings)));
-        self.rtts_us.extend(timings.map(|timings| clamp(timings.rtt_us)));
         self.slacks_us.sort_unstable();
         let count = self.slacks_us.len();
         let (median, best) = (self.slacks_us[(count - 1) / 2], self.slacks_us[count - 1]);
@@ -63,12 +61,6 @@ impl Trial {
         } else {
             Probing::Again
         }
-    }
-
-    /// How much longer than predicted the probes took, on average.
-    pub fn late_us(&self, predicted_us: u32) -> Option<i32> {
-        let total_us: i32 = self.rtts_us.iter().sum();
-        total_us.checked_div(self.rtts_us.len() as i32).map(|mean_us| mean_us - clamp(predicted_us))
     }
 }
 
