@@ -1,1 +1,165 @@
-//! Alibi's wire crate.
+//! The lab's wire: the network between all nodes of a run.
+//!
+//! Every socket behind the seam sends its packets here. The wire queues, delays, drops or cuts each one by where
+//! its two ends truly are, never delivers one early, and keeps the true route of every tagged cell. It leaves the
+//! lengths of ways to a [`Physics`], and knows nothing of what packets hold.
+
+mod lane;
+mod ledger;
+mod links;
+mod node;
+mod post;
+mod trail;
+mod trunk;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use alibi_net::seam::{Frame, Seam};
+use alibi_net::udp::Waker;
+use lane::Lane;
+pub use lane::Traffic;
+use ledger::Ledger;
+pub use ledger::TAG_BITS;
+pub use node::{Node, NodeId, Place};
+use parking_lot::Mutex;
+pub use trail::{Crossing, Trail};
+
+/// What it takes to get from one place to another.
+pub trait Physics: Send + Sync + 'static {
+    /// The way of a packet on one directed link. Lanes remember it until [`Wire::reroute`].
+    fn way(&self, from: (NodeId, Place), to: (NodeId, Place)) -> Way;
+
+    /// The time that light in fibre takes between two places.
+    fn straight_ns(&self, from: Place, to: Place) -> u64;
+}
+
+/// One directed link, with no queue.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Way {
+    pub delay_ns: u64,
+    /// The mean of an exponential extra, drawn for each packet.
+    pub jitter_ns: f64,
+    pub loss: f64,
+    /// Where a hijacked link turns.
+    pub via: Option<Place>,
+}
+
+/// How one host's wire is set up.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// Where the first lane listens. The others take the ports after it.
+    pub address: SocketAddrV4,
+    pub lanes: u16,
+    pub seed: u64,
+    /// Where each host's wire hears from the others. It is empty if the run has one host.
+    pub hosts: Vec<SocketAddr>,
+    pub host: usize,
+}
+
+/// A running wire. Dropping it stops its threads.
+pub struct Wire {
+    shared: Arc<Shared>,
+    lanes: Vec<(Waker, JoinHandle<()>)>,
+}
+
+/// What the lanes have in common.
+struct Shared {
+    settings: Settings,
+    nodes: Vec<Node>,
+    by_address: foldhash::HashMap<Ipv4Addr, NodeId>,
+    physics: Arc<dyn Physics>,
+    /// Counts calls of [`Wire::reroute`].
+    routing: AtomicU32,
+    ledger: Ledger,
+    traffic: Mutex<Traffic>,
+    stopping: AtomicBool,
+}
+
+impl Wire {
+    /// Starts the lanes. A node's id is its index in `nodes`.
+    pub fn start(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> io::Result<Self> {
+        let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
+        let shared = Arc::new(Shared {
+            by_address: addresses.collect(),
+            settings,
+            nodes,
+            physics,
+            routing: AtomicU32::new(0),
+            ledger: Ledger::default(),
+            traffic: Mutex::default(),
+            stopping: AtomicBool::new(false),
+        });
+        let mut wire = Self { shared, lanes: Vec::new() };
+        let mut trunks = trunk::Trunk::open_all(&wire.shared.settings)?;
+        for index in 0..wire.shared.settings.lanes {
+            let (lane, waker) = Lane::open(wire.shared.clone(), index, trunks.pop())?;
+            wire.lanes.push((waker, std::thread::Builder::new().name("wire".into()).spawn(|| lane.run())?));
+        }
+        Ok(wire)
+    }
+
+    /// The seam for a process that runs the given node.
+    pub fn seam(&self, node: NodeId) -> Seam {
+        let Settings { address, lanes, .. } = self.shared.settings;
+        Seam { wire: address, lanes, own: self.node(node).address() }
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        self.shared.node(id)
+    }
+
+    /// Makes the lanes ask the physics again, after its answers have changed.
+    pub fn reroute(&self) {
+        self.shared.routing.fetch_add(1, Ordering::Release);
+    }
+
+    /// Adjusts the clocks of the process that listens at `address`.
+    pub fn adjust_clock(&self, address: SocketAddrV4, step_ms: i64, slew_ppm: i64) -> io::Result<()> {
+        let mut frame = Vec::new();
+        Frame::clock(address, step_ms, slew_ppm).write(&[], &mut frame);
+        UdpSocket::bind((*self.shared.settings.address.ip(), 0))?.send_to(&frame, address).map(drop)
+    }
+
+    /// Hands over, and forgets, where the cells with this tag have been.
+    pub fn take_trail(&self, tag: u64) -> Trail {
+        Trail::new(&self.shared.ledger.take(tag), &self.shared.nodes)
+    }
+
+    /// Forgets the trails that are older than `age`, but for those still `wanted`.
+    pub fn forget_trails(&self, age: Duration, wanted: impl Fn(u64) -> bool) {
+        self.shared.ledger.sweep(alibi_net::clock::raw_ns().saturating_sub(age.as_nanos() as u64), wanted);
+    }
+
+    /// What has passed so far. A busy lane reports ten times a second.
+    pub fn traffic(&self) -> Traffic {
+        *self.shared.traffic.lock()
+    }
+}
+
+impl Drop for Wire {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::SeqCst);
+        for (waker, thread) in self.lanes.drain(..) {
+            waker.wake();
+            thread.join().expect("a lane doesn't panic");
+        }
+    }
+}
+
+impl Shared {
+    fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[id as usize]
+    }
+
+    /// The two nodes that a frame runs between, if both still have those addresses and nothing is cut.
+    fn ends(&self, frame: &Frame) -> Option<(NodeId, NodeId)> {
+        let (from, to) = (*self.by_address.get(frame.from.ip())?, *self.by_address.get(frame.to.ip())?);
+        (self.node(from).can_send(*frame.from.ip(), to) && self.node(to).can_hear(*frame.to.ip(), from))
+            .then_some((from, to))
+    }
+}

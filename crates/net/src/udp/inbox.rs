@@ -54,6 +54,11 @@ impl Inbox {
         })
     }
 
+    /// Whether more may be waiting than fitted in the batch.
+    pub fn is_full(&self) -> bool {
+        self.packets.len() >= SLOTS
+    }
+
     pub(super) fn clear(&mut self) {
         self.packets.clear();
     }

@@ -59,9 +59,13 @@ impl Socket {
     /// Binds `count` sockets to one address, one for each thread. A peer's packets always reach the same one,
     /// for as long as all of them stay open.
     pub fn bind_group(address: SocketAddr, count: usize) -> io::Result<Vec<Self>> {
+        Self::bind_group_behind(address, count, Seam::current())
+    }
+
+    /// Binds a group behind the given seam, whatever the environment says.
+    pub fn bind_group_behind(address: SocketAddr, count: usize, seam: Option<Seam>) -> io::Result<Vec<Self>> {
         // Binding alone first fails if another process has the address, rather than splitting its traffic with it.
         let address = open(address, false)?.local_addr()?;
-        let seam = Seam::current();
         let group = (0..count).map(|_| Self::new(open(address, true)?, seam)).collect::<io::Result<Vec<_>>>()?;
         if let (Some(first), Some(_)) = (group.first(), seam) {
             first.steer_by_frame(count as u32)?;

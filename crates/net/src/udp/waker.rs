@@ -19,7 +19,8 @@ struct Bell {
 }
 
 impl Waker {
-    pub(super) fn new() -> io::Result<Self> {
+    /// One that belongs to no socket, for a caller that polls it once.
+    pub fn new() -> io::Result<Self> {
         let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         Ok(Self(Arc::new(Bell { event, rung: AtomicBool::new(false) })))
     }
@@ -35,8 +36,10 @@ impl Waker {
         let _ = rustix::io::read(&self.0.event, &mut [0; 8]);
         self.0.rung.swap(false, Ordering::SeqCst);
     }
+}
 
-    pub(super) fn as_fd(&self) -> BorrowedFd<'_> {
+impl AsFd for Waker {
+    fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.event.as_fd()
     }
 }

@@ -1,0 +1,180 @@
+//! The truth about one node: where it is, what its uplink serves, and whom it is cut off from.
+
+use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+
+/// A node's index in the list that the wire was started with.
+pub type NodeId = u32;
+/// Latitude and longitude, in degrees.
+pub type Place = [f64; 2];
+/// An index into the places that a node has ever been.
+pub(crate) type Site = u16;
+
+/// An uplink drops a packet that would wait longer than this.
+const LONGEST_QUEUE_NS: u64 = 100_000_000;
+
+/// One node. Its methods change the truth while the wire runs.
+#[derive(Debug)]
+pub struct Node {
+    pub(crate) host: usize,
+    /// The address that it starts with, and one for each time that it will travel.
+    addresses: Vec<Ipv4Addr>,
+    /// Packets a second, for a relay.
+    capacity: Option<f64>,
+    state: RwLock<State>,
+    /// When the uplink will have served all that waits, on the raw clock.
+    free_at_ns: AtomicU64,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    places: Vec<Place>,
+    site: Site,
+    twin: Option<Site>,
+    travels: usize,
+    added_delay_ns: u64,
+    congestion: f64,
+    /// `None` stands for everyone.
+    mute_to: Vec<Option<NodeId>>,
+    deaf_to: Vec<Option<NodeId>>,
+}
+
+impl Node {
+    /// A node on the host with the given index. Only a relay has a `capacity`.
+    pub fn new(host: usize, addresses: Vec<Ipv4Addr>, place: Place, capacity: Option<f64>) -> Self {
+        let state = RwLock::new(State { places: vec![place], ..State::default() });
+        Self { host, addresses, capacity, state, free_at_ns: AtomicU64::new(0) }
+    }
+
+    pub fn address(&self) -> Ipv4Addr {
+        self.addresses[self.state.read().travels]
+    }
+
+    /// It is at a new place at once. Packets on their way still arrive at the old one.
+    pub fn go(&self, place: Place) {
+        let mut state = self.state.write();
+        state.site = state.add(place);
+    }
+
+    /// It is at a new place with its next address. Packets to the old address are lost.
+    pub fn travel(&self, place: Place) {
+        let mut state = self.state.write();
+        state.site = state.add(place);
+        state.travels += 1;
+    }
+
+    /// It also answers from a second place, or no longer does.
+    pub fn set_twin(&self, place: Option<Place>) {
+        let mut state = self.state.write();
+        state.twin = place.map(|place| state.add(place));
+    }
+
+    pub fn set_added_delay(&self, delay: Duration) {
+        self.state.write().added_delay_ns = delay.as_nanos() as u64;
+    }
+
+    /// Other traffic takes this much more of its capacity, or less if the share is negative.
+    pub fn congest(&self, share: f64) {
+        self.state.write().congestion += share;
+    }
+
+    /// Cuts it off from one node, or from everyone. After a one-way cut it still hears.
+    pub fn cut(&self, from: Option<NodeId>, one_way: bool) {
+        let mut state = self.state.write();
+        state.mute_to.push(from);
+        if !one_way {
+            state.deaf_to.push(from);
+        }
+    }
+
+    /// Ends its cut from one node, or all its cuts.
+    pub fn heal(&self, from: Option<NodeId>) {
+        let mut state = self.state.write();
+        state.mute_to.retain(|cut| from.is_some() && *cut != from);
+        state.deaf_to.retain(|cut| from.is_some() && *cut != from);
+    }
+
+    pub(crate) fn addresses(&self) -> &[Ipv4Addr] {
+        &self.addresses
+    }
+
+    pub(crate) fn is_relay(&self) -> bool {
+        self.capacity.is_some()
+    }
+
+    pub(crate) fn can_send(&self, address: Ipv4Addr, to: NodeId) -> bool {
+        let state = self.state.read();
+        self.addresses[state.travels] == address && !covers(&state.mute_to, to)
+    }
+
+    pub(crate) fn can_hear(&self, address: Ipv4Addr, from: NodeId) -> bool {
+        let state = self.state.read();
+        self.addresses[state.travels] == address && !covers(&state.deaf_to, from)
+    }
+
+    /// Where it is now, and where its twin is.
+    pub(crate) fn sites(&self) -> (Site, Option<Site>) {
+        let state = self.state.read();
+        (state.site, state.twin)
+    }
+
+    /// `None` if another host has already seen it go somewhere that this one has not.
+    pub(crate) fn place(&self, site: Site) -> Option<Place> {
+        self.state.read().places.get(usize::from(site)).copied()
+    }
+
+    /// When a packet that it sent at `sent_ns` gets out, or `None` if the uplink's queue is full.
+    pub(crate) fn departure(&self, sent_ns: u64) -> Option<u64> {
+        let Some(capacity) = self.capacity else { return Some(sent_ns) };
+        let state = self.state.read();
+        let spare = Some(capacity * (1.0 - state.congestion)).filter(|&spare| spare >= 1.0)?;
+        let serve = |free_at_ns: u64| {
+            (free_at_ns <= sent_ns + LONGEST_QUEUE_NS).then(|| free_at_ns.max(sent_ns) + (1e9 / spare) as u64)
+        };
+        let free_at_ns = self.free_at_ns.fetch_update(Ordering::Relaxed, Ordering::Relaxed, serve).ok()?;
+        Some(free_at_ns.max(sent_ns) + state.added_delay_ns)
+    }
+}
+
+impl State {
+    fn add(&mut self, place: Place) -> Site {
+        self.places.push(place);
+        (self.places.len() - 1) as Site
+    }
+}
+
+fn covers(cuts: &[Option<NodeId>], peer: NodeId) -> bool {
+    cuts.iter().any(|cut| cut.is_none_or(|node| node == peer))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ADDRESS: Ipv4Addr = Ipv4Addr::LOCALHOST;
+
+    #[test]
+    fn an_uplink_queues_and_then_drops() {
+        let relay = Node::new(0, vec![ADDRESS], [0.0; 2], Some(100.0));
+        relay.congest(0.5);
+        let departures: Vec<_> = (0..8).map(|_| relay.departure(0).map(|ns| ns / 1_000_000)).collect();
+        assert_eq!(departures, [Some(0), Some(20), Some(40), Some(60), Some(80), Some(100), None, None]);
+        relay.congest(0.5);
+        assert_eq!(relay.departure(1_000_000_000), None);
+    }
+
+    #[test]
+    fn a_cut_covers_the_nodes_and_directions_that_it_names() {
+        let node = Node::new(0, vec![ADDRESS], [0.0; 2], None);
+        node.cut(Some(1), true);
+        assert!(!node.can_send(ADDRESS, 1) && node.can_hear(ADDRESS, 1) && node.can_send(ADDRESS, 2));
+        node.cut(None, false);
+        node.heal(Some(1));
+        assert!(!node.can_send(ADDRESS, 2) && !node.can_hear(ADDRESS, 1));
+        node.heal(None);
+        assert!(node.can_send(ADDRESS, 1) && node.can_hear(ADDRESS, 2));
+    }
+}

@@ -1,0 +1,123 @@
+//! Real sockets behind a real wire, on a line where a degree of longitude takes a millisecond.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_wire::{Node, NodeId, Physics, Place, Settings, Way, Wire};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const NODES: u8 = 5;
+
+struct Line;
+
+impl Physics for Line {
+    fn way(&self, (_, from): (NodeId, Place), (_, to): (NodeId, Place)) -> Way {
+        Way { delay_ns: self.straight_ns(from, to), jitter_ns: 50_000.0, ..Way::default() }
+    }
+
+    fn straight_ns(&self, from: Place, to: Place) -> u64 {
+        ((from[1] - to[1]).abs() * 1e6) as u64
+    }
+}
+
+/// A client, three relays and an endpoint, a degree apart, taking turns on the hosts.
+struct Lab {
+    wires: Vec<Wire>,
+    sockets: Vec<Socket>,
+}
+
+fn address(last: u8) -> Ipv4Addr {
+    Ipv4Addr::new(127, 0, 9, last)
+}
+
+fn free_port() -> SocketAddrV4 {
+    SocketAddrV4::new(address(99), UdpSocket::bind((address(99), 0)).unwrap().local_addr().unwrap().port())
+}
+
+impl Lab {
+    fn start(count: usize) -> Self {
+        let hosts: Vec<SocketAddr> = (0..count).filter(|_| count > 1).map(|_| free_port().into()).collect();
+        let node = |n: u8| {
+            let capacity = (1..=3).contains(&n).then_some(1e6);
+            Node::new(usize::from(n) % count, vec![address(n), address(n + NODES)], [0.0, n.into()], capacity)
+        };
+        let wire = |host| {
+            let settings = Settings { address: free_port(), lanes: 1, seed: 1, hosts: hosts.clone(), host };
+            Wire::start(settings, (0..NODES).map(node).collect(), Arc::new(Line)).unwrap()
+        };
+        let wires: Vec<_> = (0..count).map(wire).collect();
+        let bind =
+            |n: u8| Socket::bind_behind((address(n), 0).into(), Some(wires[usize::from(n) % count].seam(n.into())));
+        Self { sockets: (0..NODES).map(|n| bind(n).unwrap()).collect(), wires }
+    }
+
+    fn send(&self, from: usize, to: SocketAddr, tag: u64) {
+        let mut outbox = Outbox::default();
+        outbox.push(to, None, tag, b"cell");
+        self.sockets[from].send(&mut outbox);
+    }
+
+    /// Sends one packet, and returns the tag that it arrives with.
+    fn hop(&self, from: usize, to: usize, tag: u64, patience: Duration) -> Option<u64> {
+        self.send(from, self.sockets[to].local_addr(), tag);
+        let mut inbox = Inbox::default();
+        self.sockets[to].receive(&mut inbox, Some(patience)).unwrap();
+        let datagram = inbox.datagrams().next()?;
+        assert_eq!((datagram.peer, &*datagram.bytes), (self.sockets[from].local_addr(), &b"cell"[..]));
+        Some(datagram.tag)
+    }
+
+    fn round_trip(&self, tag: u64) -> Duration {
+        let start = Instant::now();
+        let path = [0, 1, 2, 3, 4, 3, 2, 1, 0];
+        assert_eq!(path.windows(2).try_fold(tag, |tag, pair| self.hop(pair[0], pair[1], tag, PATIENCE)), Some(tag));
+        start.elapsed()
+    }
+
+    fn longitudes(&self, tag: u64) -> Vec<Vec<Vec<f64>>> {
+        let route = |route: &Vec<Place>| route.iter().map(|place| place[1]).collect();
+        self.wires[0].take_trail(tag).legs([0, 1, 2, 3, 4]).iter().map(|leg| leg.iter().map(route).collect()).collect()
+    }
+}
+
+#[test]
+fn a_round_trip_is_never_early_and_its_client_s_host_knows_its_routes() {
+    for hosts in [1, 3] {
+        let lab = Lab::start(hosts);
+        assert!((1..20).all(|tag| lab.round_trip(tag) >= Duration::from_millis(8)));
+        assert_eq!(lab.longitudes(7), [[[0.0, 1.0]], [[1.0, 2.0]], [[2.0, 3.0]], [[3.0, 4.0]]]);
+    }
+}
+
+#[test]
+fn a_twin_answers_from_the_nearer_place_but_pays_for_the_way_between() {
+    let lab = Lab::start(1);
+    lab.wires[0].node(0).go([0.0, -20.0]);
+    lab.wires[0].node(1).set_twin(Some([0.0, -19.0]));
+    assert!(lab.round_trip(0) >= Duration::from_millis(48), "even with no payload");
+    lab.round_trip(1);
+    assert_eq!(lab.longitudes(1)[..2], [vec![vec![-20.0, -19.0]], vec![vec![-19.0, 1.0, 2.0]]]);
+}
+
+#[test]
+fn packets_are_lost_across_a_cut_and_to_an_old_address() {
+    let (lab, brief) = (Lab::start(1), Duration::from_millis(100));
+    lab.wires[0].node(1).cut(None, true);
+    assert!(lab.hop(1, 0, 0, brief).is_none() && lab.hop(0, 1, 0, PATIENCE).is_some());
+    lab.wires[0].node(0).travel([0.0, 2.0]);
+    assert!(lab.hop(2, 0, 0, brief).is_none());
+}
+
+#[test]
+fn a_group_behind_the_seam_gets_each_peer_on_its_own_socket() {
+    let lab = Lab::start(1);
+    let group = Socket::bind_group_behind((address(4), 0).into(), 4, Some(lab.wires[0].seam(4))).unwrap();
+    let mut inbox = Inbox::default();
+    for peer in (0..4).cycle().take(12) {
+        lab.send(peer, group[0].local_addr(), 0);
+        assert!(group[peer].receive(&mut inbox, Some(PATIENCE)).unwrap());
+        assert_eq!(inbox.datagrams().next().unwrap().peer, lab.sockets[peer].local_addr());
+    }
+}
