@@ -29,7 +29,8 @@ impl Saved {
 }
 
 /// Why the log did not confirm a run. None of these is a verdict.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
 pub enum NotSaved {
     #[error("the log did not answer")]
     Unreachable,

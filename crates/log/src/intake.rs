@@ -1,0 +1,131 @@
+//! The leader's path for a write: gather calls, check their runs, commit them, and only then answer.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_receipts::{NotSaved, Saved};
+use alibi_replica::{Replica, Unavailable};
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::batch::{self, Pace};
+use crate::calls::Submit;
+use crate::check::{Checker, Judged};
+use crate::machine::{Append, Command, Log, Outcome};
+
+/// The most runs between arrival and answer: about a second of one core's signature checks.
+const MOST_WAITING: usize = 65_536;
+const STEP: Duration = Duration::from_millis(2);
+/// With the call that overfills it, a batch of the largest runs and contexts still fits in one command.
+const FULL: usize = 2 * Submit::MOST;
+
+type Answers = Vec<Result<Saved, NotSaved>>;
+
+#[derive(Clone)]
+pub struct Intake {
+    calls: mpsc::UnboundedSender<Waiting>,
+    room: Arc<Semaphore>,
+    replica: Replica<Log>,
+    not_saved: Arc<Mutex<BTreeMap<NotSaved, u64>>>,
+}
+
+struct Waiting {
+    call: Submit,
+    answer: oneshot::Sender<Result<Answers, Unavailable>>,
+    room: OwnedSemaphorePermit,
+}
+
+struct Worker {
+    checker: Checker,
+    replica: Replica<Log>,
+    cores: Semaphore,
+}
+
+impl Intake {
+    pub fn start(checker: Checker, replica: Replica<Log>) -> Self {
+        let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
+        let worker = Arc::new(Worker { checker, replica: replica.clone(), cores });
+        let (calls, queue) = mpsc::unbounded_channel();
+        let pace = Pace { step: STEP, full: FULL, weight: |waiting: &Waiting| weight(&waiting.call) };
+        tokio::spawn(batch::run(queue, pace, move |batch| worker.clone().handle(batch)));
+        Self { calls, room: Arc::new(Semaphore::new(MOST_WAITING)), replica, not_saved: Arc::default() }
+    }
+
+    pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
+        self.replica.leading()?;
+        if weight(&call) > Submit::MOST {
+            return Err(Unavailable::TooLarge);
+        }
+        let answers = match self.room.clone().try_acquire_many_owned(weight(&call) as u32) {
+            Ok(room) => {
+                let (answer, answered) = oneshot::channel();
+                let _ = self.calls.send(Waiting { call, answer, room });
+                answered.await.unwrap_or(Err(Unavailable::NoQuorum))?
+            }
+            Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],
+        };
+        for why in answers.iter().filter_map(|answer| answer.as_ref().err()) {
+            *self.not_saved.lock().entry(*why).or_default() += 1;
+        }
+        Ok(answers)
+    }
+
+    pub fn not_saved(&self) -> BTreeMap<NotSaved, u64> {
+        self.not_saved.lock().clone()
+    }
+}
+
+fn weight(call: &Submit) -> usize {
+    call.runs.len().max(call.contexts.len()).max(1)
+}
+
+impl Worker {
+    async fn handle(self: Arc<Self>, batch: Vec<Waiting>) {
+        let (mut all, mut callers) = (Submit { contexts: Vec::new(), runs: Vec::new() }, Vec::new());
+        for Waiting { call, answer, room } in batch.into_iter().filter(|waiting| !waiting.answer.is_closed()) {
+            callers.push((call.runs.len(), answer, room));
+            all.contexts.extend(call.contexts);
+            all.runs.extend(call.runs);
+        }
+        let mut answers = self.save(all).await.map(Vec::into_iter);
+        for (count, answer, _room) in callers {
+            let own = answers.as_mut().map(|answers| answers.take(count).collect());
+            let _ = answer.send(own.map_err(|why| why.clone()));
+        }
+    }
+
+    async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
+        let (core, worker) = (self.cores.acquire().await, self.clone());
+        let prepare = move || worker.prepare(worker.checker.check(&call.contexts, call.runs));
+        let (checks, append) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
+        drop(core);
+        let mut committed = Vec::new().into_iter();
+        if !append.runs.is_empty()
+            && let Outcome::Appended(answers) = self.replica.propose(&Command::Append(append)).await?
+        {
+            committed = answers.into_iter();
+        }
+        let mut answer = |()| committed.next().unwrap_or(Err(NotSaved::Unreachable));
+        Ok(checks.into_iter().map(|check| check.and_then(&mut answer)).collect())
+    }
+
+    /// Puts the runs that passed into a command, with the contexts that the open segment lacks.
+    fn prepare(
+        &self,
+        judged: Vec<Result<Judged, NotSaved>>,
+    ) -> Result<(Vec<Result<(), NotSaved>>, Append), Unavailable> {
+        let day = crate::node::today();
+        let mut attached = HashSet::default();
+        let contexts = self.replica.local(|log| {
+            let circuits = judged.iter().flatten().map(|judged| &judged.circuit);
+            let lacking = circuits.filter(|it| !log.has_context(day, &it.hash()) && attached.insert(it.hash()));
+            lacking.map(|circuit| circuit.context().clone()).collect()
+        })?;
+        let mut append = Append { day, contexts, runs: Vec::with_capacity(judged.len()) };
+        let mut push = |judged: Judged| append.runs.push((judged.run, judged.verdicts));
+        Ok((judged.into_iter().map(|judged| judged.map(&mut push)).collect(), append))
+    }
+}

@@ -1,0 +1,163 @@
+//! One replica's process: who may call what.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use alibi_base::{BadInput, Home, Peer, PublicKey};
+use alibi_directory::Follower;
+use alibi_receipts::Day;
+use alibi_records::Network;
+use alibi_records::roster::Role;
+use alibi_replica::{Options, Replica};
+use alibi_rpc::Node;
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::Status;
+use crate::calls::{Consistency, GetStatus, Latest, Read, Refusal, Reply, Retain, Retained, Snapshots, Submit};
+use crate::check::Checker;
+use crate::intake::Intake;
+use crate::machine::{Command, Log, Outcome};
+use crate::reading::Reading;
+use crate::store::Limits;
+
+/// How long `--create` waits to find itself in the roster.
+const CREATE_TIME: Duration = Duration::from_secs(30);
+const ROSTER_POLL: Duration = Duration::from_millis(20);
+/// Checking signatures and reading files have threads of their own, so these only move bytes.
+const ASYNC_THREADS: usize = 4;
+
+/// A replica's shard, address and peers are in the directory's roster, so it has nothing to set.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {}
+
+/// Formats one replica of a new shard, whose replicas must all be in the roster.
+pub fn create(home: &Home) -> anyhow::Result<()> {
+    runtime()?.block_on(Server::create(home))
+}
+
+/// Runs a replica until the process ends.
+pub fn run(home: &Home) -> anyhow::Result<()> {
+    runtime()?.block_on(async {
+        let _server = Server::start(home).await?;
+        std::future::pending().await
+    })
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(ASYNC_THREADS).enable_all().build()
+}
+
+pub(crate) fn today() -> Day {
+    Day::of(SystemTime::UNIX_EPOCH + alibi_net::clock::wall())
+}
+
+/// A running replica, for a program that has a runtime of its own.
+pub struct Server {
+    node: Node,
+}
+
+/// What the roster says of this replica.
+struct Enrolment {
+    network: Network,
+    directory: Follower,
+    shard: u16,
+    own: Peer,
+    members: Vec<Peer>,
+}
+
+impl Enrolment {
+    async fn wait(home: &Home) -> anyhow::Result<Self> {
+        let Config {} = home.config()?;
+        let (network, identity) = (Network::of(home)?, home.identity()?);
+        let toward = network.directory.first().ok_or(BadInput::new("network.toml lists no directory"))?.address;
+        let directory = Follower::start(&Node::caller(&identity, toward)?, &network);
+        tracing::info!(key = %identity.public(), "waiting for the directory to list this key as a log replica");
+        loop {
+            let role = directory.view().roster.role(&identity.public()).cloned();
+            if let Some(Role::Log { shard, address }) = role {
+                let (own, members) =
+                    (Peer { key: identity.public(), address }, directory.view().roster.log_replicas(shard));
+                return Ok(Self { network, directory, shard, own, members });
+            }
+            tokio::time::sleep(ROSTER_POLL).await;
+        }
+    }
+}
+
+impl Server {
+    pub async fn create(home: &Home) -> anyhow::Result<()> {
+        let enrolment = tokio::time::timeout(CREATE_TIME, Enrolment::wait(home)).await;
+        let enrolment = enrolment.context("the directory is down, or has not enrolled this key as a log replica")??;
+        Ok(alibi_replica::create(&home.data(), &enrolment.members)?)
+    }
+
+    pub async fn start(home: &Home) -> anyhow::Result<Self> {
+        let signing_key = home.signing_key()?;
+        if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
+            return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
+        }
+        let Enrolment { network, directory, shard, own, members } = Enrolment::wait(home).await?;
+        let node = Node::bind(&home.identity()?, own.address)?;
+        let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
+        let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
+        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone());
+        serve(&node, Arc::new(Reading::new(shard, network, signing_key, directory, replica)), intake);
+        tracing::info!(shard, address = %own.address, "serving");
+        Ok(Self { node })
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.node.close();
+    }
+}
+
+fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
+    let with_role = |allowed: fn(&Role) -> bool| {
+        let directory = log.directory.clone();
+        move |key: &PublicKey| directory.view().roster.role(key).is_some_and(allowed)
+    };
+    let endpoint = with_role(|role| matches!(role, Role::Endpoint { .. }));
+    let reader = with_role(|role| matches!(role, Role::Editor { .. } | Role::Client));
+    let operators = log.network.operator_keys.clone();
+    let operator = move |key: &PublicKey| operators.contains(key);
+
+    let it = intake.clone();
+    node.serve(endpoint, move |_, call: Submit| it.clone().submit(call));
+    let it = log.clone();
+    node.serve(reader.clone(), move |_, _: Latest| it.clone().latest());
+    let it = log.clone();
+    node.serve(reader.clone(), move |_, call: Consistency| it.clone().consistency(call));
+    let it = log.clone();
+    node.serve(reader.clone(), move |_, call: Snapshots| it.clone().snapshots(call));
+    let it = log.clone();
+    node.serve(reader, move |caller, call: Read| it.clone().read(caller, call));
+    let it = log.clone();
+    node.serve(operator.clone(), move |caller, order: Retain| retain(it.clone(), caller, order));
+    node.serve(operator, move |_, _: GetStatus| {
+        std::future::ready(log.replica.local(|state| Status {
+            shard: log.shard,
+            totals: state.totals().clone(),
+            stored_bytes: state.stored_bytes(),
+            not_saved: intake.not_saved(),
+        }))
+    });
+}
+
+async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
+    let mut pruned = None;
+    if !matches!(order, Retain::Look) {
+        let Outcome::Retained(segment) =
+            log.replica.propose(&Command::Retain { order, operator, today: today() }).await?
+        else {
+            return Ok(Err(Refusal::OutOfRange));
+        };
+        pruned = segment.and_then(|segment| segment.pruning(log.shard)).map(|record| record.sign(&log.signing_key));
+    }
+    let retained =
+        |log: &Log| Retained { holds: log.holds().clone(), pruned, oldest: log.oldest(), bytes: log.stored_bytes() };
+    log.replica.read(retained).await.map(Ok)
+}
