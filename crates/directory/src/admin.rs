@@ -1,8 +1,8 @@
-//! The operator's handle on the directory.
+//! Calls that people make: the operator's changes, and a reader's way to the log.
 
 use std::time::Duration;
 
-use alibi_base::PublicKey;
+use alibi_base::{Peer, PublicKey};
 use alibi_records::Network;
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
@@ -10,10 +10,15 @@ use alibi_replica::Group;
 use alibi_rpc::Node;
 
 use crate::Error;
-use crate::calls::{ChangeRoster, GetStandings};
+use crate::calls::{ChangeRoster, GetLogShards, GetStandings};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const MEMBERS_A_CALL: usize = 10_000;
+
+/// The replicas of each log shard, for a client, an editor or the operator.
+pub async fn log_shards(node: &Node, network: &Network) -> Result<Vec<Vec<Peer>>, Error> {
+    Group::new(node, &network.directory_peers()).call_any(&GetLogShards, TIMEOUT).await
+}
 
 /// Changes the roster. Its node must hold an operator key.
 #[derive(Clone)]

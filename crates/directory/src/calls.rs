@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use alibi_base::PublicKey;
+use alibi_base::{Peer, PublicKey};
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
@@ -51,6 +51,11 @@ call!(GetSnapshot, "directory.snapshot", Option<(SignedHead, Arc<Anchors>)>, 64)
 #[derive(Serialize, Deserialize)]
 pub struct GetDeltas(pub u64);
 call!(GetDeltas, "directory.deltas", Vec<Delta>, 64);
+
+/// The replicas of each log shard.
+#[derive(Serialize, Deserialize)]
+pub struct GetLogShards;
+call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
 
 /// From another replica, which checked them.
 #[derive(Serialize, Deserialize)]

@@ -13,7 +13,7 @@ mod registry;
 mod state;
 mod view;
 
-pub use admin::Admin;
+pub use admin::{Admin, log_shards};
 pub use alibi_replica::GroupError as Error;
 pub use follower::{Follower, Read, Update};
 pub use listing::{Fault, Finding};

@@ -207,3 +207,6 @@ impl Record {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

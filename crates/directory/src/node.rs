@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey};
 use alibi_records::Network;
-use alibi_records::roster::Role;
+use alibi_records::roster::{Role, Roster};
 use alibi_replica::{Options, Replica, Unavailable};
 use alibi_rpc::{Call, Node};
 use serde::{Deserialize, Serialize};
 
-use crate::calls::{ChangeRoster, Feed, Follow, GetDeltas, GetSnapshot, GetStandings, Redeem, Register, Report};
+use crate::calls::{
+    ChangeRoster, Feed, Follow, GetDeltas, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Report,
+};
 use crate::history::History;
 use crate::registry;
 use crate::state::{Command, State};
@@ -89,6 +91,8 @@ enum Callers {
     /// Those who must know which reporters and editors are enrolled.
     Gatekeepers,
     NodesAndEditors,
+    /// Those who may read some of the log.
+    Readers,
 }
 
 impl Server {
@@ -103,6 +107,7 @@ impl Server {
                     matches!(role(), Some(Role::Endpoint { .. } | Role::Landmark { .. } | Role::Planner { .. }))
                 }
                 Callers::Gatekeepers => matches!(role(), Some(Role::Endpoint { .. } | Role::Log { .. })),
+                Callers::Readers => matches!(role(), Some(Role::Editor { .. } | Role::Client)),
                 Callers::NodesAndEditors => {
                     role().is_some_and(|role| role.is_node() || matches!(role, Role::Editor { .. }))
                 }
@@ -134,6 +139,10 @@ impl Server {
                     (first.max(1)..=newest).take(DELTAS_A_CALL as usize).map(|number| history.delta(number)).collect()
                 })
                 .await
+        });
+        self.serve(Callers::Readers, |server, _, GetLogShards| async move {
+            let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
+            server.replica.read(|state| shards(&state.view.roster)).await
         });
         self.serve(Callers::Replicas, |server, _, Register(all)| server.replica.propose(&Command::Register(all)));
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {

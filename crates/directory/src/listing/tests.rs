@@ -1,0 +1,117 @@
+use std::sync::Arc;
+
+use alibi_proof::{Disc, Point};
+use alibi_records::registration::Endorsement;
+
+use super::*;
+use crate::view::Event;
+
+const PARIS: &str = "48.86,2.35";
+const LYON: &str = "45.76,4.84";
+
+#[derive(Default)]
+struct Directory {
+    listing: Listing,
+    view: View,
+}
+
+fn node(number: u8) -> Identity {
+    Identity::from_seed([number; 32])
+}
+
+impl Directory {
+    fn application(&self, number: u8, start: u8, place: &str) -> Application {
+        let key = node(number).public();
+        let (claimed, endorsement) = (place.parse().unwrap(), Endorsement::new(&node(0), &key));
+        let descriptor =
+            Descriptor { port: 1, circuit_key: CircuitKey([start; 32]), claimed, capacity: 1, endorsement };
+        Application { key, ip: [192, 0, 2, 1].into(), descriptor, ticket_position: self.listing.position() }
+    }
+
+    fn register(&mut self, number: u8, start: u8, place: &str) -> Option<Standing> {
+        self.listing.register(self.application(number, start, place), &self.view.roster)
+    }
+
+    fn enrol(&mut self, number: u8, role: Role) {
+        let member = Member { key: node(number).public(), name: "name".into(), role };
+        self.listing.enrolled(&member);
+        self.view.roster.insert(member);
+    }
+
+    fn find(&mut self, number: u8, start: u8, fault: Fault) {
+        self.listing.note(Finding { key: node(number).public(), circuit_key: CircuitKey([start; 32]), fault });
+    }
+
+    /// Publishes what is due, and counts the entries and the anchors among them.
+    fn publish(&mut self) -> (usize, u32) {
+        if let Some(delta) = self.listing.next_snapshot(&self.view, &node(255)) {
+            let previous = self.view.head.map_or(Hash::ZERO, |signed| signed.head.hash());
+            let head = delta.head.verify(&[node(255).public()]).unwrap();
+            assert_eq!((head.number, head.previous), (self.view.number() + 1, previous));
+            self.view.apply(&Event::Snapshot(Arc::new(delta)));
+            for entry in self.view.anchors.entries() {
+                assert_eq!(head.check(self.view.anchors.prove(&entry.key).unwrap()), Ok(entry));
+            }
+        }
+        (self.view.entries.len(), self.view.anchors.count())
+    }
+}
+
+fn landmark(place: &str) -> Role {
+    Role::Landmark { surveyed: Disc::new(place.parse::<Point>().unwrap(), 1000) }
+}
+
+#[test]
+fn an_old_registration_cannot_replace_a_newer_one() {
+    let mut directory = Directory::default();
+    let old = directory.application(1, 1, PARIS);
+    assert_eq!(directory.listing.register(old.clone(), &directory.view.roster), Some(Standing::Volunteer));
+    directory.register(1, 2, LYON);
+    assert_eq!(directory.listing.register(old, &directory.view.roster), None);
+    directory.find(1, 1, Fault::Silent);
+    assert_eq!(directory.publish(), (1, 0));
+    assert_eq!(directory.view.entries[&node(1).public()].circuit_key, CircuitKey([2; 32]));
+}
+
+#[test]
+fn a_silent_relay_returns_by_registering_but_a_liar_must_name_another_place() {
+    let mut directory = Directory::default();
+    for (number, fault) in [(1, Fault::Silent), (2, Fault::Contradicted)] {
+        directory.register(number, 1, PARIS);
+        directory.find(number, 1, fault);
+    }
+    assert_eq!(directory.publish(), (0, 0));
+    assert_eq!(directory.register(1, 1, PARIS), Some(Standing::Volunteer));
+    assert_eq!(directory.register(2, 2, PARIS), Some(Standing::Contradicted));
+    assert_eq!(directory.register(2, 3, LYON), Some(Standing::Volunteer));
+    assert_eq!(directory.publish(), (2, 0));
+}
+
+#[test]
+fn a_moved_or_contradicted_landmark_is_no_anchor_until_it_is_surveyed_again() {
+    let mut directory = Directory::default();
+    directory.enrol(1, landmark(PARIS));
+    assert_eq!(directory.register(1, 1, PARIS), Some(Standing::Landmark));
+    assert_eq!(directory.publish(), (1, 1));
+    assert_eq!(directory.register(1, 2, LYON), Some(Standing::NeedsSurvey));
+    assert_eq!(directory.publish(), (0, 0));
+    directory.register(1, 3, PARIS);
+    directory.find(1, 3, Fault::Contradicted);
+    assert_eq!(directory.register(1, 4, LYON), Some(Standing::Contradicted));
+    assert_eq!(directory.publish(), (0, 0));
+    directory.enrol(1, landmark(LYON));
+    assert_eq!(directory.publish(), (1, 1));
+}
+
+#[test]
+fn one_address_holds_a_bounded_number_of_relays_and_a_ban_on_their_operator_drops_them() {
+    let mut directory = Directory::default();
+    let limit = MAX_VOLUNTEERS_AT_AN_ADDRESS as u8;
+    (1..=limit).for_each(|number| assert_eq!(directory.register(number, 1, PARIS), Some(Standing::Volunteer)));
+    assert_eq!(directory.register(limit + 1, 1, PARIS), Some(Standing::Full));
+    directory.find(1, 1, Fault::Silent);
+    assert_eq!(directory.register(limit + 1, 1, PARIS), Some(Standing::Volunteer));
+    assert_eq!(directory.publish(), (limit.into(), 0));
+    directory.enrol(0, Role::Banned);
+    assert_eq!(directory.publish(), (0, 0));
+}
