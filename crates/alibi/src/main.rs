@@ -2,9 +2,11 @@
 
 mod commands;
 
+use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use alibi_base::BadInput;
+use anyhow::Context;
 use clap::Parser;
 use commands::{explain, lab, nodes, planner, receipts, relay, reporter};
 
@@ -17,6 +19,9 @@ struct Cli {
     /// How much to log: error, warn, info or debug
     #[arg(long, global = true, env = "ALIBI_LOG", default_value = "info")]
     log_level: tracing::Level,
+    /// Serve Prometheus metrics at this address
+    #[arg(long, global = true, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
 }
 
 #[derive(clap::Subcommand)]
@@ -40,7 +45,18 @@ enum Command {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging(cli.log_level);
-    let outcome = match cli.command {
+    run(cli).unwrap_or_else(|error| {
+        eprintln!("alibi: {error:#}");
+        ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
+    })
+}
+
+fn run(cli: Cli) -> anyhow::Result<ExitCode> {
+    if let Some(address) = cli.metrics {
+        let exporter = metrics_exporter_prometheus::PrometheusBuilder::new().with_http_listener(address);
+        exporter.install().with_context(|| format!("cannot serve metrics at {address}"))?;
+    }
+    match cli.command {
         Command::Reporter(command) => reporter::run(command),
         Command::Explain(command) => explain::run(command),
         Command::Receipts(command) => receipts::run(command),
@@ -48,11 +64,7 @@ fn main() -> ExitCode {
         Command::Nodes(command) => nodes::run(command),
         Command::Planner(command) => planner::run(command),
         Command::Lab(command) => lab::run(command),
-    };
-    outcome.unwrap_or_else(|error| {
-        eprintln!("alibi: {error:#}");
-        ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
-    })
+    }
 }
 
 /// Logs our own crates only: a library's messages may hold a peer's address.
