@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 
 use alibi_base::Hash;
 
+use crate::grid::Cell;
 use crate::regions::Extent;
 use crate::{AtLeast, Country, Disc, Point, Policy, Reason, Regions};
 
@@ -100,6 +101,22 @@ impl Borders {
     pub fn regions(&self, policy: &Policy) -> Result<Regions<'_>, Reason> {
         let roots = policy.never.iter().map(|&country| Ok(self.index_of(country)? as u32));
         Ok(Regions::new(self, roots.collect::<Result<_, _>>()?, &policy.areas))
+    }
+
+    /// A country's cells as west, south, east and north in degrees, for drawing. Its region is these and 30 km around.
+    pub fn boxes(&self, country: Country) -> Result<Vec<[f64; 4]>, Reason> {
+        let mut boxes = Vec::new();
+        let mut mixed = vec![(self.index_of(country)? as u32, Cell::ROOT)];
+        while let Some((index, parent)) = mixed.pop() {
+            for (quarter, cell) in parent.quarters().enumerate() {
+                match self.quarter(index, quarter) {
+                    Some(Extent::Mixed(index)) => mixed.push((index, cell)),
+                    Some(_) => boxes.push(cell.bounds()),
+                    None => {}
+                }
+            }
+        }
+        Ok(boxes)
     }
 
     fn each_region(&self) -> impl Iterator<Item = Regions<'_>> {

@@ -48,6 +48,13 @@ impl Cell {
         })
     }
 
+    /// West, south, east and north, in degrees.
+    pub fn bounds(self) -> [f64; 4] {
+        let side = 360.0 / f64::from(1_u16 << self.level);
+        let (west, south) = (f64::from(self.column) * side - 180.0, f64::from(self.row) * side - 90.0);
+        [west, south, west + side, south + side]
+    }
+
     /// A cap that holds the cell, which must not be the root.
     ///
     /// Walk from the middle to any point, straight in geocentric latitude and in longitude. That goes north or south

@@ -1,10 +1,162 @@
-//! The explain commands.
+//! `alibi explain`, and the options with which every command takes a policy.
 
+use std::io::Write;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+use alibi_base::BadInput;
+use alibi_places::{Location, PolicyText, country_name, describe, locate};
+use alibi_proof::{Borders, Country, Disc, LegLimits, Policy, Terms};
 
-pub fn run(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+/// Two thirds of the speed of light.
+const FIBRE_M_PER_US: f64 = 199.86;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Say, offline, how fast a round trip must be to prove a policy
+    Explain(Explain),
+}
+
+#[derive(clap::Args)]
+pub struct Explain {
+    /// Where the client is: LAT,LON or a city
+    #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
+    from: String,
+    /// Where the endpoint is
+    #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
+    to: String,
+    /// A landmark on the way; repeat it for up to three
+    #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
+    via: Vec<String>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    policy: PolicyArgs,
+}
+
+#[derive(clap::Args, Clone)]
+pub struct PolicyArgs {
+    /// Countries that no payload may touch, by code, name or group: "ru, BY", "United Kingdom", five-eyes, EU
+    #[arg(long, value_name = "LIST", help_heading = "Policy")]
+    never: Vec<String>,
+    /// The only countries that payload may touch, besides the open sea
+    #[arg(long, value_name = "LIST", help_heading = "Policy")]
+    only: Vec<String>,
+    /// A GeoJSON file of polygons that no payload may touch
+    #[arg(long, value_name = "FILE", help_heading = "Policy")]
+    never_area: Vec<PathBuf>,
+    /// No country may carry both the entry leg and the exit leg
+    #[arg(long, help_heading = "Policy")]
+    never_twice: bool,
+    /// Countries that count as one for --never-twice, which this implies
+    #[arg(long, value_name = "[NAME=]LIST", help_heading = "Policy")]
+    alliance: Vec<String>,
+    /// How much faster than fibre a signal may be; 45% covers radio and hollow-core links [default: 2%]
+    #[arg(long, value_name = "PERCENT", help_heading = "Policy")]
+    margin: Option<String>,
+}
+
+impl PolicyArgs {
+    /// The policy, which must ask for something.
+    pub fn policy(&self) -> Result<Policy, BadInput> {
+        self.text().parse()
+    }
+
+    /// The options as typed: equal to the default when none was given.
+    pub fn text(&self) -> PolicyText {
+        let Self { never, only, never_area, never_twice, alliance, margin } = self.clone();
+        PolicyText { never, only, never_twice, alliances: alliance, areas: never_area, margin }
+    }
+}
+
+#[derive(serde::Serialize)]
+struct Answer<'a> {
+    never: Vec<Country>,
+    max_rtt_us: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leg_limits: Option<&'a [LegLimits]>,
+}
+
+pub fn run(Command::Explain(asked): Command) -> anyhow::Result<ExitCode> {
+    let policy = asked.policy.policy()?;
+    if asked.via.len() > Terms::MOST_LANDMARKS {
+        return Err(BadInput(format!("a circuit has at most {} landmarks", Terms::MOST_LANDMARKS)).into());
+    }
+    let places = [&asked.from].into_iter().chain(&asked.via).chain([&asked.to]);
+    let route = places.map(|place| locate(place)).collect::<Result<Vec<_>, _>>()?;
+    let terms = terms(&route, &policy)?;
+    let text = if asked.json {
+        let never = policy.never.iter().copied().collect();
+        serde_json::to_string(&Answer { never, max_rtt_us: terms.max_rtt_us(), leg_limits: terms.leg_limits() })?
+    } else {
+        in_words(&route, &policy, &terms).join("\n")
+    };
+    writeln!(std::io::stdout(), "{text}")?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The terms with every radius zero.
+fn terms(route: &[Location], policy: &Policy) -> Result<Terms, BadInput> {
+    let discs: Vec<Disc> = route.iter().map(|place| place.point.into()).collect();
+    let [client, landmarks @ .., endpoint] = &discs[..] else { unreachable!("a route has two ends") };
+    Terms::new(Borders::current(), policy, *client, landmarks, *endpoint).map_err(BadInput::new)
+}
+
+fn in_words(route: &[Location], policy: &Policy, terms: &Terms) -> Vec<String> {
+    let length_m: f64 = route.windows(2).map(|leg| leg[0].point.approx_distance_m(leg[1].point)).sum();
+    let fibre_us = (2.0 * length_m / FIBRE_M_PER_US) as u32;
+    let names: Vec<&str> = route.iter().map(|place| place.name.as_str()).collect();
+    let mut lines = vec![
+        format!("Route:  {} ({:.0} km)", names.join(" -> "), length_m / 1000.0),
+        format!("Policy: {}", describe(policy)),
+    ];
+    if let Some(max_rtt_us) = terms.max_rtt_us() {
+        lines.push(format!(
+            "\nA round trip must take at most {}. Straight fibre takes {}.",
+            ms(max_rtt_us),
+            ms(fibre_us)
+        ));
+        lines.push(outlook(route, policy, max_rtt_us, fibre_us));
+    }
+    match terms.leg_limits() {
+        None => {}
+        Some([]) => lines.push("\nNever-twice cannot be proved: one country or alliance is at both ends.".into()),
+        Some(ways) => {
+            lines.push("\nFor never-twice, the round trips of the two outer legs must fit one of these rows:".into());
+            let row =
+                |way: &LegLimits| format!("  entry {:>11}   exit {:>11}", ms(way.entry_rtt_us), ms(way.exit_rtt_us));
+            lines.extend(ways.iter().map(row));
+        }
+    }
+    lines
+}
+
+/// Whether the never-once limit can be met, what sets it, and what would help.
+fn outlook(route: &[Location], policy: &Policy, max_rtt_us: u32, fibre_us: u32) -> String {
+    let alone = |country| Policy { margin_ppm: policy.margin_ppm, ..Policy::new([country], false) };
+    let sets_limit =
+        |&country: &Country| terms(route, &alone(country)).is_ok_and(|one| one.max_rtt_us() == Some(max_rtt_us));
+    let name = |country: Option<Country>| country.and_then(country_name).unwrap_or("your own area");
+    let holds = |policy: &Policy, place: &Location| {
+        Borders::current().regions(policy).is_ok_and(|regions| regions.touches(place.point.into()))
+    };
+    if let Some(place) = route.iter().find(|place| holds(policy, place)) {
+        let region = name(policy.never.iter().copied().find(|&country| holds(&alone(country), place)));
+        return format!("It cannot be proved: {} is in or too near {region}.", place.name);
+    }
+    let nearest = name(policy.never.iter().copied().find(sets_limit));
+    match max_rtt_us.checked_sub(fibre_us) {
+        Some(spare_us) => {
+            format!("That leaves {} for bends, relays and queues. The limit is set by {nearest}.", ms(spare_us))
+        }
+        None => format!(
+            "It cannot be proved: the route crosses or passes too near {nearest}. Try a landmark (--via) that leads \
+             around it, or another endpoint."
+        ),
+    }
+}
+
+fn ms(time_us: u32) -> String {
+    if time_us == u32::MAX { "any".into() } else { format!("{:.3} ms", f64::from(time_us) / 1000.0) }
 }

@@ -1,0 +1,84 @@
+//! A position, typed as coordinates or as a city.
+
+use std::f64::consts::PI;
+
+use alibi_base::BadInput;
+use alibi_proof::{Disc, Point};
+
+use crate::countries::look_up;
+use crate::{City, cities, fold};
+
+const LONGEST_TEXT: usize = 200;
+const MOST_SUGGESTIONS: usize = 5;
+/// A sprawling city's density, so that a city's disc takes in its suburbs.
+const PEOPLE_PER_SQUARE_KM: f64 = 1_000.0;
+
+/// Where someone says that they are.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Location {
+    /// The coordinates as typed, or the city's centre.
+    pub point: Point,
+    /// What a client should declare: the coarse disc around coordinates, or one around the whole city.
+    pub disc: Disc,
+    /// What was understood, to show back to the person.
+    pub name: String,
+}
+
+/// Reads `52.52,13.40`, `Berlin`, `Paris, FR` or `Portland, OR, US`.
+///
+/// A wrong position could be Proved from inside a forbidden region, so a name that two towns share is never guessed.
+pub fn locate(text: &str) -> Result<Location, BadInput> {
+    let text = text.trim();
+    if text.len() > LONGEST_TEXT {
+        return Err(BadInput(format!("a place may have {LONGEST_TEXT} bytes, not {}", text.len())));
+    }
+    if !text.contains(char::is_alphabetic) {
+        let point = text.parse()?;
+        return Ok(Location { point, disc: Disc::coarse(point), name: point.to_string() });
+    }
+    match matches(text)[..] {
+        [] => {
+            Err(BadInput(format!("{text:?} is not a known city; write CITY, COUNTRY or LAT,LON such as 52.52,13.40")))
+        }
+        [city] => {
+            let extent_m = (f64::from(city.population) / PEOPLE_PER_SQUARE_KM / PI).sqrt() * 1000.0;
+            let disc = Disc::new(city.point, Disc::COARSE_RADIUS_M.max(extent_m as u32));
+            Ok(Location { point: city.point, disc, name: format!("{}, {}", city.name, city.country) })
+        }
+        ref several => {
+            let choices: Vec<String> = several.iter().take(MOST_SUGGESTIONS).map(|city| spell(city, several)).collect();
+            Err(BadInput(format!("{} places are called {text:?}: write {}", several.len(), choices.join(" or "))))
+        }
+    }
+}
+
+/// The cities of this name, or else those also known by it, within each country or province that follows a comma.
+fn matches(text: &str) -> Vec<&'static City> {
+    let mut parts = text.split(',').map(str::trim);
+    let name = fold(parts.next().unwrap_or_default());
+    let within: Vec<_> = parts.map(|part| (part, look_up(part).unwrap_or_default())).collect();
+    let candidates = || {
+        cities().iter().filter(|city| {
+            within
+                .iter()
+                .all(|(part, countries)| countries.contains(&city.country) || part.eq_ignore_ascii_case(city.province))
+        })
+    };
+    let named: Vec<_> = candidates().filter(|city| fold(city.name) == name).collect();
+    // A large city's other name competes with a smaller town's own: `Bombay` or `Cologne` must not mean a village.
+    let largest = named.first().map_or(0, |city| city.population);
+    let also = |city: &&City| city.population > largest && city.other_names.iter().any(|other| fold(other) == name);
+    candidates().filter(also).chain(named).collect()
+}
+
+/// The shortest way to write one city that tells it from the others.
+fn spell(city: &City, among: &[&City]) -> String {
+    let compatriots = || among.iter().filter(|other| other.country == city.country);
+    if compatriots().count() == 1 {
+        format!("\"{}, {}\"", city.name, city.country)
+    } else if compatriots().filter(|other| other.province == city.province).count() == 1 {
+        format!("\"{}, {}, {}\" (at {})", city.name, city.province, city.country, city.point)
+    } else {
+        format!("{} (population {})", city.point, city.population)
+    }
+}

@@ -1,0 +1,122 @@
+//! A policy as it is typed, and as it is shown.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use alibi_base::BadInput;
+use alibi_proof::{Alliance, Country, LEAST_MARGIN_PPM, Policy, Reason};
+
+use crate::countries::COUNTRIES;
+use crate::{cover, geojson, parse_countries};
+
+const PPM_PER_PERCENT: f64 = 10_000.0;
+
+/// The parts of a policy in a person's own words.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct PolicyText {
+    /// Lists of countries to avoid.
+    pub never: Vec<String>,
+    /// Lists of the only countries allowed. Their territories are allowed too.
+    pub only: Vec<String>,
+    pub never_twice: bool,
+    /// Each is `LIST` or `NAME=LIST`. Naming one asks for never-twice.
+    pub alliances: Vec<String>,
+    /// GeoJSON files of regions to avoid.
+    pub areas: Vec<PathBuf>,
+    /// A percentage, such as `45%`.
+    pub margin: Option<String>,
+}
+
+impl PolicyText {
+    pub fn parse(&self) -> Result<Policy, BadInput> {
+        let mut never = parse_lists(&self.never, "avoid")?;
+        if !self.only.is_empty() {
+            let lists: Vec<String> = self.only.iter().map(|list| without_only(list)).collect();
+            let allowed = parse_lists(&lists, "allow")?;
+            let others =
+                COUNTRIES.iter().filter(|row| !allowed.contains(&row.code) && !allowed.contains(&row.sovereign));
+            never.extend(others.map(|row| row.code));
+        }
+        let polygons = self.areas.iter().map(|path| geojson::read(path)).collect::<Result<Vec<_>, _>>()?.concat();
+        let policy = Policy {
+            never,
+            never_twice: self.never_twice || !self.alliances.is_empty(),
+            alliances: self.alliances.iter().map(|text| parse_alliance(text)).collect::<Result<_, _>>()?,
+            areas: cover::cover(&polygons, Policy::MOST_AREAS),
+            margin_ppm: self.margin.as_deref().map_or(Ok(LEAST_MARGIN_PPM), parse_margin)?,
+        };
+        match policy.check() {
+            Ok(_) => Ok(policy),
+            Err(Reason::EmptyPolicy) => {
+                Err(BadInput::new("the policy is empty: give --never, --only, --never-area or --never-twice"))
+            }
+            Err(Reason::PastLimits) => Err(BadInput(format!(
+                "a policy may have {} alliances, with {} members in all and names of up to {} bytes",
+                Policy::MOST_ALLIANCES,
+                Policy::MOST_ALLIED,
+                Policy::LONGEST_ALLIANCE_NAME
+            ))),
+            Err(reason) => Err(BadInput::new(reason)),
+        }
+    }
+}
+
+/// A list that was given but is blank is a mistake, such as an unset shell variable, even if others are not.
+fn parse_lists(lists: &[String], verb: &str) -> Result<BTreeSet<Country>, BadInput> {
+    let mut all = BTreeSet::new();
+    for list in lists {
+        let countries = parse_countries(list)?;
+        if countries.is_empty() {
+            return Err(BadInput(format!("the list of countries to {verb} is empty")));
+        }
+        all.extend(countries);
+    }
+    Ok(all)
+}
+
+/// `EU only` and `only EU` are `EU`.
+fn without_only(list: &str) -> String {
+    list.split(' ').filter(|word| !word.eq_ignore_ascii_case("only")).collect::<Vec<_>>().join(" ")
+}
+
+fn parse_alliance(text: &str) -> Result<Alliance, BadInput> {
+    let (name, list) = text
+        .split_once('=')
+        .unwrap_or_else(|| (&text[..text.floor_char_boundary(Policy::LONGEST_ALLIANCE_NAME)], text));
+    let members = parse_countries(list)?;
+    if members.len() < 2 {
+        return Err(BadInput(format!("the alliance {text:?} needs two countries or more")));
+    }
+    Ok(Alliance { name: name.trim().to_owned(), members })
+}
+
+fn parse_margin(text: &str) -> Result<u32, BadInput> {
+    let percent: Option<f64> = text.trim().trim_end_matches('%').trim_end().parse().ok();
+    let ppm = percent.map(|percent| (percent * PPM_PER_PERCENT).round() as u32);
+    ppm.ok_or_else(|| BadInput(format!("the margin {text:?} is not a percentage, such as 45%")))
+}
+
+/// One line that says what a policy asks.
+pub fn describe(policy: &Policy) -> String {
+    fn list(countries: impl IntoIterator<Item = Country>) -> String {
+        countries.into_iter().map(|country| country.to_string()).collect::<Vec<_>>().join(" ")
+    }
+    let mut parts = Vec::new();
+    if policy.never.len() > COUNTRIES.len() / 2 && policy.never.len() < COUNTRIES.len() {
+        let allowed = COUNTRIES.iter().map(|row| row.code).filter(|code| !policy.never.contains(code));
+        parts.push(format!("only through {}", list(allowed)));
+    } else if !policy.never.is_empty() {
+        parts.push(format!("never {}", list(policy.never.iter().copied())));
+    }
+    if !policy.areas.is_empty() {
+        parts.push(format!("never an area of {} discs", policy.areas.len()));
+    }
+    if policy.never_twice {
+        parts.push("never-twice".into());
+        parts.extend(policy.alliances.iter().map(|each| format!("{} as one", list(each.members.iter().copied()))));
+    }
+    if policy.margin_ppm != LEAST_MARGIN_PPM {
+        parts.push(format!("margin {}%", f64::from(policy.margin_ppm) / PPM_PER_PERCENT));
+    }
+    parts.join("; ")
+}
