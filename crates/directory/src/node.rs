@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey};
 use alibi_records::Network;
-use alibi_records::roster::{Role, Roster};
+use alibi_records::roster::{Member, Role, Roster};
 use alibi_replica::{Options, Replica, Unavailable};
 use alibi_rpc::{Call, Node};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,11 @@ const DELTAS_A_CALL: u64 = 256;
 /// A replica's `node.toml`. Its addresses are in `network.toml`.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Config {}
+pub struct Config {
+    /// The nodes that a new directory enrols, so that a new network needs only to be started.
+    #[serde(default)]
+    pub founders: Vec<Member>,
+}
 
 /// Formats this replica as a founding member of a new directory.
 pub fn create(home: &Home) -> anyhow::Result<()> {
@@ -36,7 +40,7 @@ pub fn create(home: &Home) -> anyhow::Result<()> {
 
 /// Runs a replica until the process ends.
 pub fn run(home: &Home) -> anyhow::Result<()> {
-    let (Config {}, network) = (home.config()?, Network::of(home)?);
+    let (Config { founders }, network) = (home.config()?, Network::of(home)?);
     let (identity, signing_key) = (home.identity()?, home.signing_key()?);
     let own = network.directory.iter().find(|replica| replica.key == identity.public());
     let own = *own.ok_or(BadInput::new("network.toml does not list this replica's key under `directory`"))?;
@@ -51,8 +55,17 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         registry::start(own.registry, &signing_key, &node, &network, replica.clone())?;
         Server { node, replica: replica.clone(), network: Arc::new(network) }.serve_all();
         tracing::info!(address = %own.address, "directory replica started");
+        found(&replica, founders).await;
         publish(&replica, &signing_key).await
     })
+}
+
+async fn found(replica: &Replica<State>, founders: Vec<Member>) {
+    while !founders.is_empty() && replica.local(|state| state.founded) != Ok(true) {
+        if replica.propose(&Command::Found(founders.clone())).await.is_err() {
+            tokio::time::sleep(PUBLISH_INTERVAL).await;
+        }
+    }
 }
 
 /// While this replica leads, signs a snapshot whenever the list should change.

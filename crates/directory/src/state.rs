@@ -25,12 +25,16 @@ pub struct State {
     pub view: View,
     pub listing: Listing,
     pub history: History,
+    /// Whether the founding members were enrolled.
+    pub founded: bool,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
+    /// Enrols the first members, once.
+    Found(Vec<Member>),
     Roster {
         enrolled: Vec<Member>,
         removed: Vec<PublicKey>,
@@ -52,16 +56,21 @@ impl Machine for State {
     type Outcome = Vec<Option<Standing>>;
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let (view, listing) = match saved {
+        let (view, listing, founded) = match saved {
             None => Default::default(),
             Some([FORMAT, state @ ..]) => codec::decode(state).map_err(io::Error::other)?,
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        Ok(Self { view, listing, history: History(files), recent: VecDeque::new() })
+        Ok(Self { view, listing, founded, history: History(files), recent: VecDeque::new() })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
         match command {
+            Command::Found(enrolled) if !self.founded => {
+                self.founded = true;
+                self.record(Event::Roster { enrolled, removed: Vec::new() });
+            }
+            Command::Found(_) => {}
             Command::Roster { enrolled, removed } => {
                 removed.iter().filter(|key| self.view.roster.is_node(key)).for_each(|key| self.listing.forget(*key));
                 enrolled.iter().for_each(|member| self.listing.enrolled(member));
@@ -78,7 +87,7 @@ impl Machine for State {
     }
 
     fn save(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, &self.view, &self.listing))
+        codec::encode(&(FORMAT, &self.view, &self.listing, self.founded))
     }
 }
 
