@@ -1,0 +1,157 @@
+//! What goes wrong when.
+
+mod text;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use text::Names;
+
+use crate::{Country, Place, Policy};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// From the start of the scored time; negative in the warm-up.
+    pub at_s: f64,
+    pub action: Action,
+}
+
+/// An event's target. The numbers index the world's lists.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Node {
+    Relay(usize),
+    Endpoint(usize),
+    Client(usize),
+    /// That replica of every shard; or shard 0's leader.
+    Log(Which),
+    Directory(Which),
+    /// Never [`Which::Leader`].
+    Planner(Which),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Which {
+    Number(usize),
+    All,
+    /// Whoever leads then. A later `start`, `resume` or `heal` means that same process.
+    Leader,
+}
+
+/// `relay` and `client` index the world's lists.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    Join {
+        relay: usize,
+    },
+    /// Vanishes without notice.
+    Leave {
+        relay: usize,
+    },
+    /// Restarts at a new place with its disk, and says so.
+    Move {
+        relay: usize,
+        to: Place,
+    },
+    /// Is at a new place at once, says nothing, and keeps its keys, address and open circuits.
+    Sneak {
+        relay: usize,
+        to: Place,
+    },
+    /// From now on also answers from a second place with the same keys. Each peer reaches the nearer.
+    Twin {
+        relay: usize,
+        at: Place,
+    },
+    /// Sets its added delay.
+    Delay {
+        relay: usize,
+        ms: f64,
+    },
+    /// Other traffic takes this share of its capacity.
+    Congest {
+        relay: usize,
+        share: f64,
+        for_s: f64,
+    },
+    /// `hijack`, and `graze`, which aims it. [`crate::Links::hijacked`] says which links it takes.
+    Hijack(Hijack),
+    /// Sets the factor on the sending rate of one client, or of all.
+    Rate {
+        client: Option<usize>,
+        factor: f64,
+    },
+    Policy {
+        client: usize,
+        policy: Policy,
+    },
+    /// Is at a new place with a new address, and its old position still configured.
+    Travel {
+        client: usize,
+        to: Place,
+    },
+    /// The reporter confirms the place where she truly is.
+    Confirm {
+        client: usize,
+    },
+    /// An endpoint or landmark restarts at a new place, with its old position still listed.
+    Displace {
+        node: Node,
+        to: Place,
+    },
+    /// Steps or slews its wall and monotonic clocks, as a time daemon can.
+    Clock {
+        node: Node,
+        step_ms: f64,
+        slew_ppm: f64,
+    },
+    Kill(Node),
+    Start(Node),
+    Pause(Node),
+    Resume(Node),
+    /// Kill, then start on an empty data folder.
+    Wipe(Node),
+    /// Copy its data folder.
+    Backup(Node),
+    /// Kill, then start on the last backup.
+    Rollback(Node),
+    /// Kill, losing whatever it had not synced. It stays down until `start`.
+    PowerLoss(Node),
+    /// Kill, damage some bytes in its data folder, then start.
+    Corrupt(Node),
+    /// Each sync of its disk takes `ms` longer.
+    SlowDisk {
+        node: Node,
+        ms: f64,
+        for_s: f64,
+    },
+    /// Writes to its disk fail for lack of space.
+    FullDisk {
+        node: Node,
+        for_s: f64,
+    },
+    /// Cuts it off from everyone, or from one node. With `one_way`, only what `node` sends is lost.
+    Cut {
+        node: Node,
+        from: Option<Node>,
+        one_way: bool,
+    },
+    /// Ends its cuts, or only that from one node.
+    Heal {
+        node: Node,
+        from: Option<Node>,
+    },
+}
+
+/// A share of the directed links among clients, relays and endpoints takes the shortest way through a country.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Hijack {
+    pub country: Country,
+    pub share: f64,
+    pub for_s: f64,
+    /// Makes it a graze: it takes only links that miss the country and get at most this much longer, and never
+    /// both directions of one.
+    pub within_km: Option<f64>,
+    /// Takes only links from this node.
+    pub from: Option<Node>,
+    /// Takes only links to this node.
+    pub to: Option<Node>,
+}

@@ -1,0 +1,198 @@
+//! An event as a row of `events.csv`.
+
+use foldhash::HashMap;
+
+use super::{Action, Event, Hijack, Node, Which};
+use crate::settings::LONGEST_S;
+use crate::table::{Cells, Row, Tabular, flag};
+use crate::{Place, Policy, World};
+
+/// The arguments that each action takes.
+const ARGUMENTS: &[(&str, &str)] = &[
+    ("join leave confirm kill start pause resume wipe backup rollback power_loss corrupt", ""),
+    ("move sneak twin travel displace", "lat lon"),
+    ("delay", "ms"),
+    ("congest", "share for_s"),
+    ("hijack", "share for_s from to"),
+    ("graze", "share for_s within_km from to"),
+    ("rate", "factor"),
+    ("policy", "never never_twice"),
+    ("clock", "step_ms slew_ppm"),
+    ("slow_disk", "ms for_s"),
+    ("full_disk", "for_s"),
+    ("cut heal", "from one_way"),
+];
+
+impl Tabular for Event {
+    const COLUMNS: &str = "at_s,action,target,args";
+    const REQUIRED: usize = 3;
+}
+
+/// Finds a world's nodes by name.
+pub(crate) struct Names<'a> {
+    world: &'a World,
+    nodes: HashMap<&'a str, Node>,
+}
+
+impl<'a> Names<'a> {
+    pub fn new(world: &'a World) -> Self {
+        let relays = world.relays.iter().enumerate().map(|(index, relay)| (&*relay.name, Node::Relay(index)));
+        let endpoints = world.endpoints.iter().enumerate().map(|(index, end)| (&*end.name, Node::Endpoint(index)));
+        let clients = world.clients.iter().enumerate().map(|(index, client)| (&*client.name, Node::Client(index)));
+        Self { world, nodes: relays.chain(endpoints).chain(clients).collect() }
+    }
+
+    fn node(&self, name: &str) -> Result<Node, String> {
+        let run = &self.world.settings.infrastructure;
+        let member = |which: &str, count: usize, led: bool| match which {
+            "*" => Ok(Which::All),
+            "leader" if led => Ok(Which::Leader),
+            _ => (which.parse().ok().filter(|number| *number < count).map(Which::Number))
+                .ok_or_else(|| format!("there is no `{name}`: they are numbered from 0 to {}", count - 1)),
+        };
+        match name.split_once(':') {
+            Some(("log", which)) => member(which, run.replicas, true).map(Node::Log),
+            Some(("directory", which)) => member(which, run.replicas, true).map(Node::Directory),
+            Some(("planner", which)) => member(which, run.planners, false).map(Node::Planner),
+            _ => self.nodes.get(name).copied().ok_or_else(|| format!("no node is named `{name}`")),
+        }
+    }
+
+    pub fn event(&self, row: &Row) -> Result<Event, String> {
+        let at_s = row.needed("at_s", -LONGEST_S..=LONGEST_S)?;
+        let action = row.text("action").ok_or("action is empty")?.to_ascii_lowercase();
+        let known = ARGUMENTS.iter().find(|(actions, _)| actions.split(' ').any(|name| name == action));
+        let (_, keys) = known.ok_or_else(|| format!("unknown action `{action}`"))?;
+        let pairs = row.text("args").unwrap_or_default().split_whitespace();
+        let args = Row(pairs.map(|pair| pair.split_once('=').unwrap_or((pair, "true"))).collect());
+        if let Some((key, _)) = args.0.iter().find(|(key, _)| !keys.split_whitespace().any(|known| known == *key)) {
+            let takes = if keys.is_empty() { "none" } else { keys };
+            return Err(format!("`{action}` has no argument `{key}`; it takes {takes}"));
+        }
+        Ok(Event { at_s, action: self.action(&action, row.text("target").ok_or("target is empty")?, &args)? })
+    }
+
+    fn action(&self, action: &str, target: &str, args: &Row) -> Result<Action, String> {
+        let wrong = |kind: &str| Err(format!("`{action}` applies to {kind}, and `{target}` is not one"));
+        let node = || self.node(target);
+        let relay = || match node()? {
+            Node::Relay(relay) => Ok(relay),
+            _ => wrong("a relay"),
+        };
+        let volunteer = || if self.world.relays[relay()?].landmark { wrong("a volunteer's relay") } else { relay() };
+        let client = || match node()? {
+            Node::Client(client) => Ok(client),
+            _ => wrong("a client"),
+        };
+        let other = |key| args.text(key).map(|name| self.node(name)).transpose();
+        let share = || args.needed("share", 0.0..=1.0);
+        let for_s = || args.within("for_s", 0.0..=f64::MAX).map(|given| given.unwrap_or(LONGEST_S).min(LONGEST_S));
+        let ms = || args.delay_ms("ms")?.ok_or_else(|| "ms is missing".to_owned());
+        Ok(match action {
+            "join" => Action::Join { relay: relay()? },
+            "leave" => Action::Leave { relay: relay()? },
+            "move" => Action::Move { relay: relay()?, to: args.place()? },
+            "sneak" => Action::Sneak { relay: volunteer()?, to: args.place()? },
+            "twin" => Action::Twin { relay: volunteer()?, at: args.place()? },
+            "delay" => Action::Delay { relay: relay()?, ms: ms()? },
+            "congest" => Action::Congest { relay: relay()?, share: share()?, for_s: for_s()? },
+            "hijack" | "graze" => Action::Hijack(Hijack {
+                country: target.parse().map_err(|why| format!("{why}"))?,
+                share: share()?,
+                for_s: for_s()?,
+                within_km: (action == "graze").then(|| args.needed("within_km", 0.0..=40_000.0)).transpose()?,
+                from: other("from")?,
+                to: other("to")?,
+            }),
+            "rate" => Action::Rate {
+                client: (target != "*").then(client).transpose()?,
+                factor: args.needed("factor", 0.0..=1e6)?,
+            },
+            "policy" => Action::Policy { client: client()?, policy: Policy::read(args)? },
+            "travel" => Action::Travel { client: client()?, to: args.place()? },
+            "confirm" => Action::Confirm { client: client()? },
+            "displace" => {
+                if !matches!(node()?, Node::Endpoint(_)) && !relay().is_ok_and(|at| self.world.relays[at].landmark) {
+                    wrong("an endpoint or a landmark")?;
+                }
+                Action::Displace { node: node()?, to: args.place()? }
+            }
+            "clock" => Action::Clock {
+                node: node()?,
+                step_ms: args.within("step_ms", -1e13..=1e13)?.unwrap_or(0.0),
+                slew_ppm: args.within("slew_ppm", -999_999.0..=1e6)?.unwrap_or(0.0),
+            },
+            "kill" => Action::Kill(node()?),
+            "start" => Action::Start(node()?),
+            "pause" => Action::Pause(node()?),
+            "resume" => Action::Resume(node()?),
+            "wipe" => Action::Wipe(node()?),
+            "backup" => Action::Backup(node()?),
+            "rollback" => Action::Rollback(node()?),
+            "power_loss" => Action::PowerLoss(node()?),
+            "corrupt" => Action::Corrupt(node()?),
+            "slow_disk" => Action::SlowDisk { node: node()?, ms: ms()?, for_s: for_s()? },
+            "full_disk" => Action::FullDisk { node: node()?, for_s: for_s()? },
+            "cut" => Action::Cut { node: node()?, from: other("from")?, one_way: flag(args, "one_way")? },
+            "heal" => Action::Heal { node: node()?, from: other("from")? },
+            _ => unreachable!("`{action}` is listed in ARGUMENTS and not parsed"),
+        })
+    }
+}
+
+impl Event {
+    pub(crate) fn cells(&self, world: &World) -> Cells {
+        let name = |node: &Node| world.name(*node);
+        let relay = |index: &usize| world.name(Node::Relay(*index));
+        let client = |index: &usize| world.name(Node::Client(*index));
+        let place = |place: &Place| format!("lat={} lon={}", place.lat, place.lon);
+        let other =
+            |key: &str, node: &Option<Node>| node.map_or(String::new(), |node| format!(" {key}={}", name(&node)));
+        let none = String::new;
+        let (action, target, args) = match &self.action {
+            Action::Join { relay: index } => ("join", relay(index), none()),
+            Action::Leave { relay: index } => ("leave", relay(index), none()),
+            Action::Move { relay: index, to } => ("move", relay(index), place(to)),
+            Action::Sneak { relay: index, to } => ("sneak", relay(index), place(to)),
+            Action::Twin { relay: index, at } => ("twin", relay(index), place(at)),
+            Action::Delay { relay: index, ms } => ("delay", relay(index), format!("ms={ms}")),
+            Action::Congest { relay: index, share, for_s } => {
+                ("congest", relay(index), format!("share={share} for_s={for_s}"))
+            }
+            Action::Hijack(Hijack { country, share, for_s, within_km, from, to }) => {
+                let (action, within) = within_km.map_or(("hijack", none()), |km| ("graze", format!(" within_km={km}")));
+                let aim = other("from", from) + &other("to", to);
+                (action, country.to_string(), format!("share={share} for_s={for_s}{within}{aim}"))
+            }
+            Action::Rate { client: index, factor } => {
+                ("rate", index.as_ref().map_or("*".into(), client), format!("factor={factor}"))
+            }
+            Action::Policy { client: index, policy: Policy { never, never_twice } } => {
+                let never = never.to_string().replace(' ', "+");
+                ("policy", client(index), format!("never={never} never_twice={never_twice}"))
+            }
+            Action::Travel { client: index, to } => ("travel", client(index), place(to)),
+            Action::Confirm { client: index } => ("confirm", client(index), none()),
+            Action::Displace { node, to } => ("displace", name(node), place(to)),
+            Action::Clock { node, step_ms, slew_ppm } => {
+                ("clock", name(node), format!("step_ms={step_ms} slew_ppm={slew_ppm}"))
+            }
+            Action::Kill(node) => ("kill", name(node), none()),
+            Action::Start(node) => ("start", name(node), none()),
+            Action::Pause(node) => ("pause", name(node), none()),
+            Action::Resume(node) => ("resume", name(node), none()),
+            Action::Wipe(node) => ("wipe", name(node), none()),
+            Action::Backup(node) => ("backup", name(node), none()),
+            Action::Rollback(node) => ("rollback", name(node), none()),
+            Action::PowerLoss(node) => ("power_loss", name(node), none()),
+            Action::Corrupt(node) => ("corrupt", name(node), none()),
+            Action::SlowDisk { node, ms, for_s } => ("slow_disk", name(node), format!("ms={ms} for_s={for_s}")),
+            Action::FullDisk { node, for_s } => ("full_disk", name(node), format!("for_s={for_s}")),
+            Action::Cut { node, from, one_way } => {
+                ("cut", name(node), other("from", from) + if *one_way { " one_way=true" } else { "" })
+            }
+            Action::Heal { node, from } => ("heal", name(node), other("from", from)),
+        };
+        vec![self.at_s.to_string(), action.into(), target, args.trim().into()]
+    }
+}

@@ -1,0 +1,248 @@
+//! Relays, endpoints and clients, each a row of its table.
+
+use strum::{Display, EnumIter, EnumString};
+
+use crate::table::{Cells, Row, Tabular, flag};
+use crate::{Countries, Place, landmarks};
+
+const LONGEST_DELAY_MS: f64 = 600_000.0;
+/// The most that one round trip carries each way.
+const LARGEST_MESSAGE: u32 = 65_536;
+
+/// A volunteer's relay or a landmark.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Relay {
+    pub name: String,
+    /// The truth.
+    pub place: Place,
+    pub claimed: Place,
+    pub operator: String,
+    /// Packets a second that its uplink serves. Above it they queue, then drop.
+    pub capacity: u32,
+    pub claimed_capacity: u32,
+    /// Added to each packet that it sends.
+    pub added_delay_ms: f64,
+    pub starts_up: bool,
+    pub landmark: bool,
+    pub behaviours: Vec<Behaviour>,
+    /// The share of its circuits on which it shows `behaviours`.
+    pub behaviour_share: f64,
+}
+
+/// What a hostile relay does besides lying and delaying. All hostile relays collude.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Display, EnumString, EnumIter)]
+#[strum(serialize_all = "snake_case")]
+pub enum Behaviour {
+    /// Answers at once with a forged or earlier packet, to look nearer than it is.
+    Early,
+    /// Sends packets again later.
+    Replay,
+    /// Flips bits in what it passes on.
+    Tamper,
+    /// Drops packets on their way back to the client.
+    WithholdReplies,
+    /// Holds back doorbells, to hide time from a never-twice leg.
+    WithholdDoorbells,
+    /// Delays circuits whose other relays are honest, to drive clients to its friends.
+    SelectiveDelay,
+    /// As an entry or exit, hands cells straight to a colluding relay at the other end, past the middle.
+    SkipLandmark,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Endpoint {
+    pub name: String,
+    pub place: Place,
+    /// How long its service takes over each request.
+    pub service_ms: f64,
+}
+
+/// What a client asks for. With neither part, it is refused.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct Policy {
+    pub never: Countries,
+    pub never_twice: bool,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Client {
+    pub name: String,
+    pub place: Place,
+    /// An index into the world's endpoints.
+    pub endpoint: usize,
+    pub policy: Policy,
+    pub max_unproved: u32,
+    /// The mean of its Poisson, open-loop arrivals.
+    pub per_minute: f64,
+    pub request_bytes: u32,
+    pub reply_bytes: u32,
+    /// Added to each packet that it sends or receives.
+    pub last_mile_ms: f64,
+    /// Whether the report counts it among the breaking story's clients.
+    pub story: bool,
+}
+
+impl Relay {
+    /// An honest volunteer who runs this one relay.
+    pub fn new(name: String, place: Place) -> Self {
+        Self {
+            operator: name.clone(),
+            name,
+            place,
+            claimed: place,
+            capacity: 10_000,
+            claimed_capacity: 10_000,
+            added_delay_ms: 0.0,
+            starts_up: true,
+            landmark: false,
+            behaviours: Vec::new(),
+            behaviour_share: 1.0,
+        }
+    }
+
+    pub fn landmark(name: String, place: Place) -> Self {
+        Self { operator: landmarks::OPERATOR.into(), landmark: true, ..Self::new(name, place) }
+            .with_capacity(landmarks::CAPACITY)
+    }
+
+    pub fn with_capacity(self, capacity: u32) -> Self {
+        Self { capacity, claimed_capacity: capacity, ..self }
+    }
+
+    /// Reads a row of `relays.csv` or `landmarks.csv`, whose empty cells `new` fills.
+    pub(crate) fn read(row: &Row, new: fn(String, Place) -> Self) -> Result<Self, String> {
+        let usual = new(row.name()?, row.place()?);
+        let capacity = row.within("capacity", 1..=u32::MAX)?.unwrap_or(usual.capacity);
+        let behaviours = row.text("behaviours").unwrap_or_default().split_whitespace();
+        Ok(Self {
+            claimed: Place::new(
+                row.within("claimed_lat", -90.0..=90.0)?.unwrap_or(usual.place.lat),
+                row.within("claimed_lon", -180.0..=180.0)?.unwrap_or(usual.place.lon),
+            ),
+            operator: row.text("operator").unwrap_or(&usual.operator).to_owned(),
+            capacity,
+            claimed_capacity: row.within("claimed_capacity", 1..=u32::MAX)?.unwrap_or(capacity),
+            added_delay_ms: row.delay_ms("added_delay_ms")?.unwrap_or(0.0),
+            starts_up: match row.text("starts").map(str::to_ascii_lowercase).as_deref() {
+                None | Some("up") => true,
+                Some("down") => false,
+                Some(other) => return Err(format!("starts is `{other}`, and must be `up` or `down`")),
+            },
+            behaviours: behaviours
+                .map(|name| name.parse().map_err(|_| format!("`{name}` is not a behaviour")))
+                .collect::<Result<_, _>>()?,
+            behaviour_share: row.within("behaviour_share", 0.0..=1.0)?.unwrap_or(1.0),
+            ..usual
+        })
+    }
+
+    pub(crate) fn cells(&self) -> Cells {
+        let unless = |usual: bool, value: &dyn ToString| if usual { String::new() } else { value.to_string() };
+        let honest = self.claimed == self.place;
+        vec![
+            self.name.clone(),
+            self.place.lat.to_string(),
+            self.place.lon.to_string(),
+            unless(honest, &self.claimed.lat),
+            unless(honest, &self.claimed.lon),
+            self.operator.clone(),
+            self.capacity.to_string(),
+            self.added_delay_ms.to_string(),
+            if self.starts_up { "up" } else { "down" }.into(),
+            unless(self.claimed_capacity == self.capacity, &self.claimed_capacity),
+            self.behaviours.iter().map(Behaviour::to_string).collect::<Vec<_>>().join(" "),
+            unless(self.behaviour_share == 1.0, &self.behaviour_share),
+        ]
+    }
+}
+
+impl Tabular for Relay {
+    const COLUMNS: &str = "name,lat,lon,claimed_lat,claimed_lon,operator,capacity,added_delay_ms,starts,\
+                           claimed_capacity,behaviours,behaviour_share";
+    const REQUIRED: usize = 3;
+}
+
+impl Endpoint {
+    pub(crate) fn read(row: &Row) -> Result<Self, String> {
+        Ok(Self { name: row.name()?, place: row.place()?, service_ms: row.delay_ms("service_ms")?.unwrap_or(0.0) })
+    }
+
+    pub(crate) fn cells(&self) -> Cells {
+        vec![self.name.clone(), self.place.lat.to_string(), self.place.lon.to_string(), self.service_ms.to_string()]
+    }
+}
+
+impl Tabular for Endpoint {
+    const COLUMNS: &str = "name,lat,lon,service_ms";
+    const REQUIRED: usize = 3;
+}
+
+impl Policy {
+    pub(crate) fn read(row: &Row) -> Result<Self, String> {
+        Ok(Self { never: row.value("never")?.unwrap_or_default(), never_twice: flag(row, "never_twice")? })
+    }
+}
+
+impl Client {
+    /// A client with the default load: 400 bytes each way, once a second.
+    pub fn new(name: String, place: Place, endpoint: usize, policy: Policy) -> Self {
+        Self {
+            name,
+            place,
+            endpoint,
+            policy,
+            max_unproved: 3,
+            per_minute: 60.0,
+            request_bytes: 400,
+            reply_bytes: 400,
+            last_mile_ms: 0.0,
+            story: false,
+        }
+    }
+
+    pub(crate) fn read(row: &Row, endpoints: &[Endpoint]) -> Result<Self, String> {
+        let wanted = row.text("endpoint").ok_or("endpoint is empty")?;
+        let endpoint = endpoints.iter().position(|endpoint| endpoint.name == wanted);
+        let endpoint = endpoint.ok_or_else(|| format!("endpoints.csv has no endpoint `{wanted}`"))?;
+        let usual = Self::new(row.name()?, row.place()?, endpoint, Policy::read(row)?);
+        Ok(Self {
+            max_unproved: row.value("max_unproved")?.unwrap_or(usual.max_unproved),
+            per_minute: row.within("per_minute", 0.0..=1e8)?.unwrap_or(usual.per_minute),
+            request_bytes: row.within("request_bytes", 0..=LARGEST_MESSAGE)?.unwrap_or(usual.request_bytes),
+            reply_bytes: row.within("reply_bytes", 0..=LARGEST_MESSAGE)?.unwrap_or(usual.reply_bytes),
+            last_mile_ms: row.delay_ms("last_mile_ms")?.unwrap_or(0.0),
+            story: flag(row, "story")?,
+            ..usual
+        })
+    }
+
+    pub(crate) fn cells(&self, endpoints: &[Endpoint]) -> Cells {
+        let values: [&dyn ToString; 12] = [
+            &self.name,
+            &self.place.lat,
+            &self.place.lon,
+            &endpoints[self.endpoint].name,
+            &self.policy.never,
+            &self.policy.never_twice,
+            &self.max_unproved,
+            &self.per_minute,
+            &self.request_bytes,
+            &self.reply_bytes,
+            &self.last_mile_ms,
+            if self.story { &true } else { &"" },
+        ];
+        values.map(ToString::to_string).into()
+    }
+}
+
+impl Tabular for Client {
+    const COLUMNS: &str =
+        "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,last_mile_ms,story";
+    const REQUIRED: usize = 4;
+}
+
+impl Row<'_> {
+    pub(crate) fn delay_ms(&self, column: &str) -> Result<Option<f64>, String> {
+        self.within(column, 0.0..=LONGEST_DELAY_MS)
+    }
+}

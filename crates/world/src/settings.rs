@@ -1,0 +1,105 @@
+//! `world.toml`.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::landmarks;
+
+/// The longest warm-up or run: a week.
+pub(crate) const LONGEST_S: f64 = 604_800.0;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub seed: u64,
+    /// Load runs, and nothing is scored. False proofs always count.
+    pub warmup_s: f64,
+    /// The scored time. Event times count from its start.
+    pub duration_s: f64,
+    /// When the clients marked `story` surge, which the report compares with the time before.
+    pub story_at_s: Option<f64>,
+    pub network: Network,
+    pub infrastructure: Infrastructure,
+}
+
+/// One-way delay = geodesic × stretch / (2/3 c) + `hop_ms` + jitter + queueing.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// Uniform, drawn once for each ordered pair of 1° cells.
+    pub stretch: [f64; 2],
+    pub hop_ms: f64,
+    /// The mean of an exponential, for each packet.
+    pub jitter_ms: f64,
+    /// The share of packets dropped on each link.
+    pub loss: f64,
+    /// A folder of measured pings that replaces `stretch`. Reading a world resolves it against the world's folder.
+    pub pings: Option<PathBuf>,
+}
+
+/// What the cooperative runs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Infrastructure {
+    /// How many of the built-in landmarks run, unless `landmarks.csv` lists others.
+    pub landmarks: usize,
+    /// Of the directory and of each log shard.
+    pub replicas: usize,
+    pub shards: usize,
+    pub planners: usize,
+    /// Processes for each endpoint.
+    pub endpoint_instances: usize,
+    /// The clients' herding strategy by name, if not the product's default.
+    pub herding: Option<String>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            seed: 7,
+            warmup_s: 30.0,
+            duration_s: 120.0,
+            story_at_s: None,
+            network: Network::default(),
+            infrastructure: Infrastructure::default(),
+        }
+    }
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self { stretch: [1.0, 1.15], hop_ms: 0.1, jitter_ms: 0.2, loss: 0.0, pings: None }
+    }
+}
+
+impl Default for Infrastructure {
+    fn default() -> Self {
+        Self { landmarks: landmarks::COUNT, replicas: 3, shards: 2, planners: 3, endpoint_instances: 1, herding: None }
+    }
+}
+
+impl Settings {
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let (network, run) = (&self.network, &self.infrastructure);
+        let limits = [
+            ("warmup_s", self.warmup_s, 0.0, LONGEST_S),
+            ("duration_s", self.duration_s, 0.001, LONGEST_S),
+            ("story_at_s", self.story_at_s.unwrap_or(0.0), 0.0, LONGEST_S),
+            ("the lower stretch", network.stretch[0], 1.0, 100.0),
+            ("the upper stretch", network.stretch[1], network.stretch[0], 100.0),
+            ("hop_ms", network.hop_ms, 0.0, 10_000.0),
+            ("jitter_ms", network.jitter_ms, 0.0, 10_000.0),
+            ("loss", network.loss, 0.0, 1.0),
+            ("landmarks", run.landmarks as f64, 0.0, landmarks::COUNT as f64),
+            ("replicas", run.replicas as f64, 1.0, 9.0),
+            ("shards", run.shards as f64, 1.0, 256.0),
+            ("planners", run.planners as f64, 1.0, 256.0),
+            ("endpoint_instances", run.endpoint_instances as f64, 1.0, 64.0),
+        ];
+        match limits.into_iter().find(|(_, value, least, most)| !(least..=most).contains(&value)) {
+            Some((key, value, least, most)) => Err(format!("{key} is {value}, and must be from {least} to {most}")),
+            None => Ok(()),
+        }
+    }
+}
