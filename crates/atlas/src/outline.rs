@@ -85,7 +85,8 @@ impl Outline {
 
     /// The distance to the country, which is zero inside it.
     pub fn gap_m(&self, place: Place) -> f64 {
-        self.detour_m(place, place) / 2.0
+        let nearest = || self.best_vertex(place.into(), place.into(), SEARCH_SLACK_M).start;
+        if self.holds(place) { 0.0 } else { place.distance_m(nearest()) }
     }
 
     /// How much longer the way between two places outside the country gets by coming within `buffer_m` of it.

@@ -1,1 +1,24 @@
-//! Alibi's judge crate.
+//! The lab's judge. It checks promises P1 to P6 against what clients sent and were told, the routes that packets
+//! truly took, and the log's receipts; works out how many round trips could have proved; and writes the report.
+//!
+//! It shares no code or data with the product: distances come from GeographicLib, and borders from `alibi-atlas`.
+//! It leaves signatures and log inclusion to the product's own audit.
+
+mod ceiling;
+mod clients;
+mod faults;
+mod freshness;
+mod inequality;
+mod judge;
+mod ledger;
+mod records;
+mod report;
+mod routes;
+mod summary;
+mod timeline;
+
+pub use faults::Fault;
+pub use judge::Judge;
+pub use records::{Disc, Outcome, Receipt, Route, Sent, Terms, Trip, TripId};
+pub use report::{Costs, Report};
+pub use summary::Summary;

@@ -1,0 +1,166 @@
+//! The ceiling: how many round trips would prove on the best three live relays, with queues empty and jitter at its
+//! mean. Never-once takes every relay as a waypoint at its true position, and never-twice goes by the product's rule.
+//!
+//! Whatever is in doubt favours a higher ceiling: every radius is zero, a region is a bare outline and 30 km, nothing
+//! is hijacked or lost, the three relays may share an operator, and a stopped client or endpoint is taken to run.
+
+mod search;
+mod sites;
+
+use alibi_world::{Links, Place, World, WorldError, draw};
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, IndexSet};
+use rayon::prelude::*;
+
+use crate::Summary;
+use crate::inequality::{Frontier, gaps_m};
+use crate::summary::ratio;
+use crate::timeline::Timeline;
+use search::{Case, Search};
+use sites::Sites;
+
+/// About this many cases are searched. A run with no more is searched whole.
+const SAMPLE: usize = 6_000;
+/// And about this many for eligible capacity.
+const ELIGIBILITY_SAMPLE: usize = 300;
+/// Each of three relays sends a cell each way.
+const PACKETS_PER_ROUND_TRIP: f64 = 6.0;
+
+pub(crate) struct Ceiling<'a> {
+    world: &'a World,
+    timeline: Timeline,
+    sites: Sites,
+    demands: Vec<Demand>,
+}
+
+/// The round trips of all the clients who ask the same from one place.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    case: Case,
+    story: bool,
+    offered: f64,
+    clients: f64,
+}
+
+/// Offers that could have proved, by kind of policy: never-once, never-twice, and both.
+pub(crate) type Provable = [f64; 3];
+
+impl<'a> Ceiling<'a> {
+    pub fn new(world: &'a World, summary: &Summary) -> Result<Self, WorldError> {
+        let timeline = Timeline::new(world);
+        let mut demands = IndexMap::<_, Demand, RandomState>::default();
+        for (index, client) in world.clients.iter().enumerate() {
+            for asked in &summary.clients[index] {
+                let at_s = asked.sample_us as f64 / 1e6;
+                let case = Case {
+                    client: timeline.clients[index].at(at_s),
+                    endpoint: timeline.endpoints[client.endpoint].at(at_s),
+                    policy: asked.policy,
+                    last_mile_us: client.last_mile_ms * 1e3,
+                    at_s,
+                };
+                let key = (case.client, case.endpoint, case.policy, case.last_mile_us.to_bits(), client.story);
+                let demand =
+                    demands.entry(key).or_insert(Demand { case, story: client.story, offered: 0.0, clients: 0.0 });
+                demand.offered += asked.tally.offered as f64;
+                demand.clients += 1.0;
+            }
+        }
+        let sites = Sites::new(Links::new(&world.settings)?, &timeline);
+        Ok(Self { world, timeline, sites, demands: demands.into_values().collect() })
+    }
+
+    pub fn provable(&self) -> Provable {
+        let of_kind = |once: bool, twice: bool| {
+            let weight = |demand: &Demand| {
+                let policy = demand.case.policy;
+                if policy.never.is_empty() != once && policy.never_twice == twice { demand.offered } else { 0.0 }
+            };
+            let found = self.survey(weight, SAMPLE / 2, |search| search.is_provable());
+            found.iter().filter(|(_, provable)| *provable).map(|(weight, _)| weight).fold(0.0, |sum, more| sum + more)
+        };
+        [of_kind(true, false), of_kind(false, true), of_kind(true, true)]
+    }
+
+    /// The share of circuits that would have a hostile entry and exit, if each were drawn by true capacity from the
+    /// relays eligible for it.
+    pub fn hostile_share_predicted(&self) -> Option<f64> {
+        let hostile = self.world.hostile_relays();
+        let midway_s = self.world.settings.duration_s / 2.0;
+        let predict = |search: &Search| {
+            let eligible = search.eligible();
+            let share = |end: usize| {
+                let fits = |site: usize| eligible[site][end];
+                let theirs = self.capacity(midway_s, |relay, site| hostile[relay] && fits(site));
+                ratio(theirs, self.capacity(midway_s, |_, site| fits(site)))
+            };
+            Some(share(0)? * share(1)?)
+        };
+        let found = self.survey(|demand| demand.clients, ELIGIBILITY_SAMPLE, predict);
+        let known = || found.iter().filter_map(|&(weight, share)| Some((weight, share?)));
+        ratio(known().map(|(weight, share)| weight * share).sum(), known().map(|(weight, _)| weight).sum())
+    }
+
+    /// For each second, the round trips that the live relays eligible for the story's clients have packets for.
+    pub fn story_carry_per_s(&self, seconds: usize) -> Vec<f64> {
+        let found = self.survey(
+            |demand| f64::from(demand.story) * demand.offered,
+            ELIGIBILITY_SAMPLE,
+            |search| search.eligible(),
+        );
+        let fits = |site| found.iter().any(|(_, eligible): &(f64, Vec<[bool; 2]>)| eligible[site] != [false; 2]);
+        let eligible: Vec<_> = (0..self.sites.places.len()).map(fits).collect();
+        let carry = |second| self.capacity(second as f64 + 0.5, |_, site| eligible[site]) / PACKETS_PER_ROUND_TRIP;
+        (0..seconds).map(carry).collect()
+    }
+
+    /// The packets a second of the live relays that `counts` picks, by their number and their site's.
+    fn capacity(&self, at_s: f64, counts: impl Fn(usize, usize) -> bool) -> f64 {
+        let states = self.timeline.relays.iter().map(|relay| relay.at(at_s)).enumerate();
+        let picked = states.filter(|(relay, state)| state.is_live() && counts(*relay, self.sites.number(state.place)));
+        picked.map(|(relay, _)| f64::from(self.world.relays[relay].capacity)).sum()
+    }
+
+    /// Examines a sample of the demands, and returns each finding with the weight that it stands for.
+    fn survey<T: Send>(
+        &self,
+        weight: impl Fn(&Demand) -> f64,
+        size: usize,
+        examine: impl Fn(&Search) -> T + Sync,
+    ) -> Vec<(f64, T)> {
+        let weighted = self.demands.iter().map(|demand| (weight(demand), demand.case));
+        let cases =
+            sample(weighted.filter(|(weight, _)| *weight > 0.0).collect(), size, draw([self.world.settings.seed]));
+        let twice = cases.iter().map(|(_, case)| case).filter(|case| case.policy.never_twice);
+        let ends: IndexSet<Place, RandomState> = twice.flat_map(|case| [case.client, case.endpoint]).collect();
+        let gaps: HashMap<_, _> = Vec::from_iter(ends).into_par_iter().map(|end| (end, gaps_m(end))).collect();
+        let find = |(weight, case): (f64, Case)| {
+            let frontier =
+                case.policy.never_twice.then(|| Frontier::new(&gaps[&case.client], &gaps[&case.endpoint], &[]));
+            (weight, examine(&Search::new(&self.sites, &self.timeline, &case, frontier)))
+        };
+        cases.into_par_iter().map(find).collect()
+    }
+}
+
+/// Keeps every heavy case with its own weight, and the light ones at even steps of weight from `start`, in `0..1`.
+/// Like cases are sorted together first, so that the steps spread over all kinds.
+fn sample(mut cases: Vec<(f64, Case)>, size: usize, start: f64) -> Vec<(f64, Case)> {
+    if cases.len() <= size {
+        return cases;
+    }
+    let step = cases.iter().map(|(weight, _)| weight).sum::<f64>() / size as f64;
+    cases.sort_by_cached_key(|(_, case)| (Vec::from(case.policy.never), case.endpoint.cell(), case.client.cell()));
+    let mut carried = start * step;
+    cases.retain_mut(|(weight, _)| {
+        if *weight >= step {
+            return true;
+        }
+        carried += std::mem::replace(weight, step);
+        let taken = carried >= step;
+        carried %= step;
+        taken
+    });
+    cases
+}

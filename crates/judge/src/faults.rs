@@ -1,0 +1,90 @@
+//! Every way in which a run can be wrong.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::TripId;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Fault {
+    CrossedForbidden,
+    CarriedTwice,
+    NothingSent,
+    WeakConstants,
+    NeverOnceFails,
+    NeverTwiceFails,
+    NamesLess,
+    OtherSnapshot,
+    WaypointElsewhere,
+    FalseLandmark,
+    LoggedTwice,
+    ToldBeforeSaved,
+    ReceiptLost,
+    OlderSnapshot,
+    LeaseTooOld,
+    DirectoryUnreachable,
+    SnapshotSuperseded,
+    NotCounted,
+    PayloadAfterCount,
+    WrongReply,
+    IdReused,
+    RoutesMissing,
+    FasterThanFibre,
+}
+
+impl Fault {
+    /// The promise that it breaks, and how. `lab` means that the lab's own record cannot be right.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::CrossedForbidden => "P1: a packet crossed a forbidden country",
+            Self::CarriedTwice => "P1: one country or alliance carried both outer legs",
+            Self::NothingSent => "P1: a Proved receipt for nothing that was sent",
+            Self::WeakConstants => "P2: margin or speed under the least allowed",
+            Self::NeverOnceFails => "P2: the never-once inequality does not hold",
+            Self::NeverTwiceFails => "P2: the never-twice inequality does not hold",
+            Self::NamesLess => "P2: the receipt names less than the client asked",
+            Self::OtherSnapshot => "P2: the receipt names another snapshot than the one used",
+            Self::WaypointElsewhere => "P2: a waypoint is not where the receipt says",
+            Self::FalseLandmark => "P2: the receipt names a volunteer's relay as a landmark",
+            Self::LoggedTwice => "P3: logged twice",
+            Self::ToldBeforeSaved => "P3: told Proved before it was saved",
+            Self::ReceiptLost => "P3: a saved receipt is missing or changed",
+            Self::OlderSnapshot => "P4: an older snapshot was used",
+            Self::LeaseTooOld => "P5: proved on a lease that had run out",
+            Self::DirectoryUnreachable => "P5: proved when the directory had been out of reach for a whole lease",
+            Self::SnapshotSuperseded => "P5: proved on a snapshot that was replaced over a lease before",
+            Self::NotCounted => "P6: an Unproved round trip was not counted",
+            Self::PayloadAfterCount => "P6: payload after the count was passed",
+            Self::WrongReply => "delivery: a reply's bytes were wrong",
+            Self::IdReused => "P3: two round trips have one id",
+            Self::RoutesMissing => "lab: a Proved round trip lacks its true routes",
+            Self::FasterThanFibre => "lab: a round trip beat light in fibre",
+        }
+    }
+
+    /// Whether a Proved receipt with this fault says something untrue.
+    pub(crate) fn falsifies(self) -> bool {
+        ["P1", "P2", "P5"].iter().any(|promise| self.describe().starts_with(promise))
+    }
+}
+
+/// How often each fault was found, and one round trip that shows it.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Faults(pub BTreeMap<Fault, (u64, String)>);
+
+impl Faults {
+    pub fn add(&mut self, fault: Fault, id: TripId) {
+        self.0.entry(fault).or_insert_with(|| (0, id.to_string())).0 += 1;
+    }
+
+    pub fn count(&self, fault: Fault) -> u64 {
+        self.0.get(&fault).map_or(0, |found| found.0)
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (fault, (count, example)) in other.0 {
+            self.0.entry(fault).or_insert((0, example)).0 += count;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! What the judge is told. Times are microseconds from the start of the scored time, negative in the warm-up.
+
+use std::fmt::{self, Display};
+use std::io::{self, Write};
+
+use alibi_world::{Countries, Place, Policy, World};
+use serde::{Deserialize, Serialize};
+
+/// What ties a round trip to its receipt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TripId {
+    pub session: u128,
+    pub seq: u64,
+}
+
+impl Display for TripId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}-{}", self.session, self.seq)
+    }
+}
+
+/// What the client was last told.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    Proved,
+    Unproved,
+    /// No payload left.
+    Refused,
+    /// Sent, and no verdict came.
+    Unknown,
+}
+
+/// Places joined by geodesics.
+pub type Route = Vec<Place>;
+
+/// One round trip that was offered, once nothing more will happen to it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Trip {
+    /// An index into the world's clients.
+    pub client: usize,
+    /// What the client asked for.
+    pub policy: Policy,
+    pub outcome: Outcome,
+    /// A short name for why it was refused or Unproved. The report counts them.
+    pub reason: Option<String>,
+    pub offered_us: i64,
+    pub sent: Option<Sent>,
+}
+
+/// What became of a round trip whose payload left.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Sent {
+    pub id: TripId,
+    /// The log shard that keeps this client's receipts.
+    pub shard: usize,
+    /// Indices into the world's relays, entry first.
+    pub relays: [usize; 3],
+    /// The one in use at `sent_us`.
+    pub snapshot: u64,
+    pub sent_us: i64,
+    /// When the client sent its last payload cell, resends included.
+    pub last_payload_us: i64,
+    pub replied_us: Option<i64>,
+    /// When the client first counted it as Unproved or timed out.
+    pub judged_us: Option<i64>,
+    /// When the client was told that its receipt was saved.
+    pub saved_us: Option<i64>,
+    /// The delay that the lab put between offer and reply, service time included.
+    pub injected_us: i64,
+    /// A reply came, and its bytes were not what the service sent.
+    pub reply_wrong: bool,
+    /// For each leg, entry leg first, every distinct route that its payload cells took in either direction.
+    pub legs: [Vec<Route>; 4],
+}
+
+impl Trip {
+    /// Writes this round trip's line of `history.jsonl`. `id` and `session` are spelt as in exported receipts, and
+    /// are not used if nothing was sent.
+    pub fn write_history(
+        &self,
+        world: &World,
+        id: impl Display,
+        session: impl Display,
+        out: &mut impl Write,
+    ) -> io::Result<()> {
+        let sent = self.sent.as_ref();
+        let line = Line {
+            client: &world.clients[self.client].name,
+            never: self.policy.never,
+            never_twice: self.policy.never_twice,
+            outcome: self.outcome,
+            reason: self.reason.as_deref(),
+            id: sent.map(|_| id.to_string()),
+            session: sent.map(|_| session.to_string()),
+            relays: sent.map(|sent| sent.relays.map(|relay| &*world.relays[relay].name)),
+            snapshot: sent.map(|sent| sent.snapshot),
+            offered_us: self.offered_us,
+            sent_us: sent.map(|sent| sent.sent_us),
+            last_payload_us: sent.map(|sent| sent.last_payload_us),
+            replied_us: sent.and_then(|sent| sent.replied_us),
+            judged_us: sent.and_then(|sent| sent.judged_us),
+            saved_us: sent.and_then(|sent| sent.saved_us),
+            legs: sent.map(|sent| &sent.legs),
+        };
+        serde_json::to_writer(&mut *out, &line)?;
+        out.write_all(b"\n")
+    }
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    client: &'a str,
+    never: Countries,
+    never_twice: bool,
+    outcome: Outcome,
+    reason: Option<&'a str>,
+    id: Option<String>,
+    session: Option<String>,
+    relays: Option<[&'a str; 3]>,
+    snapshot: Option<u64>,
+    offered_us: i64,
+    sent_us: Option<i64>,
+    last_payload_us: Option<i64>,
+    replied_us: Option<i64>,
+    judged_us: Option<i64>,
+    saved_us: Option<i64>,
+    legs: Option<&'a [Vec<Route>; 4]>,
+}
+
+/// A receipt as the log holds it.
+#[derive(Debug, Clone, Copy)]
+pub struct Receipt<'a> {
+    pub id: TripId,
+    pub proved: bool,
+    pub terms: &'a Terms,
+    pub snapshot: u64,
+    pub age_ms: u32,
+    pub rtt_us: Option<u32>,
+    pub entry_rtt_us: Option<u32>,
+    pub exit_rtt_us: Option<u32>,
+}
+
+/// The fields that all of a circuit's receipts share.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Terms {
+    pub client: Disc,
+    /// For each hop, its disc if the receipt names it as a landmark.
+    pub landmarks: [Option<Disc>; 3],
+    pub endpoint: Disc,
+    pub policy: Policy,
+    pub alliances: Vec<Countries>,
+    pub margin_ppm: u32,
+    pub speed_m_per_s: u32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Disc {
+    pub centre: Place,
+    pub radius_m: u32,
+}

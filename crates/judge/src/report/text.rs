@@ -1,0 +1,81 @@
+//! The report's headline figures in words.
+
+use std::fmt;
+
+use super::Report;
+
+pub(super) fn percent(share: Option<f64>) -> String {
+    share.map_or("n/a".into(), |share| format!("{:.1}%", share * 100.0))
+}
+
+fn amount(value: Option<f64>, unit: &str) -> String {
+    value.map_or("n/a".into(), |value| format!("{value:.1} {unit}"))
+}
+
+impl Report {
+    /// Labels and values.
+    pub(super) fn headlines(&self) -> Vec<(&'static str, String)> {
+        let ms = |value| amount(value, "ms");
+        let Self { offered, refused, unproved, unknown, proved_saved, proved_saved_per_s: rate, provable, .. } = self;
+        let (ceiling, sent) = (percent(self.share_of_ceiling), percent(self.share_of_sent));
+        let (hostile, predicted) = (self.hostile_entry_and_exit_share, self.hostile_entry_and_exit_predicted);
+        let mut lines = vec![
+            ("Offered", format!("{offered}: {refused} refused, {unproved} Unproved, {unknown} unknown")),
+            (
+                "Proved and saved",
+                format!("{proved_saved} ({rate:.0}/s): {ceiling} of the ceiling of {provable}, {sent} of those sent"),
+            ),
+            (
+                "Share of offered",
+                format!("{}; worst 10 s {}", percent(self.share_of_offered), percent(self.worst_10s_share)),
+            ),
+            (
+                "Reply overhead",
+                format!("p50 {}, p99 {}", ms(self.reply_overhead_p50_ms), ms(self.reply_overhead_p99_ms)),
+            ),
+            ("Reply to saved", format!("p50 {}, p99 {}", ms(self.saved_p50_ms), ms(self.saved_p99_ms))),
+            (
+                "Longest gaps",
+                format!("saving {}, replies {}", ms(self.longest_saving_gap_ms), ms(self.longest_reply_stall_ms)),
+            ),
+            (
+                "CPU a round trip",
+                format!("{}; {} relay processes", amount(self.cpu_us_per_round_trip, "µs"), self.relay_processes),
+            ),
+            ("Circuit switches", format!("{:.0} a minute", self.circuit_switches_per_minute)),
+            (
+                "Busiest operator",
+                format!("{} of hops", percent(self.busiest_operator.as_ref().map(|busiest| busiest.share))),
+            ),
+            (
+                "Hostile both ends",
+                format!("{} of circuits; capacity predicts {}", percent(hostile), percent(predicted)),
+            ),
+            ("Sent unproved", format!("{} bytes", self.unproved_bytes)),
+        ];
+        if let Some(story) = &self.story {
+            let (worst, before, during) =
+                (story.worst_10s_of_carry, story.others_share_before, story.others_share_during);
+            let (proved, offered) = (story.proved_saved, story.offered);
+            lines.push((
+                "Story",
+                format!("{proved} of {offered} Proved; worst 10 s {} of what relays carry", percent(worst)),
+            ));
+            lines.push(("Other clients", format!("{} before, {} during", percent(before), percent(during))));
+        }
+        let Self { sent_in_whole_run: sent, detoured, false_proofs, lost_receipts: lost, .. } = self;
+        lines.push((
+            "Whole run",
+            format!("{sent} sent, {detoured} detoured, {false_proofs} false proofs, {lost} lost receipts"),
+        ));
+        lines
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.headlines().iter().try_for_each(|(label, value)| writeln!(f, "{label:<18} {value}"))?;
+        self.broken_promises.iter().try_for_each(|broken| writeln!(f, "BROKEN {broken}"))?;
+        if self.broken_promises.is_empty() { writeln!(f, "Every promise held.") } else { Ok(()) }
+    }
+}

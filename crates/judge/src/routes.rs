@@ -1,0 +1,84 @@
+//! The routes that packets truly took, each worked out once.
+
+use alibi_atlas::{countries_at, countries_crossed};
+use alibi_world::{Countries, Place, Policy};
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
+
+use crate::{Disc, Fault, Route};
+
+/// How far outside a disc a point may lie through rounding alone.
+const ROUNDING_M: f64 = 100.0;
+
+/// A round trip's routes, as sorted pairs of a leg and a route's number.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Legs(Vec<(u8, u32)>);
+
+#[derive(Default)]
+pub(crate) struct Routes {
+    known: IndexMap<Route, Measured, RandomState>,
+    places: HashMap<Place, Countries>,
+}
+
+struct Measured {
+    touched: Countries,
+    length_m: f64,
+}
+
+impl Routes {
+    pub fn legs(&mut self, legs: &[Vec<Route>; 4]) -> Legs {
+        let each = (0..).zip(legs).flat_map(|(leg, routes)| routes.iter().map(move |route| (leg, route)));
+        let mut numbered: Vec<_> = each.map(|(leg, route)| (leg, self.number(route))).collect();
+        numbered.sort_unstable();
+        numbered.dedup();
+        Legs(numbered)
+    }
+
+    /// A route and its reverse get one number.
+    fn number(&mut self, route: &Route) -> u32 {
+        let reversed: Route;
+        let route = match (route.first(), route.last()) {
+            (Some(first), Some(last)) if (first.lat, first.lon) > (last.lat, last.lon) => {
+                reversed = route.iter().rev().copied().collect();
+                &reversed
+            }
+            _ => route,
+        };
+        let index = self.known.get_index_of(route).unwrap_or_else(|| {
+            let at = route.iter().map(|&place| *self.places.entry(place).or_insert_with(|| countries_at(place)));
+            let between = route.windows(2).map(|pair| countries_crossed(pair[0], pair[1]));
+            let touched = at.chain(between).fold(Countries::default(), Countries::union);
+            let length_m = route.windows(2).map(|pair| pair[0].distance_m(pair[1])).sum();
+            self.known.insert_full(route.clone(), Measured { touched, length_m }).0
+        });
+        index as u32
+    }
+
+    fn on<'a>(&'a self, legs: &'a Legs, leg: u8) -> impl Iterator<Item = (&'a Route, &'a Measured)> {
+        legs.0.iter().filter(move |(of, _)| *of == leg).filter_map(|(_, number)| self.known.get_index(*number as usize))
+    }
+
+    /// How the payload broke a policy, if it did.
+    pub fn breach(&self, legs: &Legs, policy: Policy, alliances: &[Countries]) -> Option<Fault> {
+        let touched = [0, 1, 2, 3]
+            .map(|leg| self.on(legs, leg).fold(Countries::default(), |all, (_, route)| all.union(route.touched)));
+        let (entry, exit) = (touched[0], touched[3]);
+        if touched.iter().any(|leg| leg.meets(policy.never)) {
+            return Some(Fault::CrossedForbidden);
+        }
+        let twice = entry.meets(exit) || alliances.iter().any(|allies| allies.meets(entry) && allies.meets(exit));
+        (policy.never_twice && twice).then_some(Fault::CarriedTwice)
+    }
+
+    /// Whether every route of a leg has a point in the disc.
+    pub fn all_visit(&self, legs: &Legs, leg: u8, disc: Disc) -> bool {
+        let inside = |point: &Place| point.distance_m(disc.centre) <= f64::from(disc.radius_m) + ROUNDING_M;
+        self.on(legs, leg).all(|(route, _)| route.iter().any(inside))
+    }
+
+    /// The shortest way from end to end, or none if a leg has no route.
+    pub fn one_way_m(&self, legs: &Legs) -> Option<f64> {
+        (0..4).map(|leg| self.on(legs, leg).map(|(_, route)| route.length_m).reduce(f64::min)).sum()
+    }
+}

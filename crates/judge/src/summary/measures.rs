@@ -1,0 +1,99 @@
+//! Small measures that merge by adding.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+/// Round trips offered, and how they ended. The rest are unknown.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub offered: u64,
+    pub refused: u64,
+    pub unproved: u64,
+    pub proved_saved: u64,
+}
+
+impl Tally {
+    /// Proved and saved, of all that were offered.
+    pub fn share(self) -> Option<f64> {
+        ratio(self.proved_saved as f64, self.offered as f64)
+    }
+}
+
+pub(crate) fn ratio(part: f64, whole: f64) -> Option<f64> {
+    (whole > 0.0).then(|| part / whole)
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.offered += other.offered;
+        self.refused += other.refused;
+        self.unproved += other.unproved;
+        self.proved_saved += other.proved_saved;
+    }
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        let mut total = Self::default();
+        tallies.for_each(|tally| total += tally);
+        total
+    }
+}
+
+/// How often each duration occurred, rounded up to eight significant bits, which is under 0.8%.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Durations(BTreeMap<u64, u64>);
+
+impl Durations {
+    pub fn add(&mut self, us: i64) {
+        let us = us.max(0) as u64;
+        *self.0.entry(us.next_multiple_of(1 << (us | 1).ilog2().saturating_sub(7))).or_default() += 1;
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        add_counts(&mut self.0, other.0);
+    }
+
+    pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
+        let mut left = self.0.values().sum::<u64>() as f64 * quantile;
+        let (us, _) = self.0.iter().find(|(_, count)| {
+            left -= **count as f64;
+            left <= 0.0
+        })?;
+        Some(*us as f64 / 1e3)
+    }
+}
+
+pub(crate) fn add_counts<K: Ord>(into: &mut BTreeMap<K, u64>, from: BTreeMap<K, u64>) {
+    from.into_iter().for_each(|(key, count)| *into.entry(key).or_default() += count);
+}
+
+/// In which hundredths of a second of the scored time something happened.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ticks(Vec<bool>);
+
+const TICK_US: i64 = 10_000;
+
+impl Ticks {
+    pub fn new(duration_s: f64) -> Self {
+        Self(vec![false; (duration_s * 1e6 / TICK_US as f64) as usize])
+    }
+
+    pub fn mark(&mut self, at_us: i64) {
+        if let Some(tick) = usize::try_from(at_us.div_euclid(TICK_US)).ok().and_then(|index| self.0.get_mut(index)) {
+            *tick = true;
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours |= theirs);
+    }
+
+    /// The longest time with nothing, or none if nothing ever happened.
+    pub fn longest_gap_ms(&self) -> Option<f64> {
+        let longest = self.0.split(|&tick| tick).map(<[bool]>::len).max()?;
+        (longest < self.0.len()).then(|| (longest as i64 * TICK_US) as f64 / 1e3)
+    }
+}
