@@ -1,0 +1,39 @@
+//! All that a client is told when it starts.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use alibi_base::Identity;
+use alibi_proof::Policy;
+use alibi_protocol::Contacts;
+
+use crate::Position;
+
+/// The Unproved round trips that one circuit is allowed, unless the reporter says otherwise.
+pub const DEFAULT_MAX_UNPROVED: u32 = 3;
+
+#[derive(Debug, Clone)]
+pub struct Profile {
+    pub identity: Identity,
+    pub position: Position,
+    /// The endpoint's name.
+    pub endpoint: String,
+    /// Where to start from, besides the contacts that earlier runs cached.
+    pub contacts: Arc<Contacts>,
+    pub policy: Policy,
+    pub max_unproved: u32,
+    pub story: Option<String>,
+    /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
+    pub local_ip: Option<IpAddr>,
+    pub flush: Flush,
+    pub strategy: alibi_plan::Strategy,
+}
+
+/// When claims go to the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Flush {
+    /// As soon as no reply is outstanding: for someone who is waiting for the receipt.
+    AtOnce,
+    /// In runs that ride on data cells, for as long as that still saves each receipt within 2.5 s.
+    Batched,
+}
