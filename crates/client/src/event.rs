@@ -1,5 +1,7 @@
 //! What a client is offered, and what it tells of each offer.
 
+use std::time::Duration;
+
 use alibi_base::{PublicKey, Stamp};
 use alibi_proof::Verdict;
 use alibi_protocol::service::{Reply, Request};
@@ -28,15 +30,27 @@ pub enum Event {
     Refused { tag: u64, cause: Refusal },
     /// The first payload cell is leaving.
     Sent { tag: u64, id: ClaimId, relays: [PublicKey; 3], snapshot: u64 },
-    /// The reply came, or the wait for it is over. An Unproved `verdict` has now been counted against the circuit;
-    /// a Proved one is only the client's own view until the log gives its own.
-    Ended { tag: u64, id: ClaimId, reply: Option<Reply>, verdict: Verdict, last_payload: Stamp },
+    /// A reply never waits for its verdict.
+    Replied { tag: u64, reply: Reply },
+    /// It is Unproved, and has been counted against its circuit. This comes at most once.
+    Counted { tag: u64 },
+    /// No more of its payload will leave or arrive. The verdict is the client's own, until the log gives one.
+    Ended { tag: u64, id: ClaimId, verdict: Verdict, last_payload: Stamp },
     /// The log has the receipt on a majority's disks. `tag` is `None` for a claim from before a restart.
     Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict },
     /// Payload can leave now.
-    Ready,
-    /// Offers are refused until `Ready`.
+    Ready(Outlook),
+    /// Payload cannot leave, and a short wait will not help. The client keeps trying.
     Blocked(Refusal),
     /// The session's claims and its closing count are saved, and its circuits are gone.
     Closed,
+}
+
+/// What the probes showed of the circuit that carries payload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Outlook {
+    pub rtt: Duration,
+    /// The longest RTT that never-once allows, if the policy asks for it.
+    pub max_rtt: Option<Duration>,
+    pub landmarks: usize,
 }

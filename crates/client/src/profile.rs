@@ -26,7 +26,6 @@ pub struct Profile {
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<IpAddr>,
     pub flush: Flush,
-    pub strategy: alibi_plan::Strategy,
 }
 
 /// When claims go to the log.

@@ -1,0 +1,198 @@
+//! One circuit, as the client sees it: its role, its round trips, and whether it is still alive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
+use alibi_onion::client::{Route, Trip};
+use alibi_onion::{ClientCircuit, LinkId, RELAYS};
+use alibi_proof::Terms;
+use alibi_protocol::{Hello, Up};
+use alibi_records::snapshot::Entry;
+use foldhash::HashMap;
+
+use super::lease::Freshness;
+use super::outbox::{Mark, Sealed};
+use super::turn::{Action, Turn};
+use crate::{Offer, Outlook};
+
+/// Checks in a row that a suspect circuit may leave unanswered.
+const CHECKS: u8 = 3;
+const CHECK_GRACE: Duration = Duration::from_millis(60);
+/// After a first probe that settles nothing, probes go in bursts, far enough apart not to queue behind each other.
+const BURST: u8 = 3;
+const PROBE_GAP: Duration = Duration::from_millis(8);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// Being built or probed.
+    Trying,
+    /// The only role in which payload is sent.
+    Active,
+    /// For control messages and the last replies: a bootstrap circuit, or one that will carry no more payload.
+    Spare,
+    /// Closed, with perhaps a last packet to send.
+    Gone,
+}
+
+pub struct Circuit {
+    pub wire: ClientCircuit,
+    pub role: Role,
+    pub relays: [PublicKey; RELAYS],
+    /// `None` on a bootstrap circuit.
+    pub lane: Option<Box<Lane>>,
+    /// The context that the endpoint is known to hold for this circuit.
+    pub carried: Option<Hash>,
+    suspicion: Option<Suspicion>,
+}
+
+/// What a circuit needs in order to prove.
+pub struct Lane {
+    pub context: Arc<Sealed>,
+    pub terms: Terms,
+    /// The landmarks and the endpoint, which the snapshot in use must list just so.
+    pub anchors: Vec<Entry>,
+    pub flights: HashMap<Trip, Flight>,
+    pub proved: u32,
+    pub probes: Probes,
+}
+
+pub struct Probes {
+    ping: bool,
+    left: u8,
+    next_at: Stamp,
+    pub least_rtt_us: u32,
+}
+
+pub enum Flight {
+    /// No cell has left, so it can still go by another circuit.
+    Queued(Offer, Stamp),
+    Sent { mark: Mark, under: Freshness, last_payload: Stamp },
+}
+
+struct Suspicion {
+    checks: u8,
+    next_at: Stamp,
+    /// The relays that have answered a ping.
+    answered: [bool; RELAYS],
+}
+
+impl Flight {
+    pub fn tag(&self) -> u64 {
+        match self {
+            Self::Queued(Offer { tag, .. }, _) | Self::Sent { mark: Mark { tag, .. }, .. } => *tag,
+        }
+    }
+}
+
+impl Lane {
+    pub fn new(context: Arc<Sealed>, terms: Terms, anchors: Vec<Entry>, ping: bool) -> Box<Self> {
+        let probes = Probes { ping, left: 1, next_at: Stamp::default(), least_rtt_us: u32::MAX };
+        Box::new(Self { context, terms, anchors, flights: HashMap::default(), proved: 0, probes })
+    }
+
+    pub fn outlook(&self) -> Outlook {
+        let time = |micros: u32| Duration::from_micros(micros.into());
+        let landmarks = self.context.context.landmarks().count();
+        Outlook { rtt: time(self.probes.least_rtt_us), max_rtt: self.terms.max_rtt_us().map(time), landmarks }
+    }
+}
+
+impl Circuit {
+    /// `None` if a hop's key is no key.
+    pub fn build(route: &Route, lane: Option<Box<Lane>>, identity: &Identity, turn: &mut Turn) -> Option<Self> {
+        let hello = |binding: &alibi_onion::Binding| codec::encode(&Hello::new(identity, &binding.0));
+        let wire = ClientCircuit::new(turn.now, &mut turn.shared.random, route, hello).ok()?;
+        turn.act(Action::Listen(wire.id()));
+        let role = if lane.is_some() { Role::Trying } else { Role::Spare };
+        let relays = std::array::from_fn(|hop| route.hops[hop].key);
+        Some(Self { wire, role, relays, lane, carried: None, suspicion: None })
+    }
+
+    pub fn id(&self) -> LinkId {
+        self.wire.id()
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.wire.rtt()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.role != Role::Gone && self.wire.is_open()
+    }
+
+    pub fn has_flights(&self) -> bool {
+        self.lane.as_ref().is_some_and(|lane| !lane.flights.is_empty())
+    }
+
+    /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.
+    pub fn say(&mut self, message: &Up, deadline: Stamp) {
+        self.wire.send_control(codec::encode(message), deadline).ok();
+    }
+
+    /// Ends its payload for good, resends included.
+    pub fn retire(&mut self) {
+        self.wire.stop_payload();
+        if self.role != Role::Gone {
+            self.role = Role::Spare;
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.wire.close();
+        self.role = Role::Gone;
+    }
+
+    /// Sends the probes that are due, while it is on trial.
+    pub fn probe(&mut self, turn: &mut Turn) {
+        let Some(probes) = self.lane.as_mut().map(|lane| &mut lane.probes) else { return };
+        if self.role != Role::Trying || !self.wire.is_open() {
+            return;
+        }
+        if probes.left == 0 && self.wire.in_flight() == 0 {
+            probes.left = BURST;
+        }
+        if probes.left > 0 && turn.reached(probes.next_at) && self.wire.probe(turn.now).is_ok() {
+            probes.left -= 1;
+            probes.next_at = if probes.left > 0 { turn.after(PROBE_GAP) } else { turn.now };
+            // Pings would queue with the probe, so only the last of a burst has them behind it.
+            (0..RELAYS).filter(|_| probes.ping && probes.left == 0).for_each(|hop| self.wire.ping(hop));
+        }
+    }
+
+    /// Takes word that something on it went unanswered. No new payload leaves until the endpoint is heard again.
+    pub fn suspect(&mut self, now: Stamp) {
+        self.suspicion.get_or_insert(Suspicion { checks: 0, next_at: now, answered: [false; RELAYS] });
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.suspicion.is_some()
+    }
+
+    pub fn heard_endpoint(&mut self) {
+        self.suspicion = None;
+    }
+
+    pub fn heard_relay(&mut self, hop: usize) {
+        if let Some(answered) = self.suspicion.as_mut().and_then(|suspicion| suspicion.answered.get_mut(hop)) {
+            *answered = true;
+        }
+    }
+
+    /// Checks on a suspect circuit. Returns the first hop that does not answer, once it is given up for dead.
+    pub fn check(&mut self, turn: &mut Turn) -> Option<usize> {
+        let suspicion = self.suspicion.as_mut().filter(|_| self.role != Role::Gone)?;
+        if !turn.reached(suspicion.next_at) {
+            return None;
+        }
+        if suspicion.checks == CHECKS {
+            return Some(suspicion.answered.iter().rposition(|&answered| answered).map_or(0, |hop| hop + 1));
+        }
+        self.wire.probe(turn.now).ok();
+        // Most suspicions come of one lost packet, and the first probe clears them.
+        (0..RELAYS).filter(|_| suspicion.checks > 0).for_each(|hop| self.wire.ping(hop));
+        suspicion.checks += 1;
+        suspicion.next_at = turn.after(self.wire.rtt() + CHECK_GRACE * u32::from(suspicion.checks));
+        None
+    }
+}

@@ -1,0 +1,244 @@
+//! Keeping a way open to the endpoint, and what passes along it besides payload.
+
+use std::time::Duration;
+
+use alibi_base::codec;
+use alibi_onion::RELAYS;
+use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
+use alibi_plan::Ending as Left;
+use alibi_protocol::{Dismissal, Down, Up};
+use alibi_receipts::NotSaved;
+
+use super::choose::micros;
+use super::circuit::{Circuit, Role};
+use super::dial::{self, Call, RACERS};
+use super::lease::Needs;
+use super::outbox::Chance;
+use super::payload::timings;
+use super::turn::Turn;
+use super::{Core, Phase};
+use crate::Event;
+use crate::store::Slot;
+
+const CONTACTS_WAIT: Duration = Duration::from_secs(5);
+
+impl Core {
+    /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail.
+    pub(super) fn control(&self) -> Option<usize> {
+        let open = self.circuits.iter().enumerate().filter(|(_, circuit)| circuit.is_open());
+        let rank = |circuit: &Circuit| (circuit.role != Role::Active, circuit.is_suspect(), circuit.role != Role::Spare);
+        open.min_by_key(|(_, circuit)| rank(circuit)).map(|(index, _)| index)
+    }
+
+    /// Handles the circuits' events. Returns whether any of them calls for more decisions.
+    pub(super) fn drain(&mut self, turn: &mut Turn) -> bool {
+        let mut news = false;
+        while let Some((index, event)) =
+            self.circuits.iter_mut().enumerate().find_map(|(index, circuit)| Some((index, circuit.wire.next_event()?)))
+        {
+            news |= !matches!(event, WireEvent::PayloadSent { .. });
+            self.handle(index, event, turn);
+        }
+        news
+    }
+
+    fn handle(&mut self, index: usize, event: WireEvent, turn: &mut Turn) {
+        let circuit = &mut self.circuits[index];
+        match event {
+            WireEvent::Ready { .. } => self.dialer.connected(),
+            WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
+            WireEvent::Spoiled { trip, flaw } => {
+                if matches!(flaw, Flaw::Lost | Flaw::NoAck | Flaw::TimedOut) {
+                    circuit.suspect(turn.now);
+                }
+                self.spoiled(index, trip, flaw, turn);
+            }
+            WireEvent::Replied { trip, reply } => {
+                circuit.heard_endpoint();
+                self.replied(index, trip, &reply, turn);
+            }
+            WireEvent::Finished { trip, outcome } => self.finished(index, trip, outcome, turn),
+            WireEvent::Probed { outcome, .. } => {
+                match outcome {
+                    Err(Flaw::Lost | Flaw::TimedOut) if circuit.role == Role::Trying => circuit.suspect(turn.now),
+                    Err(Flaw::Lost | Flaw::TimedOut | Flaw::Closed) => {}
+                    _ => circuit.heard_endpoint(),
+                }
+                // The close that follows says more than the probe that it cut short.
+                if outcome != Err(Flaw::Closed) {
+                    self.probed(index, outcome.ok().map(timings), turn);
+                }
+            }
+            WireEvent::Pong { hop, rtt } => {
+                circuit.heard_relay(hop);
+                if let Some(chooser) = self.choosing.chooser().filter(|_| circuit.role == Role::Trying) {
+                    chooser.pinged(hop as u8, micros(rtt));
+                }
+            }
+            WireEvent::Control(bytes) => {
+                circuit.heard_endpoint();
+                codec::decode(&bytes).into_iter().for_each(|message| self.hear(index, message, turn));
+            }
+            WireEvent::Closed(ending) => self.closed(index, &ending, turn),
+        }
+    }
+
+    fn hear(&mut self, index: usize, message: Down, turn: &mut Turn) {
+        match message {
+            Down::Lease(lease) => {
+                if self.leases.answered(&lease, turn)
+                    && let Some(circuit) = self.chosen().filter(|circuit| circuit.role == Role::Active)
+                    && let Some(hop) = circuit.relays.iter().position(|relay| lease.unlisted.contains(relay))
+                {
+                    self.leave(Left::Broken { hop: Some(hop as u8) }, turn);
+                }
+            }
+            Down::NoLease { nonce } => self.leases.declined(nonce, turn),
+            Down::Plan { nonce, answer } => self.choosing.answered(nonce, answer, turn.now),
+            Down::Saved(saved) => {
+                let Some((context, claims)) = self.outbox.saved(&saved, turn) else { return };
+                self.circuits[index].carried = Some(context.hash);
+                for (id, mark, verdict) in claims {
+                    if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
+                        self.count_unproved(mark.tag, context.relays(), reason, turn);
+                    }
+                    turn.tell(Event::Saved { tag: mark.map(|mark| mark.tag), id, verdict });
+                }
+            }
+            Down::NotSaved(run, why) => {
+                if why == NotSaved::NeedContext {
+                    self.circuits[index].carried = None;
+                }
+                self.outbox.not_saved(run, why, turn);
+            }
+            Down::Contacts(contacts) if contacts.relays.len() >= RELAYS => {
+                turn.keep(Slot::Contacts, &contacts);
+                self.dialer.cache(contacts);
+            }
+            _ => {}
+        }
+    }
+
+    fn closed(&mut self, index: usize, ending: &Ending, turn: &mut Turn) {
+        let circuit = &self.circuits[index];
+        if circuit.lane.is_none() {
+            self.dialer.failed(circuit.relays, ending);
+        }
+        if matches!(circuit.role, Role::Trying | Role::Active) {
+            let dismissed = dial::dismissal(ending);
+            if matches!(ending, Ending::Hop { hop: RELAYS, .. }) || dismissed == Some(Dismissal::AnchorGone) {
+                self.leases.doubt();
+            }
+            let left = match *ending {
+                Ending::Hop { hop, cause: Cause::Busy } => Left::Full { hop: hop as u8 },
+                Ending::Hop { hop, .. } => Left::Broken { hop: Some(hop as u8) },
+                Ending::Endpoint { .. } => Left::Broken { hop: None },
+                Ending::Idle | Ending::Local => Left::Closed,
+            };
+            self.leave(left, turn);
+        }
+        let circuit = &mut self.circuits[index];
+        circuit.role = Role::Gone;
+        self.outbox.reroute(circuit.id());
+        if self.control().is_none() {
+            self.leases.rerouted();
+            self.choosing.rerouted();
+        }
+    }
+
+    /// Probes a circuit on trial, gives up dead ones, and leaves one whose anchors the snapshot contradicts.
+    pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
+        for index in 0..self.circuits.len() {
+            self.circuits[index].probe(turn);
+            if let Some(hop) = self.circuits[index].check(turn) {
+                self.circuits[index].wire.close();
+                self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
+            }
+        }
+        let lane = self.chosen().and_then(|circuit| circuit.lane.as_ref());
+        if lane.is_some_and(|lane| self.leases.vouch_for(&lane.anchors) == Some(false)) {
+            // Either the plan or the lease is behind the other.
+            self.leases.doubt();
+            self.leave(Left::Broken { hop: None }, turn);
+        }
+    }
+
+    pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) {
+        let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
+        let rtt = control.map_or(Duration::ZERO, |control| self.circuits[control].rtt());
+        let identity = &self.profile.identity;
+        self.outbox.sign(identity, Chance { riding, idle, closing, rtt }, turn);
+        if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|session| session.close())
+        {
+            self.outbox.close_session(identity, context, count, turn);
+        }
+        if let Some(circuit) = control.map(|control| &mut self.circuits[control]) {
+            if self.outbox.expire(turn) {
+                circuit.suspect(turn.after(Duration::ZERO));
+            }
+            self.outbox.send(circuit, turn);
+        }
+        if closing && self.is_idle() {
+            self.circuits.iter_mut().for_each(Circuit::close);
+            self.phase = Phase::Closed;
+            turn.tell(Event::Closed);
+        }
+    }
+
+    pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
+        let Some(control) = self.control() else { return };
+        let chosen = self.circuits.iter().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active));
+        let entries = chosen.and_then(|circuit| circuit.lane.as_ref()).map_or(self.choosing.drawn(), |lane| &lane.anchors);
+        let landmarks = entries.iter().filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
+        let endpoint = self.choosing.goal().map(|goal| goal.endpoint);
+        let needs = Needs {
+            anchors: &landmarks.map(|entry| entry.key).chain(endpoint).collect::<Vec<_>>(),
+            relays: chosen.map_or(&[], |circuit| &circuit.relays),
+            for_payload: endpoint.is_some() && self.choosing.refusal.is_none(),
+            riding,
+            rtt: self.circuits[control].rtt(),
+        };
+        let overdue = self.leases.is_overdue(turn.now);
+        if let Some(request) = self.leases.request(&needs, turn) {
+            self.circuits[control].say(&Up::Lease(request), turn.now);
+            if overdue {
+                self.circuits[control].suspect(turn.after(Duration::ZERO));
+            }
+        }
+    }
+
+    /// Dials while no circuit is open, and otherwise closes those that are of no more use.
+    pub(super) fn keep_control(&mut self, turn: &mut Turn) {
+        let Some(control) = self.control() else { return self.dial(turn) };
+        self.send_feedback(turn);
+        if self.dialer.stale && turn.reached(self.contacts_due) {
+            self.circuits[control].say(&Up::Contacts, turn.now);
+            self.contacts_due = turn.after(CONTACTS_WAIT);
+        }
+        if self.circuits[control].is_suspect() {
+            return;
+        }
+        let answers_due = self.leases.is_asking() || self.dialer.stale && self.contacts_due > turn.now;
+        for (_, circuit) in self.circuits.iter_mut().enumerate().filter(|(index, _)| *index != control) {
+            let awaited = circuit.is_open() && (answers_due || self.outbox.awaits(circuit.id()));
+            if circuit.role == Role::Spare && !circuit.has_flights() && !awaited {
+                circuit.close();
+            }
+        }
+    }
+
+    fn dial(&mut self, turn: &mut Turn) {
+        let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).count();
+        let (policy, bureau) = (&self.profile.policy, &self.profile.endpoint);
+        let call = Call { from: Some(self.watch.position().disc.centre), policy, bureau };
+        // A client that asks for nothing has no use for the network.
+        let needed = policy.check().is_ok() || !self.outbox.is_empty();
+        if needed
+            && self.phase != Phase::Closed
+            && racing < RACERS
+            && let Some(route) = self.dialer.dial(&call, &self.key, turn)
+        {
+            self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Bootstrap circuits: payload-free, through cached or invited relays, built on identity keys alone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, Peer, PublicKey, Stamp};
+use alibi_onion::RELAYS;
+use alibi_onion::client::{Ending, Route};
+use alibi_proof::{Borders, Point, Policy};
+use alibi_protocol::{Bureau, Contacts, Dismissal};
+use rand::Rng;
+
+use super::turn::Turn;
+use crate::Refusal;
+
+/// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
+pub const RACERS: usize = 3;
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
+/// region; for each circuit already tried through it; and at most by chance.
+const SHUNNED_M: f64 = 4e7;
+const TRIED_M: f64 = 4e6;
+const CHANCE_M: f64 = 1e6;
+/// One attempt in this many goes to any bureau, in case ours has moved.
+const ELSEWHERE_EVERY: usize = 4;
+
+/// Where a bootstrap circuit should lead.
+pub struct Call<'a> {
+    /// With no position yet, relays near the bureau are taken.
+    pub from: Option<Point>,
+    pub policy: &'a Policy,
+    pub bureau: &'a str,
+}
+
+pub struct Dialer {
+    invited: Arc<Contacts>,
+    cached: Option<Contacts>,
+    /// The wait before a second circuit races the first.
+    stagger: Duration,
+    next_at: Stamp,
+    /// Since a circuit was last open.
+    attempts: usize,
+    penalties: Vec<(PublicKey, f64)>,
+    trouble: Option<Refusal>,
+    /// Whether to ask for new contacts.
+    pub stale: bool,
+    /// Whether contacts were fetched since the client started.
+    pub is_current: bool,
+}
+
+impl Dialer {
+    pub fn new(invited: Arc<Contacts>, cached: Option<Contacts>, stagger: Duration) -> Self {
+        let (next_at, penalties) = (Stamp::default(), Vec::new());
+        Self { invited, cached, stagger, next_at, attempts: 0, penalties, trouble: None, stale: false, is_current: false }
+    }
+
+    pub fn cache(&mut self, contacts: Contacts) {
+        self.cached = Some(contacts);
+        (self.stale, self.is_current) = (false, true);
+    }
+
+    /// Every known instance of every bureau, the latest word on each first.
+    pub fn bureaus(&self) -> impl Iterator<Item = &Bureau> {
+        let cached = self.cached.as_ref().map_or(&[][..], |cached| &cached.bureaus);
+        let is_new = move |bureau: &&Bureau| cached.iter().all(|known| known.peer.key != bureau.peer.key);
+        cached.iter().chain(self.invited.bureaus.iter().filter(is_new))
+    }
+
+    /// One bureau's instances, in an order of this client's own that spreads clients over them.
+    pub fn instances(&self, name: &str, client: &PublicKey) -> Vec<&Bureau> {
+        let mut named: Vec<_> = self.bureaus().filter(|bureau| bureau.name == name).collect();
+        named.sort_by_cached_key(|bureau| Hash::of_parts(&[&client.0, &bureau.peer.key.0]));
+        named
+    }
+
+    /// Gives another circuit time to open first, unless dialling has begun.
+    pub fn defer(&mut self, until: Stamp) {
+        if self.attempts == 0 {
+            (self.next_at, self.attempts) = (until, 1);
+        }
+    }
+
+    /// The route to build now, if one is due.
+    pub fn dial(&mut self, call: &Call, client: &PublicKey, turn: &mut Turn) -> Option<Route> {
+        if !turn.reached(self.next_at) {
+            return None;
+        }
+        self.next_at = turn.back_off(self.stagger, self.attempts as u32, LONGEST_WAIT);
+        self.attempts += 1;
+        let mut bureaus = self.instances(call.bureau, client);
+        if bureaus.is_empty() || self.attempts.is_multiple_of(ELSEWHERE_EVERY) {
+            bureaus = self.bureaus().collect();
+        }
+        let bureau = bureaus.get((self.attempts - 1).checked_rem(bureaus.len())?)?;
+        let (endpoint, to) = (bureau.peer, bureau.place.centre);
+        let [entry, middle, exit] = self.draw(call, to, &mut turn.shared.random)?;
+        [entry, middle, exit].iter().for_each(|relay| self.penalise(relay.key, TRIED_M));
+        Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
+    }
+
+    /// Three relays that lie near the way, in order along it.
+    fn draw(&self, call: &Call, to: Point, random: &mut impl Rng) -> Option<[Peer; RELAYS]> {
+        let from = call.from.unwrap_or(to);
+        let regions = Borders::current().regions(call.policy).ok();
+        let mut relays: Vec<(f64, Peer, Point)> = Vec::new();
+        for &(peer, place) in self.cached.iter().chain([&*self.invited]).flat_map(|contacts| &contacts.relays) {
+            if relays.iter().all(|(_, known, _)| known.key != peer.key) {
+                let penalty_m = self.penalties.iter().find(|(key, _)| *key == peer.key).map_or(0.0, |known| known.1);
+                let forbidden = regions.as_ref().is_some_and(|regions| regions.touches(place.into()));
+                let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
+                let cost_m = way_m + penalty_m + f64::from(forbidden) * SHUNNED_M + random.random_range(0.0..CHANCE_M);
+                relays.push((cost_m, peer, place));
+            }
+        }
+        relays.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let chosen: &mut [_; RELAYS] = relays.first_chunk_mut()?;
+        chosen.sort_by_key(|(_, _, place)| from.approx_distance_m(*place) as u64);
+        Some(chosen.map(|(_, peer, _)| peer))
+    }
+
+    fn penalise(&mut self, relay: PublicKey, by_m: f64) {
+        match self.penalties.iter_mut().find(|(key, _)| *key == relay) {
+            Some((_, penalty_m)) => *penalty_m += by_m,
+            None => self.penalties.push((relay, by_m)),
+        }
+    }
+
+    /// Takes word that a circuit has opened.
+    pub fn connected(&mut self) {
+        self.penalties.retain(|(_, penalty_m)| *penalty_m >= SHUNNED_M);
+        (self.attempts, self.trouble) = (0, None);
+    }
+
+    /// Takes the end of a bootstrap circuit.
+    pub fn failed(&mut self, relays: [PublicKey; RELAYS], ending: &Ending) {
+        match *ending {
+            Ending::Hop { hop, .. } => {
+                relays.get(hop).into_iter().for_each(|&relay| self.penalise(relay, SHUNNED_M));
+                self.stale = true;
+                if hop > 0 && self.trouble.is_none() {
+                    self.trouble = Some(Refusal::BureauSilent);
+                }
+            }
+            _ => self.trouble = dismissal(ending).map(Refusal::Dismissed).or(self.trouble.take()),
+        }
+    }
+
+    /// Why no circuit is open.
+    pub fn trouble(&self) -> Refusal {
+        self.trouble.clone().unwrap_or(Refusal::NoRelayAnswers)
+    }
+}
+
+pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
+    match ending {
+        Ending::Endpoint { reason } => alibi_base::codec::decode(reason).ok(),
+        _ => None,
+    }
+}

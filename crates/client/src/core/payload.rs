@@ -1,0 +1,204 @@
+//! Round trips: when payload may leave, and what is claimed of it afterwards.
+
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp, codec};
+use alibi_onion::SendError;
+use alibi_onion::client::{Flaw, Timed, Trip};
+use alibi_proof::{Reason, Timings, Verdict};
+use alibi_protocol::service::{Failure, Reply};
+use alibi_receipts::Claim;
+
+use super::circuit::{Flight, Role};
+use super::outbox::Mark;
+use super::turn::{Action, Shared, Turn};
+use super::{Core, Phase, Status};
+use crate::{Event, Expiry, Offer, Refusal};
+
+/// How long an offer waits for a circuit, a lease or room before it is refused.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+/// A reply that takes longer could not be Proved, since its lease would have run out.
+const TIMEOUT: Duration = Duration::from_secs(30);
+const MOST_WAITING: usize = 1024;
+
+pub fn timings(Timed { rtt_us, entry_rtt_us, exit_rtt_us }: Timed) -> Timings {
+    Timings { rtt_us, entry_rtt_us, exit_rtt_us }
+}
+
+fn reason(flaw: Flaw) -> Reason {
+    match flaw {
+        Flaw::Lost | Flaw::Stopped => Reason::LostCell,
+        Flaw::TimedOut | Flaw::Closed => Reason::TimedOut,
+        Flaw::NoToken | Flaw::NoAck | Flaw::NoTrailer => Reason::MissingLegTime,
+        Flaw::Impossible => Reason::TooFast,
+    }
+}
+
+impl Core {
+    pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut Shared) {
+        let cause = match self.phase {
+            Phase::Open if self.waiting.len() < MOST_WAITING => return self.waiting.push_back((offer, now + PATIENCE)),
+            Phase::Open => Refusal::Congested,
+            Phase::Closing | Phase::Closed => Refusal::Closed,
+        };
+        shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
+    }
+
+    /// What makes waiting pointless.
+    fn bar(&mut self, turn: &mut Turn) -> Option<Refusal> {
+        let paused = self.session.as_mut().and_then(|session| session.paused(turn));
+        self.watch.expired().map(Refusal::Position).or(paused.map(Refusal::Paused)).or(self.choosing.refusal.clone())
+    }
+
+    /// The circuit on which payload may leave now, or what is being waited for.
+    fn clearance(&self, turn: &Turn) -> Result<usize, Refusal> {
+        let index = self.control().ok_or_else(|| self.dialer.trouble())?;
+        let no_lease = || self.leases.trouble(turn.shared.store_failing);
+        if !self.leases.allow_payload(turn.now) {
+            return Err(no_lease());
+        }
+        let circuit = &self.circuits[index];
+        let usable = circuit.lane.as_ref().filter(|_| circuit.role == Role::Active && !circuit.is_suspect());
+        if self.leases.vouch_for(&usable.ok_or(Refusal::NoCircuit)?.anchors) != Some(true) {
+            return Err(no_lease());
+        }
+        self.outbox.full().map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
+    }
+
+    /// Sends or refuses the offers that wait. Returns whether any was sent.
+    pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
+        let bar = self.bar(turn);
+        let clearance = bar.clone().map_or_else(|| self.clearance(turn), Err);
+        self.report(&clearance, bar.is_some(), turn);
+        let mut sent = false;
+        while let Some((offer, until)) = self.waiting.pop_front() {
+            let cause = match &clearance {
+                Ok(index) => {
+                    let circuit = &mut self.circuits[*index];
+                    match (circuit.wire.send(turn.now, codec::encode(&offer.request), offer.tag, TIMEOUT), &mut circuit.lane) {
+                        (Ok(trip), Some(lane)) => {
+                            lane.flights.insert(trip, Flight::Queued(offer, until));
+                            sent = true;
+                            continue;
+                        }
+                        (Err(SendError::TooLong { .. }), _) => Refusal::TooLarge,
+                        _ => Refusal::Congested,
+                    }
+                }
+                Err(cause) => cause.clone(),
+            };
+            if bar.is_none() && cause != Refusal::TooLarge && !turn.reached(until) {
+                self.waiting.push_front((offer, until));
+                break;
+            }
+            turn.tell(Event::Refused { tag: offer.tag, cause });
+        }
+        sent
+    }
+
+    fn report(&mut self, clearance: &Result<usize, Refusal>, barred: bool, turn: &mut Turn) {
+        let status = match (clearance, &self.status) {
+            (Ok(index), _) => Status::Ready(self.circuits[*index].id()),
+            (Err(_), Status::Ready(_)) if !barred => Status::Waiting(turn.after(PATIENCE)),
+            (Err(_), Status::Waiting(until)) if !barred && !turn.reached(*until) => return,
+            // A bar that has just been lifted, as by a confirmed position, earns the usual time.
+            (Err(_), Status::Blocked { barred: true, .. }) if !barred => Status::Waiting(turn.after(PATIENCE)),
+            (Err(cause), _) => Status::Blocked { cause: cause.clone(), barred },
+        };
+        if status != self.status {
+            match (&status, self.chosen().and_then(|circuit| circuit.lane.as_ref())) {
+                (Status::Ready(_), Some(lane)) => turn.tell(Event::Ready(lane.outlook())),
+                (Status::Blocked { cause, .. }, _) => turn.tell(Event::Blocked(cause.clone())),
+                _ => {}
+            }
+            self.status = status;
+        }
+    }
+
+    pub(super) fn payload_sent(&mut self, index: usize, trip: Trip, at: Stamp, turn: &mut Turn) {
+        let lane = self.circuits[index].lane.as_mut().expect("payload leaves on a lane");
+        match lane.flights.get_mut(&trip) {
+            Some(Flight::Sent { last_payload, .. }) => *last_payload = at,
+            Some(flight @ Flight::Queued(..)) => {
+                let (tag, relays) = (flight.tag(), lane.context.relays());
+                let id = self.session.as_mut().expect("a lane has a session").number(&lane.context);
+                let under = self.leases.current().expect("payload was cleared under a lease").freshness;
+                *flight = Flight::Sent { mark: Mark { id, tag, counted: false }, under, last_payload: at };
+                turn.act(Action::Tell(at, Event::Sent { tag, id, relays, snapshot: under.snapshot }));
+            }
+            None => {}
+        }
+    }
+
+    fn mark(&mut self, index: usize, trip: Trip) -> Option<&mut Mark> {
+        match self.circuits[index].lane.as_mut()?.flights.get_mut(&trip)? {
+            Flight::Sent { mark, .. } => Some(mark),
+            Flight::Queued(..) => None,
+        }
+    }
+
+    pub(super) fn spoiled(&mut self, index: usize, trip: Trip, flaw: Flaw, turn: &mut Turn) {
+        if let Some(mark) = self.mark(index, trip).filter(|mark| !mark.counted) {
+            mark.counted = true;
+            let tag = mark.tag;
+            self.count_unproved(tag, self.circuits[index].relays, reason(flaw), turn);
+        }
+    }
+
+    pub(super) fn replied(&mut self, index: usize, trip: Trip, reply: &[u8], turn: &mut Turn) {
+        if let Some(mark) = self.mark(index, trip) {
+            let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
+            turn.tell(Event::Replied { tag: mark.tag, reply });
+        }
+    }
+
+    pub(super) fn finished(&mut self, index: usize, trip: Trip, outcome: Result<Timed, Flaw>, turn: &mut Turn) {
+        let circuit = &mut self.circuits[index];
+        let Some(lane) = &mut circuit.lane else { return };
+        let (mark, under, last_payload) = match lane.flights.remove(&trip) {
+            Some(Flight::Sent { mark, under, last_payload }) => (mark, under, last_payload),
+            Some(Flight::Queued(offer, until)) => {
+                let place = self.waiting.partition_point(|(_, earlier)| *earlier <= until);
+                return self.waiting.insert(place, (offer, until));
+            }
+            None => return,
+        };
+        // This turn began by looking at the position, after the reply had arrived.
+        let measured = match self.watch.expired() {
+            Some(_) => Err(Reason::PositionExpired),
+            None => outcome.map(timings).map_err(reason),
+        };
+        let lease_age_ms = self.leases.age_ms(under, turn.now);
+        let verdict = measured.map_or_else(Verdict::Unproved, |timings| lane.terms.judge(&timings, lease_age_ms));
+        let claim = Claim { seq: mark.id.seq, snapshot: under.snapshot, lease_age_ms, measured };
+        self.outbox.push(&lane.context, claim, Mark { counted: mark.counted || !verdict.is_proved(), ..mark }, turn.now);
+        match verdict {
+            Verdict::Proved => {
+                lane.proved = lane.proved.saturating_add(1);
+                self.choosing.chooser().filter(|_| circuit.role == Role::Active).into_iter().for_each(|chooser| chooser.proved());
+            }
+            Verdict::Unproved(_) if mark.counted => {}
+            Verdict::Unproved(reason) => {
+                let relays = circuit.relays;
+                self.count_unproved(mark.tag, relays, reason, turn);
+            }
+        }
+        turn.tell(Event::Ended { tag: mark.tag, id: mark.id, verdict, last_payload });
+        if measured.is_ok() && verdict == Verdict::Unproved(Reason::TooFast) {
+            self.expire_position(Expiry::Contradicted, turn);
+        }
+    }
+
+    /// Counts one Unproved round trip, and stops every circuit through these relays if that passes the limit.
+    pub(super) fn count_unproved(&mut self, tag: u64, relays: [PublicKey; 3], reason: Reason, turn: &mut Turn) {
+        turn.tell(Event::Counted { tag });
+        let Some(session) = &mut self.session else { return };
+        session.count_unproved(relays);
+        // Only the chosen circuit can still send payload, since every other was retired.
+        let chosen = self.circuits.iter().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active));
+        if let Some(circuit) = chosen.filter(|circuit| session.has_stopped(circuit.relays)) {
+            session.circuit_stopped(circuit.lane.as_ref().map_or(0, |lane| lane.proved), reason, turn);
+            self.leave(alibi_plan::Ending::Stopped, turn);
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! Runs any number of clients on one socket and one thread. Each packet, order or timer costs only its own client.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp, codec};
+use alibi_net::clock;
+use alibi_net::udp::{Inbox, Outbox, Socket, Waker};
+use alibi_onion::LinkId;
+use alibi_proof::Policy;
+use alibi_records::Network;
+use foldhash::HashMap;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::core::{Action, Core, Shared};
+use crate::store::{Kept, Slot, Store};
+use crate::{Event, Link, Offer, Position, Profile, machine};
+
+/// No machine moves to another network faster than this, so one look serves every reply within it.
+const LINK_LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Replies wait unstamped while timers run, so the socket is read again after this much of them.
+const LONGEST_STINT_NS: u64 = 200_000;
+
+/// A client's number in its driver, counting from 0 in the order of [`Driver::add`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u32);
+
+pub struct Driver {
+    socket: Socket,
+    inbox: Inbox,
+    outbox: Outbox,
+    shared: Shared,
+    seats: Vec<Seat>,
+    listeners: HashMap<LinkId, ClientId>,
+    /// An entry counts only while its time is its seat's `due_ns`.
+    timers: BinaryHeap<Reverse<(u64, ClientId)>>,
+    /// Clients that have been fed since their last turn.
+    stirred: Vec<ClientId>,
+    events: Vec<(ClientId, Stamp, Event)>,
+    store: Store,
+    kept: HashMap<PublicKey, Kept>,
+    /// Snapshot numbers on their way to the disk, by ticket.
+    storing: VecDeque<(u64, ClientId, u64)>,
+}
+
+struct Seat {
+    core: Core,
+    source: Source,
+    due_ns: u64,
+    stirred: bool,
+    skew: Skew,
+}
+
+enum Source {
+    /// One of the many addresses that the socket serves.
+    Given(IpAddr),
+    /// Whichever address the machine uses toward this relay.
+    Machine { toward: Option<SocketAddr>, looked: Stamp },
+}
+
+/// What a time daemon has done to one client's boot-time clock.
+#[derive(Default)]
+struct Skew {
+    since_ns: u64,
+    earlier_ns: i64,
+    ppm: i64,
+}
+
+impl Skew {
+    fn offset_ns(&self, raw_ns: u64) -> i64 {
+        self.earlier_ns + (raw_ns.saturating_sub(self.since_ns) / 1_000) as i64 * self.ppm / 1_000
+    }
+
+    fn apply(&self, Stamp { raw_ns, boot_ns }: Stamp) -> Stamp {
+        Stamp { raw_ns, boot_ns: boot_ns.saturating_add_signed(self.offset_ns(raw_ns)) }
+    }
+}
+
+impl Driver {
+    /// `folder` holds the clients' state. Give it to no other driver of this program.
+    pub fn open(network: Network, folder: &Path, socket: Socket) -> anyhow::Result<Self> {
+        let waker = socket.waker()?;
+        let (store, kept) = Store::open(folder, move || waker.wake())?;
+        Ok(Self {
+            socket,
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            shared: Shared::new(network.snapshot_keys, StdRng::from_os_rng()),
+            seats: Vec::new(),
+            listeners: HashMap::default(),
+            timers: BinaryHeap::new(),
+            stirred: Vec::new(),
+            events: Vec::new(),
+            store,
+            kept,
+            storing: VecDeque::new(),
+        })
+    }
+
+    /// Lets another thread end a wait in [`Self::poll`].
+    pub fn waker(&self) -> io::Result<Waker> {
+        self.socket.waker()
+    }
+
+    /// Starts a client, with whatever its key had kept. It dials at the next [`Self::poll`].
+    pub fn add(&mut self, profile: Profile) -> ClientId {
+        let (id, now) = (ClientId(self.seats.len() as u32), clock::now());
+        let toward = profile.contacts.relays.first().map(|(relay, _)| relay.address);
+        let (source, link) = match profile.local_ip {
+            Some(address) => (Source::Given(address), address.into()),
+            None => (Source::Machine { toward, looked: now }, toward.map(machine::link).unwrap_or_default()),
+        };
+        let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
+        let core = Core::new(profile, &kept, link, now, &mut self.shared);
+        self.seats.push(Seat { core, source, due_ns: u64::MAX, stirred: false, skew: Skew::default() });
+        self.carry_out(id);
+        self.schedule(id, now.raw_ns);
+        id
+    }
+
+    /// Sends a round trip now if it can, and otherwise holds it for a while or refuses it.
+    pub fn offer(&mut self, client: ClientId, offer: Offer) {
+        self.order(client, |core, now, shared| core.offer(offer, now, shared));
+    }
+
+    pub fn set_policy(&mut self, client: ClientId, policy: Policy) {
+        self.order(client, |core, now, shared| core.set_policy(policy, now, shared));
+    }
+
+    /// Sets the least time between payload cells, on this circuit and later ones.
+    pub fn set_pace(&mut self, client: ClientId, gap: Duration) {
+        self.order(client, |core, _, _| core.set_pace(gap));
+    }
+
+    /// Gives a client another address to send from.
+    pub fn network_changed(&mut self, client: ClientId, address: IpAddr) {
+        self.seats[client.0 as usize].source = Source::Given(address);
+        self.order(client, |core, now, shared| core.see_link(Link::from(address), now, shared));
+    }
+
+    pub fn confirm_position(&mut self, client: ClientId, position: Position) {
+        self.order(client, |core, now, shared| core.confirm_position(position, now, shared));
+    }
+
+    /// Slews one client's boot-time clock from now on, as a time daemon can. It reads no wall clock to step.
+    pub fn set_clock_skew(&mut self, client: ClientId, slew_ppm: i64) {
+        let (skew, since_ns) = (&mut self.seats[client.0 as usize].skew, clock::raw_ns());
+        *skew = Skew { since_ns, earlier_ns: skew.offset_ns(since_ns), ppm: slew_ppm };
+    }
+
+    /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].
+    pub fn close(&mut self, client: ClientId) {
+        self.order(client, |core, _, _| core.close());
+    }
+
+    /// Closes without waiting. What is in flight is Unproved, and what is unsaved is kept for the next start.
+    pub fn abandon(&mut self, client: ClientId) {
+        self.order(client, |core, _, _| core.abandon());
+    }
+
+    /// Whether every offer so far was refused or has its receipt saved. It looks at every client.
+    pub fn is_idle(&self) -> bool {
+        self.seats.iter().all(|seat| seat.core.is_idle())
+    }
+
+    /// Whether every client has told [`Event::Closed`]. It looks at every client.
+    pub fn is_closed(&self) -> bool {
+        self.seats.iter().all(|seat| seat.core.is_closed())
+    }
+
+    /// Writes all state to disk. Dropping the driver does too, but cannot return the error.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.store.close()
+    }
+
+    /// Waits at most `max_wait` for packets or timers, handles them, and tells the events since the last call.
+    /// The raw half of each stamp is the machine's raw clock.
+    pub fn poll(&mut self, max_wait: Duration, mut tell: impl FnMut(ClientId, Stamp, Event)) -> io::Result<()> {
+        let next_timer_ns = self.timers.peek().map_or(u64::MAX, |Reverse((due_ns, _))| *due_ns);
+        let wait = Duration::from_nanos(next_timer_ns.saturating_sub(clock::raw_ns())).min(max_wait);
+        self.receive(if self.events.is_empty() { wait } else { Duration::ZERO })?;
+
+        self.shared.store_failing = self.store.is_failing();
+        let durable = self.store.durable();
+        while let Some((_, client, number)) = self.storing.pop_front_if(|(ticket, ..)| *ticket <= durable) {
+            self.seats[client.0 as usize].core.snapshot_stored(number);
+            self.schedule(client, 0);
+        }
+        while let Some(client) = self.stirred.pop() {
+            self.turn(client);
+        }
+        let start_ns = clock::raw_ns();
+        while let Some(&Reverse((due_ns, client))) = self.timers.peek()
+            && due_ns <= start_ns
+            && clock::raw_ns() < start_ns + LONGEST_STINT_NS
+        {
+            self.timers.pop();
+            let seat = &mut self.seats[client.0 as usize];
+            if seat.due_ns == due_ns {
+                seat.due_ns = u64::MAX;
+                self.turn(client);
+            }
+        }
+        self.events.drain(..).for_each(|(client, at, event)| tell(client, at, event));
+        Ok(())
+    }
+
+    fn receive(&mut self, wait: Duration) -> io::Result<()> {
+        self.socket.receive(&mut self.inbox, Some(wait))?;
+        let now = clock::now();
+        for datagram in self.inbox.datagrams() {
+            let Some((&link, &client)) = LinkId::of(datagram.bytes).and_then(|link| self.listeners.get_key_value(&link))
+            else {
+                continue;
+            };
+            let seat = &mut self.seats[client.0 as usize];
+            seat.core.receive(link, datagram.bytes, seat.skew.apply(now));
+            if !std::mem::replace(&mut seat.stirred, true) {
+                self.stirred.push(client);
+            }
+        }
+        Ok(())
+    }
+
+    fn order(&mut self, client: ClientId, order: impl FnOnce(&mut Core, Stamp, &mut Shared)) {
+        let seat = &mut self.seats[client.0 as usize];
+        order(&mut seat.core, seat.skew.apply(clock::now()), &mut self.shared);
+        self.turn(client);
+    }
+
+    fn turn(&mut self, client: ClientId) {
+        let Seat { core, source, skew, stirred, .. } = &mut self.seats[client.0 as usize];
+        *stirred = false;
+        let now = skew.apply(clock::now());
+        let local = match source {
+            Source::Given(address) => Some(*address),
+            Source::Machine { toward, looked } => {
+                if let Some(toward) = toward.filter(|_| now.at_most_since(*looked) >= LINK_LOOK_EVERY) {
+                    *looked = now;
+                    core.see_link(machine::link(toward), now, &mut self.shared);
+                }
+                None
+            }
+        };
+        core.advance(now, &mut self.shared);
+        let due = core.transmit(skew.apply(clock::now()), &mut self.shared, &mut |packet| {
+            self.outbox.push(packet.to, local, packet.tag, packet.bytes);
+        });
+        // Holding packets for a batch would lengthen their RTTs, and could let payload leave after its circuit's stop.
+        if !self.outbox.is_empty() {
+            self.socket.send(&mut self.outbox);
+        }
+        self.carry_out(client);
+        self.schedule(client, due.raw_ns);
+    }
+
+    fn schedule(&mut self, client: ClientId, due_ns: u64) {
+        let seat = &mut self.seats[client.0 as usize];
+        if due_ns < seat.due_ns {
+            seat.due_ns = due_ns;
+            self.timers.push(Reverse((due_ns, client)));
+        }
+    }
+
+    fn carry_out(&mut self, client: ClientId) {
+        let key = self.seats[client.0 as usize].core.key();
+        for action in self.shared.actions.drain(..) {
+            match action {
+                Action::Tell(at, event) => self.events.push((client, at, event)),
+                Action::Write(slot, value) => drop(self.store.write(key, slot, value, slot == Slot::Expiry)),
+                Action::StoreSnapshot { number, urgent } => {
+                    let ticket = self.store.write(key, Slot::Snapshot, Some(codec::encode(&number)), urgent);
+                    self.storing.push_back((ticket, client, number));
+                }
+                Action::Listen(link) => drop(self.listeners.insert(link, client)),
+                Action::Forget(link) => drop(self.listeners.remove(&link)),
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Why payload cannot leave, and what would work.
+
+use alibi_proof::Reason;
+use alibi_protocol::Dismissal;
+use alibi_receipts::NotSaved;
+
+use crate::Expiry;
+
+/// `Display` gives the cause and the remedy, for the reporter.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("your position has expired because {0}; check it and run `alibi confirm`")]
+    Position(Expiry),
+    #[error("{0}")]
+    Plan(alibi_plan::Refusal),
+    #[error("there is no bureau of that name; there are: {}", known.join(", "))]
+    UnknownBureau { known: Vec<String> },
+    #[error("no relay answers, so this network is down or blocks UDP; try another, such as a phone's hotspot")]
+    NoRelayAnswers,
+    #[error("relays answer but the bureau does not; try again later, or choose another bureau")]
+    BureauSilent,
+    #[error("{0}; ask the network's operator")]
+    Dismissed(Dismissal),
+    #[error("the bureau cannot reach the directory, and nothing is proved on stale data; try again later")]
+    NoLease,
+    #[error("the directory offers snapshot {offered}, older than snapshot {used}, already used; tell the operator")]
+    Rewound { used: u64, offered: u64 },
+    #[error("the client cannot write to its home folder; free some disk space")]
+    Storage,
+    #[error("too many receipts are waiting to be saved, because {0}; try again later")]
+    OutboxFull(NotSaved),
+    #[error("circuit after circuit went Unproved ({0}), so sending is paused; the network may be diverting you")]
+    Paused(Reason),
+    #[error("no circuit has passed its probes yet; try again shortly")]
+    NoCircuit,
+    #[error("too many round trips are already waiting; send more slowly")]
+    Congested,
+    #[error("the request is larger than one round trip holds")]
+    TooLarge,
+    #[error("the session is closed")]
+    Closed,
+}
+
+impl From<alibi_plan::Cause> for Refusal {
+    fn from(cause: alibi_plan::Cause) -> Self {
+        Self::Plan(cause.into())
+    }
+}
