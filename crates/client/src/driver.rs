@@ -53,7 +53,6 @@ struct Seat {
     source: Source,
     due_ns: u64,
     stirred: bool,
-    skew: Skew,
 }
 
 enum Source {
@@ -61,24 +60,6 @@ enum Source {
     Given(IpAddr),
     /// Whichever address the machine uses toward this relay.
     Machine { toward: Option<SocketAddr>, looked: Stamp },
-}
-
-/// What a time daemon has done to one client's boot-time clock.
-#[derive(Default)]
-struct Skew {
-    since_ns: u64,
-    earlier_ns: i64,
-    ppm: i64,
-}
-
-impl Skew {
-    fn offset_ns(&self, raw_ns: u64) -> i64 {
-        self.earlier_ns + (raw_ns.saturating_sub(self.since_ns) / 1_000) as i64 * self.ppm / 1_000
-    }
-
-    fn apply(&self, Stamp { raw_ns, boot_ns }: Stamp) -> Stamp {
-        Stamp { raw_ns, boot_ns: boot_ns.saturating_add_signed(self.offset_ns(raw_ns)) }
-    }
 }
 
 impl Driver {
@@ -117,7 +98,7 @@ impl Driver {
         };
         let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
         let core = Core::new(profile, &kept, link, now, &mut self.shared);
-        self.seats.push(Seat { core, source, due_ns: u64::MAX, stirred: false, skew: Skew::default() });
+        self.seats.push(Seat { core, source, due_ns: u64::MAX, stirred: false });
         self.carry_out(id);
         self.schedule(id, now.raw_ns);
         id
@@ -147,12 +128,6 @@ impl Driver {
         self.order(client, |core, now, shared| core.confirm_position(position, now, shared));
     }
 
-    /// Slews one client's boot-time clock from now on, as a time daemon can. It reads no wall clock to step.
-    pub fn set_clock_skew(&mut self, client: ClientId, slew_ppm: i64) {
-        let (skew, since_ns) = (&mut self.seats[client.0 as usize].skew, clock::raw_ns());
-        *skew = Skew { since_ns, earlier_ns: skew.offset_ns(since_ns), ppm: slew_ppm };
-    }
-
     /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].
     pub fn close(&mut self, client: ClientId) {
         self.order(client, |core, _, _| core.close());
@@ -179,7 +154,6 @@ impl Driver {
     }
 
     /// Waits at most `max_wait` for packets or timers, handles them, and tells the events since the last call.
-    /// The raw half of each stamp is the machine's raw clock.
     pub fn poll(&mut self, max_wait: Duration, mut tell: impl FnMut(ClientId, Stamp, Event)) -> io::Result<()> {
         let next_timer_ns = self.timers.peek().map_or(u64::MAX, |Reverse((due_ns, _))| *due_ns);
         let wait = Duration::from_nanos(next_timer_ns.saturating_sub(clock::raw_ns())).min(max_wait);
@@ -214,12 +188,13 @@ impl Driver {
         self.socket.receive(&mut self.inbox, Some(wait))?;
         let now = clock::now();
         for datagram in self.inbox.datagrams() {
-            let Some((&link, &client)) = LinkId::of(datagram.bytes).and_then(|link| self.listeners.get_key_value(&link))
+            let Some((&link, &client)) =
+                LinkId::of(datagram.bytes).and_then(|link| self.listeners.get_key_value(&link))
             else {
                 continue;
             };
             let seat = &mut self.seats[client.0 as usize];
-            seat.core.receive(link, datagram.bytes, seat.skew.apply(now));
+            seat.core.receive(link, datagram.bytes, now);
             if !std::mem::replace(&mut seat.stirred, true) {
                 self.stirred.push(client);
             }
@@ -229,14 +204,14 @@ impl Driver {
 
     fn order(&mut self, client: ClientId, order: impl FnOnce(&mut Core, Stamp, &mut Shared)) {
         let seat = &mut self.seats[client.0 as usize];
-        order(&mut seat.core, seat.skew.apply(clock::now()), &mut self.shared);
+        order(&mut seat.core, clock::now(), &mut self.shared);
         self.turn(client);
     }
 
     fn turn(&mut self, client: ClientId) {
-        let Seat { core, source, skew, stirred, .. } = &mut self.seats[client.0 as usize];
+        let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
-        let now = skew.apply(clock::now());
+        let now = clock::now();
         let local = match source {
             Source::Given(address) => Some(*address),
             Source::Machine { toward, looked } => {
@@ -248,7 +223,7 @@ impl Driver {
             }
         };
         core.advance(now, &mut self.shared);
-        let due = core.transmit(skew.apply(clock::now()), &mut self.shared, &mut |packet| {
+        let due = core.transmit(clock::now(), &mut self.shared, &mut |packet| {
             self.outbox.push(packet.to, local, packet.tag, packet.bytes);
         });
         // Holding packets for a batch would lengthen their RTTs, and could let payload leave after its circuit's stop.

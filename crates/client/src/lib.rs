@@ -6,7 +6,7 @@
 mod core;
 mod driver;
 mod event;
-mod machine;
+pub mod machine;
 mod position;
 mod profile;
 mod refusal;

@@ -44,10 +44,21 @@ enum Stage {
     #[default]
     Free,
     Until(Stamp),
-    Asking { request: Box<Request>, nonce: u32, asks: u8, until: Stamp },
-    Scouting { challenges: Vec<Scouted>, until: Stamp },
+    Asking {
+        request: Box<Request>,
+        nonce: u32,
+        asks: u8,
+        until: Stamp,
+    },
+    Scouting {
+        challenges: Vec<Scouted>,
+        until: Stamp,
+    },
     /// Waiting for the endpoint's entry.
-    Drawn { hops: Box<[Entry; 3]>, ping: bool },
+    Drawn {
+        hops: Box<[Entry; 3]>,
+        ping: bool,
+    },
     /// A circuit is `Trying` or `Active`.
     Built,
 }
@@ -329,7 +340,8 @@ impl Core {
         let anchors = nodes.into_iter().filter(|node| node.is_anchor()).cloned().collect();
 
         let lane = terms.filter(|_| !stopped).map(|terms| Lane::new(context.clone(), terms, anchors, *ping));
-        let Some(mut circuit) = lane.and_then(|lane| Circuit::build(&route, Some(lane), &profile.identity, turn)) else {
+        let Some(mut circuit) = lane.and_then(|lane| Circuit::build(&route, Some(lane), &profile.identity, turn))
+        else {
             let ending = if stopped { Ending::Stopped } else { Ending::Broken { hop: None } };
             self.choosing.chooser()?.ended(turn.now, ending);
             return Some(Stage::Free);
@@ -370,7 +382,8 @@ impl Core {
 
     /// Ends the payload of the circuit that is on trial or in use, if there is one.
     pub(super) fn leave(&mut self, ending: Ending, turn: &mut Turn) {
-        let Some(circuit) = self.circuits.iter_mut().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active))
+        let Some(circuit) =
+            self.circuits.iter_mut().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active))
         else {
             return;
         };

@@ -67,7 +67,11 @@ pub struct Probes {
 pub enum Flight {
     /// No cell has left, so it can still go by another circuit.
     Queued(Offer, Stamp),
-    Sent { mark: Mark, under: Freshness, last_payload: Stamp },
+    Sent {
+        mark: Mark,
+        under: Freshness,
+        last_payload: Stamp,
+    },
 }
 
 struct Suspicion {

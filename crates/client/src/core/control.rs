@@ -26,7 +26,8 @@ impl Core {
     /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail.
     pub(super) fn control(&self) -> Option<usize> {
         let open = self.circuits.iter().enumerate().filter(|(_, circuit)| circuit.is_open());
-        let rank = |circuit: &Circuit| (circuit.role != Role::Active, circuit.is_suspect(), circuit.role != Role::Spare);
+        let rank =
+            |circuit: &Circuit| (circuit.role != Role::Active, circuit.is_suspect(), circuit.role != Role::Spare);
         open.min_by_key(|(_, circuit)| rank(circuit)).map(|(index, _)| index)
     }
 
@@ -168,7 +169,8 @@ impl Core {
         let rtt = control.map_or(Duration::ZERO, |control| self.circuits[control].rtt());
         let identity = &self.profile.identity;
         self.outbox.sign(identity, Chance { riding, idle, closing, rtt }, turn);
-        if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|session| session.close())
+        if let Some((context, count)) =
+            self.session.as_mut().filter(|_| closing && idle).and_then(|session| session.close())
         {
             self.outbox.close_session(identity, context, count, turn);
         }
@@ -188,7 +190,8 @@ impl Core {
     pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
         let Some(control) = self.control() else { return };
         let chosen = self.circuits.iter().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active));
-        let entries = chosen.and_then(|circuit| circuit.lane.as_ref()).map_or(self.choosing.drawn(), |lane| &lane.anchors);
+        let entries =
+            chosen.and_then(|circuit| circuit.lane.as_ref()).map_or(self.choosing.drawn(), |lane| &lane.anchors);
         let landmarks = entries.iter().filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.choosing.goal().map(|goal| goal.endpoint);
         let needs = Needs {

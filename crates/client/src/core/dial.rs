@@ -51,7 +51,17 @@ pub struct Dialer {
 impl Dialer {
     pub fn new(invited: Arc<Contacts>, cached: Option<Contacts>, stagger: Duration) -> Self {
         let (next_at, penalties) = (Stamp::default(), Vec::new());
-        Self { invited, cached, stagger, next_at, attempts: 0, penalties, trouble: None, stale: false, is_current: false }
+        Self {
+            invited,
+            cached,
+            stagger,
+            next_at,
+            attempts: 0,
+            penalties,
+            trouble: None,
+            stale: false,
+            is_current: false,
+        }
     }
 
     pub fn cache(&mut self, contacts: Contacts) {

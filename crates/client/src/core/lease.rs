@@ -186,7 +186,8 @@ impl Leases {
     pub fn request(&mut self, needs: &Needs, turn: &mut Turn) -> Option<LeaseRequest> {
         let all_known = needs.anchors.iter().all(|key| !matches!(self.listing(key), Listing::NotAsked));
         let renew_at = if needs.for_payload { self.renew_at[usize::from(!needs.riding)] } else { IDLE_RENEWAL };
-        let left = self.current().map_or(Duration::ZERO, |grant| renew_at.saturating_sub(grant.freshness.age(turn.now)));
+        let left =
+            self.current().map_or(Duration::ZERO, |grant| renew_at.saturating_sub(grant.freshness.age(turn.now)));
         let urgent = self.doubted || !all_known;
         if !urgent && !turn.reached(turn.now + left) {
             self.fruitless = 0;

@@ -63,7 +63,10 @@ enum Status {
     /// It will say that it is blocked at this time.
     Waiting(Stamp),
     /// `barred` if offers are refused without a wait.
-    Blocked { cause: Refusal, barred: bool },
+    Blocked {
+        cause: Refusal,
+        barred: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -155,7 +155,9 @@ impl Outbox {
                 draft.claims.push(claim);
                 draft.marks.push(mark);
             }
-            None => self.drafts.push(Draft { context: context.clone(), claims: vec![claim], marks: vec![mark], since: now }),
+            None => {
+                self.drafts.push(Draft { context: context.clone(), claims: vec![claim], marks: vec![mark], since: now })
+            }
         }
     }
 
@@ -178,7 +180,8 @@ impl Outbox {
             Flush::Batched if chance.riding => (last_moment.saturating_sub(self.gap * CELLS_IN_HAND), SAVE_WITHIN),
             Flush::Batched => (last_moment, SAVE_WITHIN),
         };
-        let is_due = |draft: &Draft, turn: &mut Turn| draft.claims.len() == MAX_CLAIMS || turn.reached(draft.since + gather);
+        let is_due =
+            |draft: &Draft, turn: &mut Turn| draft.claims.len() == MAX_CLAIMS || turn.reached(draft.since + gather);
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
             let Draft { context, claims, marks, since } = self.drafts.remove(index);
             let run = Run::sign(identity, context.hash, claims);
@@ -226,7 +229,11 @@ impl Outbox {
             };
             circuit.say(&Up::Claims(claims), turn.now);
             let patience = (ANSWER_WAIT * (1 + self.stalls)).min(LONGEST_ANSWER_WAIT);
-            self.flying.push(Flying { signed, via: circuit.id(), until: turn.after(answer_within + 2 * rtt + patience) });
+            self.flying.push(Flying {
+                signed,
+                via: circuit.id(),
+                until: turn.after(answer_within + 2 * rtt + patience),
+            });
         }
     }
 

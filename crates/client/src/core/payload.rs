@@ -75,7 +75,10 @@ impl Core {
             let cause = match &clearance {
                 Ok(index) => {
                     let circuit = &mut self.circuits[*index];
-                    match (circuit.wire.send(turn.now, codec::encode(&offer.request), offer.tag, TIMEOUT), &mut circuit.lane) {
+                    match (
+                        circuit.wire.send(turn.now, codec::encode(&offer.request), offer.tag, TIMEOUT),
+                        &mut circuit.lane,
+                    ) {
                         (Ok(trip), Some(lane)) => {
                             lane.flights.insert(trip, Flight::Queued(offer, until));
                             sent = true;
@@ -171,11 +174,20 @@ impl Core {
         let lease_age_ms = self.leases.age_ms(under, turn.now);
         let verdict = measured.map_or_else(Verdict::Unproved, |timings| lane.terms.judge(&timings, lease_age_ms));
         let claim = Claim { seq: mark.id.seq, snapshot: under.snapshot, lease_age_ms, measured };
-        self.outbox.push(&lane.context, claim, Mark { counted: mark.counted || !verdict.is_proved(), ..mark }, turn.now);
+        self.outbox.push(
+            &lane.context,
+            claim,
+            Mark { counted: mark.counted || !verdict.is_proved(), ..mark },
+            turn.now,
+        );
         match verdict {
             Verdict::Proved => {
                 lane.proved = lane.proved.saturating_add(1);
-                self.choosing.chooser().filter(|_| circuit.role == Role::Active).into_iter().for_each(|chooser| chooser.proved());
+                self.choosing
+                    .chooser()
+                    .filter(|_| circuit.role == Role::Active)
+                    .into_iter()
+                    .for_each(|chooser| chooser.proved());
             }
             Verdict::Unproved(_) if mark.counted => {}
             Verdict::Unproved(reason) => {

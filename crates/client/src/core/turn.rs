@@ -21,7 +21,10 @@ pub enum Action {
     Tell(Stamp, Event),
     Write(Slot, Option<Vec<u8>>),
     /// Write this number to [`Slot::Snapshot`], and call `snapshot_stored` once it is durable.
-    StoreSnapshot { number: u64, urgent: bool },
+    StoreSnapshot {
+        number: u64,
+        urgent: bool,
+    },
     /// Datagrams with this id are for this client.
     Listen(LinkId),
     Forget(LinkId),
