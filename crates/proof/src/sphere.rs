@@ -119,7 +119,29 @@ impl Angle {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
+
+    #[test]
+    fn no_point_of_a_cap_gives_a_shorter_way_than_its_bound() {
+        let mut random = StdRng::seed_from_u64(1);
+        let at = |from_pole: f64, lon: f64| {
+            Direction([from_pole.sin() * lon.cos(), from_pole.sin() * lon.sin(), from_pole.cos()])
+        };
+        for _ in 0..20_000 {
+            let cap = Cap { centre: at(0.0, 0.0), radius: 3.0 * random.random::<f64>().powi(5) };
+            // The cosine crowds the ends toward the cap's centre and its antipode.
+            let [from, to] = [(); 2]
+                .map(|()| at(FRAC_PI_2 * (1.0 + random.random_range(0.0..PI).cos()), random.random_range(-PI..PI)));
+            let bound = cap.least_way_through(from, to) - ROUNDING;
+            for step in 0..200 {
+                let via = at(cap.radius * f64::from(1 + step % 2) / 2.0, f64::from(step) * PI / 100.0);
+                assert!(bound <= from.angle(via) + via.angle(to), "{cap:?} {from:?} {to:?}");
+            }
+        }
+    }
 
     #[test]
     fn series_agree_with_the_system_library() {

@@ -1,0 +1,31 @@
+//! `alibi explain`, as typed.
+
+use std::process::Command;
+
+fn explain(options: &str) -> (Option<i32>, String) {
+    let output = Command::new(env!("CARGO_BIN_EXE_alibi")).arg("explain").args(options.split(' ')).output().unwrap();
+    (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[test]
+fn json_has_the_codes_and_the_limit_and_takes_negative_coordinates() {
+    let (code, text) = explain("--from -33.9,18.4 --via -23.5,-46.6 --to -34.6,-58.4 --never {uk},{us} --json");
+    let answer: serde_json::Value = serde_json::from_str(&text).unwrap();
+    assert_eq!((code, &answer["never"]), (Some(0), &serde_json::json!(["GB", "US"])));
+    // The route is 8,030 km long, and passes close to Tristan da Cunha.
+    assert!((75_000..77_000).contains(&answer["max_rtt_us"].as_u64().unwrap()), "{text}");
+}
+
+#[test]
+fn words_name_the_country_that_matters() {
+    assert!(explain("--from Berlin --to Paris,FR --never ru,cn").1.contains("The limit is set by Russia"));
+    assert!(explain("--from Helsinki --to Tokyo --never ru").1.contains("crosses or passes too near Russia"));
+    assert!(explain("--from Minsk --to Berlin --never ru,by").1.contains("Minsk, BY is in or too near Belarus"));
+}
+
+#[test]
+fn bad_input_exits_2() {
+    for options in ["--from 91,0 --to 0,0 --never RU", "--from 1,1 --to 0,0 --never ZZ", "--from 1,1 --to 0,0"] {
+        assert_eq!(explain(options).0, Some(2), "{options}");
+    }
+}

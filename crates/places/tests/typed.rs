@@ -1,0 +1,150 @@
+//! Policies and places as people type and save them.
+
+use std::io::Write;
+
+use alibi_base::{BadInput, codec};
+use alibi_places::{PolicyText, describe, locate};
+use alibi_proof::{Point, Policy};
+use geographiclib_rs::{Geodesic, InverseGeodesic};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+fn never(list: &str) -> Result<Policy, BadInput> {
+    PolicyText { never: vec![list.into()], ..PolicyText::default() }.parse()
+}
+
+fn area(geojson: &str) -> Result<Policy, BadInput> {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(geojson.as_bytes()).unwrap();
+    PolicyText { areas: vec![file.path().into()], ..PolicyText::default() }.parse()
+}
+
+fn polygon(rings: &str) -> String {
+    format!(r#"{{"type": "Polygon", "coordinates": {rings}}}"#)
+}
+
+fn forbids(policy: &Policy, lat: f64, lon: f64) -> bool {
+    policy.areas.iter().any(|disc| {
+        let metres: f64 = Geodesic::wgs84().inverse(lat, lon, disc.centre.lat(), disc.centre.lon());
+        metres <= disc.radius_m.into()
+    })
+}
+
+#[test]
+fn lists_are_read_however_they_are_written() {
+    for (typed, codes) in [
+        ("ru, BY", "BY RU"),
+        ("ru by", "BY RU"),
+        ("RU+BY", "BY RU"),
+        ("\u{feff}RU\r\nBY\r\n", "BY RU"),
+        ("{uk},{us}", "GB US"),
+        ("{US}{fr}", "FR US"),
+        ("United Kingdom; the U.S.A.", "GB US"),
+        ("russia china", "CN RU"),
+        ("Cote d'Ivoire, Türkiye, St. Lucia, Trinidad & Tobago", "CI LC TR TT"),
+        ("Papua New Guinea", "PG"),
+        ("Guinea Bissau, Niger", "GW NE"),
+        ("North Korea, Kosovo", "KP XK"),
+        ("five-eyes", "AU CA GB NZ US"),
+        ("RU Five-Eyes", "AU CA GB NZ RU US"),
+    ] {
+        assert_eq!(describe(&never(typed).unwrap()), format!("never {codes}"), "{typed}");
+    }
+    assert_eq!(["9 eyes", "14 eyes", "EU", "nato"].map(|group| never(group).unwrap().never.len()), [9, 14, 27, 32]);
+}
+
+#[test]
+fn a_list_that_could_be_misread_is_refused_with_the_cause() {
+    for (typed, cause) in [
+        ("RU, ZZ", "\"ZZ\" is not a country"),
+        ("ru zz", "\"zz\" is not a country"),
+        ("Rusia", "did you mean Russia?"),
+        ("Korea", "KP (North Korea) or KR (South Korea)"),
+        ("congo", "ambiguous"),
+        ("iran and iraq", "separate names with commas"),
+        ("no russia", "is not a country"),
+        ("EU only", "--only"),
+        ("{??}", "is not a country"),
+        (" , ", "is empty"),
+        (&"RU,".repeat(20_000), "may have 32768 bytes"),
+    ] {
+        let error = never(typed).unwrap_err().0;
+        assert!(error.contains(cause), "{error}");
+    }
+    assert!(PolicyText::default().parse().unwrap_err().0.contains("the policy is empty"));
+}
+
+#[test]
+fn only_allows_the_listed_countries_and_their_territories() {
+    let text = PolicyText { only: vec!["Finland, SE only".into()], never: vec!["SE".into()], ..PolicyText::default() };
+    assert_eq!(describe(&text.parse().unwrap()), "only through AX FI");
+}
+
+#[test]
+fn alliances_and_margins_are_checked() {
+    let parse = |alliance: &str, margin: &str| {
+        PolicyText { alliances: vec![alliance.into()], margin: Some(margin.into()), ..PolicyText::default() }.parse()
+    };
+    let policy = parse("nordics=Sweden,no", "45%").unwrap();
+    assert_eq!(policy.alliances[0].name, "nordics");
+    assert_eq!(describe(&policy), "never-twice; NO SE as one; margin 45%");
+    assert!(parse("Sweden", "2").is_err());
+    assert!(["1.9%", "101", "-5", "nan", "lots"].iter().all(|margin| parse("EU", margin).is_err()));
+}
+
+#[test]
+fn a_city_is_found_only_when_one_fits() {
+    for (typed, name) in
+        [("berlin", "Berlin, DE"), ("Paris, France", "Paris, FR"), ("Kiev", "Kyiv, UA"), ("sao paulo", "São Paulo, BR")]
+    {
+        assert_eq!(locate(typed).unwrap().name, name);
+    }
+    assert!(locate("Portland, ME, US").unwrap().point.lon() > -71.0);
+    assert!(locate("London").unwrap_err().0.contains(r#""London, GB" or "London, CA""#));
+    assert!(["Atlantis, GR", "Berlin, Narnia", "", "95,10", "52.5"].iter().all(|typed| locate(typed).is_err()));
+    assert!(locate("Istanbul").unwrap().disc.radius_m > 50_000);
+    let exact = locate("-33.92, 18.42").unwrap();
+    assert_eq!(exact.point, Point::from_degrees(-33.92, 18.42).unwrap());
+    assert_ne!(exact.disc.centre, exact.point);
+}
+
+#[test]
+fn discs_cover_all_of_a_drawn_triangle_in_a_small_policy() {
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..20 {
+        let size = 89.0 * random.random::<f64>().powi(3);
+        let (lon, lat) = (random.random_range(-180.0..180.0 - size), random.random_range(-90.0..90.0 - size));
+        let [a, b, c] = [(); 3].map(|()| [lon + size * random.random::<f64>(), lat + size * random.random::<f64>()]);
+        let policy = area(&polygon(&format!("{:?}", [[a, b, c, a]]))).unwrap();
+        assert!(codec::encode(&policy).len() < 3_500);
+        for _ in 0..100 {
+            let [u, v] = [(); 2].map(|()| random.random_range(-0.2..1.2_f64).clamp(0.0, 1.0));
+            let [lon, lat] = [0, 1].map(|axis| a[axis] * (1.0 - u) + u * (b[axis] * (1.0 - v) + v * c[axis]));
+            assert!(forbids(&policy, lat, lon), "{a:?} {b:?} {c:?}");
+        }
+    }
+}
+
+#[test]
+fn holes_stay_open_and_a_file_saved_on_windows_reads_the_same() {
+    let ring = polygon("[[[0,40],[10,40],[10,50],[0,50],[0,40]],\n[[3,43,120],[7,43],[7,47],[3,47],[3,43,120]]]");
+    let feature = format!(r#"{{"type":"FeatureCollection","features":[{{"type":"Feature","geometry":{ring}}}]}}"#);
+    let policy = area(&ring).unwrap();
+    assert!(forbids(&policy, 41.5, 1.5) && !forbids(&policy, 45.0, 5.0) && !forbids(&policy, 45.0, 11.0));
+    assert_eq!(area(&format!("\u{feff}{}", feature.replace('\n', "\r\n"))).unwrap(), policy);
+}
+
+#[test]
+fn a_file_that_encloses_nothing_certain_is_refused() {
+    for (text, cause) in [
+        ("<kml/>".into(), "is not GeoJSON"),
+        (r#"{"type":"FeatureCollection","features":[]}"#.into(), "has no polygon"),
+        (r#"{"type":"LineString","coordinates":[[0,0],[1,1]]}"#.into(), "encloses nothing"),
+        (polygon("[[[0,0],[1,0],[1,1],[0,1]]]"), "end where it starts"),
+        (polygon("[[[35,139],[36,139],[36,140],[35,139]]]"), "[longitude, latitude]"),
+        (polygon("[[[170,0],[-170,0],[-170,5],[170,0]]]"), "antimeridian"),
+    ] {
+        let error = area(&text).unwrap_err().0;
+        assert!(error.contains(cause), "{error}");
+    }
+}

@@ -1,0 +1,97 @@
+//! What the embedded regions must hold, and must not.
+
+use alibi_base::Hash;
+use alibi_places::cities;
+use alibi_proof::{Borders, Point, Policy};
+
+fn holds(code: &str, point: Point) -> bool {
+    Borders::current().regions(&Policy::new([code.parse().unwrap()], false)).unwrap().touches(point.into())
+}
+
+#[test]
+fn every_released_set_is_still_here_unchanged() {
+    let first: Hash = "79b7da11004ec180d97d276f1f040e88a6b8b118ebc3d7b403cf85d2a2e1184f".parse().unwrap();
+    assert_eq!(Borders::by_hash(&first).unwrap().countries().len(), 250);
+    assert!(Borders::by_hash(&Hash::ZERO).is_none());
+}
+
+#[test]
+fn every_city_is_in_its_country() {
+    for city in cities() {
+        assert!(holds(city.country.as_str(), city.point), "{city:?}");
+    }
+}
+
+#[test]
+fn territories_islets_and_disputed_land_belong_to_all_who_hold_or_claim_them() {
+    for (name, place, codes) in [
+        ("Simferopol", "44.95,34.10", "RU UA"),
+        ("Mariupol", "47.10,37.55", "RU UA"),
+        ("Baikonur", "45.96,63.30", "KZ RU"),
+        ("Srinagar", "34.08,74.80", "IN PK"),
+        ("Aksai Chin", "35.2,79.5", "CN IN"),
+        ("Taipei", "25.03,121.56", "CN TW"),
+        ("Matsu", "26.16,119.93", "CN TW"),
+        ("Pristina", "42.66,21.16", "RS XK"),
+        ("Laayoune", "27.15,-13.20", "EH MA"),
+        ("Stanley", "-51.69,-57.86", "AR FK GB"),
+        ("Cayenne", "4.92,-52.31", "FR GF"),
+        ("Longyearbyen", "78.22,15.63", "NO SJ"),
+        ("Bouvet", "-54.42,3.36", "BV NO"),
+        ("Guam", "13.45,144.78", "GU US"),
+        ("Okinotorishima", "20.42,136.08", "JP"),
+        ("Saint Peter and Saint Paul", "0.92,-29.35", "BR"),
+        ("Big Diomede", "65.78,-169.06", "RU"),
+        ("Attu", "52.9,172.9", "US"),
+        ("Middleton", "59.43,-146.33", "US"),
+        ("Saint Matthew", "60.4,-172.7", "US"),
+        ("Dry Tortugas", "24.63,-82.92", "US"),
+        ("San Nicolas", "33.25,-119.5", "US"),
+        ("Mount Desert Rock", "43.97,-68.13", "US"),
+        ("Nihoa", "23.06,-161.92", "US"),
+        ("Necker", "23.58,-164.70", "US"),
+        ("French Frigate Shoals", "23.87,-166.28", "US"),
+        ("Gardner Pinnacles", "25.0,-168.0", "US"),
+        ("Maro Reef", "25.42,-170.59", "US"),
+        ("Laysan", "25.77,-171.73", "US"),
+        ("Lisianski", "26.06,-173.97", "US"),
+        ("Kure", "28.4,-178.3", "US"),
+        ("South Pole", "-90,0", "AQ NZ"),
+    ] {
+        for code in codes.split(' ') {
+            assert!(holds(code, place.parse().unwrap()), "{name} is not in {code}");
+        }
+    }
+}
+
+#[test]
+fn a_place_far_from_any_border_is_in_one_country_or_none() {
+    for (place, expected) in [("48.86,2.35", "[FR]"), ("55.75,37.62", "[RU]"), ("-29.5,28.3", "[LS]"), ("35,-45", "[]")]
+    {
+        assert_eq!(format!("{:?}", Borders::current().countries_at(place.parse().unwrap())), expected);
+    }
+}
+
+#[test]
+fn drawn_boxes_lie_in_their_region() {
+    let boxes = Borders::current().boxes("FJ".parse().unwrap()).unwrap();
+    assert!(boxes.iter().any(|sides| sides[0] == -180.0) && boxes.iter().any(|sides| sides[2] == 180.0));
+    assert!(boxes.iter().all(|&[west, _, _, north]| holds("FJ", Point::from_degrees(north, west).unwrap())));
+}
+
+#[test]
+#[ignore = "needs ALIBI_OUTLYING_LAND, a CSV file of iso_a2,lat,lon,km_outside"]
+fn outlying_land_is_in_its_country() {
+    let table = std::fs::read_to_string(std::env::var("ALIBI_OUTLYING_LAND").unwrap()).unwrap();
+    let mut errors = 0;
+    for row in table.lines().skip(1) {
+        let [code, lat, lon, _] = row.split(',').collect::<Vec<_>>()[..] else { panic!("{row}") };
+        let point = format!("{lat},{lon}").parse().unwrap();
+        if !holds(code, point) {
+            // The table gives some of Lesotho's interior to South Africa.
+            assert!(code == "ZA" && holds("LS", point), "{row}");
+            errors += 1;
+        }
+    }
+    println!("{} points, of which {errors} are inside Lesotho", table.lines().count() - 1);
+}

@@ -1,0 +1,168 @@
+//! The verdict on each side of every limit.
+
+use alibi_base::{Hash, codec};
+use alibi_places::cities;
+use alibi_proof::Verdict::{Proved, Unproved};
+use alibi_proof::{Alliance, AtLeast, Borders, Disc, LEASE_MS, Point, Policy, Reason, Terms, Timings};
+
+const BERLIN: &str = "52.52,13.40";
+const PARIS: &str = "48.86,2.35";
+
+fn policy(never: &str, never_twice: bool) -> Policy {
+    Policy::new(never.split_whitespace().map(|code| code.parse().unwrap()), never_twice)
+}
+
+fn allied(members: &str) -> Policy {
+    let alliance = Alliance { name: "allies".into(), members: policy(members, false).never };
+    Policy { alliances: vec![alliance], ..policy("", true) }
+}
+
+fn terms(policy: &Policy, route: &[&str]) -> Result<Terms, Reason> {
+    let discs: Vec<Disc> = route.iter().map(|place| Disc::new(place.parse().unwrap(), 1_000)).collect();
+    Terms::new(Borders::current(), policy, discs[0], &discs[1..discs.len() - 1], discs[discs.len() - 1])
+}
+
+fn timed(rtt_us: u32, legs: Option<(u32, u32)>) -> Timings {
+    Timings { rtt_us, entry_rtt_us: legs.map(|legs| legs.0), exit_rtt_us: legs.map(|legs| legs.1) }
+}
+
+#[test]
+fn never_once_proves_only_between_its_limits_and_on_a_live_lease() {
+    let terms = terms(&policy("RU", false), &[BERLIN, PARIS]).unwrap();
+    let (least, most) = (terms.least_rtt_us(), terms.max_rtt_us().unwrap());
+    let judge = |rtt_us, age_ms| terms.judge(&timed(rtt_us, None), age_ms);
+    assert_eq!([judge(least, 0), judge(most, LEASE_MS)], [Proved; 2]);
+    assert_eq!([judge(least - 1, 0), judge(0, u32::MAX)], [Unproved(Reason::TooFast); 2]);
+    assert_eq!([judge(most + 1, 0), judge(u32::MAX, 0)], [Unproved(Reason::TooSlow); 2]);
+    assert_eq!(judge(most, LEASE_MS + 1), Unproved(Reason::StaleLease));
+}
+
+#[test]
+fn a_detour_in_one_direction_only_is_not_proved() {
+    // Berlin to Kaliningrad is 528 km, on to Paris 1,400 km, and straight back 878 km.
+    let terms = terms(&policy("RU", false), &[BERLIN, PARIS]).unwrap();
+    assert_eq!(terms.judge(&timed((528 + 1_400 + 878) * 5, None), 0), Unproved(Reason::TooSlow));
+}
+
+#[test]
+fn a_landmark_leads_around_a_country_but_not_out_of_one() {
+    let (warsaw, copenhagen, rome) = ("52.23,21.01", "55.68,12.57", "41.9,12.5");
+    let attainable = |never, route: &[&str]| terms(&policy(never, false), route).unwrap().attainable();
+    assert!(!attainable("CZ", &[warsaw, "48.14,11.58"]));
+    assert!(attainable("CZ", &[warsaw, BERLIN, "50.11,8.68", "48.14,11.58"]));
+    assert!(!attainable("DE", &[copenhagen, BERLIN, rome]));
+    assert!(!attainable("DE", &[BERLIN, copenhagen, rome]));
+}
+
+#[test]
+fn a_wider_margin_or_policy_only_tightens_the_limit() {
+    let limit = |policy: &Policy| terms(policy, &[BERLIN, PARIS]).unwrap().max_rtt_us().unwrap();
+    assert_eq!(limit(&policy("RU ES", false)), limit(&policy("RU", false)).min(limit(&policy("ES", false))));
+    let radio = Policy { margin_ppm: 450_000, ..policy("RU", false) };
+    assert!(limit(&radio).abs_diff(limit(&policy("RU", false)) * 102 / 145) <= 1);
+}
+
+#[test]
+fn the_frontier_is_the_never_twice_rule_applied_to_every_country() {
+    let borders = Borders::current();
+    let margin = policy("", true).check().unwrap();
+    for pair in cities()[..60].windows(2) {
+        let ends = [&pair[0], &pair[1]].map(|city| Disc::coarse(city.point));
+        let terms = Terms::new(borders, &policy("", true), ends[0], &[], ends[1]).unwrap();
+        let misses =
+            |end: Disc, gap: AtLeast, rtt_us| margin.reach(rtt_us).metres() < 2 * (gap - end.radius()).metres();
+        let [near, far] = ends.map(|end| borders.gaps(end.centre));
+        let limits = terms.leg_limits().unwrap().iter().flat_map(|way| [way.entry_rtt_us, way.exit_rtt_us]);
+        let times: Vec<u32> = limits.flat_map(|us| [us, us.saturating_add(1)]).chain([0, 3_000, 40_000]).collect();
+        for (entry, exit) in times.iter().flat_map(|&entry| times.iter().map(move |&exit| (entry, exit))) {
+            let rule =
+                near.iter().zip(&*far).all(|(&near, &far)| misses(ends[0], near, entry) || misses(ends[1], far, exit));
+            assert_eq!(terms.legs_allow(entry, exit), rule, "{pair:?} {entry} {exit}");
+        }
+    }
+}
+
+#[test]
+fn never_twice_needs_both_legs_and_adds_to_never_once() {
+    let both = terms(&policy("RU", true), &[BERLIN, PARIS]).unwrap();
+    assert_eq!(both.judge(&timed(10_000, Some((1_000, 1_000))), 0), Proved);
+    assert_eq!(both.judge(&timed(10_000, Some((1_000, 5_000))), 0), Unproved(Reason::LegTooSlow));
+    assert_eq!(both.judge(&timed(20_000, Some((1_000, 1_000))), 0), Unproved(Reason::TooSlow));
+    let no_trailer = Timings { exit_rtt_us: None, ..timed(10_000, Some((1_000, 1_000))) };
+    assert_eq!(both.judge(&no_trailer, 0), Unproved(Reason::MissingLegTime));
+    let alone = terms(&policy("", true), &[BERLIN, PARIS]).unwrap();
+    assert_eq!(alone.judge(&timed(900_000, Some((1_000, 1_000))), 0), Proved);
+}
+
+#[test]
+fn one_country_sovereign_or_alliance_at_both_ends_cannot_meet_never_twice() {
+    let attainable = |policy: &Policy, route: &[&str]| terms(policy, route).unwrap().attainable();
+    assert!(!attainable(&policy("", true), &[BERLIN, "48.14,11.58"]));
+    assert!(!attainable(&policy("", true), &["4.92,-52.31", PARIS]));
+    assert!(!attainable(&allied("DE FR"), &[BERLIN, PARIS]));
+    assert!(attainable(&allied("DE US"), &[BERLIN, PARIS]));
+}
+
+#[test]
+fn a_policy_that_cannot_be_judged_gives_its_reason() {
+    for (bad, reason) in [
+        (Policy::default(), Reason::EmptyPolicy),
+        (policy("UK", false), Reason::UnknownCountry),
+        (allied("DE ZZ"), Reason::UnknownCountry),
+        (Policy { margin_ppm: 19_999, ..policy("RU", false) }, Reason::BadMargin),
+        (Policy { areas: vec![Disc::coarse(PARIS.parse().unwrap()); 257], ..Policy::default() }, Reason::PastLimits),
+    ] {
+        assert_eq!(terms(&bad, &[BERLIN, PARIS]), Err(reason));
+    }
+    assert_eq!(terms(&policy("RU", false), &[PARIS; 6]), Err(Reason::PastLimits));
+}
+
+#[test]
+fn huge_radii_prove_nothing() {
+    let (everywhere, paris) = (Disc::new(BERLIN.parse().unwrap(), u32::MAX), Disc::coarse(PARIS.parse().unwrap()));
+    let own_area = Policy { areas: vec![everywhere], ..Policy::default() };
+    let madrid = Disc::coarse("40.4,-3.7".parse().unwrap());
+    for (policy, client) in [(policy("RU", false), everywhere), (policy("", true), everywhere), (own_area, madrid)] {
+        assert!(!Terms::new(Borders::current(), &policy, client, &[], paris).unwrap().attainable());
+    }
+}
+
+#[test]
+fn a_policy_covers_only_weaker_ones() {
+    let strong = Policy { never: policy("RU BY", false).never, margin_ppm: 30_000, ..allied("US GB CA") };
+    for weaker in [policy("RU", false), policy("BY", true), allied("US GB")] {
+        assert!(strong.covers(&weaker) && !weaker.covers(&strong));
+    }
+    let own_area = Policy { areas: vec![Disc::coarse(PARIS.parse().unwrap())], ..Policy::default() };
+    for other in [policy("CN", false), allied("US NZ"), Policy { margin_ppm: 30_001, ..strong.clone() }, own_area] {
+        assert!(!strong.covers(&other));
+    }
+}
+
+#[test]
+fn positions_survive_both_encodings_and_bad_ones_are_refused() {
+    let disc = Disc::new("-33.9248685,-180".parse().unwrap(), 15_000);
+    let json = serde_json::to_string(&disc).unwrap();
+    assert_eq!(json, r#"{"lat":-33.9248685,"lon":-180.0,"radius_m":15000}"#);
+    assert_eq!(serde_json::from_str::<Disc>(&json).unwrap(), disc);
+    assert_eq!(codec::decode(&codec::encode(&disc)), Ok(disc));
+    assert!(codec::decode::<Point>(&[0xff, 0xff, 0xff, 0x7f, 0, 0, 0, 0]).is_err());
+    assert!(["91,0", "0,181", "nan,0", "1", "1,2,3"].iter().all(|text| text.parse::<Point>().is_err()));
+}
+
+/// Old receipts are rechecked with today's code, so a change of one bit here could change a verdict.
+#[test]
+fn terms_are_the_same_to_the_bit_on_every_platform_and_in_every_release() {
+    let place = |i: u32| {
+        Point::from_degrees(f64::from(i * 7_919 % 1_800) / 10.0 - 90.0, f64::from(i * 6_007 % 3_600) / 10.0 - 180.0)
+    };
+    let borders =
+        Borders::by_hash(&"79b7da11004ec180d97d276f1f040e88a6b8b118ebc3d7b403cf85d2a2e1184f".parse().unwrap()).unwrap();
+    let digest = (0..500).fold(Hash::ZERO, |digest, i| {
+        let [a, b, c, area] = [0, 1, 2, 3].map(|k| Disc::coarse(place(4 * i + k).unwrap()));
+        let policy = Policy { areas: vec![area], ..Policy::new([borders.countries()[i as usize % 250]], i % 10 == 0) };
+        let detour_m = borders.regions(&policy).unwrap().detour(a.centre, c.centre).metres();
+        Hash::of("terms", &(digest, detour_m, Terms::new(borders, &policy, a, &[b], c).unwrap()))
+    });
+    assert_eq!(digest.to_string(), "868d1a1ceedb773a1ab42dbb7952a8f2cef0742f49582e22a5eb9d48b650f932");
+}
