@@ -47,7 +47,9 @@ def features(geojson: Path) -> Any:
 def territories(country_coder: Path) -> dict[str, str]:
     """The sovereign of each territory that has a code of its own."""
     abouts = (feature["properties"] for feature in features(country_coder))
-    return {about["iso1A2"]: about["country"] for about in abouts if about.get("iso1A2") in CODES and "country" in about}
+    return {
+        about["iso1A2"]: about["country"] for about in abouts if about.get("iso1A2") in CODES and "country" in about
+    }
 
 
 class Land:

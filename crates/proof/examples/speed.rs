@@ -17,6 +17,11 @@ fn main() {
     let mut random = StdRng::seed_from_u64(1);
     let mut place = || Point::from_degrees(random.random_range(-40.0..65.0), random.random_range(-125.0..150.0));
     let cases: Vec<[Disc; 3]> = (0..CASES).map(|_| [(); 3].map(|()| Disc::coarse(place().unwrap()))).collect();
+    let start = Instant::now();
+    for [_, _, endpoint] in &cases {
+        black_box(borders.gaps(endpoint.centre));
+    }
+    println!("{:<44}mean {:.1?}", "the gaps from a new endpoint", start.elapsed() / CASES as u32);
     let never = |codes: &str| Policy::new(codes.split(' ').map(|code| code.parse().unwrap()), false);
     let everywhere = Policy::new(borders.countries().iter().copied(), false);
     for (name, policy, landmarks) in [
@@ -24,8 +29,8 @@ fn main() {
         ("never RU, one landmark", never("RU"), 1),
         ("never five eyes, one landmark", never("AU CA GB NZ US"), 1),
         ("never any country, one landmark", everywhere, 1),
-        ("never-twice, two new places", Policy::new([], true), 0),
-        ("never-twice, two remembered places", Policy::new([], true), 0),
+        ("never-twice, a new client", Policy::new([], true), 0),
+        ("never-twice, a remembered client", Policy::new([], true), 0),
     ] {
         let time = |[client, landmark, endpoint]: &[Disc; 3]| {
             let start = Instant::now();

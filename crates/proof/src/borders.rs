@@ -1,11 +1,12 @@
 //! The embedded border sets: for each country, a quadtree of the grid cells that hold any of its land.
 
-use std::collections::HashMap;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
 
 use alibi_base::Hash;
 
 use crate::grid::Cell;
+use crate::memo::Memo;
 use crate::regions::Extent;
 use crate::{AtLeast, Country, Disc, Point, Policy, Reason, Regions};
 
@@ -13,8 +14,9 @@ use crate::{AtLeast, Country, Disc, Point, Policy, Reason, Regions};
 static RELEASED: [LazyLock<Borders>; 1] = [LazyLock::new(|| Borders::load(include_bytes!("../borders/1.bin")))];
 
 const FORMAT_VERSION: u8 = 1;
-/// Tables of gaps are 2 KB each. When this many are remembered, all are forgotten.
-const MOST_REMEMBERED: usize = 32_768;
+/// Each memo stays within about 20 MB.
+const MOST_GAP_TABLES: usize = 8_192;
+const MOST_PAIRS_OF_ENDS: usize = 65_536;
 
 /// Two bits for each quarter of a mixed cell. Zero is a quarter with no land.
 const FULL: u8 = 0b01;
@@ -30,7 +32,8 @@ pub struct Borders {
     cells: &'static [u8],
     /// For each mixed cell, the index of its first mixed quarter.
     first_quarter: Vec<u32>,
-    gaps: Mutex<HashMap<Point, Arc<[AtLeast]>>>,
+    gaps: Memo<Point, AtLeast>,
+    watchers: Memo<(Point, Point), (AtLeast, AtLeast)>,
 }
 
 impl Borders {
@@ -58,7 +61,15 @@ impl Borders {
             next += (cell & ALL_MIXED).count_ones();
         }
         assert_eq!(next as usize, cells.len(), "an embedded border set is cut short");
-        Self { bytes, hash: Hash::of_parts(&[bytes]), countries, cells, first_quarter, gaps: Mutex::default() }
+        Self {
+            bytes,
+            hash: Hash::of_parts(&[bytes]),
+            countries,
+            cells,
+            first_quarter,
+            gaps: Memo::new(MOST_GAP_TABLES),
+            watchers: Memo::new(MOST_PAIRS_OF_ENDS),
+        }
     }
 
     /// The set's file, for bundles that must be whole.
@@ -84,29 +95,38 @@ impl Borders {
 
     /// The way from a point to each of [`Self::countries`]. Recent places are remembered.
     pub fn gaps(&self, point: Point) -> Arc<[AtLeast]> {
-        let remembered = || self.gaps.lock().expect("nothing panics under this lock");
-        if let Some(gaps) = remembered().get(&point) {
-            return gaps.clone();
-        }
-        let gaps: Arc<[AtLeast]> = self.each_region().map(|region| region.gap(point)).collect();
-        let mut remembered = remembered();
-        if remembered.len() >= MOST_REMEMBERED {
-            remembered.clear();
-        }
-        remembered.insert(point, gaps.clone());
-        gaps
+        self.gaps.get(point, || self.each_region().map(|region| region.gap(point)).collect())
+    }
+
+    /// The gaps from a client and from an endpoint to each country that matters for never-twice: one that no other
+    /// country beats from both ends. Endpoints are few and clients many, so only the endpoint's gaps are all found.
+    pub(crate) fn watchers(&self, client: Point, endpoint: Point) -> Arc<[(AtLeast, AtLeast)]> {
+        self.watchers.get((client, endpoint), || {
+            let mut regions: Vec<_> = self.gaps(endpoint).iter().copied().zip(self.each_region()).collect();
+            regions.sort_by_key(|&(from_endpoint, _)| from_endpoint);
+            let mut nearest = AtLeast::ENDLESS;
+            let nearer = regions.iter().filter_map(|(from_endpoint, region)| {
+                nearest = region.gap_within(client, nearest.metres().checked_sub(1)?)?;
+                Some((nearest, *from_endpoint))
+            });
+            nearer.collect()
+        })
     }
 
     /// What a policy forbids outright: its countries and its own areas.
     pub fn regions(&self, policy: &Policy) -> Result<Regions<'_>, Reason> {
-        let roots = policy.never.iter().map(|&country| Ok(self.index_of(country)? as u32));
-        Ok(Regions::new(self, roots.collect::<Result<_, _>>()?, &policy.areas))
+        self.union(&policy.never, &policy.areas)
+    }
+
+    pub(crate) fn union(&self, countries: &BTreeSet<Country>, areas: &[Disc]) -> Result<Regions<'_>, Reason> {
+        let roots = countries.iter().map(|&country| self.root(country));
+        Ok(Regions::new(self, roots.collect::<Result<_, _>>()?, areas))
     }
 
     /// A country's cells as west, south, east and north in degrees, for drawing. Its region is these and 30 km around.
     pub fn boxes(&self, country: Country) -> Result<Vec<[f64; 4]>, Reason> {
         let mut boxes = Vec::new();
-        let mut mixed = vec![(self.index_of(country)? as u32, Cell::ROOT)];
+        let mut mixed = vec![(self.root(country)?, Cell::ROOT)];
         while let Some((index, parent)) = mixed.pop() {
             for (quarter, cell) in parent.quarters().enumerate() {
                 match self.quarter(index, quarter) {
@@ -123,8 +143,8 @@ impl Borders {
         (0..self.countries.len() as u32).map(|root| Regions::new(self, vec![root], &[]))
     }
 
-    pub(crate) fn index_of(&self, country: Country) -> Result<usize, Reason> {
-        self.countries.binary_search(&country).map_err(|_| Reason::UnknownCountry)
+    fn root(&self, country: Country) -> Result<u32, Reason> {
+        self.countries.binary_search(&country).map(|index| index as u32).map_err(|_| Reason::UnknownCountry)
     }
 
     /// What is in one quarter of a mixed cell, if anything.

@@ -7,6 +7,7 @@ mod borders;
 mod country;
 mod grid;
 mod length;
+mod memo;
 mod place;
 mod policy;
 mod regions;

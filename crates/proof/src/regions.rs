@@ -47,36 +47,38 @@ impl<'a> Regions<'a> {
     /// [`Point::distance`], and for a set it is exactly the least of its members'.
     pub fn detour(&self, from: Point, to: Point) -> AtLeast {
         let (from, to) = (from.direction(), to.direction());
-        self.least(AtLeast::of_angle(from.angle(to)), None, |cap| cap.least_way_through(from, to))
+        let floor = AtLeast::of_angle(from.angle(to));
+        self.least(floor, u64::MAX, |cap| cap.least_way_through(from, to)).unwrap_or(AtLeast::ENDLESS)
     }
 
     /// The way from a point to the nearest of the regions: zero inside one.
     pub fn gap(&self, point: Point) -> AtLeast {
-        self.gap_up_to(point, None)
+        self.gap_within(point, u64::MAX).unwrap_or(AtLeast::ENDLESS)
     }
 
     /// Whether some of the disc may lie in one of the regions. Much quicker than [`Self::gap`].
     pub fn touches(&self, disc: Disc) -> bool {
-        let radius_m = disc.radius_m.into();
-        self.gap_up_to(disc.centre, Some(radius_m)).metres() <= radius_m
+        self.gap_within(disc.centre, disc.radius_m.into()).is_some()
     }
 
-    fn gap_up_to(&self, point: Point, enough_m: Option<u64>) -> AtLeast {
+    /// The gap, unless it is over `most_m`.
+    pub(crate) fn gap_within(&self, point: Point, most_m: u64) -> Option<AtLeast> {
         let from = point.direction();
-        self.least(AtLeast::ZERO, enough_m, |cap| from.angle(cap.centre) - cap.radius)
+        self.least(AtLeast::ZERO, most_m, |cap| from.angle(cap.centre) - cap.radius)
     }
 
     /// The least length over the regions, given one that holds everywhere and a way to bound it in a cap. The search
-    /// ends early once the answer is known to be over `enough_m`.
-    fn least(&self, floor: AtLeast, enough_m: Option<u64>, least_in: impl Fn(Cap) -> f64) -> AtLeast {
+    /// gives up once the answer is known to be over `most_m`.
+    fn least(&self, floor: AtLeast, most_m: u64, least_in: impl Fn(Cap) -> f64) -> Option<AtLeast> {
         let tighten = |known: AtLeast, cap| known.max(AtLeast::of_angle(least_in(cap)));
         let root = |length, extent| Entry { length, cell: Cell::ROOT, extent };
         let mut queue = BinaryHeap::with_capacity(128);
         queue.extend(self.roots.iter().map(|&index| root(floor, Extent::Mixed(index))));
         queue.extend((0..).zip(&self.areas).map(|(index, &area)| root(tighten(floor, area), Extent::Area(index))));
-        while let Some(Entry { length, cell, extent }) = queue.pop() {
-            if cell.is_smallest() || enough_m.is_some_and(|enough_m| length.metres() > enough_m) {
-                return length;
+        loop {
+            let Entry { length, cell, extent } = queue.pop().filter(|least| least.length.metres() <= most_m)?;
+            if cell.is_smallest() {
+                return Some(length);
             }
             for (quarter, cell) in cell.quarters().enumerate() {
                 if let Some((extent, cap)) = self.narrow(extent, quarter, cell) {
@@ -84,7 +86,6 @@ impl<'a> Regions<'a> {
                 }
             }
         }
-        AtLeast::ENDLESS
     }
 
     /// What an extent has in one of its cell's quarters, if anything, and a cap around that.

@@ -24,15 +24,11 @@ pub(crate) fn frontier(
     margin: Margin,
     ends: [Disc; 2],
 ) -> Result<Vec<LegLimits>, Reason> {
-    let [near, far] = ends.map(|end| borders.gaps(end.centre));
-    let mut watchers: Vec<(AtLeast, AtLeast)> = near.iter().copied().zip(far.iter().copied()).collect();
+    let [client, endpoint] = ends.map(|end| end.centre);
+    let mut watchers = borders.watchers(client, endpoint).to_vec();
     for alliance in alliances {
-        let mut nearest = (AtLeast::ENDLESS, AtLeast::ENDLESS);
-        for &member in &alliance.members {
-            let index = borders.index_of(member)?;
-            nearest = (nearest.0.min(near[index]), nearest.1.min(far[index]));
-        }
-        watchers.push(nearest);
+        let region = borders.union(&alliance.members, &[])?;
+        watchers.push((region.gap(client), region.gap(endpoint)));
     }
     // A last watcher, beside the endpoint and out of the client's reach, stands for an entry leg of any length.
     watchers.push((AtLeast::ENDLESS, AtLeast::ZERO));

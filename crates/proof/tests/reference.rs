@@ -154,7 +154,7 @@ fn compare(land: &Land, cases: u64) {
     let mut shortfalls: Vec<f64> = (0..cases).into_par_iter().filter_map(judge).collect();
     shortfalls.sort_by(f64::total_cmp);
     let [median, p90] = [50, 90].map(|percent| shortfalls[shortfalls.len() * percent / 100] / 1000.0);
-    println!("{cases} cases; ordinary ones fall short by 1% + {median:.0} km at the median, 1% + {p90:.0} km at p90");
+    println!("{cases} cases; shortfall less 1%, in ordinary ones: {median:.0} km at the median, {p90:.0} km at p90");
     assert!(median < 150.0);
 }
 
