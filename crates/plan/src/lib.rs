@@ -8,6 +8,8 @@ mod advice;
 mod chooser;
 mod guards;
 mod herding;
+mod map;
+mod planning;
 mod refusal;
 mod trial;
 
@@ -15,5 +17,7 @@ pub use admission::Admission;
 pub use advice::{Answer, Feedback, Goal, Heard, Outcome, Ping, Plan, RelayId, Request, Route, Timing};
 pub use chooser::{Chooser, Ending, Memory, Step};
 pub use herding::Herding;
+pub use map::{Area, Map};
+pub use planning::{Planning, Settings};
 pub use refusal::{Cause, Refusal};
 pub use trial::Probing;

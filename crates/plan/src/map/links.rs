@@ -1,0 +1,172 @@
+//! How long the way between two spots takes: as measured, or else as links of that length usually do.
+
+use alibi_proof::Point;
+use foldhash::HashMap;
+
+use super::recent::Recent;
+
+/// There and back over one Earth radius, at 2/3 c.
+const RADIAN_US: f32 = 63_755.0;
+/// What even the shortest link takes. Adding it keeps a short link's pace from being mostly noise.
+const OVERHEAD_US: f32 = 500.0;
+/// How far a link's mean time lies above the low sample that stands for it.
+const JITTER_US: f32 = 125.0;
+/// Links are grouped by length, each band twice as long as the last.
+const BANDS: usize = 9;
+const FEWEST_TO_FIT: usize = 8;
+/// For each [`Outlook`], the share of measured links that are faster than it assumes, and its pace before any are.
+const QUANTILES: [f32; 3] = [0.03, 0.2, 0.85];
+const FIRST_PACES: [f32; 3] = [1.0, 1.05, 1.3];
+/// A new fit that differs by less than this is not worth rewriting the tables for.
+const SAME_FIT: f32 = 0.01;
+const FORGET_AFTER_S: u32 = 1800;
+
+/// A cell of one degree each way. Its hosts are assumed to share their routes to another area.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Area(i16, i16);
+
+impl From<Point> for Area {
+    fn from(point: Point) -> Self {
+        Self(point.lat().floor() as i16, point.lon().floor() as i16)
+    }
+}
+
+/// A point, made ready for measuring many distances.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Spot {
+    pub area: Area,
+    direction: [f32; 3],
+}
+
+impl From<Point> for Spot {
+    fn from(point: Point) -> Self {
+        Self { area: point.into(), direction: point.unit_vector().map(|part| part as f32) }
+    }
+}
+
+impl Spot {
+    /// The RTT of a straight fibre to another spot.
+    pub fn floor_us(&self, other: &Self) -> f32 {
+        2.0 * (self.chord_squared(other).sqrt() / 2.0).min(1.0).asin() * RADIAN_US
+    }
+
+    /// A cheap key that sorts other spots by their distance.
+    pub fn nearness(&self, other: &Self) -> u32 {
+        self.chord_squared(other).to_bits()
+    }
+
+    fn chord_squared(&self, other: &Self) -> f32 {
+        self.direction.iter().zip(other.direction).map(|(a, b)| (a - b) * (a - b)).sum()
+    }
+}
+
+/// What to assume of a link that nobody has measured.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Outlook {
+    /// As fast as the best of a few dozen: worth a ping.
+    Lucky,
+    /// Faster than most: worth a circuit, if nothing surer proves.
+    Hopeful,
+    /// Slower than most.
+    Sure,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Surveyor,
+    /// Clients' pings along their circuits, which a hostile relay on the way can distort.
+    Clients,
+}
+
+/// A *pace* is an RTT over that of a straight fibre, overhead included.
+#[derive(Debug)]
+pub(crate) struct Links {
+    measured: HashMap<(Area, Area), Measured>,
+    usual_paces: [[f32; 3]; BANDS],
+}
+
+#[derive(Debug)]
+struct Measured {
+    paces: Recent,
+    band: u8,
+    source: Source,
+    at_s: u32,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self { measured: HashMap::default(), usual_paces: [FIRST_PACES; BANDS] }
+    }
+}
+
+impl Links {
+    /// The predicted mean RTT under each outlook.
+    pub fn rtts_us(&self, from: &Spot, to: &Spot) -> [f32; 3] {
+        let span_us = from.floor_us(to) + OVERHEAD_US;
+        let paces = match self.measured.get(&pair(from, to)) {
+            Some(Measured { paces, .. }) => [paces.least(), paces.least(), paces.steady()],
+            None => self.usual_paces[band(span_us)],
+        };
+        paces.map(|pace| pace * span_us + JITTER_US)
+    }
+
+    /// The same, going by length alone.
+    pub fn usual_us(&self, from: &Spot, to: &Spot, outlook: Outlook) -> f32 {
+        let span_us = from.floor_us(to) + OVERHEAD_US;
+        self.usual_paces[band(span_us)][outlook as usize] * span_us + JITTER_US
+    }
+
+    pub fn is_measured(&self, from: &Spot, to: &Spot) -> bool {
+        self.measured.contains_key(&pair(from, to))
+    }
+
+    /// Notes a sample, unless it is faster than light in fibre or a surveyor's word outranks it.
+    pub fn measure(&mut self, from: &Spot, to: &Spot, rtt_us: f32, source: Source, at_s: u32) {
+        let span_us = from.floor_us(to) + OVERHEAD_US;
+        if rtt_us < 0.97 * span_us - 2.0 * OVERHEAD_US {
+            return;
+        }
+        let unmeasured = || Measured { paces: Recent::default(), band: band(span_us) as u8, source, at_s };
+        let link = self.measured.entry(pair(from, to)).or_insert_with(unmeasured);
+        match (link.source, source) {
+            (Source::Surveyor, Source::Clients) => return,
+            (Source::Clients, Source::Surveyor) => *link = unmeasured(),
+            _ => link.at_s = at_s,
+        }
+        link.paces.push(rtt_us.max(0.0) / span_us);
+    }
+
+    /// Forgets old links and fits the usual paces again. Returns whether any prediction changed.
+    pub fn refit(&mut self, now_s: u32) -> bool {
+        let known = self.measured.len();
+        self.measured.retain(|_, link| now_s - link.at_s < FORGET_AFTER_S);
+        let mut by_band: [Vec<f32>; BANDS] = Default::default();
+        // Clients measure only links that looked promising, which would bias the fit.
+        for link in self.measured.values().filter(|link| link.source == Source::Surveyor) {
+            by_band[usize::from(link.band)].push(link.paces.steady());
+        }
+        let fits = by_band.map(|mut paces| (paces.len() >= FEWEST_TO_FIT).then(|| quantiles(&mut paces)));
+        let fitted: [[f32; 3]; BANDS] = std::array::from_fn(|band| {
+            let nearest = (0..BANDS).filter(|&other| fits[other].is_some()).min_by_key(|other| other.abs_diff(band));
+            nearest.and_then(|other| fits[other]).unwrap_or(FIRST_PACES)
+        });
+        let mut pairs = fitted.as_flattened().iter().zip(self.usual_paces.as_flattened());
+        let changed = pairs.any(|(new, old)| (new / old - 1.0).abs() > SAME_FIT) || self.measured.len() < known;
+        if changed {
+            self.usual_paces = fitted;
+        }
+        changed
+    }
+}
+
+fn quantiles(paces: &mut [f32]) -> [f32; 3] {
+    QUANTILES.map(|share| *paces.select_nth_unstable_by((paces.len() as f32 * share) as usize, f32::total_cmp).1)
+}
+
+fn band(span_us: f32) -> usize {
+    (((span_us / OVERHEAD_US) as u32).max(1).ilog2() as usize).min(BANDS - 1)
+}
+
+fn pair(from: &Spot, to: &Spot) -> (Area, Area) {
+    (from.area.min(to.area), from.area.max(to.area))
+}

@@ -1,0 +1,66 @@
+//! Working out why no circuit was found, and which other bureaus would do.
+
+use super::Planning;
+use super::ladder::{LEAST_SLACK, Ladder, SAFE_SLACK, fits};
+use super::scene::Scene;
+use crate::map::{Map, NEVER, Node, Outlook, Spot, TICK_US, ticks};
+use crate::trial::LEG_WORTH;
+use crate::{Cause, Goal};
+
+/// A last mile shorter than this may be only noise.
+const NOTABLE_LAST_MILE_US: f32 = 1_000.0;
+const BUREAUS_TRIED: usize = 5;
+const BUREAUS_NAMED: usize = 3;
+
+/// Why a ladder gave no circuit.
+pub(super) fn cause(ladder: &Ladder) -> Cause {
+    let (scene, setting) = (ladder.scene, ladder.scene.setting);
+    if setting.met_full.get() {
+        return Cause::Busy;
+    }
+    if setting.map.operator_count() < 3 {
+        return Cause::TooFewRelays;
+    }
+    let adds_us = setting.last_mile_us();
+    if adds_us > NOTABLE_LAST_MILE_US {
+        let first = setting.links_from(setting.request.goal.client.centre.into(), scene.outlook, 0.0);
+        let wired = Scene { first, last: scene.last.clone(), ..*scene };
+        if Ladder::new(&wired).all_shapes().any(|shape| fits(&shape, LEAST_SLACK)) {
+            return Cause::SlowLastMile { adds_us: adds_us as u32 };
+        }
+    }
+    let shapes = ladder.all_shapes().filter(|shape| shape.least < NEVER.into());
+    match shapes.map(|shape| shape.least - shape.budget(LEAST_SLACK)).min() {
+        Some(over @ 1..) => Cause::TooSlow { by_us: (over * TICK_US) as u32 },
+        None if setting.request.goal.policy.never_twice => Cause::NoNearRelay,
+        _ => Cause::TooFewRelays,
+    }
+}
+
+impl Planning {
+    /// The nearest other endpoints that should prove with room to spare. It is a quick, cautious estimate: no landmark,
+    /// one long link, and the other relays beside the ends.
+    pub(super) fn other_bureaus(&self, map: &Map, goal: &Goal) -> Vec<String> {
+        let client = Spot::from(goal.client.centre);
+        let asked = map.find(&goal.endpoint).and_then(|node| node.entry.endpoint_name());
+        let mut others: Vec<&Node> = map.endpoints().filter(|node| node.entry.endpoint_name() != asked).collect();
+        others.sort_by_key(|node| (client.nearness(&node.spot), node.entry.endpoint_name()));
+        others.dedup_by_key(|node| node.entry.endpoint_name());
+
+        let link = |from: &Spot, to: &Spot| i32::from(ticks(map.links.rtts_us(from, to)[Outlook::Sure as usize]));
+        let nearest_relay = |end: &Spot| {
+            let places = map.places.all().iter().filter(|place| !place.volunteers.is_empty());
+            places.min_by_key(|place| end.nearness(&place.spot)).map(|place| link(end, &place.spot))
+        };
+        let works = |endpoint: &Node| -> Option<bool> {
+            let bounds = self.bounds(goal, endpoint.entry.surveyed()?).ok()?;
+            let (limit, direct) = (bounds.direct.filter(|_| bounds.hopeless.is_none())?, link(&client, &endpoint.spot));
+            let exit = nearest_relay(&endpoint.spot)?;
+            let entry = if goal.policy.never_twice { nearest_relay(&client)? } else { 0 };
+            let legs_fit = |way: &[i32; 2]| LEG_WORTH * (way[0] - entry).min(way[1] - exit) >= SAFE_SLACK;
+            Some(direct + 3 * (entry + exit) + SAFE_SLACK <= limit && bounds.ways.iter().any(legs_fit))
+        };
+        let working = others.into_iter().take(BUREAUS_TRIED).filter(|endpoint| works(endpoint) == Some(true));
+        working.filter_map(|node| node.entry.endpoint_name()).map(str::to_owned).take(BUREAUS_NAMED).collect()
+    }
+}

@@ -1,0 +1,125 @@
+//! Trading slack for choice: circuits are drawn with as much slack as still leaves several to draw from.
+
+use std::cell::OnceCell;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::bounds::capped;
+use super::field::Class::{Direct, Middle, Outer};
+use super::field::{Class, Field, Shape};
+use super::scene::{Forecast, Scene};
+use super::search;
+use crate::Herding;
+use crate::map::{Node, TICK_US};
+use crate::trial::{LEAST_US, LEG_WORTH};
+
+/// The slack of each level, in microseconds.
+const LEVELS_US: [i32; 8] = [10_000, 6_000, 4_000, 3_000, 2_200, 1_600, 1_100, LEAST_US];
+/// The last level whose circuits almost always prove. Down to it, a circuit with no landmark is preferred.
+const SAFE: usize = 3;
+pub(super) const SAFE_SLACK: i32 = LEVELS_US[SAFE] / TICK_US;
+pub(super) const LEAST_SLACK: i32 = LEAST_US / TICK_US;
+/// Above this level, a plan's circuits share no relay. Below it, few relays may fit at all.
+const SHARING: usize = 2;
+const CLASSES: [Class; 3] = [Direct, Middle, Outer];
+const WANTED_ROUTES: usize = 5;
+/// With this many, it is not worth taking a landmark or giving up safety for more.
+const ENOUGH_ROUTES: usize = 2;
+const DRAWS_PER_RUNG: usize = 10;
+const DRAWS_PER_GUARD: usize = 3;
+/// How much less likely a relay is once its operator is in the plan.
+const REPEAT_FAVOUR: f32 = 0.05;
+
+/// The fields of a scene, each made when first wanted.
+pub(super) struct Ladder<'a> {
+    pub scene: &'a Scene<'a>,
+    /// For each way of meeting never-twice, one for each level.
+    fields: Vec<[OnceCell<Option<Field<'a>>>; LEVELS_US.len()]>,
+}
+
+impl<'a> Ladder<'a> {
+    pub fn new(scene: &'a Scene<'a>) -> Self {
+        Self { scene, fields: scene.setting.bounds.ways.iter().map(|_| Default::default()).collect() }
+    }
+
+    /// The shapes that might have a level's slack, and some that fall short of it.
+    fn shapes(&self, level: usize, class: Class) -> impl Iterator<Item = Shape<'_, 'a>> {
+        let setting = self.scene.setting;
+        let spare = slack(level) / LEG_WORTH;
+        // With no limits on the legs, every level has the same field.
+        let slot = if setting.request.goal.policy.never_twice { level } else { 0 };
+        let fields = self.fields.iter().zip(&setting.bounds.ways).filter_map(move |(fields, way)| {
+            fields[slot].get_or_init(|| Field::new(self.scene, way.map(|limit| capped(limit - spare)))).as_ref()
+        });
+        fields.flat_map(move |field| field.shapes(class))
+    }
+
+    /// Every shape whose outer legs could be fast enough.
+    pub fn all_shapes(&self) -> impl Iterator<Item = Shape<'_, 'a>> {
+        CLASSES.into_iter().flat_map(|class| self.shapes(LEVELS_US.len() - 1, class))
+    }
+
+    /// Circuits for the request, the better first.
+    pub fn descend(&self, random: &mut impl Rng) -> Vec<Forecast<'a>> {
+        let safe = CLASSES.into_iter().flat_map(|class| (0..=SAFE).map(move |level| (level, class)));
+        let tight = (SAFE + 1..LEVELS_US.len()).flat_map(|level| CLASSES.map(|class| (level, class)));
+        let setting = self.scene.setting;
+        let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
+        guards.retain(|guard| guard.entry.endpoint_name().is_none() && setting.allows(guard));
+        let mut routes = Vec::new();
+        for (level, class) in safe.chain(tight) {
+            if routes.is_empty() && (level, class) == (0, Middle) && !self.all_shapes().any(|s| fits(&s, LEAST_SLACK)) {
+                break;
+            }
+            let shapes: Vec<Shape> = self.shapes(level, class).filter(|shape| fits(shape, slack(level))).collect();
+            if setting.settings.herding != Herding::Fastest && !shapes.is_empty() {
+                draw_rung(&shapes, level, &mut guards, &mut routes, random);
+            }
+            let thorough = setting.settings.herding == Herding::Fastest || level >= SAFE;
+            if thorough && routes.is_empty() {
+                routes = search::fastest(&shapes, slack(level), WANTED_ROUTES);
+            }
+            let content = level >= SAFE && routes.len() >= ENOUGH_ROUTES;
+            if content || routes.len() >= WANTED_ROUTES && guards.is_empty() {
+                break;
+            }
+        }
+        routes
+    }
+}
+
+fn slack(level: usize) -> i32 {
+    LEVELS_US[level] / TICK_US
+}
+
+pub(super) fn fits(shape: &Shape, slack: i32) -> bool {
+    shape.least <= shape.budget(slack)
+}
+
+/// Adds a route for each guard that has none yet, and then fresh ones.
+fn draw_rung<'a>(
+    shapes: &[Shape<'_, 'a>],
+    level: usize,
+    guards: &mut Vec<&'a Node>,
+    routes: &mut Vec<Forecast<'a>>,
+    random: &mut impl Rng,
+) {
+    let repeat_favour = if level < SHARING { 0.0 } else { REPEAT_FAVOUR };
+    let mut add = |guard: Option<&'a Node>, routes: &mut Vec<Forecast<'a>>| -> Option<()> {
+        let suits = |shape: &&Shape| guard.is_none_or(|guard| shape.may_start_at(guard));
+        let lane = shapes.iter().filter(suits).collect::<Vec<_>>().choose(random)?.lane();
+        let favour = |node: &Node| {
+            let mut planned = routes.iter().flat_map(|route| route.hops).filter(|other| !other.entry.is_anchor());
+            if planned.any(|other| other.entry.operator == node.entry.operator) { repeat_favour } else { 1.0 }
+        };
+        let drawn = lane.draw(guard, slack(level), favour, random)?;
+        routes.iter().all(|route| route.ids() != drawn.ids()).then(|| routes.push(drawn))
+    };
+    guards.retain(|&guard| (0..DRAWS_PER_GUARD).all(|_| add(Some(guard), routes).is_none()));
+    for _ in 0..DRAWS_PER_RUNG {
+        if routes.len() < WANTED_ROUTES {
+            add(None, routes);
+        }
+    }
+}

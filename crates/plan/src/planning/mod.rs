@@ -1,0 +1,162 @@
+//! Answering a request from the map.
+//!
+//! The costly part, geometry, depends only on the ends, the policy and the landmarks, and is kept. The part that
+//! depends on volunteers is a few passes over the table of places, cheap enough to do afresh for every request. So no
+//! plan is ever stale, and each client gets a draw of its own.
+
+mod bounds;
+mod diagnosis;
+mod draw;
+mod field;
+mod ladder;
+mod scene;
+mod scouting;
+mod search;
+
+use std::sync::Arc;
+
+use alibi_base::Hash;
+use alibi_proof::{Borders, Disc, Reason};
+use quick_cache::sync::Cache;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use self::bounds::Bounds;
+use self::ladder::{LEAST_SLACK, Ladder, SAFE_SLACK};
+use self::scene::{Forecast, Scene, Setting};
+use crate::map::{Map, Node, Outlook, TICK_US};
+use crate::{Answer, Cause, Goal, Herding, Plan, Refusal, Request, Route};
+
+/// Each takes at most a few KB, however long its policy is.
+const KEPT_GOALS: usize = 50_000;
+/// These two keep a plan under 3 KB.
+const MOST_RELAYS: usize = 18;
+const MOST_ROUTES: usize = 32;
+
+/// A planner's settings.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub herding: Herding,
+    /// Whether circuits may pass through landmarks. They time the relays either way.
+    pub landmarks: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { herding: Herding::default(), landmarks: true }
+    }
+}
+
+/// Makes plans, on any number of threads, and remembers the geometry of the goals most in use.
+pub struct Planning {
+    settings: Settings,
+    bounds: Cache<Hash, Arc<Bounds>>,
+}
+
+impl Planning {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, bounds: Cache::new(KEPT_GOALS) }
+    }
+
+    pub fn answer(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Answer {
+        self.with_setting(map, request, |setting| advise(setting, random)).unwrap_or_else(|cause| {
+            let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TooFewRelays);
+            let bureaus = if elsewhere { self.other_bureaus(map, &request.goal) } else { Vec::new() };
+            Answer::Refused(Refusal { cause, bureaus })
+        })
+    }
+
+    fn with_setting<T>(
+        &self,
+        map: &Map,
+        request: &Request,
+        work: impl for<'a> FnOnce(&'a Setting<'a>) -> Result<T, Cause>,
+    ) -> Result<T, Cause> {
+        let goal = &request.goal;
+        if request.guards.len() > Request::MOST_GUARDS
+            || request.shunned.len() > Request::MOST_SHUNNED
+            || request.pings.len() > Request::MOST_PINGS
+        {
+            return Err(Cause::BadPolicy(Reason::PastLimits));
+        }
+        let endpoint = map.find(&goal.endpoint).filter(|node| node.entry.endpoint_name().is_some());
+        let (endpoint, endpoint_disc) =
+            endpoint.and_then(|node| Some((node, node.entry.surveyed()?))).ok_or(Cause::UnknownEndpoint)?;
+        let bounds = self.bounds(goal, endpoint_disc).map_err(Cause::BadPolicy)?;
+        bounds.hopeless.clone().map_or(Ok(()), Err)?;
+        let forbidden = Borders::current().regions(&goal.policy).map_err(Cause::BadPolicy)?;
+        let (settings, (met_full, landmarks)) = (self.settings, Default::default());
+        work(&Setting {
+            map,
+            settings,
+            request,
+            endpoint,
+            endpoint_disc,
+            bounds: &bounds,
+            forbidden,
+            met_full,
+            landmarks,
+        })
+    }
+
+    fn bounds(&self, goal: &Goal, endpoint: Disc) -> Result<Arc<Bounds>, Reason> {
+        let key = Hash::of("alibi plan bounds", &(&goal.policy, goal.client, endpoint));
+        self.bounds.get_or_insert_with(&key, || Bounds::new(&goal.policy, goal.client, endpoint).map(Arc::new))
+    }
+}
+
+/// Tries what is sure, then what a few pings could make sure, then what might work.
+fn advise<'a>(setting: &'a Setting<'a>, random: &mut impl Rng) -> Result<Answer, Cause> {
+    if setting.bounds.direct.is_none() && setting.landmarks().is_empty() {
+        return Err(Cause::NoWayAround);
+    }
+    let sure = Scene::new(setting, Outlook::Sure);
+    let routes = Ladder::new(&sure).descend(random);
+    let best = routes.iter().map(|route| route.slack).max().unwrap_or(0);
+    if best < SAFE_SLACK && setting.request.may_scout {
+        let scouts = scouting::scouts(&sure, best + LEAST_SLACK);
+        if !scouts.is_empty() {
+            return Ok(Answer::Scout(scouts));
+        }
+    }
+    if !routes.is_empty() {
+        return Ok(Answer::Plan(assemble(&sure, &routes)));
+    }
+    let hopeful = Scene::new(setting, Outlook::Hopeful);
+    let ladder = Ladder::new(&hopeful);
+    let routes = ladder.descend(random);
+    if routes.is_empty() { Err(diagnosis::cause(&ladder)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
+}
+
+/// The routes that were drawn, and then others through the same relays, so that one dead relay spoils few of them.
+fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
+    let drawn = &drawn[..drawn.len().min(MOST_RELAYS / 3)];
+    let least_slack = drawn.iter().map(|route| route.slack).fold(SAFE_SLACK, i32::min);
+    let mut routes = drawn.to_vec();
+    for shift in 1..drawn.len().pow(2) {
+        for first in 0..drawn.len() {
+            let from = [first, first + shift, first + shift + shift / drawn.len()];
+            let mixed = scene.forecast(std::array::from_fn(|hop| drawn[from[hop] % drawn.len()].hops[hop]));
+            let useful = |mixed: &Forecast| routes.iter().all(|route| route.ids() != mixed.ids());
+            routes.extend(mixed.filter(|mixed| mixed.slack >= least_slack).filter(useful));
+        }
+    }
+    let mut relays: Vec<&Node> = Vec::new();
+    let mut index_of = |node: &'a Node| {
+        let known = relays.iter().position(|other| other.id() == node.id());
+        known.unwrap_or_else(|| {
+            relays.push(node);
+            relays.len() - 1
+        }) as u8
+    };
+    let micros = |ticks: i32| (ticks * TICK_US) as u32;
+    let route = |route: &Forecast<'a>| Route {
+        hops: route.hops.map(&mut index_of),
+        rtt_us: micros(route.rtt),
+        slack_us: micros(route.slack),
+    };
+    let routes = routes.iter().take(MOST_ROUTES).map(route).collect();
+    let relays = relays.into_iter().map(|node| node.entry.clone()).collect();
+    Plan { herding: scene.setting.settings.herding, relays, routes }
+}

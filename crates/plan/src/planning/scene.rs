@@ -1,0 +1,163 @@
+//! One request's view of the map: the client's and endpoint's own links, and the forecast for any three relays.
+
+use std::cell::{Cell, OnceCell};
+
+use alibi_proof::{Disc, Regions};
+
+use super::Settings;
+use super::bounds::Bounds;
+use crate::Request;
+use crate::map::{Map, Node, Outlook, Spot, Ticks, ticks};
+use crate::trial::LEG_WORTH;
+
+pub(super) type Hops<'a> = [&'a Node; 3];
+
+/// What holds for a request under every outlook.
+pub(super) struct Setting<'a> {
+    pub map: &'a Map,
+    pub settings: Settings,
+    pub request: &'a Request,
+    pub endpoint: &'a Node,
+    pub endpoint_disc: Disc,
+    pub bounds: &'a Bounds,
+    pub forbidden: Regions<'a>,
+    /// Set when a relay was passed over only for being full.
+    pub met_full: Cell<bool>,
+    pub landmarks: OnceCell<Vec<(&'a Node, i32)>>,
+}
+
+/// Times are in ticks.
+pub(super) struct Scene<'a> {
+    pub setting: &'a Setting<'a>,
+    pub outlook: Outlook,
+    /// The RTT from the client to each place.
+    pub first: Vec<Ticks>,
+    /// The RTT from each place to the endpoint.
+    pub last: Vec<Ticks>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Forecast<'a> {
+    pub hops: Hops<'a>,
+    pub rtt: i32,
+    pub slack: i32,
+}
+
+impl<'a> Setting<'a> {
+    /// The landmarks through which light could be fast enough, each with its limit.
+    pub fn landmarks(&self) -> &[(&'a Node, i32)] {
+        self.landmarks.get_or_init(|| {
+            let landmarks = self.map.landmarks().filter(|_| self.settings.landmarks);
+            landmarks.filter_map(|node| Some((node, self.limit_through(node)?))).collect()
+        })
+    }
+
+    fn limit_through(&self, landmark: &Node) -> Option<i32> {
+        let goal = &self.request.goal;
+        self.bounds.through(landmark.entry.surveyed()?, &goal.policy, goal.client, self.endpoint_disc)
+    }
+
+    /// Whether a relay may be in any circuit for this request.
+    pub fn allows(&self, node: &Node) -> bool {
+        if !node.missed_by.is_empty() || self.request.shunned.contains(&node.id()) {
+            return false;
+        }
+        let full = node.room(self.settings.herding) <= 0.0;
+        self.met_full.set(self.met_full.get() || full);
+        !full && !self.forbidden.touches(node.entry.place().into())
+    }
+
+    /// How many times a round trip crosses each outer leg. Never-twice adds a doorbell and its token.
+    pub fn crossings(&self) -> i32 {
+        1 + i32::from(self.request.goal.policy.never_twice)
+    }
+
+    pub fn delay(&self, node: &Node) -> i32 {
+        ticks(node.delay_us(self.settings.herding)).into()
+    }
+
+    /// What a relay adds to a round trip: its delay, for each packet that it sends.
+    pub fn toll(&self, node: &Node, hop: usize) -> i32 {
+        self.delay(node) * if hop == 1 { 2 } else { 1 + self.crossings() }
+    }
+
+    /// The relays that the client pinged, each with the time of the link to it.
+    pub fn pings_us(&self) -> impl Iterator<Item = (&'a Node, f32)> {
+        self.request.pings.iter().filter_map(|ping| {
+            let node = self.map.node(ping.relay)?;
+            Some((node, ping.rtt_us as f32 - node.delay_us(self.settings.herding)))
+        })
+    }
+
+    /// What the client's own connection seems to add to every link.
+    pub fn last_mile_us(&self) -> f32 {
+        let client = Spot::from(self.request.goal.client.centre);
+        let excess = |(node, rtt_us): (&Node, f32)| rtt_us - self.map.links.rtts_us(&client, &node.spot)[2];
+        self.pings_us().map(excess).reduce(f32::min).unwrap_or(0.0).max(0.0)
+    }
+
+    /// The RTT from a spot to each place.
+    pub fn links_from(&self, spot: Spot, outlook: Outlook, extra_us: f32) -> Vec<Ticks> {
+        let link = |place: &Spot| ticks(self.map.links.rtts_us(&spot, place)[outlook as usize] + extra_us);
+        self.map.places.all().iter().map(|place| link(&place.spot)).collect()
+    }
+
+    /// The RTT from the client to each place, going by its own pings wherever it has any.
+    pub fn first_links(&self, outlook: Outlook) -> Vec<Ticks> {
+        /// A ping is the least of a few, and the mean is this much more.
+        const JITTER_US: f32 = 125.0;
+        let (client, places) = (Spot::from(self.request.goal.client.centre), &self.map.places);
+        let mut first = self.links_from(client, outlook, self.last_mile_us());
+        let usual_us = |to: &Spot| self.map.links.usual_us(&client, to, Outlook::Hopeful);
+        // A relay can only add delay, so the fastest ping into an area is written last.
+        let mut pings: Vec<_> = self.pings_us().map(|(node, rtt_us)| (node, rtt_us - usual_us(&node.spot))).collect();
+        pings.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
+        for (node, unusual_us) in pings {
+            for &place in places.in_area(node.spot.area) {
+                first[place] = ticks((usual_us(&places.all()[place].spot) + unusual_us).max(0.0) + JITTER_US);
+            }
+        }
+        first
+    }
+}
+
+impl<'a> Scene<'a> {
+    pub fn new(setting: &'a Setting<'a>, outlook: Outlook) -> Self {
+        let last = setting.links_from(setting.endpoint.spot, outlook, 0.0);
+        Self { setting, outlook, first: setting.first_links(outlook), last }
+    }
+
+    pub fn row(&self, place: usize) -> &'a [Ticks] {
+        self.setting.map.places.row(place, self.outlook)
+    }
+
+    /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
+    pub fn forecast(&self, hops: Hops<'a>) -> Option<Forecast<'a>> {
+        let (setting, [entry, middle, exit]) = (self.setting, hops);
+        if !apart(entry, middle) || !apart(middle, exit) || !apart(exit, entry) {
+            return None;
+        }
+        let limit = match hops.iter().find(|node| node.entry.is_anchor()) {
+            Some(landmark) => setting.limit_through(landmark)?,
+            None => setting.bounds.direct?,
+        };
+        let (first, last) = (i32::from(self.first[entry.place]), i32::from(self.last[exit.place]));
+        let inner: i32 = [entry, exit].iter().map(|end| i32::from(self.row(middle.place)[end.place])).sum();
+        let tolls: i32 = hops.iter().enumerate().map(|(hop, node)| setting.toll(node, hop)).sum();
+        let rtt = setting.crossings() * (first + last) + inner + tolls;
+        let legs = [first + setting.delay(entry), last + setting.delay(exit)];
+        let leg_slack = setting.bounds.ways.iter().map(|way| (way[0] - legs[0]).min(way[1] - legs[1])).max()?;
+        Some(Forecast { hops, rtt, slack: (limit - rtt).min(LEG_WORTH * leg_slack) })
+    }
+}
+
+/// Whether two relays may share a circuit. Every landmark is the cooperative's, whatever key endorsed it.
+pub(super) fn apart(one: &Node, other: &Node) -> bool {
+    one.entry.operator != other.entry.operator && !(one.entry.is_anchor() && other.entry.is_anchor())
+}
+
+impl Forecast<'_> {
+    pub fn ids(&self) -> [crate::RelayId; 3] {
+        self.hops.map(Node::id)
+    }
+}
