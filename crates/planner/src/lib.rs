@@ -1,1 +1,12 @@
-//! Alibi's planner crate.
+//! The planner process, and the handle by which endpoints and surveyors reach the planners.
+//!
+//! A planner keeps nothing on disk. It follows the directory, hears from the surveyors, and can answer any request;
+//! callers split the goals among planners only so that each works out the geometry of its own share.
+
+mod calls;
+mod node;
+mod planners;
+
+pub use alibi_plan::Settings as Config;
+pub use node::run;
+pub use planners::{Planners, ranked};

@@ -1,10 +1,20 @@
-//! The planner commands.
+//! The planner's command.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+use alibi_base::Home;
 
-pub fn run(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a planner, which tells clients the circuits that can prove their policies.
+    Planner {
+        /// The folder with its identity.key, network.toml and node.toml.
+        #[arg(long)]
+        home: PathBuf,
+    },
+}
+
+pub fn run(Command::Planner { home }: Command) -> anyhow::Result<ExitCode> {
+    alibi_planner::run(&Home::new(home)).map(|()| ExitCode::SUCCESS)
 }

@@ -68,10 +68,10 @@ impl<'a> Field<'a> {
             return setting.bounds.direct.map(direct).into_iter().collect();
         }
         let hops: &[usize] = if class == Class::Middle { &[1] } else { &[0, 2] };
-        let through = |&(node, limit): &(&'a Node, i32)| {
+        let through = |(node, limit): (&'a Node, i32)| {
             hops.iter().map(move |&hop| shape(Some((hop, node)), limit, self.least_through(hop, node.place)))
         };
-        setting.landmarks().iter().flat_map(through).collect()
+        setting.landmarks().flat_map(through).collect()
     }
 
     fn least_through(&self, hop: usize, place: usize) -> Ticks {

@@ -108,7 +108,7 @@ impl Planning {
 
 /// Tries what is sure, then what a few pings could make sure, then what might work.
 fn advise<'a>(setting: &'a Setting<'a>, random: &mut impl Rng) -> Result<Answer, Cause> {
-    if setting.bounds.direct.is_none() && setting.landmarks().is_empty() {
+    if setting.bounds.direct.is_none() && setting.landmarks().next().is_none() {
         return Err(Cause::NoWayAround);
     }
     let sure = Scene::new(setting, Outlook::Sure);

@@ -6,9 +6,9 @@ use alibi_proof::{Disc, Regions};
 
 use super::Settings;
 use super::bounds::Bounds;
-use crate::Request;
 use crate::map::{Map, Node, Outlook, Spot, Ticks, ticks};
 use crate::trial::LEG_WORTH;
+use crate::{RelayId, Request};
 
 pub(super) type Hops<'a> = [&'a Node; 3];
 
@@ -23,7 +23,7 @@ pub(super) struct Setting<'a> {
     pub forbidden: Regions<'a>,
     /// Set when a relay was passed over only for being full.
     pub met_full: Cell<bool>,
-    pub landmarks: OnceCell<Vec<(&'a Node, i32)>>,
+    pub landmarks: OnceCell<Vec<(RelayId, i32)>>,
 }
 
 /// Times are in ticks.
@@ -45,11 +45,12 @@ pub(super) struct Forecast<'a> {
 
 impl<'a> Setting<'a> {
     /// The landmarks through which light could be fast enough, each with its limit.
-    pub fn landmarks(&self) -> &[(&'a Node, i32)] {
-        self.landmarks.get_or_init(|| {
+    pub fn landmarks(&self) -> impl Iterator<Item = (&'a Node, i32)> {
+        let limits = self.landmarks.get_or_init(|| {
             let landmarks = self.map.landmarks().filter(|_| self.settings.landmarks);
-            landmarks.filter_map(|node| Some((node, self.limit_through(node)?))).collect()
-        })
+            landmarks.filter_map(|node| Some((node.id(), self.limit_through(node)?))).collect()
+        });
+        limits.iter().filter_map(|&(id, limit)| Some((self.map.node(id)?, limit)))
     }
 
     fn limit_through(&self, landmark: &Node) -> Option<i32> {
@@ -157,7 +158,7 @@ pub(super) fn apart(one: &Node, other: &Node) -> bool {
 }
 
 impl Forecast<'_> {
-    pub fn ids(&self) -> [crate::RelayId; 3] {
+    pub fn ids(&self) -> [RelayId; 3] {
         self.hops.map(Node::id)
     }
 }

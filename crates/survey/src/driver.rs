@@ -1,0 +1,126 @@
+//! The thread that gives a surveyor its socket and clock, and carries its reports.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use alibi_base::{BadInput, Identity, PublicKey, Stamp};
+use alibi_directory::{Follower, Update};
+use alibi_net::clock;
+use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_onion::survey::Answer;
+use alibi_planner::Planners;
+use alibi_records::Network;
+use alibi_rpc::Node;
+use tokio::runtime::Handle;
+use tokio::sync::broadcast::error::TryRecvError;
+
+use crate::surveyor::Surveyor;
+
+/// Challenges that fall due within this time share one wake-up.
+const TICK: Duration = Duration::from_millis(10);
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+struct Driver {
+    surveyor: Surveyor,
+    socket: Socket,
+    directory: Follower,
+    planners: Planners,
+    runtime: Handle,
+    planner_started: Arc<AtomicBool>,
+}
+
+/// Surveys for ever, as a landmark does beside its relay.
+pub fn run(identity: Identity, network: Network) -> anyhow::Result<()> {
+    let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let node = Node::caller(&identity, toward.address)?;
+        start(identity.public(), node.clone(), Follower::start(&node, &network))?;
+        std::future::pending().await
+    })
+}
+
+/// Surveys on a new thread, so that no other work delays its stamps. Call this inside a tokio runtime.
+pub fn start(key: PublicKey, node: Node, directory: Follower) -> io::Result<()> {
+    let driver = Driver {
+        surveyor: Surveyor::new(key),
+        socket: Socket::bind(SocketAddr::new(node.peer().address.ip(), 0))?,
+        planners: Planners::new(node, directory.clone()),
+        directory,
+        runtime: Handle::current(),
+        planner_started: Arc::default(),
+    };
+    let survey = move || driver.run().unwrap_or_else(|error| tracing::error!(%error, "the survey has stopped"));
+    std::thread::Builder::new().name("survey".into()).spawn(survey).map(drop)
+}
+
+impl Driver {
+    fn run(mut self) -> io::Result<()> {
+        let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+        let mut updates = self.directory.subscribe();
+        self.follow(Update::Reset);
+        let (mut polled, mut reported) = (Stamp::default(), Stamp::default());
+        loop {
+            let report_due = reported + REPORT_EVERY;
+            let due = self.surveyor.deadline().map_or(report_due, |due| due.min(report_due)).max(polled + TICK);
+            self.socket.receive(&mut inbox, Some(due.at_least_since(clock::now())))?;
+            let now = clock::now();
+            for answer in inbox.datagrams().filter_map(|datagram| Answer::decode(datagram.bytes)) {
+                self.surveyor.answered(now, &answer);
+            }
+            if now < due {
+                continue;
+            }
+            loop {
+                match updates.try_recv() {
+                    Ok(update) => self.follow(update),
+                    Err(TryRecvError::Lagged(_)) => self.follow(Update::Reset),
+                    Err(_) => break,
+                }
+            }
+            if now >= report_due {
+                self.report(now);
+                reported = now;
+            }
+            polled = clock::now();
+            for (address, challenge) in self.surveyor.poll(polled) {
+                outbox.push(address, None, 0, &challenge.encode());
+            }
+            self.socket.send(&mut outbox);
+        }
+    }
+
+    fn follow(&mut self, update: Update) {
+        match update {
+            Update::Roster => {}
+            Update::Snapshot(delta) => self.surveyor.update(clock::now(), &delta.dropped, delta.listed.iter()),
+            Update::Reset => {
+                let view = self.directory.view();
+                let gone: Vec<_> =
+                    self.surveyor.keys().filter(|key| !view.entries.contains_key(key)).copied().collect();
+                self.surveyor.update(clock::now(), &gone, view.entries.values());
+            }
+        }
+    }
+
+    fn report(&mut self, now: Stamp) {
+        if self.planner_started.swap(false, Ordering::Relaxed) {
+            self.surveyor.start_over(now);
+        }
+        let (timings, findings) = (self.surveyor.take_timings(), self.surveyor.findings(now));
+        if !timings.is_empty() {
+            let (planners, started) = (self.planners.clone(), self.planner_started.clone());
+            self.runtime.spawn(async move { started.fetch_or(planners.survey(timings).await, Ordering::Relaxed) });
+        }
+        if !findings.is_empty() {
+            let directory = self.directory.clone();
+            self.runtime.spawn(async move {
+                if let Err(error) = directory.report(findings).await {
+                    tracing::warn!(%error, "cannot report contradicted places");
+                }
+            });
+        }
+    }
+}
