@@ -1,1 +1,16 @@
-//! Alibi's endpoint crate.
+//! An endpoint: where circuits end, at a surveyed place.
+//!
+//! It forwards requests to listed TCP services, and is a client's only way to the directory, the planners and the
+//! log. Each thread owns a socket and the circuits that arrive on it, and shares nothing on a round trip's path.
+
+mod backend;
+mod caller;
+mod config;
+mod control;
+mod framed;
+mod node;
+mod services;
+mod worker;
+
+pub use config::{Config, Protocol, Service};
+pub use node::run;

@@ -1,10 +1,34 @@
-//! The nodes commands.
+//! `alibi directory` and `alibi endpoint`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
+use alibi_base::Home;
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run a replica of the directory
+    Directory {
+        /// The folder with this replica's keys, settings and data
+        #[arg(long)]
+        home: PathBuf,
+        /// Only format this replica as a founder of a new directory, and exit
+        #[arg(long)]
+        create: bool,
+    },
+    /// Run an endpoint, which forwards requests to its listed services
+    Endpoint {
+        /// The folder with this endpoint's key and settings
+        #[arg(long)]
+        home: PathBuf,
+    },
+}
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Directory { home, create: true } => alibi_directory::create(&Home::new(home))?,
+        Command::Directory { home, create: false } => alibi_directory::run(&Home::new(home))?,
+        Command::Endpoint { home } => alibi_endpoint::run(&Home::new(home))?,
+    }
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,70 @@
+//! Starting an endpoint's process.
+
+use std::sync::Arc;
+use std::thread;
+
+use alibi_base::Home;
+use alibi_directory::Follower;
+use alibi_log::Submitter;
+use alibi_net::udp::Socket;
+use alibi_onion::NodeKeys;
+use alibi_planner::Planners;
+use alibi_records::Network;
+use alibi_records::registration::{Descriptor, Endorsement, Registrar};
+use alibi_records::snapshot::CircuitKey;
+use alibi_rpc::Node;
+use anyhow::Context;
+use parking_lot::Mutex;
+use tokio::runtime::Builder;
+use tokio::task::{JoinSet, LocalSet};
+
+use crate::backend::Backend;
+use crate::{Config, worker};
+
+/// One thread for calls to the cooperative keeps up with about this many that carry circuits.
+const WORKERS_FOR_EACH_CALLER: usize = 4;
+
+/// Runs an endpoint until the process ends.
+pub fn run(home: &Home) -> anyhow::Result<()> {
+    let (config, network, identity) = (home.config::<Config>()?, Network::of(home)?, home.identity()?);
+    let threads = config.threads.map_or_else(thread::available_parallelism, Ok)?.get();
+    let sockets =
+        Socket::bind_group(config.listen, threads).with_context(|| format!("cannot listen on {}", config.listen))?;
+    let keys = NodeKeys::new(&identity, &mut rand::rng());
+    let descriptor = Descriptor {
+        port: sockets[0].local_addr().port(),
+        circuit_key: CircuitKey(keys.circuit_key()),
+        claimed: config.position,
+        capacity: u32::MAX,
+        endorsement: Endorsement::new(&identity, &identity.public()),
+    };
+    let runtime =
+        Builder::new_multi_thread().worker_threads(threads.div_ceil(WORKERS_FOR_EACH_CALLER)).enable_all().build()?;
+    let ended = runtime.block_on(async {
+        let node = Node::caller(&identity, config.listen)?;
+        let directory = Follower::start(&node, &network);
+        alibi_survey::start(identity.public(), node.clone(), directory.clone())?;
+        let backend = Arc::new(Backend {
+            key: identity.public(),
+            log: Submitter::new(node.clone(), directory.clone()),
+            planners: Planners::new(node, directory.clone()),
+            directory,
+            registries: network.directory.iter().map(|replica| replica.registry).collect(),
+            registrar: Mutex::new(Registrar::new(&network, identity.clone(), descriptor)),
+            contacts: Mutex::default(),
+        });
+        tokio::spawn(backend.clone().keep_contacts());
+        let mut workers = JoinSet::new();
+        for (index, socket) in sockets.into_iter().enumerate() {
+            let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());
+            workers.spawn_blocking(move || {
+                let runtime = Builder::new_current_thread().enable_all().build()?;
+                LocalSet::new().block_on(&runtime, worker::run(backend, keys, socket, &services, index == 0))
+            });
+        }
+        tracing::info!(address = %config.listen, threads, "endpoint started");
+        Ok(workers.join_next().await.context("no thread carries circuits")???)
+    });
+    runtime.shutdown_background();
+    ended
+}

@@ -1,0 +1,133 @@
+//! Forwarding a round trip's request to a listed TCP service.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::codec;
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::config::{Protocol, Service};
+use crate::framed::Framed;
+
+/// The requests that one thread lets wait for one service.
+pub const MAX_WAITING: usize = 8192;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// One thread's way to the services.
+pub struct Services(BTreeMap<String, Listed>);
+
+struct Listed {
+    way: Way,
+    room: Semaphore,
+}
+
+enum Way {
+    Plain(SocketAddr),
+    Framed(Framed),
+}
+
+impl Services {
+    pub fn start(services: &BTreeMap<String, Service>) -> Self {
+        let start = |service: &Service| match service.protocol {
+            Protocol::Plain => Way::Plain(service.address),
+            Protocol::Framed => Way::Framed(Framed::start(service.address)),
+        };
+        let listed = |service| Listed { way: start(service), room: Semaphore::new(MAX_WAITING) };
+        Self(services.iter().map(|(name, service)| (name.clone(), listed(service))).collect())
+    }
+
+    /// Turns a round trip's request into its reply, both encoded.
+    pub async fn answer(&self, request: &[u8]) -> Vec<u8> {
+        let reply = match codec::decode(request) {
+            Ok(Request::Message { service, body }) => self.forward(&service, body).await.map(Reply::Body),
+            Err(_) => Err(Failure::Malformed),
+        };
+        codec::encode(&reply.unwrap_or_else(Reply::Failed))
+    }
+
+    async fn forward(&self, name: &str, body: Vec<u8>) -> Result<Vec<u8>, Failure> {
+        let listed = self.0.get(name).ok_or_else(|| Failure::Unlisted { listed: self.0.keys().cloned().collect() })?;
+        let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
+        let call = async {
+            match &listed.way {
+                Way::Plain(address) => call_plain(*address, &body).await,
+                Way::Framed(framed) => framed.call(body).await,
+            }
+        };
+        timeout(REPLY_TIMEOUT, call).await.unwrap_or(Err(Failure::NoReply))
+    }
+}
+
+pub async fn connect(address: SocketAddr) -> Result<TcpStream, Failure> {
+    let connected = async {
+        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        stream.set_nodelay(true)?;
+        io::Result::Ok(stream)
+    };
+    connected.await.map_err(|_| Failure::Unreachable)
+}
+
+async fn call_plain(address: SocketAddr, body: &[u8]) -> Result<Vec<u8>, Failure> {
+    let (reader, mut writer) = connect(address).await?.into_split();
+    let (mut reader, mut reply) = (reader.take(MAX_BODY_BYTES as u64 + 1), Vec::new());
+    let write = async {
+        writer.write_all(body).await?;
+        writer.shutdown().await
+    };
+    tokio::try_join!(write, reader.read_to_end(&mut reply)).map_err(|_| Failure::NoReply)?;
+    if reply.len() > MAX_BODY_BYTES { Err(Failure::ReplyTooLarge) } else { Ok(reply) }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use tokio::task::LocalSet;
+
+    use super::*;
+
+    /// A byte-for-byte echo is a valid service in both protocols.
+    async fn echo() -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let (mut reader, mut writer) = stream.into_split();
+                tokio::spawn(async move { tokio::io::copy(&mut reader, &mut writer).await });
+            }
+        });
+        address
+    }
+
+    async fn ask(services: &Services, service: &str, body: &[u8]) -> Reply {
+        let request = Request::Message { service: service.to_owned(), body: body.to_vec() };
+        codec::decode(&services.answer(&codec::encode(&request)).await).unwrap()
+    }
+
+    #[tokio::test]
+    async fn only_listed_services_are_reached_and_replies_come_back_whole() {
+        let test = async {
+            let address = echo().await;
+            let listed = [("framed", Protocol::Framed), ("plain", Protocol::Plain)];
+            let services =
+                Services::start(&listed.map(|(name, protocol)| (name.into(), Service { address, protocol })).into());
+            for (name, _) in listed {
+                let large = vec![7; MAX_BODY_BYTES];
+                let (small_reply, large_reply) =
+                    tokio::join!(ask(&services, name, b"hi"), ask(&services, name, &large));
+                assert_eq!((small_reply, large_reply), (Reply::Body(b"hi".to_vec()), Reply::Body(large)));
+                let over = ask(&services, name, &vec![7; MAX_BODY_BYTES + 1]).await;
+                assert_eq!(over, Reply::Failed(Failure::ReplyTooLarge));
+            }
+            let listed = vec!["framed".to_owned(), "plain".to_owned()];
+            assert_eq!(ask(&services, &address.to_string(), b"").await, Reply::Failed(Failure::Unlisted { listed }));
+        };
+        LocalSet::new().run_until(test).await;
+    }
+}
