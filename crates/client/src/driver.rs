@@ -247,7 +247,7 @@ impl Driver {
         for action in self.shared.actions.drain(..) {
             match action {
                 Action::Tell(at, event) => self.events.push((client, at, event)),
-                Action::Write(slot, value) => drop(self.store.write(key, slot, value, slot == Slot::Expiry)),
+                Action::Write(slot, value) => drop(self.store.write(key, slot, value, matches!(slot, Slot::Expiry(_)))),
                 Action::StoreSnapshot { number, urgent } => {
                     let ticket = self.store.write(key, Slot::Snapshot, Some(codec::encode(&number)), urgent);
                     self.storing.push_back((ticket, client, number));

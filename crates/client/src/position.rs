@@ -28,6 +28,8 @@ pub struct Position {
     pub age: Duration,
     /// Tells one confirmation from the next, so that an expiry on disk ends the right one.
     pub serial: u64,
+    /// Set if it expired before the client was given it.
+    pub expired: Option<Expiry>,
 }
 
 /// What a machine can see of the network that it is on, without sending anything.
@@ -56,7 +58,14 @@ pub enum Expiry {
 impl Position {
     /// An exact place, confirmed just now by a machine with this address.
     pub fn exact(place: Point, address: IpAddr) -> Self {
-        Self { disc: Disc::coarse(place), fixed: false, link: address.into(), age: Duration::ZERO, serial: 0 }
+        Self {
+            disc: Disc::coarse(place),
+            fixed: false,
+            link: address.into(),
+            age: Duration::ZERO,
+            serial: 0,
+            expired: None,
+        }
     }
 }
 

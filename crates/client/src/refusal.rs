@@ -9,7 +9,9 @@ use crate::Expiry;
 /// `Display` gives the cause and the remedy, for the reporter.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("your position has expired because {0}; check it and run `alibi confirm`")]
+    #[error(
+        "your position has expired because {0}; run `alibi position PLACE`, or `alibi confirm` if you have not moved"
+    )]
     Position(Expiry),
     #[error("{0}")]
     Plan(alibi_plan::Refusal),

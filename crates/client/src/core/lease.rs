@@ -202,7 +202,7 @@ impl Leases {
         let request = LeaseRequest {
             nonce: turn.shared.random.random(),
             // The disk may be old, so only a read begun after this start shows that no newer snapshot was used.
-            fresh: self.current.is_none() || self.doubted,
+            fresh: self.current.is_none() && !planted(Fault::OlderSnapshot) || self.doubted,
             at_least: if planted(Fault::OlderSnapshot) { 0 } else { self.newest },
             landmarks: needs.anchors.to_vec(),
             proven_under: self.current().filter(|_| all_known).map(|grant| grant.head.anchors_root),

@@ -7,6 +7,7 @@ mod choose;
 mod circuit;
 mod control;
 mod dial;
+mod knock;
 mod lease;
 mod outbox;
 mod payload;
@@ -22,6 +23,7 @@ use alibi_proof::Policy;
 use choose::Choosing;
 use circuit::{Circuit, Role};
 use dial::Dialer;
+pub use knock::Knock;
 use lease::Leases;
 use outbox::Outbox;
 use serde::de::DeserializeOwned;
@@ -107,10 +109,11 @@ impl Core {
             wake: now,
             profile,
         };
-        if let Some((serial, cause)) = recall::<(u64, Expiry)>(kept, Slot::Expiry)
-            && serial == core.profile.position.serial
-        {
-            core.watch.expire(cause);
+        let ours = Slot::Expiry(core.profile.position.serial);
+        let earlier = kept.keys().filter(|&&slot| matches!(slot, Slot::Expiry(_)) && slot != ours);
+        shared.actions.extend(earlier.map(|&slot| Action::Write(slot, None)));
+        if let Some(cause) = recall(kept, ours).or(core.profile.position.expired) {
+            core.expire_position(cause, &mut Turn::new(now, shared));
         }
         core.see_link(link, now, shared);
         core
@@ -166,8 +169,9 @@ impl Core {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().filter(|circuit| circuit.has_flights()).for_each(Circuit::close);
         self.start_over(turn);
+        let expired = position.expired;
         self.watch = Watch::new(position, now);
-        turn.act(Action::Write(Slot::Expiry, None));
+        expired.into_iter().for_each(|cause| self.expire_position(cause, turn));
         self.see_link(self.link, now, shared);
     }
 
@@ -188,7 +192,7 @@ impl Core {
 
     fn expire_position(&mut self, cause: Expiry, turn: &mut Turn) {
         if self.watch.expire(cause) {
-            turn.keep(Slot::Expiry, &(self.watch.position().serial, cause));
+            turn.keep(Slot::Expiry(self.watch.position().serial), &cause);
             self.outbox.disown_position();
             self.start_over(turn);
         }

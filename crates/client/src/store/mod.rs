@@ -28,8 +28,8 @@ pub enum Slot {
     Contacts,
     /// Guards and plans.
     Choices,
-    /// The serial of a position that has expired, and why.
-    Expiry,
+    /// Why the position with this serial has expired.
+    Expiry(u64),
     /// A signed run that is not yet saved, with its context.
     Run(RunId),
 }

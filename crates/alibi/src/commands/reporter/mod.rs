@@ -1,0 +1,107 @@
+//! The reporter's commands.
+
+mod doctor;
+mod send;
+mod setup;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use alibi_base::{BadInput, Home};
+use alibi_client::{Client, Reporter, Settings};
+
+use super::explain::PolicyArgs;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Join a network with an invitation
+    Join(setup::Join),
+    /// Say where you are, or show what you last said
+    Position(setup::Position),
+    /// Confirm that you are still where you last said
+    Confirm(HomeArgs),
+    /// Save or show your usual bureau and policy
+    Settings(setup::Defaults),
+    /// Send a message; exits 0 only if it was delivered, Proved and saved
+    Send(send::Send),
+    /// Check whether you can send, and say what would work if not
+    Doctor(SessionArgs),
+}
+
+#[derive(clap::Args)]
+pub struct HomeArgs {
+    /// The folder with your key and settings [default: ~/.alibi]
+    #[arg(long, value_name = "DIR", env = "ALIBI_HOME")]
+    home: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct SettingsArgs {
+    /// The bureau to send to
+    #[arg(long, value_name = "NAME", visible_alias = "endpoint")]
+    bureau: Option<String>,
+    /// The Unproved round trips that a circuit may have before it is left for good [default: 3]
+    #[arg(long, value_name = "COUNT")]
+    max_unproved: Option<u32>,
+    #[command(flatten)]
+    policy: PolicyArgs,
+}
+
+/// The options of every command that runs a client.
+#[derive(clap::Args)]
+pub struct SessionArgs {
+    #[command(flatten)]
+    home: HomeArgs,
+    /// A label for the receipts, by which an editor finds them
+    #[arg(long, value_name = "LABEL")]
+    story: Option<String>,
+    #[command(flatten)]
+    settings: SettingsArgs,
+}
+
+impl HomeArgs {
+    fn home(&self) -> Result<Home, BadInput> {
+        let folder = self.home.clone().or_else(|| Some(std::env::home_dir()?.join(".alibi")));
+        folder.map(Home::new).ok_or_else(|| BadInput::new("this user has no home folder; give one with --home"))
+    }
+
+    fn reporter(&self) -> Result<Reporter, BadInput> {
+        Reporter::open(self.home()?)
+    }
+}
+
+impl SettingsArgs {
+    /// What was given. A policy replaces the saved one whole.
+    fn given(&self) -> Result<Settings, BadInput> {
+        let policy = (self.policy.text() != Default::default()).then(|| self.policy.policy()).transpose()?;
+        Ok(Settings { bureau: self.bureau.clone(), max_unproved: self.max_unproved, policy })
+    }
+}
+
+impl SessionArgs {
+    pub fn profile(&self) -> Result<(Reporter, alibi_client::Profile), BadInput> {
+        let (given, reporter) = (self.settings.given()?, self.home.reporter()?);
+        let profile = reporter.profile(given, self.story.clone())?;
+        Ok((reporter, profile))
+    }
+
+    pub fn start(&self) -> anyhow::Result<Client> {
+        let (reporter, profile) = self.profile()?;
+        Client::start(&reporter, profile)
+    }
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Join(asked) => setup::join(asked),
+        Command::Position(asked) => setup::position(asked),
+        Command::Confirm(home) => setup::confirm(&home),
+        Command::Settings(asked) => setup::settings(asked),
+        Command::Send(asked) => block_on(send::run(asked)),
+        Command::Doctor(session) => block_on(doctor::run(session)),
+    }
+}
+
+fn block_on(command: impl Future<Output = anyhow::Result<ExitCode>>) -> anyhow::Result<ExitCode> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

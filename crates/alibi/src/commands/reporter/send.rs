@@ -1,0 +1,91 @@
+//! `alibi send`: one message, its reply and its receipt.
+
+use std::io::{Read, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use alibi_base::BadInput;
+use alibi_client::{Client, NoReply, Refusal, Trip};
+use alibi_proof::Verdict;
+use alibi_protocol::service::{MAX_BODY_BYTES, Reply, Request};
+use anyhow::{Context, anyhow, bail};
+
+use super::SessionArgs;
+
+/// How long to wait for the log after the reply.
+const SAVE_PATIENCE: Duration = Duration::from_secs(15);
+const INTERRUPTED_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Send {
+    /// The text to send [default: standard input]
+    message: Option<String>,
+    /// The bureau's service that gets it
+    #[arg(long, value_name = "NAME", default_value = "inbox")]
+    service: String,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+/// Writes the reply to standard output, and what became of the message to standard error.
+pub async fn run(asked: Send) -> anyhow::Result<ExitCode> {
+    // Every option is checked before standard input is read, since that can be read only once.
+    let (reporter, profile) = asked.session.profile()?;
+    if let Some(cause) = profile.position.expired {
+        return Err(NoReply::Refused(Refusal::Position(cause)).into());
+    }
+    let body = read_message(asked.message)?;
+    let client = Client::start(&reporter, profile)?;
+    let trip = client.round_trip(Request::Message { service: asked.service, body });
+    client.finish();
+    tokio::select! {
+        outcome = follow(&client, trip) => outcome.map(|()| ExitCode::SUCCESS),
+        _ = tokio::signal::ctrl_c() => {
+            client.close(INTERRUPTED_PATIENCE).await.context("interrupted")?;
+            bail!("interrupted; the message may have been sent")
+        }
+    }
+}
+
+fn read_message(typed: Option<String>) -> Result<Vec<u8>, BadInput> {
+    let mut body = typed.clone().unwrap_or_default().into_bytes();
+    if typed.is_none() {
+        std::io::stdin().take(MAX_BODY_BYTES as u64 + 1).read_to_end(&mut body).map_err(BadInput::new)?;
+    }
+    match body.len() {
+        0 => Err(BadInput::new("the message is empty")),
+        1..=MAX_BODY_BYTES => Ok(body),
+        _ => Err(BadInput(format!("a message holds at most {MAX_BODY_BYTES} bytes; send a longer one as a file"))),
+    }
+}
+
+async fn follow(client: &Client, trip: Trip) -> anyhow::Result<()> {
+    let delivered = match trip.reply.await {
+        Ok(Ok(Reply::Body(body))) => {
+            let mut out = std::io::stdout();
+            out.write_all(&body).and_then(|()| out.flush()).context("delivered, but the reply could not be written")
+        }
+        Ok(Ok(Reply::Failed(failure))) => Err(anyhow!(failure).context("not delivered")),
+        Ok(Err(NoReply::Refused(cause @ Refusal::UnknownBureau { .. }))) => Err(BadInput::new(cause).into()),
+        Ok(Err(no_reply)) => Err(no_reply.into()),
+        Err(_) => Err(anyhow!("the client stopped")),
+    };
+    // With nothing sent, there is no receipt to wait for.
+    let verdict = trip.verdict.await.ok();
+    let closed = client.close(if verdict.is_some() { SAVE_PATIENCE } else { INTERRUPTED_PATIENCE }).await;
+    let saved = trip.saved.await.ok();
+    match (saved, &closed) {
+        (Some((id, Verdict::Proved)), _) => eprintln!("Proved and saved: receipt {id}"),
+        (Some((id, Verdict::Unproved(reason))), _) => eprintln!("Unproved and saved: receipt {id} ({reason})"),
+        (None, _) => {}
+    }
+    if let Some(unfinished) = closed.err().filter(|_| verdict.is_some()) {
+        eprintln!("alibi: {unfinished}");
+    }
+    delivered?;
+    match saved.map(|(_, verdict)| verdict).ok_or(verdict.and_then(Verdict::reason)) {
+        Ok(Verdict::Proved) => Ok(()),
+        Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => bail!("delivered, but Unproved: {reason}"),
+        Err(None) => bail!("delivered, but its receipt is not saved yet"),
+    }
+}

@@ -1,0 +1,115 @@
+//! Joining, and what a reporter says once for all her commands.
+
+use std::io::{Read, Write, stdout};
+use std::process::ExitCode;
+
+use alibi_base::BadInput;
+use alibi_client::{DEFAULT_MAX_UNPROVED, Refusal, Reporter, Settings};
+use alibi_places::{Location, describe, locate};
+use alibi_protocol::Invitation;
+
+use super::{HomeArgs, SettingsArgs};
+
+const LONGEST_INVITATION: u64 = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Join {
+    /// The string that the operator gave you, or - to read it from standard input
+    invitation: String,
+    /// Where you are: a city, or LAT,LON
+    #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
+    at: Option<String>,
+    #[command(flatten)]
+    defaults: Defaults,
+}
+
+#[derive(clap::Args)]
+pub struct Position {
+    /// A city such as "Paris, FR", or LAT,LON
+    #[arg(allow_hyphen_values = true)]
+    place: Option<String>,
+    /// This machine never moves, so its position outlasts a day and a restart
+    #[arg(long, requires = "place")]
+    fixed: bool,
+    #[command(flatten)]
+    home: HomeArgs,
+}
+
+#[derive(clap::Args)]
+pub struct Defaults {
+    #[command(flatten)]
+    home: HomeArgs,
+    #[command(flatten)]
+    settings: SettingsArgs,
+}
+
+pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
+    // An invitation works once, so everything else is checked before it is spent.
+    let (settings, place) = (asked.defaults.settings.given()?, asked.at.as_deref().map(locate).transpose()?);
+    let mut text = asked.invitation;
+    if text == "-" {
+        text.clear();
+        std::io::stdin().take(LONGEST_INVITATION).read_to_string(&mut text).map_err(BadInput::new)?;
+    }
+    let invitation: Invitation = text.trim_start_matches('\u{feff}').parse()?;
+    let mut reporter = alibi_client::join(asked.defaults.home.home()?, &invitation)?;
+    reporter.settings = settings;
+    reporter.save_settings()?;
+    writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;
+    writeln!(stdout(), "Bureaus: {}", reporter.bureaus().join(", "))?;
+    match place {
+        Some(Location { disc, name, .. }) => reporter.set_position(disc, name, false)?,
+        None => {
+            writeln!(stdout(), "Next, say where you are: alibi position CITY")?;
+            return Ok(ExitCode::SUCCESS);
+        }
+    }
+    show_position(&reporter)
+}
+
+pub fn position(asked: Position) -> anyhow::Result<ExitCode> {
+    let reporter = asked.home.reporter()?;
+    if let Some(place) = asked.place {
+        let Location { disc, name, .. } = locate(&place)?;
+        reporter.set_position(disc, name, asked.fixed)?;
+    }
+    show_position(&reporter)
+}
+
+pub fn confirm(home: &HomeArgs) -> anyhow::Result<ExitCode> {
+    let reporter = home.reporter()?;
+    let (position, name) = reporter.position()?;
+    reporter.set_position(position.disc, name, position.fixed)?;
+    show_position(&reporter)
+}
+
+fn show_position(reporter: &Reporter) -> anyhow::Result<ExitCode> {
+    let (position, name) = reporter.position()?;
+    writeln!(stdout(), "Position: {}", in_words(&position, &name))?;
+    position.expired.map_or(Ok(ExitCode::SUCCESS), |cause| Err(Refusal::Position(cause).into()))
+}
+
+pub fn in_words(position: &alibi_client::Position, name: &str) -> String {
+    let fixed = if position.fixed { ", fixed" } else { "" };
+    format!(
+        "{name}{fixed} (receipts say within {} km of {})",
+        position.disc.radius_m.div_ceil(1000),
+        position.disc.centre
+    )
+}
+
+pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
+    let (given, mut reporter) = (asked.settings.given()?, asked.home.reporter()?);
+    if given != Settings::default() {
+        let Settings { bureau, max_unproved, policy } = reporter.settings;
+        let (bureau, max_unproved) = (given.bureau.or(bureau), given.max_unproved.or(max_unproved));
+        reporter.settings = Settings { bureau, max_unproved, policy: given.policy.or(policy) };
+        reporter.save_settings()?;
+    }
+    let Settings { bureau, max_unproved, policy } = &reporter.settings;
+    let bureau = bureau.clone().unwrap_or_else(|| format!("none chosen of {}", reporter.bureaus().join(", ")));
+    writeln!(stdout(), "Bureau: {bureau}")?;
+    writeln!(stdout(), "Policy: {}", policy.as_ref().map_or("none".to_owned(), describe))?;
+    writeln!(stdout(), "Unproved round trips allowed on a circuit: {}", max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED))?;
+    Ok(ExitCode::SUCCESS)
+}
