@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use alibi_base::{BadInput, Home};
-use alibi_client::{Client, Reporter, Settings};
+use alibi_client::{Reporter, Settings};
 
 use super::explain::PolicyArgs;
 
@@ -83,11 +83,6 @@ impl SessionArgs {
         let (given, reporter) = (self.settings.given()?, self.home.reporter()?);
         let profile = reporter.profile(given, self.story.clone())?;
         Ok((reporter, profile))
-    }
-
-    pub fn start(&self) -> anyhow::Result<Client> {
-        let (reporter, profile) = self.profile()?;
-        Client::start(&reporter, profile)
     }
 }
 
