@@ -55,5 +55,5 @@ pub(crate) fn endpoint(identity: &Identity, address: SocketAddr, mut server: Ser
         .transport_config(settings(false))
         .max_incoming(WAITING_HANDSHAKES)
         .incoming_buffer_size(WAITING_HANDSHAKE_BYTES);
-    Endpoint::new(config, Some(server), std::net::UdpSocket::bind(address)?, Arc::new(TokioRuntime))
+    Endpoint::new_with_abstract_socket(config, Some(server), alibi_net::quic::bind(address)?, Arc::new(TokioRuntime))
 }

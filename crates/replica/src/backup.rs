@@ -1,0 +1,95 @@
+//! Founding a group: from nothing, or from a backup.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use alibi_base::Peer;
+use openraft::{EntryPayload, Membership};
+
+use crate::raft::{self, Entry, LogId, Members};
+use crate::store::blocks;
+use crate::store::disk::{self, Disk};
+use crate::store::manifest::Manifest;
+use crate::store::suffix::Record;
+use crate::store::wal::Wal;
+use crate::{Files, blocking};
+
+/// A restored group starts this many terms on, so that callers prefer its leaders to those of the group it replaces.
+const TERM_GAP: u64 = 1 << 20;
+
+/// Formats one replica of a new group. Every member must be formatted with the same list before any can serve.
+pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
+    let applied = Some(raft::log_id(0, 0));
+    let members = founders(applied, members)?;
+    Manifest { applied, members, ..Manifest::default() }.write(&*open_empty(data)?)
+}
+
+/// Formats one replica of a group that goes on from a backup, or from the folder of a stopped replica.
+///
+/// Every member must be restored from the same source with the same list. What the source lacks is lost.
+pub async fn restore(source: &Path, data: &Path, members: &[Peer]) -> io::Result<()> {
+    let (source, data, members) = (source.to_owned(), data.to_owned(), members.to_vec());
+    let (disk, save, wal, records) = blocking(move || {
+        let unsound = || io::Error::other(format!("{} holds no sound backup", source.display()));
+        let mut save = Manifest::read(&Disk::manifest_in(&source))?.ok_or_else(unsound)?;
+        save.members = founders(save.applied, &members)?;
+        let source = Arc::new(Disk::open(&source)?);
+        verify(source.clone(), &save)?;
+        let disk = open_empty(&data)?;
+        let tail = Wal::peek(source.clone(), save.applied)?;
+        for name in save.files.keys().filter(|name| source.files().join(name).exists()) {
+            std::fs::copy(source.files().join(name), disk.files().join(name))?;
+            disk::sync(&disk.files().join(name))?;
+        }
+        disk::sync(&disk.files())?;
+
+        // Entries past the save may have been confirmed, so they stay. Only the old group's changes of members go.
+        let without_members = |entry: &Entry| match entry.payload {
+            EntryPayload::Membership(_) => Entry { payload: EntryPayload::Blank, ..*entry },
+            _ => entry.clone(),
+        };
+        let vote = Record::Vote(raft::spent_vote(tail.term() + TERM_GAP));
+        let records = tail.range(..).map(without_members).map(Record::Entry).chain([vote]).collect();
+        let wal = Wal::open(disk.clone(), save.applied)?;
+        Ok((disk, save, wal, records))
+    })
+    .await?;
+    wal.write(records).await?;
+    blocking(move || save.write(&disk)).await
+}
+
+/// Every member starts from this one copy, so none could repair another.
+fn verify(disk: Arc<Disk>, save: &Manifest) -> io::Result<()> {
+    let files = Files::new(disk, Box::new(|_, _| None));
+    files.reset(save);
+    for (name, extent) in &save.files {
+        blocks::chunks(0..extent.len).try_for_each(|chunk| files.piece(name, chunk, false).map(drop))?;
+    }
+    Ok(())
+}
+
+fn founders(at: Option<LogId>, members: &[Peer]) -> io::Result<Members> {
+    let nodes: BTreeMap<_, _> = members.iter().map(|peer| (peer.key, peer.address)).collect();
+    if nodes.is_empty() || nodes.len() < members.len() {
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidInput,
+            "a group needs at least one member, each with its own key",
+        ));
+    }
+    let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).map_err(io::Error::other)?;
+    Ok(Members::new(at, membership))
+}
+
+fn open_empty(data: &Path) -> io::Result<Arc<Disk>> {
+    let disk = Arc::new(Disk::open(data)?);
+    let has_log = Wal::peek(disk.clone(), None)?.term() > 0;
+    if has_log || disk.manifest().exists() || disk.files().read_dir()?.next().is_some() {
+        return Err(io::Error::new(
+            io::ErrorKind::AlreadyExists,
+            format!("{} already holds a replica", data.display()),
+        ));
+    }
+    Ok(disk)
+}

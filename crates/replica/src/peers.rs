@@ -1,0 +1,237 @@
+//! Raft's messages between replicas, both ends.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alibi_base::planted::{Fault, planted};
+use alibi_base::{Peer, PublicKey};
+use alibi_rpc::{Call, Node};
+use openraft::alias::SnapshotOf;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize};
+
+use crate::group::Watch;
+use crate::member::Member;
+use crate::raft::{Types, Vote};
+use crate::recovery::Ask;
+use crate::store::manifest::{MAX_MANIFEST, Manifest};
+use crate::store::wal::BATCH_BYTES;
+use crate::transfer::{Copy, Fetch};
+use crate::{MAX_COMMAND, Unavailable, state};
+
+/// For heartbeats and votes. When one of these meets silence, the connection is dialled afresh.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
+const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// A dead peer fails a call long before this. A live one may have terabytes to copy.
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Serialize, Deserialize)]
+struct Append(AppendEntriesRequest<Types>);
+
+impl Call for Append {
+    const NAME: &'static str = "replica.append";
+    const MAX_REQUEST: usize = MAX_COMMAND + 2 * BATCH_BYTES as usize;
+    type Reply = Result<StreamAppendResult<Types>, Unavailable>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Canvass {
+    request: VoteRequest<Types>,
+    pre_vote: bool,
+}
+
+impl Call for Canvass {
+    const NAME: &'static str = "replica.vote";
+    type Reply = Result<VoteResponse<Types>, Unavailable>;
+}
+
+/// Has a follower copy the files of a save from the caller, then adopt it.
+#[derive(Serialize, Deserialize)]
+struct Install(Vote, Arc<Manifest>);
+
+impl Call for Install {
+    const NAME: &'static str = "replica.install";
+    const MAX_REQUEST: usize = MAX_MANIFEST;
+    type Reply = Result<SnapshotResponse<Types>, Unavailable>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct HandOver(TransferLeaderRequest<Types>);
+
+impl Call for HandOver {
+    const NAME: &'static str = "replica.hand-over";
+    type Reply = Result<TransferLeaderResponse<Types>, Unavailable>;
+}
+
+/// Asks the leader how many entries a read that begins now must see.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadIndex;
+
+impl Call for ReadIndex {
+    const NAME: &'static str = "replica.read-index";
+    type Reply = Result<u64, Unavailable>;
+}
+
+impl Member {
+    /// Serves a call to the keys that `allow` accepts.
+    pub fn serve<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
+        self: &Arc<Self>,
+        allow: fn(&Self, &PublicKey) -> bool,
+        handler: impl Fn(Arc<Self>, PublicKey, C) -> F + Send + Sync + 'static,
+    ) {
+        let (gate, member) = (self.clone(), self.clone());
+        self.node.serve(move |key| allow(&gate, key), move |caller, call| handler(member.clone(), caller, call));
+    }
+
+    pub fn serve_peers(self: &Arc<Self>) {
+        let members = |member: &Self, key: &PublicKey| member.roll.member(key).is_some();
+        self.serve(|member, key| member.roll.may_ask(key), async |member, _, Ask| member.report());
+        self.serve(members, async |member, _, Append(request)| member.append(request).await);
+        self.serve(members, async |member, _, canvass| member.vote(canvass).await);
+        self.serve(members, async |member, caller, install| member.install(caller, install).await);
+        self.serve(members, async |member, _, HandOver(request)| member.take_over(request).await);
+        self.serve(members, async |member, _, ReadIndex| member.read_index().await);
+        self.serve(
+            |member, key| member.roll.member(key).is_some() || *key == member.operator,
+            |member, _, fetch: Fetch| fetch.answer(member.files.clone()),
+        );
+        let leadership = self.leadership.subscribe();
+        self.node.serve_admitted(move |_, watch: Watch| watch.answer(leadership.clone()));
+    }
+
+    async fn append(&self, request: AppendEntriesRequest<Types>) -> <Append as Call>::Reply {
+        let result = self.raft()?.append_entries(request).await.map_err(stopping)?;
+        *self.heard.lock() = Instant::now();
+        Ok(result.map_err(Into::into))
+    }
+
+    async fn vote(&self, Canvass { request, pre_vote }: Canvass) -> <Canvass as Call>::Reply {
+        let raft = self.raft()?;
+        if !self.may_vote_for(request.last_log_id) {
+            return Err(Unavailable::CatchingUp);
+        }
+        if pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await }.map_err(stopping)
+    }
+
+    async fn take_over(&self, request: TransferLeaderRequest<Types>) -> <HandOver as Call>::Reply {
+        let raft = self.raft()?;
+        if !self.may_stand() {
+            return Err(Unavailable::CatchingUp);
+        }
+        raft.handle_transfer_leader(request).await.map_err(stopping)
+    }
+
+    /// A save holds only committed state, so its files are right even if the sender has been deposed.
+    async fn install(self: Arc<Self>, caller: PublicKey, Install(vote, save): Install) -> <Install as Call>::Reply {
+        let raft = self.raft()?.clone();
+        let from = self.roll.member(&caller).ok_or(Unavailable::CatchingUp)?;
+        let receiving = self.state.receiving().await;
+        if save.applied.next_index() > *self.state.applied().borrow() {
+            tracing::info!(entries = save.applied.next_index(), "copying the leader's save");
+            let copy = Copy { node: &self.node, from, disk: &self.disk };
+            if let Err(error) = copy.files(&self.state.saved(), &save).await {
+                tracing::warn!(%error, "the copy failed, and will be resumed");
+                return Err(Unavailable::CatchingUp);
+            }
+        }
+        // Raft goes on with an installation whose caller has given up, so its files stay protected until it is done.
+        let installing = tokio::spawn(async move {
+            let _receiving = receiving;
+            raft.install_full_snapshot(vote, state::snapshot(save)).await
+        });
+        installing.await.map_err(stopping)?.map_err(stopping)
+    }
+}
+
+fn stopping<E>(_: E) -> Unavailable {
+    Unavailable::CatchingUp
+}
+
+pub(crate) struct Network(pub Node);
+
+pub(crate) struct Link {
+    node: Node,
+    peer: Peer,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, key: PublicKey, address: &SocketAddr) -> Link {
+        Link { node: self.0.clone(), peer: Peer { key, address: *address } }
+    }
+}
+
+impl Link {
+    async fn call<T>(
+        &self,
+        call: impl Call<Reply = Result<T, Unavailable>>,
+        timeout: Duration,
+    ) -> Result<T, Unreachable<Types>> {
+        let reply = self.node.call(self.peer, &call, timeout).await.map_err(|why| Unreachable::new(&why))?;
+        reply.map_err(|why| Unreachable::new(&why))
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Arc<Manifest>;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if planted(Fault::SavedEarly) && !request.entries.is_empty() {
+            // The follower counts as holding whatever was sent to it, whether or not it says so.
+            let sent = request.last_log_id();
+            let answer = self.call(Append(request), Duration::from_millis(50)).await;
+            return Ok(answer.unwrap_or(Ok(sent)).map_err(Into::into));
+        }
+        let timeout = if request.entries.is_empty() { SHORT_TIMEOUT } else { APPEND_TIMEOUT };
+        Ok(self.call(Append(request), timeout).await?.map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Canvass { request, pre_vote: false }, SHORT_TIMEOUT).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Canvass { request, pre_vote: true }, SHORT_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Arc<Manifest>>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            reply = self.call(Install(vote, snapshot.snapshot), INSTALL_TIMEOUT) => Ok(reply?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(HandOver(request), SHORT_TIMEOUT).await?)
+    }
+}

@@ -1,0 +1,109 @@
+//! openraft's types and timers, as this crate uses them.
+
+use std::any::Any;
+use std::fmt;
+use std::net::SocketAddr;
+
+use alibi_base::{Peer, PublicKey};
+use bytes::Bytes;
+use openraft::impls::leader_id_std::LeaderId;
+use openraft::{Config, EntryPayload, SnapshotPolicy, alias};
+use serde::{Deserialize, Serialize};
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Command,
+        R = Outcome,
+        NodeId = PublicKey,
+        Node = SocketAddr,
+        LeaderId = LeaderId<u64, PublicKey>,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, crate::state::State>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Members = alias::StoredMembershipOf<Types>;
+
+/// What an entry costs beyond its command's bytes, so that limits in bytes also bound counts.
+const ENTRY_OVERHEAD: u64 = 256;
+/// No replica has this key.
+const NOBODY: PublicKey = PublicKey([0; 32]);
+
+/// An encoded [`crate::Machine::Command`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Command(pub Bytes);
+
+/// A [`crate::Machine::Outcome`], or nothing for Raft's own entries.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    #[serde(skip)]
+    pub value: Option<Box<dyn Any + Send + Sync>>,
+}
+
+/// Commands hold reporters' claims, so traces show only their size.
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+pub(crate) fn config() -> Config {
+    Config {
+        // A follower stands after the leader's lease (the longest timeout) plus a drawn timeout: 1.05 to 1.3 s of
+        // silence, or ten missed heartbeats. That leaves time for one split vote within 2 s.
+        heartbeat_interval: 100,
+        election_timeout_min: 400,
+        election_timeout_max: 650,
+        // A replica that comes back, or was merely slow, cannot depose a leader that the others still hear.
+        enable_pre_vote: Some(true),
+        // A leader that the others hear but that cannot hear them falls silent, so that they can replace it.
+        quorum_loss_probe_interval: Some(1500),
+        // The recovery rule switches elections on, and is also what makes a shortened log safe to refill.
+        enable_elect: false,
+        allow_log_reversion: Some(true),
+        // Saves and purges go by bytes, which openraft does not count.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        max_payload_entries: 4096,
+        backoff: Some("50ms".into()),
+        ..Config::default()
+    }
+}
+
+pub(crate) fn log_id(term: u64, index: u64) -> LogId {
+    LogId::new(term.into(), index)
+}
+
+/// A vote in `term` that yields to that term's elected leader, and to none of its candidates.
+pub(crate) fn spent_vote(term: u64) -> Vote {
+    Vote::new(term, NOBODY)
+}
+
+pub(crate) fn weight(entry: &Entry) -> u64 {
+    match &entry.payload {
+        EntryPayload::Normal(Command(bytes)) => ENTRY_OVERHEAD + bytes.len() as u64,
+        _ => ENTRY_OVERHEAD,
+    }
+}
+
+/// The membership that an entry sets, if it sets one.
+pub(crate) fn members_of(entry: &Entry) -> Option<Members> {
+    let EntryPayload::Membership(membership) = &entry.payload else { return None };
+    Some(Members::new(Some(entry.log_id), membership.clone()))
+}
+
+/// Voters and learners.
+pub(crate) fn nodes(members: &Members) -> impl Iterator<Item = Peer> {
+    members.nodes().map(|(&key, &address)| Peer { key, address })
+}
+
+pub(crate) fn voters(members: &Members) -> impl Iterator<Item = Peer> {
+    nodes(members).filter(|peer| members.voter_ids().any(|voter| voter == peer.key))
+}

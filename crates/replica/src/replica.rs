@@ -1,0 +1,120 @@
+//! A service's handle on its own replica.
+
+use std::io;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::codec;
+use alibi_rpc::Node;
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+
+use crate::member::Member;
+use crate::raft::Command;
+use crate::state::Opener;
+use crate::{MAX_COMMAND, Machine, Options, Status, Tuning, Unavailable};
+
+/// A leader that loses its majority keeps its proposers waiting no longer than this.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One replica of a group. Clones share it, and it runs until [`Replica::stop`] or the end of its runtime.
+pub struct Replica<M> {
+    member: Arc<Member>,
+    upkeep: AbortHandle,
+    machine: PhantomData<fn() -> M>,
+}
+
+impl<M> Clone for Replica<M> {
+    fn clone(&self) -> Self {
+        Self { member: self.member.clone(), upkeep: self.upkeep.clone(), machine: PhantomData }
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    /// Opens the folder and the machine, and serves the group's own calls on `node`. Recovery goes on in the background.
+    ///
+    /// An empty folder is a lost disk, to be refilled from the others. Only [`crate::create`] makes a new group.
+    pub async fn start(node: &Node, options: Options, config: M::Config) -> io::Result<Self> {
+        Self::start_tuned(node, options, Tuning::default(), config).await
+    }
+
+    pub async fn start_tuned(node: &Node, options: Options, tuning: Tuning, config: M::Config) -> io::Result<Self> {
+        let opener: Opener = Box::new(move |saved, files| Ok(Box::new(M::open(&config, saved, files)?)));
+        let member = Arc::new(Member::load(node, options, tuning, opener).await?);
+        member.serve_peers();
+        member.serve_operator();
+        member.open_machine().await?;
+        let running = member.clone();
+        let upkeep = tokio::spawn(async move { running.run().await }).abort_handle();
+        Ok(Self { member, upkeep, machine: PhantomData })
+    }
+
+    /// Leader only. Returns once the command is on a majority's disks and applied here.
+    pub fn propose(
+        &self,
+        command: &M::Command,
+    ) -> impl Future<Output = Result<M::Outcome, Unavailable>> + Send + use<M> {
+        let (replica, command) = (self.clone(), codec::encode(command));
+        async move {
+            if command.len() > MAX_COMMAND {
+                return Err(Unavailable::TooLarge);
+            }
+            let member = &replica.member;
+            replica.may_propose()?;
+            let written =
+                tokio::time::timeout(COMMIT_TIMEOUT, member.raft()?.client_write(Command(command.into()))).await;
+            let outcome = written.map_err(|_| Unavailable::NoQuorum)?.map_err(|_| member.redirect())?.data.value;
+            Ok(*outcome.and_then(|outcome| outcome.downcast().ok()).expect("a command's outcome is the machine's"))
+        }
+    }
+
+    /// On any replica: sees every command that was confirmed before this call began.
+    pub async fn read<T>(&self, view: impl FnOnce(&M) -> T) -> Result<T, Unavailable> {
+        self.member.barrier().await?;
+        self.local(view)
+    }
+
+    /// Committed state only, but perhaps behind. Refused until this replica holds all that was confirmed before its start.
+    pub fn local<T>(&self, view: impl FnOnce(&M) -> T) -> Result<T, Unavailable> {
+        self.member.is_caught_up().then(|| self.member.state.view(view)).flatten().ok_or(Unavailable::CatchingUp)
+    }
+
+    /// Changes whenever commands were applied. For long polls.
+    pub fn applied(&self) -> watch::Receiver<u64> {
+        self.member.state.applied()
+    }
+
+    /// The term, if this replica leads, has caught up and has room: a cheap check before costly work.
+    ///
+    /// Early in a term the machine may still lack the last leader's commands. [`Replica::read`] waits for them.
+    pub fn leading(&self) -> Result<u64, Unavailable> {
+        let term = self.may_propose()?;
+        self.member.is_caught_up().then_some(term).ok_or(Unavailable::CatchingUp)
+    }
+
+    pub fn status(&self) -> Status {
+        self.member.status()
+    }
+
+    /// Leaves the group's work, as a crash would, and closes the node.
+    pub async fn stop(&self) {
+        self.member.node.close();
+        self.upkeep.abort();
+        self.member.disk.set_patient(false);
+        if let Ok(raft) = self.member.raft() {
+            let _ = raft.shutdown().await;
+        }
+        let _ = self.member.wal.write(Vec::new()).await;
+    }
+
+    fn may_propose(&self) -> Result<u64, Unavailable> {
+        let leadership = self.member.leadership.borrow();
+        match leadership.leader {
+            Some(leader) if leader.key == self.member.node.peer().key => {
+                self.member.disk.takes_commands().then_some(leadership.term).ok_or(Unavailable::DiskFull)
+            }
+            other => Err(Unavailable::NotLeader(other)),
+        }
+    }
+}

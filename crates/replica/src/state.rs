@@ -1,0 +1,265 @@
+//! The machine as Raft drives it: applying, saving, and opening from a save.
+
+use std::any::Any;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use alibi_base::codec;
+use futures_util::{Stream, TryStreamExt};
+use openraft::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use crate::raft::{self, Command, Entry, LogId, Members, Outcome, Types};
+use crate::store::disk::Disk;
+use crate::store::manifest::Manifest;
+use crate::store::wal::Wal;
+use crate::{Files, Machine, blocking};
+
+/// A [`Machine`] with its types erased, so that Raft is compiled once for all services.
+pub(crate) trait AnyMachine: Any + Send + Sync {
+    fn apply_encoded(&mut self, command: &[u8]) -> io::Result<Outcome>;
+    fn blob(&self) -> Vec<u8>;
+}
+
+impl<M: Machine> AnyMachine for M {
+    fn apply_encoded(&mut self, command: &[u8]) -> io::Result<Outcome> {
+        // Skipping a command that another version wrote would silently part this replica from the others.
+        let command = codec::decode(command).map_err(|_| io::Error::other("a command is of an unknown format"))?;
+        Ok(Outcome { value: Some(Box::new(self.apply(command)?)) })
+    }
+
+    fn blob(&self) -> Vec<u8> {
+        self.save()
+    }
+}
+
+pub(crate) type Opener = Box<dyn Fn(Option<&[u8]>, Files) -> io::Result<Box<dyn AnyMachine>> + Send + Sync>;
+
+/// Clones share one machine.
+#[derive(Clone)]
+pub(crate) struct State(Arc<Shared>);
+
+struct Shared {
+    disk: Arc<Disk>,
+    wal: Wal,
+    files: Files,
+    opener: Opener,
+    /// `None` while it is being opened. Its lock also keeps the files and `position` still.
+    machine: RwLock<Option<Box<dyn AnyMachine>>>,
+    position: Mutex<(Option<LogId>, Members)>,
+    saved: Mutex<Arc<Manifest>>,
+    /// Held while a save is written or the machine is opened.
+    saving: Mutex<()>,
+    /// Held while files that no save lists yet are arriving.
+    receiving: Arc<tokio::sync::Mutex<()>>,
+    unsaved_bytes: AtomicU64,
+    applied: watch::Sender<u64>,
+}
+
+impl State {
+    /// The files can be read at once, and the machine after [`State::open`].
+    pub fn new(disk: Arc<Disk>, wal: Wal, files: Files, opener: Opener, saved: Manifest) -> Self {
+        files.reset(&saved);
+        Self(Arc::new(Shared {
+            position: (saved.applied, saved.members.clone()).into(),
+            saved: Arc::new(saved).into(),
+            disk,
+            wal,
+            files,
+            opener,
+            machine: None.into(),
+            saving: ().into(),
+            receiving: Arc::default(),
+            unsaved_bytes: 0.into(),
+            applied: watch::Sender::new(0),
+        }))
+    }
+
+    pub fn view<M: Machine, T>(&self, view: impl FnOnce(&M) -> T) -> Option<T> {
+        let machine = self.0.machine.read();
+        (machine.as_deref()? as &dyn Any).downcast_ref().map(view)
+    }
+
+    /// How many entries the machine has applied.
+    pub fn applied(&self) -> watch::Receiver<u64> {
+        self.0.applied.subscribe()
+    }
+
+    /// The newest membership known here to be committed.
+    pub fn members(&self) -> Members {
+        self.0.position.lock().1.clone()
+    }
+
+    pub fn saved(&self) -> Arc<Manifest> {
+        self.0.saved.lock().clone()
+    }
+
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.0.unsaved_bytes.load(Relaxed)
+    }
+
+    /// Keeps arriving files from being swept away, and other transfers out.
+    pub async fn receiving(&self) -> tokio::sync::OwnedMutexGuard<()> {
+        self.0.receiving.clone().lock_owned().await
+    }
+
+    /// Opens the machine from the last save, and applies again whatever it had applied since.
+    pub fn open(&self) -> io::Result<()> {
+        let _saving = self.0.saving.lock();
+        *self.0.machine.write() = None;
+        let (saved, applied) = (self.saved(), self.0.position.lock().0.next_index());
+        self.0.files.reset(&saved);
+        let mut machine = (self.0.opener)(saved.blob.as_deref(), self.0.files.clone())?;
+        let since: Vec<_> = self.0.wal.suffix().range(saved.applied.next_index()..applied).cloned().collect();
+        for entry in &since {
+            apply_to(machine.as_mut(), entry)?;
+        }
+        *self.0.machine.write() = Some(machine);
+        self.0.applied.send_replace(applied);
+        Ok(())
+    }
+
+    /// Replaces the machine's state by a save whose files are all here. The machine must then be opened.
+    pub fn adopt(&self, save: Arc<Manifest>) -> io::Result<()> {
+        let _saving = self.0.saving.lock();
+        *self.0.machine.write() = None;
+        save.write(&self.0.disk)?;
+        self.0.files.reset(&save);
+        *self.0.position.lock() = (save.applied, save.members.clone());
+        *self.0.saved.lock() = save;
+        self.0.unsaved_bytes.store(0, Relaxed);
+        Ok(())
+    }
+
+    /// Makes what has been applied durable without the log.
+    pub fn save(&self) -> io::Result<Arc<Manifest>> {
+        let _saving = self.0.saving.lock();
+        let guard = self.0.machine.read();
+        let Some(machine) = guard.as_ref() else { return Ok(self.saved()) };
+        let (applied, members) = self.0.position.lock().clone();
+        let (blob, capture) = (Some(machine.blob().into()), self.0.files.capture());
+        self.0.unsaved_bytes.store(0, Relaxed);
+        drop(guard);
+
+        let save = Arc::new(Manifest { applied, members, blob, files: self.0.files.flush(capture)? });
+        save.write(&self.0.disk)?;
+        *self.0.saved.lock() = save.clone();
+        self.0.wal.saved(applied);
+        if let Ok(_idle) = self.0.receiving.try_lock()
+            && let Err(error) = save.sweep(&self.0.disk)
+        {
+            tracing::error!(%error, "cannot delete a removed file; the next save tries again");
+        }
+        Ok(save)
+    }
+
+    /// Rewrites the manifest from memory if the disk's copy is damaged. Returns whether it was.
+    pub fn scrub_manifest(&self) -> io::Result<bool> {
+        let _saving = self.0.saving.lock();
+        let damaged = !matches!(Manifest::read(&self.0.disk.manifest()), Ok(Some(_)));
+        if damaged {
+            self.saved().write(&self.0.disk)?;
+        }
+        Ok(damaged)
+    }
+
+    fn open_patiently(&self) -> io::Result<()> {
+        while let Err(error) = self.open() {
+            tracing::error!(%error, "cannot open the machine");
+            self.0.disk.pause_after(error)?;
+        }
+        Ok(())
+    }
+
+    fn apply_patiently(&self, entry: &Entry) -> io::Result<Outcome> {
+        loop {
+            match self.apply_once(entry) {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => {
+                    tracing::error!(%error, index = entry.log_id.index, "cannot apply a command");
+                    self.0.disk.pause_after(error)?;
+                    self.open_patiently()?;
+                }
+            }
+        }
+    }
+
+    fn apply_once(&self, entry: &Entry) -> io::Result<Outcome> {
+        let mut slot = self.0.machine.write();
+        // A machine that failed may be half changed, so it is not put back.
+        let mut machine = slot.take().ok_or_else(|| io::Error::other("the machine is not open"))?;
+        let outcome = apply_to(machine.as_mut(), entry)?;
+        *slot = Some(machine);
+        let mut position = self.0.position.lock();
+        position.0 = Some(entry.log_id);
+        if let Some(members) = raft::members_of(entry) {
+            position.1 = members;
+        }
+        self.0.unsaved_bytes.fetch_add(raft::weight(entry), Relaxed);
+        Ok(outcome)
+    }
+}
+
+fn apply_to(machine: &mut dyn AnyMachine, entry: &Entry) -> io::Result<Outcome> {
+    match &entry.payload {
+        EntryPayload::Normal(Command(command)) => machine.apply_encoded(command),
+        _ => Ok(Outcome::default()),
+    }
+}
+
+pub(crate) fn snapshot(save: Arc<Manifest>) -> SnapshotOf<Types, Arc<Manifest>> {
+    Snapshot { meta: SnapshotMeta { last_log_id: save.applied, last_membership: save.members.clone() }, snapshot: save }
+}
+
+impl RaftSnapshotBuilder<Types> for State {
+    type SnapshotData = Arc<Manifest>;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Arc<Manifest>>> {
+        let state = self.clone();
+        blocking(move || state.save()).await.map(snapshot)
+    }
+}
+
+impl RaftStateMachine<Types> for State {
+    type SnapshotData = Arc<Manifest>;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Members)> {
+        Ok(self.0.position.lock().clone())
+    }
+
+    async fn apply<S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send>(
+        &mut self,
+        entries: S,
+    ) -> io::Result<()> {
+        let (state, entries): (_, Vec<_>) = (self.clone(), entries.try_collect().await?);
+        blocking(move || {
+            for (entry, proposer) in entries {
+                let outcome = state.apply_patiently(&entry)?;
+                state.0.applied.send_replace(entry.log_id.index + 1);
+                if let Some(proposer) = proposer {
+                    proposer.send(outcome);
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, save: Arc<Manifest>) -> io::Result<()> {
+        let state = self.clone();
+        blocking(move || state.adopt(save).and_then(|()| state.open_patiently())).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Arc<Manifest>>>> {
+        Ok(Some(self.saved()).filter(|save| save.applied.is_some()).map(snapshot))
+    }
+}

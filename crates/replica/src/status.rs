@@ -1,0 +1,107 @@
+//! What a replica says of itself, for the operator and for metrics.
+
+use std::time::Duration;
+
+use alibi_base::Peer;
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::{Instant, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+
+use crate::member::Member;
+use crate::raft;
+
+/// A group counts as having its majority if it showed one this recently.
+const RECENTLY: Duration = Duration::from_secs(1);
+
+/// Positions in the log are counts of entries.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub phase: Phase,
+    pub term: u64,
+    pub leader: Option<Peer>,
+    /// Whether a majority has just answered this replica as leader, or a leader has just reached it.
+    pub has_quorum: bool,
+    pub voters: Vec<Peer>,
+    /// Nodes that are being filled before they get a vote.
+    pub joining: Vec<Peer>,
+    pub logged: u64,
+    pub applied: u64,
+    pub saved: u64,
+    /// The size of the machine's files.
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    /// False while the disk is nearly full, or a write is failing.
+    pub takes_commands: bool,
+    /// Reads since the start that met damage which another replica then repaired.
+    pub repaired_reads: u64,
+    /// Reads since the start that met damage which no replica could repair.
+    pub failed_reads: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// It takes no part until these peers have answered. With none listed, it has found no replica of the group yet.
+    Recovering {
+        waiting_for: Vec<Peer>,
+    },
+    /// It takes entries, but answers no reads yet.
+    CatchingUp,
+    Following,
+    Leading,
+}
+
+impl Member {
+    pub async fn publish_metrics(&self) {
+        loop {
+            let status = self.status();
+            let flag = |set: bool| u64::from(set);
+            for (name, value) in [
+                ("alibi_replica_term", status.term),
+                ("alibi_replica_leader", flag(status.phase == Phase::Leading)),
+                ("alibi_replica_quorum", flag(status.has_quorum)),
+                ("alibi_replica_caught_up", flag(self.is_caught_up())),
+                ("alibi_replica_logged_index", status.logged),
+                ("alibi_replica_applied_index", status.applied),
+                ("alibi_replica_disk_bytes", status.stored_bytes),
+                ("alibi_replica_disk_free_bytes", status.free_bytes),
+                ("alibi_replica_takes_commands", flag(status.takes_commands)),
+                ("alibi_replica_repaired_reads", status.repaired_reads),
+                ("alibi_replica_failed_reads", status.failed_reads),
+            ] {
+                metrics::gauge!(name).set(value as f64);
+            }
+            tokio::time::sleep(RECENTLY).await;
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        let report = self.report();
+        let (phase, has_quorum) = match self.raft() {
+            Err(_) => (Phase::Recovering { waiting_for: self.roll.waiting_for() }, false),
+            Ok(_) if !self.is_caught_up() => (Phase::CatchingUp, false),
+            Ok(raft) if raft.is_leader() => {
+                let acknowledged = raft.metrics().borrow_watched().last_quorum_acked;
+                (Phase::Leading, acknowledged.is_some_and(|at| at.into_inner().elapsed() < RECENTLY))
+            }
+            Ok(_) => (Phase::Following, self.heard.lock().elapsed() < RECENTLY),
+        };
+        let voters: Vec<_> = raft::voters(&report.committed).collect();
+        let (repaired_reads, failed_reads) = self.files.damaged_reads();
+        Status {
+            phase,
+            term: report.term,
+            leader: self.leader(),
+            has_quorum,
+            joining: raft::nodes(&report.newest).filter(|peer| !voters.contains(peer)).collect(),
+            voters,
+            logged: report.last.next_index(),
+            applied: *self.state.applied().borrow(),
+            saved: self.state.saved().applied.next_index(),
+            stored_bytes: self.files.stored_bytes(),
+            free_bytes: self.disk.free_bytes(),
+            takes_commands: report.takes_commands,
+            repaired_reads,
+            failed_reads,
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The one way to the disk for every write, and the seam where tests make it slow, full or faulty.
+//!
+//! Each write is repeatable from memory and ends in its own sync. So a failed one is simply done again, whole, until it
+//! works: after a failed `fsync` the kernel may have dropped the pages, but writing them again makes them dirty again.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+/// Commands are refused with less room than this, which is kept for saves, elections and what is in flight.
+const RESERVE_BYTES: u64 = 256 << 20;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Names a file that holds the fault to act out, if any.
+const FAULTS_VARIABLE: &str = "ALIBI_DISK_FAULTS";
+
+pub struct Disk {
+    folder: PathBuf,
+    patient: AtomicBool,
+    failing_writes: AtomicUsize,
+    free_bytes: AtomicU64,
+    fault_file: Option<PathBuf>,
+    fault: Mutex<Option<Fault>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Full,
+    Slow(Duration),
+    /// A write reports an error, and did nothing.
+    FailBefore,
+    /// A write reports an error, but landed.
+    FailAfter,
+}
+
+impl Disk {
+    /// Makes the folders if need be. A failed write is an error until [`Disk::set_patient`] is called.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let disk = Self {
+            folder: folder.into(),
+            patient: false.into(),
+            failing_writes: 0.into(),
+            free_bytes: 0.into(),
+            fault_file: std::env::var_os(FAULTS_VARIABLE).map(PathBuf::from),
+            fault: None.into(),
+        };
+        for inner in [disk.files(), disk.wal()] {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(inner)?;
+        }
+        sync(folder)?;
+        sync(&folder.join(".."))?;
+        disk.measure();
+        Ok(disk)
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        Self::manifest_in(&self.folder)
+    }
+
+    pub fn manifest_in(folder: &Path) -> PathBuf {
+        folder.join("manifest")
+    }
+
+    pub fn files(&self) -> PathBuf {
+        self.folder.join("files")
+    }
+
+    pub fn wal(&self) -> PathBuf {
+        self.folder.join("wal")
+    }
+
+    /// Whether failed work is tried again, as it is for as long as a replica runs.
+    pub fn set_patient(&self, patient: bool) {
+        self.patient.store(patient, Relaxed);
+    }
+
+    /// Waits before another try, or returns the error if there is to be none.
+    pub fn pause_after(&self, error: io::Error) -> io::Result<()> {
+        if !self.patient.load(Relaxed) {
+            return Err(error);
+        }
+        std::thread::sleep(RETRY_PAUSE);
+        Ok(())
+    }
+
+    /// Reads the free space, and the fault to act out.
+    pub fn measure(&self) {
+        let fault = self.fault_file.as_ref().and_then(|path| Fault::parse(&fs::read_to_string(path).ok()?));
+        *self.fault.lock() = fault;
+        let free = rustix::fs::statvfs(&self.folder).map_or(0, |stats| stats.f_bavail.saturating_mul(stats.f_frsize));
+        self.free_bytes.store(if fault == Some(Fault::Full) { 0 } else { free }, Relaxed);
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes.load(Relaxed)
+    }
+
+    pub fn takes_commands(&self) -> bool {
+        self.free_bytes() >= RESERVE_BYTES && self.failing_writes.load(Relaxed) == 0
+    }
+
+    /// Durably puts bytes at an offset of a file, making it if need be.
+    pub fn write_at(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.persist(|| {
+            let file = File::options().write(true).create(true).truncate(false).open(path)?;
+            file.write_all_at(bytes, offset)?;
+            file.sync_data()?;
+            // Whoever writes a file's start also makes its name durable.
+            if offset == 0 { path.parent().map_or(Ok(()), sync) } else { Ok(()) }
+        })
+    }
+
+    /// Runs a repeatable write until it works.
+    pub fn persist(&self, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let Err(mut error) = self.attempt(&write) else { return Ok(()) };
+        tracing::error!(%error, "a write failed; nothing that depends on it is confirmed until it works");
+        self.failing_writes.fetch_add(1, Relaxed);
+        loop {
+            self.pause_after(error)?;
+            self.measure();
+            match self.attempt(&write) {
+                Ok(()) => break,
+                Err(again) => error = again,
+            }
+        }
+        self.failing_writes.fetch_sub(1, Relaxed);
+        tracing::info!("the failed write has now worked");
+        Ok(())
+    }
+
+    fn attempt(&self, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let fault = *self.fault.lock();
+        match fault {
+            None => write(),
+            Some(Fault::Full) => Err(rustix::io::Errno::NOSPC.into()),
+            Some(Fault::FailBefore) => Err(rustix::io::Errno::IO.into()),
+            Some(Fault::FailAfter) => write().and(Err(rustix::io::Errno::IO.into())),
+            Some(Fault::Slow(delay)) => {
+                std::thread::sleep(delay);
+                write()
+            }
+        }
+    }
+}
+
+impl Fault {
+    fn parse(text: &str) -> Option<Self> {
+        match text.trim() {
+            "full" => Some(Self::Full),
+            "fail-before" => Some(Self::FailBefore),
+            "fail-after" => Some(Self::FailAfter),
+            other => Some(Self::Slow(Duration::from_millis(other.strip_prefix("slow ")?.parse().ok()?))),
+        }
+    }
+}
+
+/// Syncs a file or a folder.
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

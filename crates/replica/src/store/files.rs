@@ -1,0 +1,186 @@
+//! A machine's append-only files.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::RwLock;
+
+use super::blocks::{self, Extent, Piece};
+use super::disk::Disk;
+use super::manifest::Manifest;
+
+/// Gets some blocks of a file from another replica.
+pub(crate) type Donor = Box<dyn Fn(&str, Range<u64>) -> Option<Piece> + Send + Sync>;
+
+/// A machine's append-only, checksummed files. Clones share them, and reads need no lock on the machine.
+///
+/// Appended bytes wait in memory until the next save. Until then the write-ahead log holds the commands that made them.
+#[derive(Clone)]
+pub struct Files(Arc<Shared>);
+
+struct Shared {
+    disk: Arc<Disk>,
+    donor: Donor,
+    table: RwLock<BTreeMap<String, OpenFile>>,
+    repaired_reads: AtomicU64,
+    failed_reads: AtomicU64,
+}
+
+struct OpenFile {
+    extent: Extent,
+    /// The stored bytes that are on disk. Whatever the disk holds beyond them is never read.
+    on_disk: u64,
+    /// The stored bytes that follow those.
+    unwritten: Vec<u8>,
+}
+
+/// The files at one moment, with what must be written to make that moment durable.
+pub(crate) struct Capture {
+    extents: BTreeMap<String, Extent>,
+    unwritten: Vec<(String, u64, Vec<u8>)>,
+}
+
+impl Files {
+    /// Appends, creating the file if need be, and returns the offset. It cannot fail, even on a full disk.
+    ///
+    /// A name is ASCII letters, digits and `._-`, and must not be used again once its file is removed.
+    pub fn append(&self, name: &str, bytes: &[u8]) -> u64 {
+        let mut table = self.0.table.write();
+        let file = match table.get_mut(name) {
+            Some(file) => file,
+            None => {
+                assert!(blocks::is_name(name), "{name:?} cannot name a file");
+                table.entry(name.into()).or_insert(OpenFile::saved(Extent::empty(name)))
+            }
+        };
+        let offset = file.extent.len;
+        file.extent.append(bytes, &mut file.unwritten);
+        offset
+    }
+
+    /// Reads checked bytes, and blocks meanwhile. A damaged block is first repaired from another replica.
+    ///
+    /// The error is `NotFound` for a removed file, `UnexpectedEof` for a range past the end, and `InvalidData` for
+    /// damage that no other replica can repair just now.
+    pub fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        if len == 0 {
+            return Ok(Vec::new());
+        }
+        let (start, piece) = self.piece(name, offset..offset.saturating_add(len as u64), true)?;
+        Ok(piece.data.slice((offset - start) as usize..).slice(..len).into())
+    }
+
+    /// Zero if there is no such file.
+    pub fn len(&self, name: &str) -> u64 {
+        self.0.table.read().get(name).map_or(0, |file| file.extent.len)
+    }
+
+    /// In order.
+    pub fn names(&self) -> Vec<String> {
+        self.0.table.read().keys().cloned().collect()
+    }
+
+    /// Removes a file at once for readers, and from the disk at the next save.
+    pub fn remove(&self, name: &str) {
+        self.0.table.write().remove(name);
+    }
+
+    pub(crate) fn new(disk: Arc<Disk>, donor: Donor) -> Self {
+        let (table, repaired_reads, failed_reads) = Default::default();
+        Self(Arc::new(Shared { disk, donor, table, repaired_reads, failed_reads }))
+    }
+
+    /// Shows the files as they were at a save.
+    pub(crate) fn reset(&self, save: &Manifest) {
+        *self.0.table.write() =
+            save.files.iter().map(|(name, &extent)| (name.clone(), OpenFile::saved(extent))).collect();
+    }
+
+    pub(crate) fn capture(&self) -> Capture {
+        let table = self.0.table.read();
+        let grown = table.iter().filter(|(_, file)| !file.unwritten.is_empty());
+        Capture {
+            extents: table.iter().map(|(name, file)| (name.clone(), file.extent)).collect(),
+            unwritten: grown.map(|(name, file)| (name.clone(), file.on_disk, file.unwritten.clone())).collect(),
+        }
+    }
+
+    /// Makes a capture durable, and returns its extents. No reset or other flush may come between the two.
+    pub(crate) fn flush(&self, capture: Capture) -> io::Result<BTreeMap<String, Extent>> {
+        for (name, offset, bytes) in capture.unwritten {
+            self.0.disk.write_at(&self.0.disk.files().join(&name), offset, &bytes)?;
+            if let Some(file) = self.0.table.write().get_mut(&name) {
+                file.unwritten = file.unwritten.split_off(bytes.len());
+                file.on_disk += bytes.len() as u64;
+            }
+        }
+        Ok(capture.extents)
+    }
+
+    /// The whole blocks that cover a range that is not empty, and their offset.
+    pub(crate) fn piece(&self, name: &str, range: Range<u64>, repair: bool) -> io::Result<(u64, Piece)> {
+        let (mut extent, mut blocks, mut piece) = self.check(name, range.clone())?;
+        if piece.is_none() && repair {
+            self.repair(name, extent, blocks);
+            (extent, blocks, piece) = self.check(name, range)?;
+            if piece.is_some() { &self.0.repaired_reads } else { &self.0.failed_reads }.fetch_add(1, Relaxed);
+        }
+        let damaged = || format!("bytes {blocks:?} of the {} in file {name} are damaged", extent.len);
+        Ok((blocks.start, piece.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, damaged()))?))
+    }
+
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        self.0.table.read().values().map(|file| blocks::stored_len(file.extent.len)).sum()
+    }
+
+    /// How many reads met damage that was repaired, and how many met damage that was not.
+    pub(crate) fn damaged_reads(&self) -> (u64, u64) {
+        (self.0.repaired_reads.load(Relaxed), self.0.failed_reads.load(Relaxed))
+    }
+
+    fn check(&self, name: &str, range: Range<u64>) -> io::Result<(Extent, Range<u64>, Option<Piece>)> {
+        let table = self.0.table.read();
+        let file = table.get(name).ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("no file {name}")))?;
+        let extent = file.extent;
+        if range.is_empty() || range.end > extent.len {
+            let why = format!("bytes {range:?} are not among the {} in file {name}", extent.len);
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, why));
+        }
+        let blocks = extent.blocks(range);
+        let place = extent.stored(&blocks);
+        let mut stored = vec![0; (place.end - place.start) as usize];
+        let (from_disk, from_memory) =
+            stored.split_at_mut((file.on_disk.clamp(place.start, place.end) - place.start) as usize);
+        from_memory
+            .copy_from_slice(&file.unwritten[place.start.saturating_sub(file.on_disk) as usize..][..from_memory.len()]);
+        drop(table);
+        let read = blocks::read_stored(&self.0.disk.files().join(name), place.start, from_disk);
+        Ok((extent, blocks, read.and_then(|()| extent.decode(&stored))))
+    }
+
+    /// Overwrites the damaged chunks among some blocks. A flush may write the same place, but only with the same bytes.
+    fn repair(&self, name: &str, extent: Extent, blocks: Range<u64>) {
+        for chunk in blocks::chunks(blocks) {
+            if !matches!(self.check(name, chunk.clone()), Ok((.., None))) {
+                continue;
+            }
+            tracing::warn!(name, ?chunk, "a file is damaged; asking the other replicas");
+            let Some(stored) = (self.0.donor)(name, chunk.clone()).and_then(|piece| extent.encode(&chunk, &piece))
+            else {
+                return;
+            };
+            if self.0.disk.write_at(&self.0.disk.files().join(name), extent.stored(&chunk).start, &stored).is_err() {
+                return;
+            }
+        }
+    }
+}
+
+impl OpenFile {
+    fn saved(extent: Extent) -> Self {
+        Self { extent, on_disk: blocks::stored_len(extent.len), unwritten: Vec::new() }
+    }
+}

@@ -1,0 +1,10 @@
+//! A replica's folder: `manifest` (the last save), `files/` (the machine's) and `wal/` (what came after the save).
+
+pub mod blocks;
+pub mod disk;
+pub mod files;
+pub mod manifest;
+mod record;
+mod segments;
+pub mod suffix;
+pub mod wal;

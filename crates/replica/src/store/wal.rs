@@ -1,0 +1,144 @@
+//! Raft's log store: read from memory, and written ahead to disk.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::{Arc, mpsc};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+use super::disk::Disk;
+use super::segments::{Done, Job, Segments};
+use super::suffix::{Record, Suffix};
+use crate::raft::{self, Entry, LogId, Types, Vote};
+
+/// One message to a follower carries this many bytes of entries, and one entry more.
+pub const BATCH_BYTES: u64 = 2 << 20;
+
+/// Clones share one log. Jobs are queued under the suffix's lock, so the disk sees changes in memory's order.
+#[derive(Clone)]
+pub struct Wal {
+    suffix: Arc<Mutex<Suffix>>,
+    jobs: mpsc::Sender<Job>,
+}
+
+impl Wal {
+    /// Opens the log that follows a save.
+    pub fn open(disk: Arc<Disk>, saved: Option<LogId>) -> io::Result<Self> {
+        let (segments, mut suffix) = Segments::read(disk)?;
+        suffix.purge(saved);
+        let wal = Self { suffix: Arc::new(suffix.into()), jobs: segments.spawn()? };
+        wal.start_segment(&wal.suffix());
+        Ok(wal)
+    }
+
+    /// What [`Wal::open`] would hold, without writing anything.
+    pub fn peek(disk: Arc<Disk>, saved: Option<LogId>) -> io::Result<Suffix> {
+        let (_, mut suffix) = Segments::read(disk)?;
+        suffix.purge(saved);
+        Ok(suffix)
+    }
+
+    pub fn suffix(&self) -> MutexGuard<'_, Suffix> {
+        self.suffix.lock()
+    }
+
+    /// Frees the disk of what a durable save covers.
+    pub fn saved(&self, saved: Option<LogId>) {
+        self.start_segment(&self.suffix());
+        let _ = self.jobs.send(Job::Discard(saved.next_index()));
+    }
+
+    /// Makes the log follow a snapshot, or nothing at all.
+    pub fn rebase(&self, base: Option<LogId>) {
+        let mut suffix = self.suffix();
+        let last = suffix.last();
+        suffix.purge(base);
+        if suffix.last() != last {
+            self.start_segment(&suffix);
+        }
+    }
+
+    /// Returns once these records, and all before them, are durable.
+    pub async fn write(&self, records: Vec<Record>) -> io::Result<()> {
+        let (done, durable) = oneshot::channel();
+        self.submit(records, Box::new(|result| drop(done.send(result))))?;
+        durable.await.map_err(|_| stopped())?
+    }
+
+    fn submit(&self, records: Vec<Record>, done: Done) -> io::Result<()> {
+        let mut suffix = self.suffix();
+        records.iter().for_each(|record| suffix.apply(record.clone()));
+        self.jobs.send(Job::Write(records, done)).map_err(|_| stopped())
+    }
+
+    fn start_segment(&self, suffix: &Suffix) {
+        // If the writer has stopped, the next write says so.
+        let start = Record::Start { vote: suffix.vote, last: suffix.last() };
+        let _ = self.jobs.send(Job::Write(vec![start], Box::new(drop)));
+    }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the write-ahead log has stopped")
+}
+
+impl RaftLogReader<Types> for Wal {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        Ok(self.suffix().range(range).cloned().collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let had_room = bytes < BATCH_BYTES;
+            bytes += raft::weight(entry);
+            had_room
+        };
+        Ok(self.suffix().range(start..end).take_while(fits).cloned().collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.suffix().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Wal {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let suffix = self.suffix();
+        Ok(LogState { last_purged_log_id: suffix.base(), last_log_id: suffix.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write(vec![Record::Vote(*vote)]).await
+    }
+
+    async fn append<I: IntoIterator<Item = Entry> + Send>(
+        &mut self,
+        entries: I,
+        flushed: IOFlushed<Types>,
+    ) -> io::Result<()> {
+        self.submit(entries.into_iter().map(Record::Entry).collect(), Box::new(|result| flushed.io_completed(result)))
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(vec![Record::Truncate(last)]).await
+    }
+
+    async fn purge(&mut self, base: LogId) -> io::Result<()> {
+        self.rebase(Some(base));
+        Ok(())
+    }
+}

@@ -1,0 +1,166 @@
+//! What a replica does unasked: recover, catch up, save, purge, scrub, and give up a lead that it cannot carry.
+
+use std::time::{Duration, Instant};
+
+use alibi_base::Peer;
+use openraft::async_runtime::watch::WatchReceiver;
+use tokio::time::{sleep, timeout};
+
+use crate::blocking;
+use crate::group::Leadership;
+use crate::member::Member;
+use crate::raft::{self, Raft};
+use crate::recovery::Ask;
+use crate::store::blocks;
+
+const TICK: Duration = Duration::from_millis(100);
+/// After this long with no leader, a replica asks around: the group may have changed without it.
+const LONELY: Duration = Duration::from_secs(2);
+/// The scrubber reads a chunk of about 1 MiB this often.
+const SCRUB_STEP: Duration = Duration::from_millis(50);
+
+impl Member {
+    /// Runs until it is dropped.
+    pub async fn run(&self) {
+        tokio::join!(self.take_part(), self.publish_metrics());
+    }
+
+    async fn take_part(&self) {
+        let raft = match self.recover().await {
+            Ok(raft) => raft,
+            Err(error) => return tracing::error!(%error, "the replica cannot start"),
+        };
+        tokio::join!(
+            self.publish_leadership(raft),
+            self.tick(raft),
+            self.catch_up(),
+            self.ask_when_lonely(raft),
+            self.hand_over_when_full(raft),
+            self.scrub(),
+        );
+    }
+
+    async fn publish_leadership(&self, raft: &Raft) {
+        let mut metrics = raft.server_metrics();
+        loop {
+            let now = metrics.borrow_watched().clone();
+            self.roll.learn(&now.committed_membership_config, &now.membership_config);
+            let current = Leadership {
+                term: now.vote.leader_id.term,
+                leader: now.current_leader.and_then(|key| self.roll.member(&key)),
+                members_index: now.committed_membership_config.log_id().map(|id| id.index),
+                members: raft::voters(&now.committed_membership_config).collect(),
+            };
+            if *self.leadership.borrow() != current {
+                let leader = current.leader.map(|leader| leader.address);
+                tracing::info!(term = current.term, ?leader, voters = current.members.len(), "the group changed");
+                self.leadership.send_replace(current);
+            }
+            if metrics.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn tick(&self, raft: &Raft) {
+        let (mut last_save, mut purged_after) = (Instant::now(), None);
+        loop {
+            self.disk.measure();
+            if !raft.runtime_config().is_elect_enabled() && self.may_stand() {
+                raft.runtime_config().elect(true);
+            }
+            let (saved, unsaved) = (self.state.saved(), self.state.unsaved_bytes());
+            let is_due = unsaved >= self.tuning.save_after_bytes
+                || unsaved > 0 && last_save.elapsed() >= self.tuning.save_after
+                // After a power loss, a group that had not saved a removal would wait for the removed peer.
+                || self.state.members().log_id() != saved.members.log_id();
+            if is_due {
+                last_save = Instant::now();
+                let _ = raft.trigger().snapshot().await;
+            }
+            // Raft purges only what it knows a snapshot to cover.
+            let snapshot = raft.metrics().borrow_watched().snapshot;
+            if std::mem::replace(&mut purged_after, snapshot) != snapshot
+                && let Some(index) = self.purgeable(raft)
+            {
+                let _ = raft.trigger().purge_log(index).await;
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    /// The newest entry that no follower needs, or that is too old to keep for one.
+    fn purgeable(&self, raft: &Raft) -> Option<u64> {
+        let followers = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let held_by_all = followers.values().map(|matched| matched.map(|id| id.index)).min().unwrap_or(Some(u64::MAX));
+        let suffix = self.wal.suffix();
+        let unneeded = suffix.index_before_last(self.tuning.keep_least_bytes).min(held_by_all);
+        unneeded.max(suffix.index_before_last(self.tuning.keep_most_bytes))
+    }
+
+    async fn catch_up(&self) {
+        let mut leadership = self.leadership.subscribe();
+        while self.barrier().await.is_err() {
+            let _ = timeout(TICK, leadership.changed()).await;
+        }
+    }
+
+    async fn ask_when_lonely(&self, raft: &Raft) {
+        loop {
+            sleep(LONELY / 2).await;
+            let is_lonely = !raft.is_leader() && self.heard.lock().elapsed() > LONELY;
+            if is_lonely && let Ok(highest) = timeout(LONELY, self.roll.survey(&self.node)).await {
+                self.lower_floor(&highest);
+            }
+        }
+    }
+
+    async fn hand_over_when_full(&self, raft: &Raft) {
+        loop {
+            sleep(2 * TICK).await;
+            if raft.is_leader()
+                && !self.disk.takes_commands()
+                && let Some(heir) = self.heir().await
+            {
+                tracing::warn!(to = %heir.address, "handing over the lead, since this disk is full or failing");
+                let _ = raft.trigger().transfer_leader(heir.key).await;
+                sleep(LONELY).await;
+            }
+        }
+    }
+
+    /// The voter with the longest log among those whose disks take commands, if they are a majority.
+    async fn heir(&self) -> Option<Peer> {
+        let voters = self.leadership.borrow().members.clone();
+        let ask = async |peer: &Peer| {
+            let report = self.node.call(*peer, &Ask, LONELY / 4).await.ok()?;
+            report.takes_commands.then_some((report.last, *peer))
+        };
+        let others = voters.iter().filter(|peer| peer.key != self.node.peer().key);
+        let sound: Vec<_> = futures_util::future::join_all(others.map(ask)).await.into_iter().flatten().collect();
+        sound.iter().max().map(|&(_, peer)| peer).filter(|_| 2 * sound.len() > voters.len())
+    }
+
+    /// Reads everything saved, slowly. A read repairs what it finds damaged.
+    async fn scrub(&self) {
+        loop {
+            sleep(self.tuning.scrub_pause).await;
+            let (saved, state) = (self.state.saved(), self.state.clone());
+            if saved.applied.is_some() && matches!(blocking(move || state.scrub_manifest()).await, Ok(true)) {
+                tracing::warn!("the manifest was damaged, and has been written again");
+            }
+            for (name, extent) in &saved.files {
+                for chunk in blocks::chunks(0..extent.len) {
+                    let pause = SCRUB_STEP.mul_f64((chunk.end - chunk.start) as f64 / blocks::CHUNK as f64);
+                    let (files, name) = (self.files.clone(), name.clone());
+                    match blocking(move || files.piece(&name, chunk, true)).await {
+                        Err(error) if error.kind() == std::io::ErrorKind::NotFound => break,
+                        Err(error) => tracing::error!(%error, "the scrubber cannot repair a file"),
+                        Ok(_) => {}
+                    }
+                    sleep(pause).await;
+                }
+            }
+        }
+    }
+}
