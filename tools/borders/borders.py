@@ -1,10 +1,12 @@
+# mypy: disable-error-code="import-untyped, import-not-found"
 """Writes a border set: borders.py COUNTRY_CODER_JSON OUT. docs/borders.md describes the format."""
 
 import struct
 import sys
 from pathlib import Path
 
-import shapely  # type: ignore[import-untyped]
+import shapely
+
 from outlines import Shape, outlines
 
 FORMAT_VERSION = 1

@@ -1,3 +1,4 @@
+# mypy: disable-error-code="import-untyped, import-not-found"
 """Each country's land, as one shape whose edges are straight in longitude and latitude."""
 
 import csv
@@ -9,8 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import pycountry
-import shapefile  # type: ignore[import-untyped]
-import shapely  # type: ignore[import-untyped]
+import shapefile
+import shapely
 
 Shape = Any
 CODES = frozenset({country.alpha_2 for country in pycountry.countries} | {"XK"})

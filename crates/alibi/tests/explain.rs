@@ -12,7 +12,7 @@ fn json_has_the_codes_and_the_limit_and_takes_negative_coordinates() {
     let (code, text) = explain("--from -33.9,18.4 --via -23.5,-46.6 --to -34.6,-58.4 --never {uk},{us} --json");
     let answer: serde_json::Value = serde_json::from_str(&text).unwrap();
     assert_eq!((code, &answer["never"]), (Some(0), &serde_json::json!(["GB", "US"])));
-    // The route is 8,030 km long, and passes close to Tristan da Cunha.
+    // The route is about 8,000 km long, and passes near Tristan da Cunha, so it leaves almost no room.
     assert!((75_000..77_000).contains(&answer["max_rtt_us"].as_u64().unwrap()), "{text}");
 }
 
