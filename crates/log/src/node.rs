@@ -8,7 +8,7 @@ use alibi_directory::Follower;
 use alibi_receipts::Day;
 use alibi_records::Network;
 use alibi_records::roster::Role;
-use alibi_replica::{Options, Replica};
+use alibi_replica::{Options, Replica, Unavailable};
 use alibi_rpc::Node;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,7 @@ use crate::store::Limits;
 /// How long `--create` waits to find itself in the roster.
 const CREATE_TIME: Duration = Duration::from_secs(30);
 const ROSTER_POLL: Duration = Duration::from_millis(20);
+const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 /// Checking signatures and reading files have threads of their own, so these only move bytes.
 const ASYNC_THREADS: usize = 4;
 
@@ -56,6 +57,7 @@ pub(crate) fn today() -> Day {
 /// A running replica, for a program that has a runtime of its own.
 pub struct Server {
     node: Node,
+    metrics: tokio::task::JoinHandle<()>,
 }
 
 /// What the roster says of this replica.
@@ -71,8 +73,7 @@ impl Enrolment {
     async fn wait(home: &Home) -> anyhow::Result<Self> {
         let Config {} = home.config()?;
         let (network, identity) = (Network::of(home)?, home.identity()?);
-        let toward = network.directory.first().ok_or(BadInput::new("network.toml lists no directory"))?.address;
-        let directory = Follower::start(&Node::caller(&identity, toward)?, &network);
+        let directory = Follower::start(&crate::shards::caller(&network, &identity)?, &network);
         tracing::info!(key = %identity.public(), "waiting for the directory to list this key as a log replica");
         loop {
             let role = directory.view().roster.role(&identity.public()).cloned();
@@ -103,15 +104,18 @@ impl Server {
         let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
         let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
         let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone());
-        serve(&node, Arc::new(Reading::new(shard, network, signing_key, directory, replica)), intake);
+        let log = Arc::new(Reading::new(shard, network, signing_key, directory, replica));
+        let metrics = tokio::spawn(publish_metrics(log.clone(), intake.clone()));
+        serve(&node, log, intake);
         tracing::info!(shard, address = %own.address, "serving");
-        Ok(Self { node })
+        Ok(Self { node, metrics })
     }
 }
 
 impl Drop for Server {
     fn drop(&mut self) {
         self.node.close();
+        self.metrics.abort();
     }
 }
 
@@ -137,14 +141,23 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(reader, move |caller, call: Read| it.clone().read(caller, call));
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| retain(it.clone(), caller, order));
-    node.serve(operator, move |_, _: GetStatus| {
-        std::future::ready(log.replica.local(|state| Status {
-            shard: log.shard,
-            totals: state.totals().clone(),
-            stored_bytes: state.stored_bytes(),
-            not_saved: intake.not_saved(),
-        }))
-    });
+    node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
+}
+
+fn status(log: &Reading, intake: &Intake) -> Result<Status, Unavailable> {
+    log.replica.local(|state| Status {
+        shard: log.shard,
+        totals: state.totals().clone(),
+        stored_bytes: state.stored_bytes(),
+        not_saved: intake.not_saved(),
+    })
+}
+
+async fn publish_metrics(log: Arc<Reading>, intake: Intake) {
+    loop {
+        tokio::time::sleep(METRICS_INTERVAL).await;
+        status(&log, &intake).iter().for_each(Status::publish);
+    }
 }
 
 async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use alibi_proof::{Reason, Verdict};
 use alibi_receipts::{NotSaved, Record};
+use metrics::{counter, gauge};
 use serde::{Deserialize, Serialize};
 
 /// All that a shard has ever saved, pruned or not. Every replica has the same.
@@ -43,4 +44,21 @@ pub struct Status {
     pub stored_bytes: u64,
     /// The runs that this replica has turned away since it started.
     pub not_saved: BTreeMap<NotSaved, u64>,
+}
+
+impl Status {
+    pub(crate) fn publish(&self) {
+        let Totals { runs, proved, unproved, closed_sessions, retries } = &self.totals;
+        counter!("alibi_receipts_total", "verdict" => "proved", "reason" => "").absolute(*proved);
+        for (reason, count) in unproved {
+            counter!("alibi_receipts_total", "verdict" => "unproved", "reason" => reason.name()).absolute(*count);
+        }
+        counter!("alibi_log_runs_total").absolute(*runs);
+        counter!("alibi_log_retries_total").absolute(*retries);
+        counter!("alibi_log_closed_sessions_total").absolute(*closed_sessions);
+        for (why, count) in &self.not_saved {
+            counter!("alibi_log_not_saved_total", "cause" => format!("{why:?}")).absolute(*count);
+        }
+        gauge!("alibi_log_stored_bytes").set(self.stored_bytes as f64);
+    }
 }

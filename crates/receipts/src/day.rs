@@ -6,13 +6,13 @@ use std::time::SystemTime;
 use alibi_base::BadInput;
 use jiff::SignedDuration;
 use jiff::civil::{Date, date};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const EPOCH: Date = date(1970, 1, 1);
 const SECONDS: i64 = 86_400;
 
 /// A UTC day, counted from 1970. It labels a receipt for search and retention; no verdict depends on it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Day(pub u16);
 
 impl Day {
@@ -35,5 +35,22 @@ impl std::str::FromStr for Day {
         let date = Date::strptime("%Y-%m-%d", text).ok();
         let days = date.and_then(|date| u16::try_from(date.duration_since(EPOCH).as_secs() / SECONDS).ok());
         days.map(Self).ok_or_else(|| BadInput(format!("{text:?} is not a date from 1970 to 2148, such as 2027-01-31")))
+    }
+}
+
+/// A date in JSON and TOML, and a number on the wire.
+impl Serialize for Day {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Day {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+        } else {
+            u16::deserialize(from).map(Self)
+        }
     }
 }

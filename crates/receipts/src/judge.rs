@@ -8,7 +8,7 @@ use alibi_proof::{Borders, Disc, Reason, Terms, Verdict};
 use alibi_records::snapshot::{Entry, Kind};
 use quick_cache::sync::Cache;
 
-use crate::{Anchor, Claim, Context, NotSaved, SessionId};
+use crate::{Anchor, Claim, Context, Flaw, NotSaved, SessionId};
 
 /// About 60 MB of contexts, and several times the circuits that one shard has open at full load.
 const CACHED: usize = 100_000;
@@ -89,6 +89,17 @@ impl Circuit {
             (_, Err(reason)) => Verdict::Unproved(*reason),
             (Ok(timings), Ok(terms)) => terms.judge(timings, claim.lease_age_ms),
         }
+    }
+
+    /// Judges a claim again, and compares with the log's verdict.
+    pub fn recheck<'a>(
+        &self,
+        claim: &Claim,
+        logged: Verdict,
+        listed: impl Fn(&PublicKey) -> Option<&'a Entry>,
+    ) -> Result<(), Flaw> {
+        let rechecked = self.judge(claim, listed);
+        (rechecked == logged).then_some(()).ok_or(Flaw::Verdict { logged, rechecked })
     }
 
     /// Every waypoint but the client must have been surveyed where the context says. The circuit key shows that

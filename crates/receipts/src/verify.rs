@@ -72,6 +72,14 @@ impl Verifier {
         results.into_iter().map(|result| result.and_then(&mut if_signed)).collect()
     }
 
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    pub fn head(&self, signed: &SignedHead) -> Result<VerifiedHead, SnapshotError> {
+        self.heads.get_or_insert_with(signed, || signed.verify(&self.network.snapshot_keys))
+    }
+
     pub fn circuit(&self, context: &Context) -> Result<Arc<Circuit>, Flaw> {
         self.circuits.add(context).map_err(|why| match why {
             NotSaved::UnknownBorders => Flaw::UnknownBorders(context.borders),
@@ -117,14 +125,13 @@ impl Verifier {
     }
 
     fn check_verdict(&self, circuit: &Circuit, claim: &Claim, logged: Verdict, listing: &Listing) -> Result<(), Flaw> {
-        let head = self.heads.get_or_insert_with(&listing.head, || listing.head.verify(&self.network.snapshot_keys))?;
+        let head = self.head(&listing.head)?;
         let entries = listing.anchors.iter().map(|anchor| head.check(anchor)).collect::<Result<Vec<_>, _>>()?;
         let needed = Listing::needed(circuit.context(), claim, logged);
         if head.number != claim.snapshot || !entries.iter().map(|entry| &entry.key).eq(needed) {
             return Err(SnapshotError::NotListed(claim.snapshot).into());
         }
-        let rechecked = circuit.judge(claim, |key| entries.iter().copied().find(|entry| entry.key == *key));
-        (rechecked == logged).then_some(()).ok_or(Flaw::Verdict { logged, rechecked })
+        circuit.recheck(claim, logged, |key| entries.iter().copied().find(|entry| entry.key == *key))
     }
 }
 

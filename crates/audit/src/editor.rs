@@ -1,0 +1,166 @@
+//! Reading the log as an editor does.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use alibi_base::Identity;
+use alibi_log::calls::Latest;
+use alibi_log::{Filter, Shards};
+use alibi_proof::{Policy, Verdict};
+use alibi_receipts::{Body, Circuit, Claim, Line, Verifier};
+use alibi_records::Network;
+use anyhow::Context;
+use serde::Serialize;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use crate::pages::{Pages, Pinned};
+use crate::{Batch, Entry, Fault, Report, Tally, memory};
+
+/// How many pages are fetched and checked ahead of the one in hand.
+const PAGES_AHEAD: usize = 2;
+const SESSIONS_A_READ: usize = 50_000;
+
+/// An enrolled editor's line to the log, or a client's to its own receipts.
+pub struct Editor {
+    shards: Shards,
+    verifier: Arc<Verifier>,
+}
+
+/// A receipt or a closing count that a read has not met before.
+pub struct Item<'a> {
+    batch: &'a Batch,
+    position: usize,
+    /// `None` for a closing count.
+    pub receipt: Option<(&'a Claim, Verdict)>,
+}
+
+impl Item<'_> {
+    pub fn entry(&self) -> &Entry {
+        &self.batch.entries()[self.position]
+    }
+
+    /// The whole export, with its evidence. It costs several times what the recheck did.
+    pub fn line(&self) -> Line {
+        self.batch.line(self.position, self.receipt)
+    }
+}
+
+pub fn write_line(out: &mut impl Write, line: &impl Serialize) -> io::Result<()> {
+    let mut bytes = serde_json::to_vec(line)?;
+    bytes.push(b'\n');
+    out.write_all(&bytes)
+}
+
+impl Editor {
+    /// Needs a tokio runtime.
+    pub async fn connect(network: Network, identity: Identity) -> anyhow::Result<Self> {
+        Ok(Self { shards: Shards::find(&network, &identity).await?, verifier: Arc::new(Verifier::new(network)) })
+    }
+
+    /// Shows every receipt that the filter takes, rechecked, each id once.
+    pub async fn scan(&self, filter: &Filter, mut show: impl FnMut(&Circuit, &Claim, Verdict)) -> anyhow::Result<()> {
+        let mut show = |item: Item| {
+            item.receipt.into_iter().for_each(|(claim, verdict)| show(&item.entry().circuit, claim, verdict));
+            Ok(())
+        };
+        self.read(&self.pin().await?, filter, &mut Tally::new(None), &mut show).await
+    }
+
+    /// Writes those receipts as JSON lines, and returns their number.
+    pub async fn export(&self, filter: &Filter, out: &mut impl Write) -> anyhow::Result<u64> {
+        let mut count = 0;
+        let mut write = |item: Item| {
+            count += u64::from(item.receipt.is_some());
+            item.receipt.map_or(Ok(()), |_| write_line(out, &item.line()))
+        };
+        self.read(&self.pin().await?, filter, &mut Tally::new(None), &mut write).await?;
+        Ok(count)
+    }
+
+    /// Audits every session that the filter takes any of, and shows each receipt and closing count on the way.
+    ///
+    /// `memory` is the file in which this editor keeps the checkpoints that she has seen.
+    pub async fn audit(
+        &self,
+        filter: &Filter,
+        policy: Option<Policy>,
+        memory: &Path,
+        mut show: impl FnMut(Item) -> io::Result<()>,
+    ) -> anyhow::Result<Report> {
+        let (pinned, mut tally) = (self.pin().await?, Tally::new(policy));
+        for why in memory::check_and_update(memory, &self.shards, self.verifier.network(), &pinned).await? {
+            tally.fault(Fault::Rewritten, || why);
+        }
+        self.read(&pinned, filter, &mut tally, &mut show).await?;
+        // A session may begin before the first day, or end after the last.
+        if filter.from.is_some() || filter.to.is_some() {
+            for sessions in tally.incomplete().chunks(SESSIONS_A_READ) {
+                let rest = Filter { sessions: Some(sessions.iter().copied().collect()), ..Filter::default() };
+                self.read(&pinned, &rest, &mut tally, &mut show).await?;
+            }
+        }
+        Ok(tally.report())
+    }
+
+    async fn pin(&self) -> anyhow::Result<Vec<Pinned>> {
+        let mut pinned = Vec::new();
+        for shard in self.shards.numbers() {
+            let checkpoint = self.shards.read(shard, &Latest).await?;
+            let tree = checkpoint.verify(self.verifier.network(), shard);
+            let tree = tree.with_context(|| format!("log shard {shard} (is network.toml up to date?)"))?;
+            pinned.push(Pinned { shard, checkpoint, tree });
+        }
+        Ok(pinned)
+    }
+
+    async fn read(
+        &self,
+        pinned: &[Pinned],
+        filter: &Filter,
+        tally: &mut Tally,
+        show: &mut impl FnMut(Item) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let filter = Arc::new(filter.clone());
+        for pinned in pinned {
+            let mut pages = Pages::new(self.shards.clone(), self.verifier.clone(), pinned.clone(), filter.clone());
+            let (ahead, mut checked) = mpsc::channel(PAGES_AHEAD);
+            let fetching = tokio::spawn(async move {
+                while let Ok(room) = ahead.reserve().await
+                    && let Some(page) = pages.next().await?
+                {
+                    room.send(spawn_blocking(|| page.check()));
+                }
+                anyhow::Ok(())
+            });
+            while let Some(batch) = checked.recv().await {
+                let batch =
+                    batch.await?.with_context(|| format!("log shard {} is not to be believed", pinned.shard))?;
+                // When only named sessions are sought, what pruning took from them shows as a gap.
+                if let Some(record) = batch.pruned().filter(|_| filter.sessions.is_none()) {
+                    tally.fault(Fault::Pruned, || record.pruned.to_string());
+                }
+                count(&batch, tally, show)?;
+            }
+            fetching.await??;
+        }
+        Ok(())
+    }
+}
+
+fn count(batch: &Batch, tally: &mut Tally, show: &mut impl FnMut(Item) -> io::Result<()>) -> io::Result<()> {
+    for (position, Entry { circuit, record, .. }) in batch.entries().iter().enumerate() {
+        for (claim, verdict) in record.receipts() {
+            if tally.receipt(circuit, record.day, claim, verdict) {
+                show(Item { batch, position, receipt: Some((claim, verdict)) })?;
+            }
+        }
+        if let Body::Close { count } = record.run.body
+            && tally.closing(circuit, count)
+        {
+            show(Item { batch, position, receipt: None })?;
+        }
+    }
+    Ok(())
+}
