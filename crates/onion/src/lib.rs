@@ -1,25 +1,37 @@
 //! Cells and circuits: onion encryption over UDP in which every payload cell is timed.
 //!
-//! A *circuit* runs from a [`ClientCircuit`] through three relays to an [`Endpoint`]. It carries timed round
+//! A *circuit* runs from a [`ClientCircuit`] through three [`Relay`]s to an [`Endpoint`]. It carries timed round
 //! trips, probes, and unreliable control messages. `docs/wire.md` has the formats and the timing argument.
 //!
 //! Nothing here does I/O or reads a clock, and nothing here judges a timing. Callers owe it one rule:
 //! **the `now` given with a packet is read after that packet was received, and packets that a call hands out
 //! are sent after its `now` was read.** Any further delay then only lengthens a measured time.
-#![allow(unused)]
 
+mod channel;
 pub mod client;
+mod control;
+mod create;
 pub mod endpoint;
+mod frame;
 mod keys;
+mod layer;
+mod leg;
+mod link;
+mod message;
+mod noise;
+mod pace;
 mod packet;
+pub mod relay;
 pub mod survey;
+mod timing;
 
 use std::time::Duration;
 
 pub use client::ClientCircuit;
 pub use endpoint::Endpoint;
 pub use keys::{Binding, NodeKeys};
-pub use packet::{CELL_BYTES, Incoming, LinkId, Outgoing, Purpose};
+pub use packet::{CELL_BYTES, Direction, Incoming, LinkId, Outgoing, Purpose};
+pub use relay::Relay;
 
 /// The relays in a circuit.
 pub const RELAYS: usize = 3;

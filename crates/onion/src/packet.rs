@@ -38,6 +38,30 @@ pub struct Outgoing<'a> {
     pub purpose: Purpose,
 }
 
+impl<'a> Outgoing<'a> {
+    pub(crate) fn untagged(to: SocketAddr, bytes: &'a [u8], purpose: Purpose) -> Self {
+        Self { to, bytes, tag: 0, purpose }
+    }
+}
+
+/// Which way a cell travels.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    /// Toward the endpoint.
+    Forward,
+    /// Toward the client.
+    Backward,
+}
+
+impl Direction {
+    pub fn reversed(self) -> Self {
+        match self {
+            Self::Forward => Self::Backward,
+            Self::Backward => Self::Forward,
+        }
+    }
+}
+
 /// What its sender knows a datagram to be.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -77,4 +101,14 @@ pub(crate) fn parse_header(datagram: &[u8]) -> Option<(Kind, LinkId)> {
 pub(crate) fn write_header(datagram: &mut [u8], kind: Kind, id: LinkId) {
     datagram[0] = kind as u8;
     datagram[1..HEADER_BYTES].copy_from_slice(&id.0.to_be_bytes());
+}
+
+/// Encodes one of our own values at the start of a field that is long enough for any of them.
+pub(crate) fn put(field: &mut [u8], value: &impl serde::Serialize) {
+    postcard::to_slice(value, field).expect("the field has room for every value of its type");
+}
+
+/// Decodes the value at the start of a field, ignoring the padding after it.
+pub(crate) fn get<'a, T: serde::Deserialize<'a>>(field: &'a [u8]) -> Option<T> {
+    postcard::from_bytes(field).ok()
 }

@@ -6,6 +6,7 @@
 use alibi_base::{PublicKey, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeKeys;
 use crate::packet::{HEADER_BYTES, Kind, LinkId, parse_header, write_header};
 
 /// The length of a challenge, and of an answer.
@@ -66,4 +67,10 @@ fn decode<T: serde::de::DeserializeOwned>(expected: Kind, datagram: &[u8]) -> Op
     let (_, LinkId(nonce)) = parse_header(datagram).filter(|(kind, _)| *kind == expected)?;
     let body = datagram.get(HEADER_BYTES..).filter(|_| datagram.len() == SURVEY_BYTES)?;
     codec::decode_prefix(body).ok().map(|(body, _)| (nonce, body))
+}
+
+/// The answer to a datagram, if it is a challenge to this node.
+pub(crate) fn answer(keys: &NodeKeys, datagram: &[u8], load: impl FnOnce() -> Load) -> Option<[u8; SURVEY_BYTES]> {
+    let Challenge { nonce, .. } = Challenge::decode(datagram).filter(|challenge| challenge.node == keys.identity)?;
+    Some(Answer { nonce, circuit_key: keys.circuit_key(), load: load() }.encode())
 }

@@ -1,82 +1,314 @@
 //! The client's end of one circuit.
-mod event;
-mod route;
 
-use crate::{Binding, LinkId, Outgoing, SendError};
-use alibi_base::Stamp;
-pub use event::{Cause, Ending, Event, Flaw, Timed, Trip};
-pub use route::{Hop, Route};
+mod build;
+mod event;
+mod flight;
+mod route;
+mod transmit;
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Drive it so: after any call, drain `next_event`; then `transmit`; drain again; sleep until `deadline`, and `tick`.
-/// Only `transmit` hands out packets.
-pub struct ClientCircuit;
+use alibi_base::Stamp;
+use rand::prelude::*;
+
+use self::build::Builder;
+pub use self::event::{Cause, Ending, Event, Flaw, Timed, Trip};
+use self::flight::{Cargo, Flight, Shared};
+pub use self::route::{Hop, Route};
+use self::transmit::Onion;
+use crate::frame::{Frame, frames};
+use crate::layer::{CELL, Note};
+use crate::leg::{Heard, Leg};
+use crate::pace::Pacer;
+use crate::packet::{Cell, Kind, parse_header};
+use crate::{Binding, IDLE_TIMEOUT, LinkId, MAX_MESSAGE_BYTES, RELAYS, SendError, WINDOW, control, create};
+
+/// How long a new circuit's first cell waits for something to carry. The endpoint sends nothing before it.
+const CONFIRM_DELAY: Duration = Duration::from_millis(20);
+/// The client gives up an idle circuit this much sooner than the other hops do.
+const IDLE_MARGIN: Duration = Duration::from_secs(30);
+/// A probe's time-out, as a multiple of the time after which a cell is late.
+const PROBE_GRACES: u32 = 5;
+/// Requests tell the endpoint the gap in 16 bits of microseconds.
+const LONGEST_GAP: Duration = Duration::from_micros(u16::MAX as u64);
+
+/// One circuit, from its create to its end.
+///
+/// Drive it so: after any call, drain [`next_event`](Self::next_event); then [`transmit`](Self::transmit); drain
+/// again; sleep until [`deadline`](Self::deadline), and [`tick`](Self::tick). Only `transmit` hands out packets,
+/// so a client can always act on an event before the next cell leaves.
+pub struct ClientCircuit {
+    state: State,
+    onion: Onion,
+    rng: StdRng,
+    shared: Shared,
+    /// In order of their numbers.
+    flights: VecDeque<Flight>,
+    next_trip: Trip,
+    leg: Leg,
+    pacer: Pacer,
+    pings: [Ping; RELAYS],
+    outbound: control::Outbound,
+    inbound: control::Inbound,
+    /// When a cell must leave even if it is empty.
+    confirm_by: Option<Stamp>,
+    last_sent: Stamp,
+}
+
+enum State {
+    Building(Box<Builder>),
+    Open,
+    /// The destroy cell has yet to leave.
+    Closing,
+    Closed,
+}
+
+#[derive(Default)]
+struct Ping {
+    wanted: bool,
+    /// The latest one's value, and when it left.
+    sent: Option<(u32, Stamp)>,
+}
 
 impl ClientCircuit {
-    /// Fails only if the hello is too long, or an identity key is no key (`NotOpen`).
+    /// Fails only if the hello is too long, or a hop's key is no key (`NotOpen`).
     pub fn new(
         now: Stamp,
-        rng: &mut impl rand::CryptoRng,
+        rng: &mut impl CryptoRng,
         route: &Route,
         hello: impl FnOnce(&Binding) -> Vec<u8>,
     ) -> Result<Self, SendError> {
-        todo!()
+        let mut rng = StdRng::from_rng(rng);
+        let (builder, entry) = Builder::new(now, &mut rng, route, hello)?;
+        let shared = Shared {
+            events: VecDeque::new(),
+            time_legs: route.time_legs,
+            payload_stopped: !route.carries_payload(),
+            usual_rtt: route.expected_rtt,
+            usual_hold: Duration::ZERO,
+        };
+        Ok(Self {
+            state: State::Building(Box::new(builder)),
+            onion: Onion { entry, layers: Vec::with_capacity(RELAYS + 1) },
+            rng,
+            shared,
+            flights: VecDeque::new(),
+            next_trip: 0,
+            leg: Leg::default(),
+            pacer: Pacer::for_cells(),
+            pings: Default::default(),
+            outbound: control::Outbound::new(),
+            inbound: control::Inbound::default(),
+            confirm_by: None,
+            last_sent: now,
+        })
     }
-    /// What `LinkId::of` gives for this circuit's datagrams.
+
+    /// What [`LinkId::of`] gives for this circuit's datagrams.
     pub fn id(&self) -> LinkId {
-        todo!()
+        self.onion.entry.id
     }
+
     pub fn is_open(&self) -> bool {
-        todo!()
+        matches!(self.state, State::Open)
     }
-    /// Starts a round trip. After `timeout` it finishes as `TimedOut`.
-    pub fn send(&mut self, now: Stamp, request: Vec<u8>, tag: u64, timeout: Duration) -> Result<Trip, SendError> {
-        todo!()
+
+    fn is_over(&self) -> bool {
+        matches!(self.state, State::Closing | State::Closed)
     }
-    pub fn probe(&mut self, now: Stamp) -> Result<Trip, SendError> {
-        todo!()
-    }
-    /// Pings relay 0, 1 or 2.
-    pub fn ping(&mut self, hop: usize) {
-        todo!()
-    }
-    /// May be called before `Ready`.
-    pub fn send_control(&mut self, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
-        todo!()
-    }
-    /// For good. Control and probes still flow, and replies to whole requests may still come.
-    pub fn stop_payload(&mut self) {
-        todo!()
-    }
-    /// The least time between payload cells, both ways, after a small burst.
-    pub fn set_pace(&mut self, gap: Duration) {
-        todo!()
-    }
+
     /// Unfinished round trips and probes.
     pub fn in_flight(&self) -> usize {
-        todo!()
+        self.flights.len()
     }
+
     /// A smoothed RTT, for timers.
     pub fn rtt(&self) -> Duration {
-        todo!()
+        self.shared.usual_rtt
     }
+
+    /// Starts a round trip. After `timeout` it finishes as `TimedOut`.
+    pub fn send(&mut self, now: Stamp, request: Vec<u8>, tag: u64, timeout: Duration) -> Result<Trip, SendError> {
+        SendError::check_length(&request, MAX_MESSAGE_BYTES)?;
+        if self.shared.payload_stopped {
+            return Err(SendError::NoPayload);
+        }
+        self.launch(Cargo::Payload { request, tag }, now + timeout)
+    }
+
+    /// Starts a round trip of padding, which is timed like payload and never resent.
+    pub fn probe(&mut self, now: Stamp) -> Result<Trip, SendError> {
+        self.launch(Cargo::Probe, now + self.shared.grace() * PROBE_GRACES)
+    }
+
+    fn launch(&mut self, cargo: Cargo, expires: Stamp) -> Result<Trip, SendError> {
+        let trip = self.next_trip;
+        if !self.is_open() {
+            return Err(SendError::NotOpen);
+        }
+        self.next_trip = trip.checked_add(1).filter(|_| trip - self.floor() < WINDOW).ok_or(SendError::Full)?;
+        self.flights.push_back(Flight::new(trip, cargo, expires));
+        Ok(trip)
+    }
+
+    /// The oldest unfinished round trip.
+    fn floor(&self) -> Trip {
+        self.flights.front().map_or(self.next_trip, |flight| flight.trip)
+    }
+
+    /// Pings relay 0, 1 or 2, once the circuit is open. A lost ping gives no event.
+    pub fn ping(&mut self, hop: usize) {
+        self.pings[hop].wanted = true;
+    }
+
+    /// Queues a message for the next cells, or for its deadline if none leaves sooner. It may precede `Ready`.
+    pub fn send_control(&mut self, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
+        if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, deadline) }
+    }
+
+    /// Stops payload for good, resends included. Control messages and probes still flow, and the replies to
+    /// requests that have wholly left may still come.
+    pub fn stop_payload(&mut self) {
+        self.shared.payload_stopped = true;
+        self.each_flight(Flight::stop_payload);
+    }
+
+    /// Sets the least time between payload cells, both ways, after a small burst.
+    pub fn set_pace(&mut self, gap: Duration) {
+        self.pacer.gap = gap.min(LONGEST_GAP);
+    }
+
     pub fn close(&mut self) {
-        todo!()
+        self.end(Ending::Local);
     }
-    pub fn receive(&mut self, now: Stamp, datagram: &mut [u8]) {
-        todo!()
-    }
-    pub fn tick(&mut self, now: Stamp) {
-        todo!()
-    }
+
     pub fn next_event(&mut self) -> Option<Event> {
-        todo!()
+        self.shared.events.pop_front()
     }
-    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        todo!()
-    }
-    /// `None` once closed and flushed.
+
+    /// When to call `tick` and `transmit`; `None` once the circuit is closed and has nothing left to send.
     pub fn deadline(&self) -> Option<Stamp> {
-        todo!()
+        let at_once = Stamp::default();
+        match &self.state {
+            State::Building(builder) => Some(builder.deadline()),
+            State::Closing => Some(at_once),
+            State::Closed => None,
+            State::Open if self.leg.is_rung() || self.pings.iter().any(|ping| ping.wanted) => Some(at_once),
+            State::Open => {
+                let flights = self.flights.iter().map(|flight| match (flight.has_unsent(), flight.is_probe()) {
+                    (true, true) => at_once,
+                    (true, false) => flight.deadline().min(self.pacer.ready_at()),
+                    (false, _) => flight.deadline(),
+                });
+                flights.chain(self.outbound.deadline()).chain(self.confirm_by).chain([self.idle_at()]).min()
+            }
+        }
+    }
+
+    fn idle_at(&self) -> Stamp {
+        self.last_sent + (IDLE_TIMEOUT - IDLE_MARGIN)
+    }
+
+    pub fn tick(&mut self, now: Stamp) {
+        if let State::Building(builder) = &mut self.state {
+            builder.tick(now, &self.onion.layers).unwrap_or_else(|ending| self.end(ending));
+        } else if now >= self.idle_at() {
+            self.end(Ending::Idle);
+        } else {
+            self.each_flight(|flight, shared| flight.tick(now, shared));
+        }
+    }
+
+    /// Takes a datagram that was received before `now`. Anything that is not this circuit's is ignored.
+    pub fn receive(&mut self, now: Stamp, datagram: &mut [u8]) {
+        let Some((kind, _)) = parse_header(datagram).filter(|(_, id)| *id == self.id()) else { return };
+        match (kind, <&mut Cell>::try_from(&mut *datagram)) {
+            (Kind::Backward, Ok(cell)) if self.is_open() => self.cell(now, cell),
+            (Kind::Created, Ok(cell)) => self.created(now, cell),
+            (Kind::Reject, _) => create::parse_reject(datagram).map(|cause| self.end(Ending::Hop { hop: 0, cause })),
+            _ => None,
+        };
+    }
+
+    fn created(&mut self, now: Stamp, cell: &mut Cell) -> Option<()> {
+        let State::Building(builder) = &mut self.state else { return None };
+        self.onion.entry.open_created(cell)?;
+        match builder.read(cell, &mut self.onion.layers)? {
+            Ok(welcome) => {
+                // Waiting for tokens crosses each outer leg twice more.
+                self.shared.usual_rtt = now.at_most_since(builder.started) * (1 + u32::from(self.shared.time_legs));
+                (self.state, self.confirm_by, self.last_sent) = (State::Open, Some(now + CONFIRM_DELAY), now);
+                self.shared.events.push_back(Event::Ready { welcome });
+            }
+            Err(ending) => self.end(ending),
+        }
+        Some(())
+    }
+
+    fn cell(&mut self, now: Stamp, cell: &mut Cell) -> Option<()> {
+        let leg_us = match self.leg.hear(now, self.onion.entry.link.as_mut()?.open(cell)?) {
+            Heard::Layers { leg_us } => leg_us,
+            Heard::Ack { trip, leg_us } => {
+                return self.with_flight(trip, |flight, shared| flight.acked(leg_us, shared));
+            }
+            Heard::Destroy | Heard::Nothing => return None,
+        };
+        // The endpoint's layer opens only after each relay's, so no relay can have been left out.
+        for depth in 0..RELAYS {
+            match CELL.unwrap(cell, depth, &mut self.onion.layers[depth])? {
+                Note::Pass => {}
+                note => return self.note(now, depth, note),
+            }
+        }
+        for frame in frames(self.onion.layers[RELAYS].open(&[], CELL.span(cell, RELAYS))?) {
+            match frame {
+                Frame::Reply { trip, .. }
+                | Frame::Holds { trip, .. }
+                | Frame::Trailer { trip, .. }
+                | Frame::Status { trip, .. } => {
+                    self.with_flight(trip, |flight, shared| flight.receive(now, frame, leg_us, shared));
+                }
+                Frame::Control(fragment) => self.shared.events.extend(self.inbound.add(fragment).map(Event::Control)),
+                Frame::Close { reason } => {
+                    self.end(Ending::Endpoint { reason });
+                    break;
+                }
+                _ => {}
+            }
+        }
+        Some(())
+    }
+
+    fn note(&mut self, now: Stamp, hop: usize, note: Note) -> Option<()> {
+        if let Note::Ping(value) = note {
+            let (_, sent) = self.pings[hop].sent.take_if(|(ours, _)| *ours == value)?;
+            self.shared.events.push_back(Event::Pong { hop, rtt: now.at_most_since(sent) });
+        }
+        build::ending(hop, note).map(|ending| self.end(ending))
+    }
+
+    fn with_flight(&mut self, trip: Trip, step: impl FnOnce(&mut Flight, &mut Shared)) -> Option<()> {
+        let at = self.flights.binary_search_by_key(&trip, |flight| flight.trip).ok()?;
+        step(&mut self.flights[at], &mut self.shared);
+        if self.flights[at].finished {
+            self.flights.remove(at);
+        }
+        Some(())
+    }
+
+    fn each_flight(&mut self, mut step: impl FnMut(&mut Flight, &mut Shared)) {
+        self.flights.retain_mut(|flight| {
+            step(flight, &mut self.shared);
+            !flight.finished
+        });
+    }
+
+    fn end(&mut self, ending: Ending) {
+        if !self.is_over() {
+            self.each_flight(|flight, shared| flight.fail(Flaw::Closed, shared));
+            self.shared.events.push_back(Event::Closed(ending));
+            self.state = State::Closing;
+        }
     }
 }

@@ -1,11 +1,26 @@
 //! Every circuit that ends on one socket.
-use crate::client::Trip;
-use crate::survey::Load;
-use crate::{Binding, Incoming, NodeKeys, Outgoing, SendError};
-use alibi_base::Stamp;
+
+mod circuit;
+mod job;
+
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-/// Names a circuit in one table. It is never used again.
+use alibi_base::Stamp;
+use foldhash::HashMap;
+use rand::CryptoRng;
+
+use self::circuit::{Arrival, Circuit, Mode};
+use crate::client::{Cause, Trip};
+use crate::create::{Create, EndpointOrders, Gate};
+use crate::packet::{Cell, Kind, get, parse_header};
+use crate::survey::{self, Load};
+use crate::{
+    Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, RELAYS, SendError,
+    keys,
+};
+
+/// Names a circuit in one table. It is never used again, so a late reply cannot reach another client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Handle(pub u64);
 
@@ -13,22 +28,26 @@ pub struct Handle(pub u64);
 pub struct Limits {
     pub circuits: usize,
     pub creates_per_s: u32,
+    /// While more than this is buffered, requests are dropped and replies and control messages are refused.
     pub buffered_bytes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        todo!()
+        Self { circuits: 200_000, creates_per_s: 5000, buffered_bytes: 512 << 20 }
     }
 }
 
+/// A client's first words. A refused one may be shown again, if its create is repeated.
 pub struct Hello<'a> {
     pub bytes: &'a [u8],
+    /// What the client was given to make the hello from.
     pub binding: Binding,
     pub carries_payload: bool,
     pub exit: SocketAddr,
 }
 
+/// A welcome or a reason is at most [`MAX_GREETING_BYTES`] long.
 pub enum Decision<T> {
     Accept { data: T, welcome: Vec<u8> },
     Refuse { reason: Vec<u8> },
@@ -52,50 +71,240 @@ pub enum Event<T> {
     },
 }
 
-/// Drive it so: `receive` a batch; drain `next_event`; `transmit` (it runs the timers too); sleep until `deadline`.
-pub struct Endpoint<T>(T);
+/// A table of circuits, each with the caller's own `T`. It answers probes and challenges by itself.
+///
+/// Drive it so: [`receive`](Self::receive) a batch; drain [`next_event`](Self::next_event);
+/// [`transmit`](Self::transmit), which runs the timers too; sleep until [`deadline`](Self::deadline).
+pub struct Endpoint<T> {
+    gate: Gate,
+    limits: Limits,
+    load: Load,
+    entries: HashMap<Handle, Box<Entry<T>>>,
+    handles: HashMap<LinkId, Handle>,
+    next_handle: u64,
+    buffered_bytes: usize,
+    /// One for each circuit. It may be early, so that a busy circuit seldom has to move its timer.
+    timers: BTreeSet<(Stamp, Handle)>,
+    /// The circuits that may have something to send.
+    touched: Vec<Handle>,
+    /// Datagrams that no circuit will be there to send. Each answers one that came.
+    loose: Loose,
+    events: VecDeque<Event<T>>,
+}
+
+struct Entry<T> {
+    id: LinkId,
+    circuit: Circuit,
+    data: T,
+    timer: Stamp,
+    touched: bool,
+}
+
+#[derive(Default)]
+struct Loose(Vec<(SocketAddr, Vec<u8>, Purpose)>);
+
+impl Loose {
+    fn sink(&mut self) -> impl FnMut(Outgoing<'_>) {
+        |packet| self.0.push((packet.to, packet.bytes.to_vec(), packet.purpose))
+    }
+}
 
 impl<T> Endpoint<T> {
-    pub fn new(keys: NodeKeys, limits: Limits, rng: &mut impl rand::CryptoRng) -> Self {
-        todo!()
+    pub fn new(keys: NodeKeys, limits: Limits, rng: &mut impl CryptoRng) -> Self {
+        Self {
+            gate: Gate::new(keys, limits.creates_per_s, rng),
+            limits,
+            load: Load::default(),
+            entries: HashMap::default(),
+            handles: HashMap::default(),
+            next_handle: 0,
+            buffered_bytes: 0,
+            timers: BTreeSet::new(),
+            touched: Vec::new(),
+            loose: Loose::default(),
+            events: VecDeque::new(),
+        }
     }
-    /// Returns whether the datagram was a surveyor's challenge, which is answered too.
+
+    /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge.
     pub fn receive(&mut self, now: Stamp, packet: Incoming<'_>, decide: impl FnOnce(Hello<'_>) -> Decision<T>) -> bool {
-        todo!()
+        let Incoming { from, bytes, tag } = packet;
+        let Some((kind, id)) = parse_header(bytes) else { return false };
+        match (kind, <&mut Cell>::try_from(&mut *bytes)) {
+            (Kind::Forward, Ok(cell)) => match self.handles.get(&id) {
+                Some(&handle) => self.cell(now, handle, cell, tag),
+                None => self.gate.reject(now, from, id, Cause::Forgotten, &mut self.loose.sink()),
+            },
+            (Kind::Create, Ok(cell)) => {
+                if let Some(create) = self.gate.check(from, id, cell, RELAYS..RELAYS + 1) {
+                    self.create(now, &create, decide);
+                }
+            }
+            (Kind::Challenge, Err(_)) => {
+                let answer = survey::answer(&self.gate.keys, bytes, || self.load);
+                return answer.map(|answer| self.loose.0.push((from, answer.to_vec(), Purpose::Survey))).is_some();
+            }
+            _ => {}
+        }
+        false
     }
+
+    fn cell(&mut self, now: Stamp, handle: Handle, cell: &mut Cell, tag: u64) {
+        let has_room = self.has_room();
+        let destroyed = self.change(handle, |circuit, events| {
+            circuit.receive(cell, &mut Arrival { now, handle, tag, has_room, events });
+            Ok(circuit.destroyed)
+        });
+        if destroyed == Ok(true) {
+            self.remove(handle);
+        }
+    }
+
+    fn create(&mut self, now: Stamp, create: &Create<'_>, decide: impl FnOnce(Hello<'_>) -> Decision<T>) -> Option<()> {
+        if let Some(handle) = self.handles.get(&create.id) {
+            return self.entries.get_mut(handle)?.circuit.greet(create.check, &mut self.loose.sink());
+        }
+        let mut opened = (self.gate.open(now, create, self.entries.len() < self.limits.circuits))
+            .map_err(|cause| self.gate.reject(now, create.from, create.id, cause, &mut self.loose.sink()))
+            .ok()?;
+        let payload = std::mem::take(&mut opened.payload);
+        let orders: EndpointOrders<'_> = get(&payload)?;
+        let carries_payload = orders.carries_payload && !create.by_identity;
+        let binding = keys::binding(&self.gate.keys.identity, &orders.nonce);
+        let (data, greeting) = match decide(Hello { bytes: orders.hello, binding, carries_payload, exit: create.from })
+        {
+            Decision::Accept { data, welcome } => (Some(data), Ok(checked(welcome))),
+            Decision::Refuse { reason } => (None, Err(checked(reason))),
+        };
+        let link = self.gate.link(create, &orders.link_secret);
+        let mode = Mode { carries_payload, time_legs: orders.time_legs };
+        let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting);
+        circuit.greet(create.check, &mut self.loose.sink());
+
+        let (handle, timer) = (Handle(self.next_handle), circuit.expires());
+        self.entries.insert(handle, Box::new(Entry { id: create.id, circuit, data: data?, timer, touched: false }));
+        self.handles.insert(create.id, handle);
+        self.timers.insert((timer, handle));
+        self.next_handle += 1;
+        Some(())
+    }
+
     pub fn next_event(&mut self) -> Option<Event<T>> {
-        todo!()
+        self.events.pop_front()
     }
+
+    /// Queues the one reply to a request. `NotOpen` means that the client has gone or given up on it.
     pub fn reply(&mut self, circuit: Handle, trip: Trip, reply: Vec<u8>) -> Result<(), SendError> {
-        todo!()
+        SendError::check_length(&reply, MAX_MESSAGE_BYTES)?;
+        self.has_room().then_some(()).ok_or(SendError::Full)?;
+        self.change(circuit, |circuit, _| circuit.reply(trip, reply))
     }
+
+    /// Queues a message for the circuit's next cells, or for its deadline if none leaves sooner.
     pub fn send_control(&mut self, circuit: Handle, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
-        todo!()
+        self.has_room().then_some(()).ok_or(SendError::Full)?;
+        self.change(circuit, |circuit, _| circuit.outbound.push(message, deadline))
     }
+
     /// Tells the client the reason, and gives `Closed`.
     pub fn close(&mut self, circuit: Handle, reason: Vec<u8>) {
-        todo!()
+        if let Some(mut circuit) = self.remove(circuit) {
+            circuit.say_goodbye(checked(reason), &mut self.loose.sink());
+        }
     }
+
     pub fn data(&self, circuit: Handle) -> Option<&T> {
-        todo!()
+        self.entries.get(&circuit).map(|entry| &entry.data)
     }
+
     pub fn data_mut(&mut self, circuit: Handle) -> Option<&mut T> {
-        todo!()
+        self.entries.get_mut(&circuit).map(|entry| &mut entry.data)
     }
+
     pub fn circuits(&self) -> impl Iterator<Item = (Handle, &T)> {
-        std::iter::empty()
+        self.entries.iter().map(|(handle, entry)| (*handle, &entry.data))
     }
+
     pub fn circuit_count(&self) -> usize {
-        todo!()
+        self.entries.len()
     }
-    /// What answers to challenges say.
+
+    /// The bytes of requests, replies and control messages that the circuits hold.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffered_bytes
+    }
+
+    /// Sets what answers to challenges say.
     pub fn set_load(&mut self, load: Load) {
-        todo!()
+        self.load = load;
     }
+
+    /// Hands out every packet that is due, which the caller sends after `now`, and closes idle circuits.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        todo!()
+        for (to, bytes, purpose) in self.loose.0.drain(..) {
+            out(Outgoing::untagged(to, &bytes, purpose));
+        }
+        let mut due = std::mem::take(&mut self.touched);
+        due.extend(self.timers.iter().take_while(|(timer, _)| *timer <= now).map(|(_, handle)| *handle));
+        for handle in due.drain(..) {
+            self.serve(now, handle, out);
+        }
+        self.touched = due;
     }
+
+    /// When to call `transmit` again.
     pub fn deadline(&self) -> Option<Stamp> {
-        todo!()
+        let at_once = !(self.touched.is_empty() && self.loose.0.is_empty());
+        if at_once { Some(Stamp::default()) } else { self.timers.first().map(|(timer, _)| *timer) }
     }
+
+    fn serve(&mut self, now: Stamp, handle: Handle, out: &mut impl FnMut(Outgoing<'_>)) {
+        let Some(entry) = self.entries.get_mut(&handle) else { return };
+        if entry.circuit.expires() <= now {
+            self.remove(handle);
+            return;
+        }
+        self.buffered_bytes -= entry.circuit.buffered_bytes();
+        entry.circuit.transmit(now, &mut self.gate.rng, out);
+        self.buffered_bytes += entry.circuit.buffered_bytes();
+        entry.touched = false;
+        let deadline = entry.circuit.deadline();
+        if deadline < entry.timer || entry.timer <= now {
+            self.timers.remove(&(std::mem::replace(&mut entry.timer, deadline), handle));
+            self.timers.insert((deadline, handle));
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.buffered_bytes <= self.limits.buffered_bytes
+    }
+
+    fn change<R>(
+        &mut self,
+        handle: Handle,
+        step: impl FnOnce(&mut Circuit, &mut VecDeque<Event<T>>) -> Result<R, SendError>,
+    ) -> Result<R, SendError> {
+        let entry = self.entries.get_mut(&handle).ok_or(SendError::NotOpen)?;
+        if !std::mem::replace(&mut entry.touched, true) {
+            self.touched.push(handle);
+        }
+        self.buffered_bytes -= entry.circuit.buffered_bytes();
+        let result = step(&mut entry.circuit, &mut self.events);
+        self.buffered_bytes += entry.circuit.buffered_bytes();
+        result
+    }
+
+    fn remove(&mut self, handle: Handle) -> Option<Circuit> {
+        let Entry { id, circuit, data, timer, .. } = *self.entries.remove(&handle)?;
+        self.handles.remove(&id);
+        self.timers.remove(&(timer, handle));
+        self.buffered_bytes -= circuit.buffered_bytes();
+        self.events.push_back(Event::Closed { circuit: handle, data });
+        Some(circuit)
+    }
+}
+
+fn checked(greeting: Vec<u8>) -> Vec<u8> {
+    assert!(greeting.len() <= MAX_GREETING_BYTES, "a welcome or reason of {} bytes", greeting.len());
+    greeting
 }

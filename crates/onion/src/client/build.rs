@@ -1,0 +1,123 @@
+//! Building a circuit in one pass, and finding the hop at fault when that fails.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use rand::prelude::*;
+
+use super::{Cause, Ending, Route};
+use crate::channel::{Channel, Secret};
+use crate::create::{self, EndpointOrders, Greeting, ORDERS_BYTES, RelayOrders, STOP};
+use crate::layer::{CREATED, Note};
+use crate::link::Onward;
+use crate::noise::Initiator;
+use crate::packet::{Cell, get, put};
+use crate::{Binding, LinkId, MAX_GREETING_BYTES, Outgoing, Purpose, RELAYS, SendError, keys};
+
+const ATTEMPTS: u32 = 3;
+/// Time for four handshakes on busy machines.
+const SLACK: Duration = Duration::from_millis(200);
+
+pub struct Builder {
+    create: Cell,
+    /// The handshakes that are not finished, the nearest hop's last.
+    initiators: Vec<Initiator>,
+    patience: Duration,
+    attempts: u32,
+    /// Whether an attempt waits to be sent.
+    ready: bool,
+    due: Stamp,
+    pub started: Stamp,
+}
+
+impl Builder {
+    pub fn new(
+        now: Stamp,
+        rng: &mut StdRng,
+        route: &Route,
+        hello: impl FnOnce(&Binding) -> Vec<u8>,
+    ) -> Result<(Self, Onward), SendError> {
+        let (ids, secrets, nonce): ([u64; RELAYS + 1], [Secret; RELAYS + 1], Secret) = rng.random();
+        let hello = hello(&keys::binding(&route.hops[RELAYS].key, &nonce));
+        SendError::check_length(&hello, MAX_GREETING_BYTES)?;
+        let (carries_payload, &Route { time_legs, per_minute, .. }) = (route.carries_payload(), route);
+
+        let (mut create, mut initiators) = ([0; _], Vec::with_capacity(RELAYS + 1));
+        for (depth, hop) in route.hops.iter().enumerate().rev() {
+            let (mut payload, link_secret) = (create::payload(depth), secrets[depth]);
+            if depth == RELAYS {
+                put(&mut payload, &EndpointOrders { link_secret, nonce, carries_payload, time_legs, hello: &hello });
+            } else {
+                let (next, next_secret) = (route.hops[depth + 1].address, secrets[depth + 1]);
+                put(
+                    &mut payload,
+                    &RelayOrders { link_secret, next_secret, next, carries_payload, time_legs, per_minute },
+                );
+                payload[ORDERS_BYTES..].copy_from_slice(&create[..create::length(depth + 1)]);
+            }
+            let (cell, initiator) =
+                create::seal(rng, hop, depth, LinkId(ids[depth]), &payload).ok_or(SendError::NotOpen)?;
+            create = cell;
+            initiators.push(initiator);
+        }
+        let patience = route.expected_rtt * 3 / 2 + SLACK;
+        let builder = Self { create, initiators, patience, attempts: 0, ready: true, due: now, started: now };
+        Ok((builder, Onward::new(LinkId(ids[0]), route.hops[0].address, secrets[0])))
+    }
+
+    pub fn deadline(&self) -> Stamp {
+        self.due
+    }
+
+    /// Gives up after the last attempt, and names the first hop that never answered.
+    pub fn tick(&mut self, now: Stamp, layers: &[Channel]) -> Result<(), Ending> {
+        if now >= self.due && self.attempts == ATTEMPTS {
+            return Err(Ending::Hop { hop: layers.len().min(RELAYS), cause: Cause::Silent });
+        }
+        self.ready |= now >= self.due;
+        Ok(())
+    }
+
+    /// A repeat also sends a copy that turns back at each relay that has not been heard from.
+    pub fn transmit(&mut self, now: Stamp, entry: &Onward, layers: &[Channel], out: &mut impl FnMut(Outgoing<'_>)) {
+        if !std::mem::take(&mut self.ready) {
+            return;
+        }
+        let nearest = if self.attempts == 0 { RELAYS } else { layers.len().min(RELAYS) };
+        for stop in (nearest..=RELAYS).rev() {
+            self.create[STOP] = stop as u8;
+            out(Outgoing::untagged(entry.peer, &self.create, Purpose::Setup));
+        }
+        (self.attempts, self.due) = (self.attempts + 1, now + self.patience);
+    }
+
+    /// Reads an answer, finishing each handshake in it. Returns the welcome or the ending, if it holds either.
+    pub fn read(&mut self, cell: &mut Cell, layers: &mut Vec<Channel>) -> Option<Result<Vec<u8>, Ending>> {
+        for depth in 0..RELAYS {
+            let layer = self.layer(cell, layers, depth)?;
+            match CREATED.unwrap(cell, depth, layer)? {
+                Note::Pass => {}
+                note => return ending(depth, note).map(Err),
+            }
+        }
+        let text = self.layer(cell, layers, RELAYS)?.open(&[], CREATED.span(cell, RELAYS))?;
+        Some(get::<Greeting>(text)?.map_err(|reason| Ending::Endpoint { reason }))
+    }
+
+    fn layer<'a>(&mut self, cell: &mut Cell, layers: &'a mut Vec<Channel>, depth: usize) -> Option<&'a mut Channel> {
+        if layers.len() == depth {
+            layers.push(self.initiators.last_mut()?.finish(CREATED.prefix(cell, depth))?);
+            self.initiators.pop();
+        }
+        layers.get_mut(depth)
+    }
+}
+
+/// The end of the circuit that a relay's note announces, if any.
+pub fn ending(depth: usize, note: Note) -> Option<Ending> {
+    match note {
+        Note::Refused(cause) => Some(Ending::Hop { hop: depth, cause }),
+        Note::Rejected(cause) => Some(Ending::Hop { hop: depth + 1, cause }),
+        Note::Pass | Note::Ping(_) | Note::Reached => None,
+    }
+}

@@ -1,0 +1,315 @@
+//! One round trip or probe, from the client's side: its cells, their timings, and what it still lacks.
+//!
+//! [`Timed`] is made in one place, when every cell has been counted in: each request cell was sent once and has a
+//! hold, each reply cell was paired, and, if legs are timed, each has its ack or token and the trailer has come.
+//! A flaw is never cleared, and is set before anything is sent or asked for a second time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use alibi_base::Stamp;
+
+use super::{Event, Flaw, Timed, Trip};
+use crate::frame::Frame;
+use crate::message::{Assembly, Chunk, Chunks, chunk_count};
+use crate::timing::pair_rtt_us;
+
+/// How much later than usual a cell may be before it counts as lost.
+const GRACE: Duration = Duration::from_millis(200);
+/// How much slower than usual a service may be before the client asks what became of its request.
+const SERVICE_SLACK: Duration = Duration::from_millis(300);
+const LONGEST_USUAL_HOLD: Duration = Duration::from_secs(1);
+
+/// What a circuit's flights share.
+pub struct Shared {
+    pub events: VecDeque<Event>,
+    pub time_legs: bool,
+    pub payload_stopped: bool,
+    /// Smoothed figures. They set timers only.
+    pub usual_rtt: Duration,
+    pub usual_hold: Duration,
+}
+
+impl Shared {
+    pub fn grace(&self) -> Duration {
+        self.usual_rtt + GRACE
+    }
+
+    fn patience(&self) -> Duration {
+        self.usual_rtt * 3 / 2 + self.usual_hold * 2 + SERVICE_SLACK
+    }
+
+    fn learn(&mut self, rtt_us: u32, hold_us: Option<u32>) {
+        let smooth = |usual: Duration, us: u32| (usual * 3 + Duration::from_micros(us.into())) / 4;
+        self.usual_rtt = smooth(self.usual_rtt, rtt_us);
+        self.usual_hold = hold_us.map_or(self.usual_hold, |us| smooth(self.usual_hold, us).min(LONGEST_USUAL_HOLD));
+    }
+}
+
+pub enum Cargo {
+    Payload { request: Vec<u8>, tag: u64 },
+    Probe,
+}
+
+/// What a flight is waiting for, and so what it does when it has waited too long.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaiting {
+    /// Its request's turn to leave, which needs no timer.
+    Turn,
+    /// The reply; then it sends a query.
+    Reply,
+    /// The answer to a query; then it sends another.
+    Status,
+    /// Reply cells that the endpoint says have left; then they are lost.
+    Stragglers,
+    /// Acks, holds or the trailer, after the whole reply; then it finishes without.
+    Timings,
+}
+
+/// A frame without payload that waits to be sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ask {
+    Query,
+    Resend,
+}
+
+pub struct Flight {
+    pub trip: Trip,
+    pub cargo: Cargo,
+    unsent: Chunks,
+    /// When each request cell first left.
+    sent: Vec<Stamp>,
+    reply: Assembly,
+    /// Whether the request's cells after the first have been paired.
+    has_holds: bool,
+    unacked: u32,
+    rtt_us: u32,
+    entry_rtt_us: u32,
+    exit_rtt_us: Option<u32>,
+    flaw: Option<Flaw>,
+    ask: Option<Ask>,
+    awaiting: Awaiting,
+    due: Stamp,
+    expires: Stamp,
+    pub finished: bool,
+}
+
+impl Flight {
+    pub fn new(trip: Trip, cargo: Cargo, expires: Stamp) -> Self {
+        Self {
+            trip,
+            unsent: Chunks::all_of(cargo.request()),
+            sent: Vec::new(),
+            reply: Assembly::default(),
+            has_holds: chunk_count(cargo.request()) == 1,
+            cargo,
+            unacked: 0,
+            rtt_us: 0,
+            entry_rtt_us: 0,
+            exit_rtt_us: None,
+            flaw: None,
+            ask: None,
+            awaiting: Awaiting::Turn,
+            due: expires,
+            expires,
+            finished: false,
+        }
+    }
+
+    pub fn is_probe(&self) -> bool {
+        matches!(self.cargo, Cargo::Probe)
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn deadline(&self) -> Stamp {
+        if self.ask.is_some() { Stamp::default() } else { self.due.min(self.expires) }
+    }
+
+    /// The next request cell's frame and tag. The caller sends it after `now`.
+    pub fn next_cell(&mut self, now: Stamp, gap_us: u16, shared: &mut Shared) -> Option<(Frame<'_>, u64)> {
+        let (trip, index) = (self.trip, self.unsent.pop_first()?);
+        let resend = usize::from(index) < self.sent.len();
+        if !resend {
+            self.sent.push(now);
+        }
+        assert!(!resend || self.flaw.is_some(), "a resend without a flaw");
+        self.unacked += 1;
+        if !self.has_unsent() {
+            self.wait(Awaiting::Reply, now + shared.patience());
+        }
+        let Cargo::Payload { request, tag } = &self.cargo else { return Some((Frame::Probe { trip }, 0)) };
+        shared.events.push_back(Event::PayloadSent { trip, at: now, resend });
+        Some((Frame::Request { trip, gap_us, chunk: Chunk::of(request, index) }, *tag))
+    }
+
+    pub fn next_ask(&mut self) -> Option<Frame<'static>> {
+        Some(match self.ask.take()? {
+            Ask::Query => Frame::Query { trip: self.trip },
+            Ask::Resend => Frame::Resend { trip: self.trip, wanted: Chunks::EVERY.without(self.reply.received()) },
+        })
+    }
+
+    pub fn acked(&mut self, leg_us: u32, shared: &mut Shared) {
+        self.unacked = self.unacked.saturating_sub(1);
+        self.entry_rtt_us = self.entry_rtt_us.max(leg_us);
+        self.settle(shared);
+    }
+
+    /// Takes a frame from the endpoint. `leg_us` is the entry leg's RTT, if its cell came with a token.
+    pub fn receive(&mut self, now: Stamp, frame: Frame<'_>, leg_us: Option<u32>, shared: &mut Shared) {
+        match frame {
+            Frame::Reply { hold_us, chunk, .. } => self.reply_cell(now, hold_us, chunk, leg_us, shared),
+            Frame::Holds { holds_us, .. } if self.is_sent() && holds_us.len() + 1 == self.sent.len() => {
+                for (later, hold_us) in holds_us.into_iter().enumerate() {
+                    self.pair(now, later + 1, hold_us, shared);
+                }
+                self.has_holds = true;
+            }
+            Frame::Trailer { exit_rtt_us: None, .. } => self.spoil(Flaw::NoToken, shared),
+            Frame::Trailer { exit_rtt_us, .. } => self.exit_rtt_us = self.exit_rtt_us.max(exit_rtt_us),
+            Frame::Status { received, replied, .. } if self.awaiting == Awaiting::Status => {
+                self.status(now, received, replied, shared);
+            }
+            _ => {}
+        }
+        self.settle(shared);
+    }
+
+    fn reply_cell(&mut self, now: Stamp, hold_us: u32, chunk: Chunk<'_>, leg_us: Option<u32>, shared: &mut Shared) {
+        if !self.is_sent() || !self.reply.add(chunk) {
+            return;
+        }
+        // Any reply shows that the endpoint has the whole request.
+        (self.unsent, self.ask) = (Chunks::default(), None);
+        if let Some(rtt_us) = self.pair(now, 0, hold_us, shared).filter(|_| chunk.index == 0 && self.flaw.is_none()) {
+            shared.learn(rtt_us, (!self.is_probe()).then_some(hold_us));
+        }
+        match leg_us {
+            Some(leg_us) => self.entry_rtt_us = self.entry_rtt_us.max(leg_us),
+            None if shared.time_legs => self.spoil(Flaw::NoToken, shared),
+            None => {}
+        }
+        self.wait(if self.reply.is_whole() { Awaiting::Timings } else { Awaiting::Reply }, now + shared.grace());
+        if self.reply.is_whole() && !self.is_probe() {
+            shared.events.push_back(Event::Replied { trip: self.trip, reply: self.reply.take() });
+        }
+    }
+
+    /// Times a request cell against an endpoint's cell that arrived at `now`.
+    fn pair(&mut self, now: Stamp, request_cell: usize, hold_us: u32, shared: &mut Shared) -> Option<u32> {
+        let rtt_us = pair_rtt_us(now, self.sent[request_cell], hold_us);
+        match rtt_us {
+            Some(rtt_us) => self.rtt_us = self.rtt_us.max(rtt_us),
+            None => self.spoil(Flaw::Impossible, shared),
+        }
+        rtt_us
+    }
+
+    fn status(&mut self, now: Stamp, received: Chunks, replied: bool, shared: &mut Shared) {
+        let missing = Chunks::all_of(self.cargo.request()).without(received);
+        if replied {
+            // A status waits for no token, so it can overtake the reply.
+            self.wait(Awaiting::Stragglers, now + shared.grace());
+        } else if missing.is_empty() {
+            self.wait(Awaiting::Reply, now + shared.patience());
+        } else if self.may_recover(shared) {
+            self.unsent = missing;
+            self.wait(Awaiting::Turn, self.expires);
+        }
+    }
+
+    pub fn tick(&mut self, now: Stamp, shared: &mut Shared) {
+        if now < self.due.min(self.expires) {
+            return;
+        }
+        match self.awaiting {
+            Awaiting::Timings => self.fail(self.lack(shared).unwrap_or(Flaw::TimedOut), shared),
+            _ if now >= self.expires => self.fail(Flaw::TimedOut, shared),
+            Awaiting::Turn => {}
+            Awaiting::Reply | Awaiting::Status => {
+                self.ask = Some(Ask::Query);
+                self.wait(Awaiting::Status, now + shared.patience());
+            }
+            Awaiting::Stragglers => {
+                self.ask = self.may_recover(shared).then_some(Ask::Resend);
+                self.wait(Awaiting::Reply, now + shared.grace());
+            }
+        }
+    }
+
+    /// Marks a loss, and ends the flight unless payload may be sent again.
+    fn may_recover(&mut self, shared: &mut Shared) -> bool {
+        self.spoil(Flaw::Lost, shared);
+        if self.is_probe() || shared.payload_stopped {
+            self.fail(Flaw::Lost, shared);
+        }
+        !self.finished
+    }
+
+    /// Ends a round trip that would need more payload to leave, from either end.
+    pub fn stop_payload(&mut self, shared: &mut Shared) {
+        if !self.is_probe() && (self.has_unsent() || self.ask == Some(Ask::Resend)) {
+            self.fail(Flaw::Stopped, shared);
+        }
+    }
+
+    pub fn fail(&mut self, flaw: Flaw, shared: &mut Shared) {
+        self.finish(Err(self.flaw.unwrap_or(flaw)), shared);
+    }
+
+    fn spoil(&mut self, flaw: Flaw, shared: &mut Shared) {
+        if self.flaw.is_none() && !self.is_probe() {
+            shared.events.push_back(Event::Spoiled { trip: self.trip, flaw });
+        }
+        self.flaw.get_or_insert(flaw);
+    }
+
+    /// What is missing, beside reply cells, before every cell has its timing.
+    fn lack(&self, shared: &Shared) -> Option<Flaw> {
+        let legs = [(self.unacked > 0, Flaw::NoAck), (self.exit_rtt_us.is_none(), Flaw::NoTrailer)];
+        let legs = legs.into_iter().find_map(|(lacks, flaw)| (shared.time_legs && lacks).then_some(flaw));
+        (!self.has_holds).then_some(Flaw::Lost).or(legs)
+    }
+
+    fn settle(&mut self, shared: &mut Shared) {
+        if !self.reply.is_whole() {
+            return;
+        }
+        if let Some(flaw) = self.flaw {
+            self.fail(flaw, shared);
+        } else if self.lack(shared).is_none() {
+            let leg = |us: Option<u32>| us.filter(|_| shared.time_legs);
+            let (entry_rtt_us, exit_rtt_us) = (leg(Some(self.entry_rtt_us)), leg(self.exit_rtt_us));
+            self.finish(Ok(Timed { rtt_us: self.rtt_us, entry_rtt_us, exit_rtt_us }), shared);
+        }
+    }
+
+    fn finish(&mut self, outcome: Result<Timed, Flaw>, shared: &mut Shared) {
+        let trip = self.trip;
+        if !std::mem::replace(&mut self.finished, true) {
+            let event =
+                if self.is_probe() { Event::Probed { trip, outcome } } else { Event::Finished { trip, outcome } };
+            shared.events.push_back(event);
+        }
+    }
+
+    fn is_sent(&self) -> bool {
+        self.sent.len() == usize::from(chunk_count(self.cargo.request()))
+    }
+
+    fn wait(&mut self, awaiting: Awaiting, due: Stamp) {
+        (self.awaiting, self.due) = (awaiting, due);
+    }
+}
+
+impl Cargo {
+    fn request(&self) -> &[u8] {
+        match self {
+            Self::Payload { request, .. } => request,
+            Self::Probe => &[],
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! The create cell, which nests one handshake for each hop, and the cheap checks that a node makes on one.
+//!
+//! ```text
+//! kind, link id | depth | by identity | stop | check | Noise message: orders, the next hop's create | padding
+//! ```
+
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use aws_lc_rs::hmac;
+use rand::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::channel::{Channel, Secret};
+use crate::client::{Cause, Hop};
+use crate::link::Link;
+use crate::noise::{self, Initiator};
+use crate::pace::Pacer;
+use crate::packet::{Cell, HEADER_BYTES, Kind, get, put, write_header};
+use crate::{CELL_BYTES, Direction, LinkId, NodeKeys, Outgoing, Purpose};
+
+const DEPTH: usize = HEADER_BYTES;
+const BY_IDENTITY: usize = DEPTH + 1;
+/// The depth at which the create turns back, to show how far it gets. The check leaves it out.
+pub const STOP: usize = BY_IDENTITY + 1;
+const CHECK: Range<usize> = STOP + 1..STOP + 1 + size_of::<Check>();
+
+/// The room for [`RelayOrders`], before the next hop's create.
+pub const ORDERS_BYTES: usize = 96;
+const RELAY_BYTES: usize = CHECK.end + noise::OVERHEAD_BYTES + ORDERS_BYTES;
+const REJECT_BYTES: usize = HEADER_BYTES + 1;
+
+/// A circuit on which no cell has followed the create is forgotten after this long.
+pub const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Shows that the sender knows the hop's identity key, and tells a repeated create from another with its id.
+pub type Check = [u8; 16];
+
+/// What the client tells a relay.
+#[derive(Serialize, Deserialize)]
+pub struct RelayOrders {
+    pub link_secret: Secret,
+    pub next_secret: Secret,
+    pub next: SocketAddr,
+    pub carries_payload: bool,
+    pub time_legs: bool,
+    pub per_minute: u32,
+}
+
+/// What the client tells the endpoint.
+#[derive(Serialize, Deserialize)]
+pub struct EndpointOrders<'a> {
+    pub link_secret: Secret,
+    pub nonce: Secret,
+    pub carries_payload: bool,
+    pub time_legs: bool,
+    #[serde(with = "serde_bytes")]
+    pub hello: &'a [u8],
+}
+
+/// The endpoint's answer: a welcome, or the reason for a refusal.
+pub type Greeting = Result<Vec<u8>, Vec<u8>>;
+
+/// A create's length without its padding.
+pub const fn length(depth: usize) -> usize {
+    CELL_BYTES - depth * RELAY_BYTES
+}
+
+/// A blank payload for a hop's handshake.
+pub fn payload(depth: usize) -> Vec<u8> {
+    vec![0; length(depth) - CHECK.end - noise::OVERHEAD_BYTES]
+}
+
+/// Makes one hop's create. It fails if the hop's key is no key.
+pub fn seal(rng: &mut StdRng, hop: &Hop, depth: usize, id: LinkId, payload: &[u8]) -> Option<(Cell, Initiator)> {
+    let mut cell = [0; CELL_BYTES];
+    write_header(&mut cell, Kind::Create, id);
+    (cell[DEPTH], cell[BY_IDENTITY]) = (depth as u8, hop.circuit_key.is_none().into());
+    let key = hop.circuit_key.or_else(|| hop.key.x25519())?;
+    let (head, message) = cell.split_at_mut(CHECK.end);
+    let initiator = Initiator::start(rng, &key, &head[..STOP], payload, message)?;
+    let check = check(&check_key(&hop.key), &cell, depth);
+    cell[CHECK].copy_from_slice(&check);
+    Some((cell, initiator))
+}
+
+fn check_key(identity: &PublicKey) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, &[b"alibi create 1", &identity.0[..]].concat())
+}
+
+fn check(key: &hmac::Key, cell: &Cell, depth: usize) -> Check {
+    let mut mac = hmac::Context::with_key(key);
+    mac.update(&cell[..STOP]);
+    mac.update(&cell[CHECK.end..length(depth)]);
+    *mac.sign().as_ref().first_chunk().expect("a check is shorter than a hash")
+}
+
+/// A create that passed the keyed check.
+pub struct Create<'a> {
+    pub id: LinkId,
+    pub from: SocketAddr,
+    pub depth: usize,
+    pub by_identity: bool,
+    pub stop: u8,
+    pub check: Check,
+    cell: &'a Cell,
+}
+
+/// A hop's half of a finished handshake.
+pub struct Opened {
+    pub payload: Vec<u8>,
+    pub reply: noise::Reply,
+    pub layer: Channel,
+}
+
+/// Sources share this many rate limits, by a hash of their address.
+const SOURCE_BUCKETS: usize = 64;
+/// How many datagrams a second may be told that their circuit is unknown or unwelcome.
+const REJECTS_PER_S: u32 = 2000;
+
+/// Stands between strangers and a node's costly work. Junk costs one hash, and creates are rationed.
+pub struct Gate {
+    pub keys: NodeKeys,
+    pub rng: StdRng,
+    check_key: hmac::Key,
+    creates: Pacer,
+    /// No one address gets more than half of the ration.
+    by_source: [Pacer; SOURCE_BUCKETS],
+    hasher: foldhash::fast::FixedState,
+    rejects: Pacer,
+}
+
+impl Gate {
+    pub fn new(keys: NodeKeys, creates_per_s: u32, rng: &mut impl CryptoRng) -> Self {
+        Self {
+            check_key: check_key(&keys.identity),
+            keys,
+            hasher: foldhash::fast::FixedState::with_seed(rng.random()),
+            rng: StdRng::from_rng(rng),
+            creates: Pacer::per_second(creates_per_s),
+            by_source: [Pacer::per_second(creates_per_s / 2); SOURCE_BUCKETS],
+            rejects: Pacer::per_second(REJECTS_PER_S),
+        }
+    }
+
+    /// Passes a create that is meant for this node, in one of the places that it can take.
+    pub fn check<'a>(&self, from: SocketAddr, id: LinkId, cell: &'a Cell, depths: Range<usize>) -> Option<Create<'a>> {
+        let depth = Some(usize::from(cell[DEPTH])).filter(|depth| depths.contains(depth))?;
+        let check = check(&self.check_key, cell, depth);
+        aws_lc_rs::constant_time::verify_slices_are_equal(&check, &cell[CHECK]).ok()?;
+        Some(Create { id, from, depth, by_identity: cell[BY_IDENTITY] != 0, stop: cell[STOP], check, cell })
+    }
+
+    /// Does the handshake, if the node has room and the ration allows.
+    pub fn open(&mut self, now: Stamp, create: &Create<'_>, has_room: bool) -> Result<Opened, Cause> {
+        let source = &mut self.by_source[self.hasher.hash_one(create.from.ip()) as usize % SOURCE_BUCKETS];
+        if !(has_room && source.take(now) && self.creates.take(now)) {
+            return Err(Cause::Busy);
+        }
+        let (secret, mut payload) = (self.keys.secret(create.by_identity), payload(create.depth));
+        let (prologue, message) = (&create.cell[..STOP], &create.cell[CHECK.end..length(create.depth)]);
+        let (reply, layer) =
+            noise::respond(&mut self.rng, secret, prologue, message, &mut payload).ok_or(Cause::StaleKey)?;
+        Ok(Opened { payload, reply, layer })
+    }
+
+    /// The link back to a create's sender.
+    pub fn link(&mut self, create: &Create<'_>, secret: &Secret) -> Link {
+        Link::new(create.id, create.from, secret, self.rng.random(), Direction::Backward)
+    }
+
+    /// Tells a neighbour that there is no such circuit here. With no key, the id is all that vouches for this, so
+    /// someone who watches a link can end a circuit on it. That costs time, and never a wrong timing.
+    pub fn reject(&mut self, now: Stamp, to: SocketAddr, id: LinkId, cause: Cause, out: &mut impl FnMut(Outgoing<'_>)) {
+        if self.rejects.take(now) {
+            let mut datagram = [0; REJECT_BYTES];
+            write_header(&mut datagram, Kind::Reject, id);
+            put(&mut datagram[HEADER_BYTES..], &cause);
+            out(Outgoing::untagged(to, &datagram, Purpose::Setup));
+        }
+    }
+}
+
+pub fn parse_reject(datagram: &[u8]) -> Option<Cause> {
+    get(datagram.get(HEADER_BYTES..).filter(|_| datagram.len() == REJECT_BYTES)?)
+}

@@ -1,0 +1,235 @@
+//! One circuit at an endpoint. It answers and never asks: nothing leaves twice unless the client says so.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use rand::rngs::StdRng;
+
+use super::job::Job;
+use super::{Event, Handle};
+use crate::channel::Channel;
+use crate::client::Trip;
+use crate::create::{Check, Greeting, Opened, UNCONFIRMED_TIMEOUT};
+use crate::frame::{Draft, Frame, frames};
+use crate::layer::{CELL, CREATED};
+use crate::leg::{Heard, Leg};
+use crate::link::{Link, Signal};
+use crate::message::{Chunk, Chunks};
+use crate::pace::Pacer;
+use crate::packet::{Cell, put};
+use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, RELAYS, SendError, WINDOW, control, noise};
+
+/// The most frames without payload that may wait for the next transmit.
+const MAX_NOTICES: usize = 2 * WINDOW as usize;
+
+/// What the client asked for in its create.
+#[derive(Clone, Copy)]
+pub struct Mode {
+    pub carries_payload: bool,
+    pub time_legs: bool,
+}
+
+/// A cell as it came.
+pub struct Arrival<'a, T> {
+    pub now: Stamp,
+    pub handle: Handle,
+    pub tag: u64,
+    /// Whether the endpoint can afford to buffer more.
+    pub has_room: bool,
+    pub events: &'a mut VecDeque<Event<T>>,
+}
+
+pub struct Circuit {
+    link: Link,
+    layer: Channel,
+    mode: Mode,
+    /// Kept until the client's first cell, in case the create comes again. Nothing else is sent before that.
+    greeting: Option<Box<(Check, noise::Reply, Greeting)>>,
+    heard: Stamp,
+    floor: Trip,
+    jobs: BTreeMap<Trip, Job>,
+    job_bytes: usize,
+    notices: VecDeque<Frame<'static>>,
+    leg: Leg,
+    pacer: Pacer,
+    pub outbound: control::Outbound,
+    inbound: control::Inbound,
+    pub destroyed: bool,
+}
+
+impl Circuit {
+    pub fn new(now: Stamp, link: Link, check: Check, opened: Opened, mode: Mode, greeting: Greeting) -> Self {
+        Self {
+            link,
+            layer: opened.layer,
+            mode,
+            greeting: Some(Box::new((check, opened.reply, greeting))),
+            heard: now,
+            floor: 0,
+            jobs: BTreeMap::new(),
+            job_bytes: 0,
+            notices: VecDeque::new(),
+            leg: Leg::default(),
+            pacer: Pacer::for_cells(),
+            outbound: control::Outbound::new(),
+            inbound: control::Inbound::default(),
+            destroyed: false,
+        }
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.job_bytes + self.outbound.buffered_bytes() + self.inbound.buffered_bytes()
+    }
+
+    pub fn expires(&self) -> Stamp {
+        self.heard + if self.greeting.is_some() { UNCONFIRMED_TIMEOUT } else { IDLE_TIMEOUT }
+    }
+
+    /// When there is more to do, given that `transmit` has just run.
+    pub fn deadline(&self) -> Stamp {
+        let paced = self.jobs.values().any(Job::has_unsent).then(|| self.pacer.ready_at());
+        let control = self.outbound.deadline().filter(|_| self.greeting.is_none());
+        paced.into_iter().chain(control).fold(self.expires(), Stamp::min)
+    }
+
+    /// Answers the circuit's create.
+    pub fn greet(&mut self, check: Check, out: &mut impl FnMut(Outgoing<'_>)) -> Option<()> {
+        let (_, reply, greeting) = self.greeting.as_deref().filter(|(ours, ..)| *ours == check)?;
+        let mut cell = [0; CELL_BYTES];
+        put(CREATED.plaintext(&mut cell, RELAYS), greeting);
+        self.layer.seal(&[], CREATED.span(&mut cell, RELAYS))?;
+        CREATED.prefix(&mut cell, RELAYS).copy_from_slice(reply);
+        self.link.send_created(&mut cell, out);
+        Some(())
+    }
+
+    pub fn receive<T>(&mut self, cell: &mut Cell, arrival: &mut Arrival<'_, T>) -> Option<()> {
+        match self.leg.hear(arrival.now, self.link.open(cell)?) {
+            Heard::Layers { leg_us } => {
+                let text = self.layer.open(&[], CELL.span(cell, RELAYS))?;
+                (self.heard, self.greeting) = (arrival.now, None);
+                for frame in frames(text) {
+                    self.frame(frame, leg_us, arrival);
+                }
+            }
+            Heard::Ack { trip, leg_us } => {
+                let trailer = self.jobs.get_mut(&trip)?.acked(trip, leg_us)?;
+                self.notify(trailer);
+            }
+            Heard::Destroy => self.destroyed = true,
+            Heard::Nothing => {}
+        }
+        Some(())
+    }
+
+    fn frame<T>(&mut self, frame: Frame<'_>, leg_us: Option<u32>, arrival: &mut Arrival<'_, T>) -> Option<()> {
+        let (now, circuit) = (arrival.now, arrival.handle);
+        match frame {
+            Frame::Floor(floor) => self.raise_floor(floor),
+            Frame::Request { trip, gap_us, chunk } if self.mode.carries_payload && arrival.has_room => {
+                self.pacer.gap = Duration::from_micros(gap_us.into());
+                self.start(trip, false, arrival.tag)?;
+                let request = self.change(trip, |job| job.add(now, chunk, leg_us))??;
+                arrival.events.push_back(Event::Request { circuit, trip, request });
+            }
+            Frame::Probe { trip } if arrival.has_room => {
+                self.start(trip, true, 0)?;
+                self.change(trip, |job| job.add(now, Chunk::of(&[], 0), leg_us).map(|empty| job.answer(empty)));
+            }
+            Frame::Query { trip } if trip >= self.floor => {
+                let unknown = Frame::Status { trip, received: Chunks::default(), replied: false };
+                self.notify(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
+            }
+            Frame::Resend { trip, wanted } => self.jobs.get_mut(&trip)?.resend(wanted),
+            Frame::Control(fragment) if arrival.has_room => {
+                arrival.events.push_back(Event::Control { circuit, message: self.inbound.add(fragment)? });
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn raise_floor(&mut self, floor: Trip) {
+        self.floor = self.floor.max(floor);
+        while let Some(done) = self.jobs.first_entry().filter(|first| *first.key() < self.floor) {
+            self.job_bytes -= done.remove().buffered_bytes();
+        }
+    }
+
+    /// Makes sure of a job. One below the floor may have run and been forgotten, so it never starts.
+    fn start(&mut self, trip: Trip, is_probe: bool, tag: u64) -> Option<()> {
+        trip.checked_sub(self.floor).filter(|ahead| *ahead < WINDOW)?;
+        let job = self.jobs.entry(trip).or_insert_with(|| {
+            let job = Job::new(is_probe, tag);
+            self.job_bytes += job.buffered_bytes();
+            job
+        });
+        (job.is_probe == is_probe).then_some(())
+    }
+
+    fn change<R>(&mut self, trip: Trip, step: impl FnOnce(&mut Job) -> R) -> Option<R> {
+        let job = self.jobs.get_mut(&trip)?;
+        self.job_bytes -= job.buffered_bytes();
+        let result = step(job);
+        self.job_bytes += job.buffered_bytes();
+        Some(result)
+    }
+
+    fn notify(&mut self, notice: Frame<'static>) {
+        if self.notices.len() < MAX_NOTICES {
+            self.notices.push_back(notice);
+        }
+    }
+
+    pub fn reply(&mut self, trip: Trip, reply: Vec<u8>) -> Result<(), SendError> {
+        if self.change(trip, |job| job.answer(reply)) == Some(true) { Ok(()) } else { Err(SendError::NotOpen) }
+    }
+
+    pub fn say_goodbye(&mut self, reason: Vec<u8>, out: &mut impl FnMut(Outgoing<'_>)) {
+        if self.greeting.is_none() {
+            let mut draft = Draft::new();
+            draft.push(&Frame::Close { reason });
+            send(&mut self.layer, &mut self.link, &mut draft, Signal::Plain, 0, out);
+        }
+    }
+
+    pub fn transmit(&mut self, now: Stamp, rng: &mut StdRng, out: &mut impl FnMut(Outgoing<'_>)) {
+        self.leg.answer_bells(now, rng, &mut self.link, out);
+        if self.greeting.is_some() {
+            return;
+        }
+        for (&trip, job) in &mut self.jobs {
+            while job.has_unsent() && (job.is_probe || self.pacer.take(now)) {
+                let (mut draft, holds) = (Draft::new(), job.holds(now, trip));
+                let Some((frame, tag)) = job.next_cell(now, trip) else { break };
+                draft.push(&frame);
+                if let Some(holds) = holds.filter(|holds| !draft.try_push(holds)) {
+                    self.notices.push_front(holds);
+                }
+                self.outbound.fill(&mut draft);
+                let signal = if self.mode.time_legs { self.leg.time(now, rng, trip) } else { Signal::Plain };
+                send(&mut self.layer, &mut self.link, &mut draft, signal, tag, out);
+            }
+        }
+        while !self.notices.is_empty() || self.outbound.claim_cell(now) {
+            let mut draft = Draft::new();
+            while self.notices.pop_front_if(|notice| draft.try_push(notice)).is_some() {}
+            self.outbound.fill(&mut draft);
+            send(&mut self.layer, &mut self.link, &mut draft, Signal::Plain, 0, out);
+        }
+    }
+}
+
+fn send(
+    layer: &mut Channel,
+    link: &mut Link,
+    draft: &mut Draft,
+    signal: Signal,
+    tag: u64,
+    out: &mut impl FnMut(Outgoing<'_>),
+) {
+    if layer.seal(&[], CELL.span(&mut draft.cell, RELAYS)).is_some() {
+        link.send(&mut draft.cell, signal, tag, out);
+    }
+}

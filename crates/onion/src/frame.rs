@@ -1,0 +1,138 @@
+//! What the client and the endpoint say inside the innermost layer: a run of frames, then zeros.
+
+use serde::{Deserialize, Serialize};
+
+use crate::client::Trip;
+use crate::message::{Chunk, Chunks};
+use crate::packet::Cell;
+use crate::{CELL_BYTES, RELAYS, layer};
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame<'a> {
+    Padding,
+    /// The client has finished every round trip before this one. The endpoint forgets them, and never runs them.
+    Floor(Trip),
+    Request {
+        trip: Trip,
+        gap_us: u16,
+        #[serde(borrow)]
+        chunk: Chunk<'a>,
+    },
+    /// A request with no bytes, which the endpoint answers by itself.
+    Probe {
+        trip: Trip,
+    },
+    /// Pairs with the request's first cell.
+    Reply {
+        trip: Trip,
+        hold_us: u32,
+        chunk: Chunk<'a>,
+    },
+    /// Pairs with each of the request's later cells, in order.
+    Holds {
+        trip: Trip,
+        holds_us: Vec<u32>,
+    },
+    /// The worst exchange on the exit leg; `None` if a cell came without its token.
+    Trailer {
+        trip: Trip,
+        exit_rtt_us: Option<u32>,
+    },
+    /// Asks for a status, which moves no payload.
+    Query {
+        trip: Trip,
+    },
+    Status {
+        trip: Trip,
+        received: Chunks,
+        replied: bool,
+    },
+    /// The only thing that makes the endpoint send a reply's cell again.
+    Resend {
+        trip: Trip,
+        wanted: Chunks,
+    },
+    Control(Fragment<'a>),
+    Close {
+        reason: Vec<u8>,
+    },
+}
+
+/// A part of a control message.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragment<'a> {
+    pub message: u16,
+    pub length: u16,
+    pub offset: u16,
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+/// The frames of a plaintext, up to the padding or the first that is malformed.
+pub fn frames(mut text: &[u8]) -> impl Iterator<Item = Frame<'_>> {
+    std::iter::from_fn(move || {
+        let (frame, rest) = postcard::take_from_bytes(text).ok()?;
+        text = rest;
+        (frame != Frame::Padding).then_some(frame)
+    })
+}
+
+/// A cell that is being filled with frames.
+pub struct Draft {
+    pub cell: Cell,
+    used: usize,
+}
+
+impl Draft {
+    pub fn new() -> Self {
+        Self { cell: [0; CELL_BYTES], used: 0 }
+    }
+
+    pub fn room(&mut self) -> usize {
+        self.free().len()
+    }
+
+    /// Adds a frame, if it fits.
+    #[must_use]
+    pub fn try_push(&mut self, frame: &Frame<'_>) -> bool {
+        let written = postcard::to_slice(frame, self.free()).map(|written| written.len());
+        match written {
+            Ok(length) => self.used += length,
+            Err(_) => self.free().fill(0),
+        }
+        written.is_ok()
+    }
+
+    /// Adds a frame to a cell that holds at most a floor, where any frame fits.
+    pub fn push(&mut self, frame: &Frame<'_>) {
+        assert!(self.try_push(frame), "a frame is longer than a cell");
+    }
+
+    fn free(&mut self) -> &mut [u8] {
+        &mut layer::CELL.plaintext(&mut self.cell, RELAYS)[self.used..]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CHUNK_BYTES;
+
+    #[test]
+    fn the_longest_frames_fit() {
+        let (trip, chunk) = (Trip::MAX, Chunk { index: 63, count: 64, bytes: &[1; CHUNK_BYTES] });
+        for frame in [
+            Frame::Request { trip, gap_us: u16::MAX, chunk },
+            Frame::Reply { trip, hold_us: u32::MAX, chunk },
+            Frame::Holds { trip, holds_us: vec![u32::MAX; 63] },
+            Frame::Close { reason: vec![1; crate::MAX_GREETING_BYTES] },
+        ] {
+            let mut draft = Draft::new();
+            draft.push(&Frame::Floor(trip));
+            draft.push(&frame);
+            assert!(!draft.try_push(&Frame::Reply { trip, hold_us: 0, chunk }));
+            let text = layer::CELL.plaintext(&mut draft.cell, RELAYS);
+            assert_eq!(frames(text).collect::<Vec<_>>(), [Frame::Floor(trip), frame]);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Where the onion layers lie in a cell, and what a relay's layer says.
+//!
+//! Layers nest in place: each hop's span holds a one-byte note and then the next hop's span. The hop at `depth` 0
+//! is the entry. A relay blanks everything outside what it passes on, so a mark put there goes no further.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::channel::{self, Channel, NUMBER_BYTES, TAG_BYTES};
+use crate::client::Cause;
+use crate::link::{CELL_BODY, CREATED_BODY};
+use crate::noise;
+use crate::packet::{Cell, get, put};
+
+/// The start of a relay's layer. Only `Pass` has another layer after it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    Pass,
+    /// A ping, or its answer.
+    Ping(u32),
+    /// The create has come this far.
+    Reached,
+    /// This relay refuses the circuit.
+    Refused(Cause),
+    /// The next hop rejected the circuit.
+    Rejected(Cause),
+}
+
+/// The layers of one kind of cell.
+pub struct Nest {
+    body: Range<usize>,
+    /// What stands before each sealed span.
+    prefix_bytes: usize,
+}
+
+/// The layers of a cell on an open circuit.
+pub const CELL: Nest = Nest { body: CELL_BODY, prefix_bytes: 0 };
+/// The layers of the answer to a create, each after its hop's handshake reply.
+pub const CREATED: Nest = Nest { body: CREATED_BODY, prefix_bytes: noise::OVERHEAD_BYTES };
+
+impl Nest {
+    /// A hop's prefix and span, with all that is inside it.
+    pub const fn extent(&self, depth: usize) -> Range<usize> {
+        self.body.start + depth * (self.prefix_bytes + NUMBER_BYTES + 1)..self.body.end - depth * TAG_BYTES
+    }
+
+    pub fn prefix<'a>(&self, cell: &'a mut Cell, depth: usize) -> &'a mut [u8] {
+        &mut cell[self.extent(depth)][..self.prefix_bytes]
+    }
+
+    pub fn span<'a>(&self, cell: &'a mut Cell, depth: usize) -> &'a mut [u8] {
+        &mut cell[self.extent(depth)][self.prefix_bytes..]
+    }
+
+    pub fn plaintext<'a>(&self, cell: &'a mut Cell, depth: usize) -> &'a mut [u8] {
+        channel::plaintext(self.span(cell, depth))
+    }
+
+    pub fn blank_outside(&self, cell: &mut Cell, depth: usize) {
+        let kept = self.extent(depth);
+        cell[self.body.start..kept.start].fill(0);
+        cell[kept.end..self.body.end].fill(0);
+    }
+
+    /// Adds a relay's layer around the next hop's.
+    #[must_use]
+    pub fn wrap(&self, cell: &mut Cell, depth: usize, layer: &mut Channel, note: Note) -> Option<()> {
+        self.blank_outside(cell, depth + 1);
+        put(self.plaintext(cell, depth), &note);
+        layer.seal(&[], self.span(cell, depth))
+    }
+
+    #[must_use]
+    pub fn unwrap(&self, cell: &mut Cell, depth: usize, layer: &mut Channel) -> Option<Note> {
+        get(layer.open(&[], self.span(cell, depth))?)
+    }
+}

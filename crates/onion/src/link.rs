@@ -1,0 +1,145 @@
+//! The encryption between two neighbours on a circuit, which covers all of a cell but its header.
+//!
+//! The client gives both neighbours a secret. The one nearer the endpoint adds a fresh salt, so that a replayed
+//! create never brings back an old key.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use aws_lc_rs::hkdf;
+use serde::{Deserialize, Serialize};
+
+use crate::channel::{Channel, NUMBER_BYTES, Secret, TAG_BYTES};
+use crate::packet::{Cell, HEADER_BYTES, Kind, get, put, write_header};
+use crate::{CELL_BYTES, Direction, LinkId, Outgoing, Purpose};
+
+pub type Salt = [u8; 16];
+/// An unpredictable value.
+pub type Nonce = [u8; 8];
+
+const SALT: Range<usize> = HEADER_BYTES..HEADER_BYTES + size_of::<Salt>();
+const SIGNAL: Range<usize> = HEADER_BYTES + NUMBER_BYTES..HEADER_BYTES + NUMBER_BYTES + 1 + 2 * size_of::<Nonce>();
+pub const CELL_BODY: Range<usize> = SIGNAL.end..CELL_BYTES - TAG_BYTES;
+pub const CREATED_BODY: Range<usize> = SALT.end + NUMBER_BYTES..CELL_BYTES - TAG_BYTES;
+
+/// What a cell says to the neighbour itself. The first three come with onion layers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    Plain,
+    /// The cell is to be timed on the outer legs. A relay that has it from an end acknowledges it at once.
+    Timed {
+        echo: Nonce,
+    },
+    /// A timed cell from a relay to an end, with the time from the relay's doorbell to this token.
+    Bound {
+        token: Nonce,
+        waited_us: u32,
+    },
+    Ack {
+        echo: Nonce,
+    },
+    Doorbell {
+        bell: Nonce,
+    },
+    Token {
+        bell: Nonce,
+        token: Nonce,
+    },
+    Destroy,
+}
+
+impl Signal {
+    pub fn has_layers(self) -> bool {
+        matches!(self, Self::Plain | Self::Timed { .. } | Self::Bound { .. })
+    }
+}
+
+/// One neighbour's side of a link.
+pub struct Link {
+    pub id: LinkId,
+    pub peer: SocketAddr,
+    salt: Salt,
+    channel: Channel,
+}
+
+impl Link {
+    pub fn new(id: LinkId, peer: SocketAddr, secret: &Secret, salt: Salt, sends: Direction) -> Self {
+        let mut key = Secret::default();
+        let extracted = hkdf::Salt::new(hkdf::HKDF_SHA256, &salt).extract(secret);
+        let expanded = extracted.expand(&[b"alibi link 1"], hkdf::HKDF_SHA256);
+        expanded.and_then(|expanded| expanded.fill(&mut key)).expect("the key is one hash long");
+        Self { id, peer, salt, channel: Channel::new(&key, sends) }
+    }
+
+    /// Seals a cell whose layers are in place, and sends it.
+    pub fn send(&mut self, cell: &mut Cell, signal: Signal, tag: u64, out: &mut impl FnMut(Outgoing<'_>)) {
+        let (kind, travel) = match self.channel.sends() {
+            Direction::Forward => (Kind::Forward, Purpose::Forward),
+            Direction::Backward => (Kind::Backward, Purpose::Backward),
+        };
+        let purpose = match signal {
+            Signal::Plain | Signal::Timed { .. } | Signal::Bound { .. } => travel,
+            Signal::Ack { .. } => Purpose::Ack,
+            Signal::Doorbell { .. } => Purpose::Doorbell,
+            Signal::Token { .. } => Purpose::Token,
+            Signal::Destroy => Purpose::Setup,
+        };
+        write_header(cell, kind, self.id);
+        cell[SIGNAL].fill(0);
+        put(&mut cell[SIGNAL], &signal);
+        let (clear, span) = cell.split_at_mut(HEADER_BYTES);
+        if self.channel.seal(clear, span).is_some() {
+            out(Outgoing { to: self.peer, bytes: cell, tag, purpose });
+        }
+    }
+
+    /// Sends a cell that holds only a signal.
+    pub fn signal(&mut self, signal: Signal, out: &mut impl FnMut(Outgoing<'_>)) {
+        self.send(&mut [0; CELL_BYTES], signal, 0, out);
+    }
+
+    pub fn open(&mut self, cell: &mut Cell) -> Option<Signal> {
+        let (clear, span) = cell.split_at_mut(HEADER_BYTES);
+        get(self.channel.open(clear, span)?)
+    }
+
+    /// Sends the answer to a create, whose layers are in place.
+    pub fn send_created(&mut self, cell: &mut Cell, out: &mut impl FnMut(Outgoing<'_>)) {
+        write_header(cell, Kind::Created, self.id);
+        cell[SALT].copy_from_slice(&self.salt);
+        let (clear, span) = cell.split_at_mut(SALT.end);
+        if self.channel.seal(clear, span).is_some() {
+            out(Outgoing::untagged(self.peer, cell, Purpose::Setup));
+        }
+    }
+
+    fn open_created(&mut self, cell: &mut Cell) -> Option<()> {
+        let (clear, span) = cell.split_at_mut(SALT.end);
+        self.channel.open(clear, span).map(drop)
+    }
+}
+
+/// The link toward the endpoint, which has no key until the first answer brings its salt.
+pub struct Onward {
+    pub id: LinkId,
+    pub peer: SocketAddr,
+    secret: Secret,
+    pub link: Option<Link>,
+}
+
+impl Onward {
+    pub fn new(id: LinkId, peer: SocketAddr, secret: Secret) -> Self {
+        Self { id, peer, secret, link: None }
+    }
+
+    #[must_use]
+    pub fn open_created(&mut self, cell: &mut Cell) -> Option<()> {
+        if let Some(link) = &mut self.link {
+            return link.open_created(cell);
+        }
+        let mut link = Link::new(self.id, self.peer, &self.secret, cell[SALT].try_into().ok()?, Direction::Forward);
+        link.open_created(cell)?;
+        self.link = Some(link);
+        Some(())
+    }
+}

@@ -1,0 +1,104 @@
+//! Cutting a request or reply into chunks, one a cell, and putting it together again.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CHUNK_BYTES, MAX_MESSAGE_BYTES};
+
+const MAX_CHUNKS: u8 = (MAX_MESSAGE_BYTES / CHUNK_BYTES) as u8;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk<'a> {
+    pub index: u8,
+    pub count: u8,
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Chunk<'a> {
+    pub fn of(message: &'a [u8], index: u8) -> Self {
+        let bytes = message.chunks(CHUNK_BYTES).nth(index.into()).unwrap_or_default();
+        Self { index, count: chunk_count(message), bytes }
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let least = if self.index.checked_add(1) == Some(self.count) { 0 } else { CHUNK_BYTES };
+        self.index < self.count && self.count <= MAX_CHUNKS && (least..=CHUNK_BYTES).contains(&self.bytes.len())
+    }
+}
+
+/// An empty message takes one chunk too.
+pub fn chunk_count(message: &[u8]) -> u8 {
+    message.len().div_ceil(CHUNK_BYTES).max(1) as u8
+}
+
+/// A set of one message's chunks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunks(u64);
+
+impl Chunks {
+    pub const EVERY: Self = Self(u64::MAX);
+
+    pub fn all_of(message: &[u8]) -> Self {
+        Self(u64::MAX >> (MAX_CHUNKS - chunk_count(message)))
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn without(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+
+    pub fn shared_with(self, others: Self) -> Self {
+        Self(self.0 & others.0)
+    }
+
+    pub fn pop_first(&mut self) -> Option<u8> {
+        let first = (!self.is_empty()).then(|| self.0.trailing_zeros() as u8)?;
+        self.0 &= self.0 - 1;
+        Some(first)
+    }
+}
+
+/// A message that is arriving.
+#[derive(Default)]
+pub struct Assembly {
+    count: u8,
+    received: Chunks,
+    bytes: Vec<u8>,
+}
+
+impl Assembly {
+    /// Whether the chunk was new, and fits those before it.
+    #[must_use]
+    pub fn add(&mut self, chunk: Chunk<'_>) -> bool {
+        let agrees = self.received.is_empty() || chunk.count == self.count;
+        if !chunk.is_well_formed() || !agrees || self.received.0 & (1 << chunk.index) != 0 {
+            return false;
+        }
+        (self.count, self.received.0) = (chunk.count, self.received.0 | 1 << chunk.index);
+        let start = usize::from(chunk.index) * CHUNK_BYTES;
+        let end = start + chunk.bytes.len();
+        self.bytes.resize(self.bytes.len().max(end), 0);
+        self.bytes[start..end].copy_from_slice(chunk.bytes);
+        true
+    }
+
+    pub fn received(&self) -> Chunks {
+        self.received
+    }
+
+    pub fn is_whole(&self) -> bool {
+        !self.received.is_empty() && self.received.0.count_ones() == self.count.into()
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// Gives up the bytes, and goes on refusing the chunks that made them.
+    pub fn take(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.bytes)
+    }
+}

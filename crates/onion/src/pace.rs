@@ -1,0 +1,48 @@
+//! Spacing events out in time.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+
+/// The gap between a circuit's cells, unless its client sets another.
+const CELL_GAP: Duration = Duration::from_micros(250);
+/// How many cells may leave together after a pause.
+const CELL_BURST: u32 = 8;
+
+/// A leaky bucket.
+#[derive(Debug, Clone, Copy)]
+pub struct Pacer {
+    pub gap: Duration,
+    burst: u32,
+    debt: Duration,
+    since: Stamp,
+}
+
+impl Pacer {
+    pub fn for_cells() -> Self {
+        Self::new(CELL_GAP, CELL_BURST)
+    }
+
+    /// Allows a second's worth at once.
+    pub fn per_second(rate: u32) -> Self {
+        Self::new(Duration::from_secs(1) / rate.max(1), rate.max(1))
+    }
+
+    fn new(gap: Duration, burst: u32) -> Self {
+        Self { gap, burst, debt: Duration::ZERO, since: Stamp::default() }
+    }
+
+    pub fn ready_at(&self) -> Stamp {
+        self.since + self.debt.saturating_sub(self.gap * (self.burst - 1))
+    }
+
+    #[must_use]
+    pub fn take(&mut self, now: Stamp) -> bool {
+        let ready = now.raw_ns >= self.ready_at().raw_ns;
+        if ready {
+            let repaid = Duration::from_nanos(now.raw_ns - self.since.raw_ns);
+            (self.debt, self.since) = (self.debt.saturating_sub(repaid) + self.gap, now);
+        }
+        ready
+    }
+}

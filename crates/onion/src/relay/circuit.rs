@@ -1,0 +1,227 @@
+//! One circuit at a relay.
+
+use std::net::SocketAddr;
+
+use alibi_base::Stamp;
+use rand::rngs::StdRng;
+
+use super::waiting::WaitingRoom;
+use super::{Host, Passing};
+use crate::channel::Channel;
+use crate::client::Cause;
+use crate::create::{Check, Create, ORDERS_BYTES, Opened, RelayOrders, STOP, UNCONFIRMED_TIMEOUT};
+use crate::layer::{CELL, CREATED, Note};
+use crate::link::{Link, Nonce, Onward, Signal};
+use crate::packet::{Cell, Kind, parse_header};
+use crate::timing::elapsed_us;
+use crate::{CELL_BYTES, Direction, IDLE_TIMEOUT, LinkId, Outgoing, Purpose, RELAYS, noise};
+
+/// How often one create may come, which is more often than a client sends it.
+const MAX_CREATES: u8 = 16;
+
+/// What a circuit borrows from its relay for one step.
+pub struct Context<'a, H> {
+    pub now: Stamp,
+    pub host: &'a mut H,
+    pub waiting: &'a mut WaitingRoom,
+    pub rng: &'a mut StdRng,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Fate {
+    Lives,
+    Ends,
+}
+
+pub struct Circuit {
+    depth: usize,
+    back: Link,
+    onward: Onward,
+    layer: Channel,
+    /// When the client was last heard.
+    heard: Stamp,
+    /// Kept until the client's first cell, which shows that the create came from where it seemed to.
+    building: Option<Box<Building>>,
+}
+
+struct Building {
+    check: Check,
+    reply: noise::Reply,
+    next_create: Cell,
+    creates: u8,
+    answers: u8,
+}
+
+impl Circuit {
+    pub fn new(now: Stamp, create: &Create<'_>, back: Link, orders: &RelayOrders, opened: Opened) -> Option<Self> {
+        let (inner, mut next_create) = (&opened.payload[ORDERS_BYTES..], [0; CELL_BYTES]);
+        next_create[..inner.len()].copy_from_slice(inner);
+        // A client chooses these bytes and their address, so they must at least look like nothing but a create.
+        let (_, id) = parse_header(inner).filter(|(kind, _)| *kind == Kind::Create)?;
+        let building = Building { check: create.check, reply: opened.reply, next_create, creates: 0, answers: 0 };
+        let onward = Onward::new(id, orders.next, orders.next_secret);
+        Some(Self {
+            depth: create.depth,
+            back,
+            onward,
+            layer: opened.layer,
+            heard: now,
+            building: Some(building.into()),
+        })
+    }
+
+    pub fn onward_id(&self) -> LinkId {
+        self.onward.id
+    }
+
+    pub fn expires(&self) -> Stamp {
+        self.heard + if self.building.is_some() { UNCONFIRMED_TIMEOUT } else { IDLE_TIMEOUT }
+    }
+
+    /// Passes on the circuit's create, the first time and when the client repeats it.
+    pub fn create(&mut self, cx: &mut Context<'_, impl Host>, create: &Create<'_>) -> Option<Fate> {
+        let building =
+            self.building.as_mut().filter(|ours| ours.check == create.check && ours.creates < MAX_CREATES)?;
+        building.creates += 1;
+        if usize::from(create.stop) == self.depth {
+            self.answer(cx.host, &mut [0; CELL_BYTES], Note::Reached)?;
+        } else {
+            building.next_create[STOP] = create.stop;
+            cx.host.send(Outgoing::untagged(self.onward.peer, &building.next_create, Purpose::Setup));
+        }
+        Some(Fate::Lives)
+    }
+
+    pub fn refuse(&mut self, host: &mut impl Host, note: Note) -> Option<()> {
+        self.building.as_mut()?.creates += 1;
+        self.answer(host, &mut [0; CELL_BYTES], note)
+    }
+
+    pub fn created(&mut self, cx: &mut Context<'_, impl Host>, cell: &mut Cell) -> Option<Fate> {
+        self.onward.open_created(cell)?;
+        self.answer(cx.host, cell, Note::Pass).map(|()| Fate::Lives)
+    }
+
+    pub fn rejected(&mut self, cx: &mut Context<'_, impl Host>, from: SocketAddr, cause: Cause) -> Option<Fate> {
+        (from == self.onward.peer).then_some(())?;
+        match self.building {
+            Some(_) => self.answer(cx.host, &mut [0; CELL_BYTES], Note::Rejected(cause)),
+            None => self.tell_client(cx.host, Note::Rejected(cause)),
+        };
+        Some(Fate::Ends)
+    }
+
+    /// Sends at most one answer for each create.
+    fn answer(&mut self, host: &mut impl Host, cell: &mut Cell, note: Note) -> Option<()> {
+        let building = self.building.as_mut().filter(|building| building.answers < building.creates)?;
+        building.answers += 1;
+        CREATED.wrap(cell, self.depth, &mut self.layer, note)?;
+        CREATED.prefix(cell, self.depth).copy_from_slice(&building.reply);
+        self.back.send_created(cell, &mut |packet| host.send(packet));
+        Some(())
+    }
+
+    fn tell_client(&mut self, host: &mut impl Host, note: Note) -> Option<()> {
+        let mut cell = [0; CELL_BYTES];
+        CELL.wrap(&mut cell, self.depth, &mut self.layer, note)?;
+        self.back.send(&mut cell, Signal::Plain, 0, &mut |packet| host.send(packet));
+        Some(())
+    }
+
+    /// Handles a cell that is travelling in the given direction.
+    pub fn receive(
+        &mut self,
+        cx: &mut Context<'_, impl Host>,
+        direction: Direction,
+        cell: &mut Cell,
+        tag: u64,
+    ) -> Option<Fate> {
+        let (id, behind) = (self.back.id, direction.reversed());
+        match self.link(behind)?.open(cell)? {
+            signal if signal.has_layers() => return self.relay(cx, direction, cell, signal, tag),
+            Signal::Token { bell, token } => {
+                let waiting = cx.waiting.release(bell, id, behind)?;
+                let signal = Signal::Bound { token, waited_us: elapsed_us(cx.now, waiting.since) };
+                self.link(behind)?.send(&mut waiting.cell, signal, waiting.tag, &mut |packet| cx.host.send(packet));
+            }
+            Signal::Destroy if direction == Direction::Forward => {
+                if let Some(link) = self.link(direction) {
+                    link.signal(Signal::Destroy, &mut |packet| cx.host.send(packet));
+                }
+                return Some(Fate::Ends);
+            }
+            _ => {}
+        }
+        Some(Fate::Lives)
+    }
+
+    fn relay(
+        &mut self,
+        cx: &mut Context<'_, impl Host>,
+        direction: Direction,
+        cell: &mut Cell,
+        signal: Signal,
+        tag: u64,
+    ) -> Option<Fate> {
+        if direction == Direction::Forward {
+            let note = CELL.unwrap(cell, self.depth, &mut self.layer)?;
+            (self.heard, self.building) = (cx.now, None);
+            match note {
+                Note::Pass => {}
+                Note::Ping(_) => return self.tell_client(cx.host, note).map(|()| Fate::Lives),
+                _ => return None,
+            }
+        } else if self.building.is_some() {
+            return None;
+        }
+        let timed = signal != Signal::Plain;
+        if let Signal::Timed { echo } = signal
+            && self.faces_end(direction.reversed())
+        {
+            self.link(direction.reversed())?.signal(Signal::Ack { echo }, &mut |packet| cx.host.send(packet));
+        }
+        let (circuit, depth, layers) = (self.back.id, self.depth, self.layers(cell));
+        cx.host.passing(Passing { circuit, depth, direction, timed, tag, layers }).then_some(())?;
+        self.pass(cx, direction, cell, timed, tag)
+    }
+
+    /// The part of a cell that belongs to the hops beyond this one.
+    pub fn layers<'a>(&self, cell: &'a mut Cell) -> &'a mut [u8] {
+        &mut cell[CELL.extent(self.depth + 1)]
+    }
+
+    pub fn pass(
+        &mut self,
+        cx: &mut Context<'_, impl Host>,
+        direction: Direction,
+        cell: &mut Cell,
+        timed: bool,
+        tag: u64,
+    ) -> Option<Fate> {
+        match direction {
+            Direction::Forward => CELL.blank_outside(cell, self.depth + 1),
+            Direction::Backward => CELL.wrap(cell, self.depth, &mut self.layer, Note::Pass)?,
+        }
+        let (id, waits) = (self.back.id, timed && self.faces_end(direction));
+        let (link, out) = (self.link(direction)?, &mut |packet: Outgoing<'_>| cx.host.send(packet));
+        if waits {
+            link.signal(Signal::Doorbell { bell: cx.waiting.hold(cx.now, cx.rng, id, direction, cell, tag) }, out);
+        } else {
+            // The end's echo stays behind, or it would tell two relays that they share a circuit.
+            link.send(cell, if timed { Signal::Timed { echo: Nonce::default() } } else { Signal::Plain }, tag, out);
+        }
+        Some(Fate::Lives)
+    }
+
+    /// The link that sends in a direction.
+    fn link(&mut self, toward: Direction) -> Option<&mut Link> {
+        match toward {
+            Direction::Forward => self.onward.link.as_mut(),
+            Direction::Backward => Some(&mut self.back),
+        }
+    }
+
+    fn faces_end(&self, toward: Direction) -> bool {
+        self.depth == if toward == Direction::Forward { RELAYS - 1 } else { 0 }
+    }
+}

@@ -1,0 +1,227 @@
+//! Every circuit that passes through one relay.
+//!
+//! A cell costs three AES-GCM calls (the link in, the layer, the link out) and no allocation. A relay never
+//! resends, and never sends more bytes to an address that has not proved that it holds a circuit's keys than it
+//! got from there.
+
+mod circuit;
+mod waiting;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use foldhash::HashMap;
+use rand::CryptoRng;
+
+use self::circuit::{Circuit, Context, Fate};
+use self::waiting::WaitingRoom;
+use crate::client::Cause;
+use crate::create::{self, Create, Gate, ORDERS_BYTES, RelayOrders};
+use crate::layer::Note;
+use crate::packet::{Cell, Kind, get, parse_header};
+use crate::survey::{self, Load};
+use crate::{CELL_BYTES, Direction, Incoming, LinkId, NodeKeys, Outgoing, Purpose, RELAYS};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The process around a relay: its socket and its policy.
+pub trait Host {
+    fn send(&mut self, packet: Outgoing<'_>);
+
+    fn admit(&mut self, now: Stamp, application: &Application) -> Result<(), Cause>;
+
+    /// What to tell a surveyor. The relay fills in the count of circuits.
+    fn load(&mut self, now: Stamp) -> Load;
+
+    /// Shows a cell that is being relayed, and says whether it goes on. With [`Relay::inject`], this gives a
+    /// test all the power of someone who holds the relay's keys.
+    fn passing(&mut self, _cell: Passing<'_>) -> bool {
+        true
+    }
+}
+
+/// A circuit that asks to pass.
+#[derive(Debug, Clone, Copy)]
+pub struct Application {
+    /// 0 for the entry.
+    pub depth: usize,
+    pub next: SocketAddr,
+    pub carries_payload: bool,
+    pub time_legs: bool,
+    /// The round trips that the client says it expects.
+    pub per_minute: u32,
+}
+
+/// A cell between a relay's two links, without the relay's own layer.
+#[derive(Debug)]
+pub struct Passing<'a> {
+    /// The circuit's id on the link toward the client.
+    pub circuit: LinkId,
+    /// 0 for the entry.
+    pub depth: usize,
+    pub direction: Direction,
+    /// Whether it is to wait for a token before it goes to an end.
+    pub timed: bool,
+    pub tag: u64,
+    /// The other hops' layers.
+    pub layers: &'a mut [u8],
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Limits {
+    pub circuits: usize,
+    pub creates_per_s: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { circuits: 20_000, creates_per_s: 2000 }
+    }
+}
+
+pub struct Relay {
+    gate: Gate,
+    limits: Limits,
+    /// By their ids toward the client.
+    circuits: HashMap<LinkId, Box<Circuit>>,
+    /// From ids toward the endpoint to those toward the client.
+    onward: HashMap<LinkId, LinkId>,
+    waiting: WaitingRoom,
+    next_sweep: Stamp,
+}
+
+impl Relay {
+    pub fn new(keys: NodeKeys, limits: Limits, rng: &mut impl CryptoRng) -> Self {
+        Self {
+            gate: Gate::new(keys, limits.creates_per_s, rng),
+            limits,
+            circuits: HashMap::default(),
+            onward: HashMap::default(),
+            waiting: WaitingRoom::default(),
+            next_sweep: Stamp::default(),
+        }
+    }
+
+    pub fn circuit_count(&self) -> usize {
+        self.circuits.len()
+    }
+
+    /// Handles a datagram. Returns whether it was a surveyor's challenge.
+    pub fn receive(&mut self, now: Stamp, Incoming { from, bytes, tag }: Incoming<'_>, host: &mut impl Host) -> bool {
+        let Some((kind, id)) = parse_header(bytes) else { return false };
+        match (kind, <&mut Cell>::try_from(&mut *bytes)) {
+            (Kind::Forward, Ok(cell)) => {
+                let known = self.visit(now, id, host, |circuit, cx| circuit.receive(cx, Direction::Forward, cell, tag));
+                if !known {
+                    self.gate.reject(now, from, id, Cause::Forgotten, &mut |packet| host.send(packet));
+                }
+            }
+            (Kind::Backward, Ok(cell)) => {
+                self.visit_onward(now, id, host, |circuit, cx| circuit.receive(cx, Direction::Backward, cell, tag));
+            }
+            (Kind::Create, Ok(cell)) => {
+                if let Some(create) = self.gate.check(from, id, cell, 0..RELAYS) {
+                    self.create(now, &create, host);
+                }
+            }
+            (Kind::Created, Ok(cell)) => self.visit_onward(now, id, host, |circuit, cx| circuit.created(cx, cell)),
+            (Kind::Reject, Err(_)) => {
+                let cause = create::parse_reject(bytes);
+                self.visit_onward(now, id, host, |circuit, cx| circuit.rejected(cx, from, cause?));
+            }
+            (Kind::Challenge, Err(_)) => {
+                let load = || Load { circuits: self.circuits.len() as u32, ..host.load(now) };
+                let answer = survey::answer(&self.gate.keys, bytes, load);
+                return answer.map(|answer| host.send(Outgoing::untagged(from, &answer, Purpose::Survey))).is_some();
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Sends a cell as though it had just passed [`Host::passing`]. Layers of the wrong length are cut or padded.
+    pub fn inject(&mut self, now: Stamp, passing: Passing<'_>, host: &mut impl Host) {
+        self.visit(now, passing.circuit, host, |circuit, cx| {
+            let mut cell = [0; CELL_BYTES];
+            circuit.layers(&mut cell).iter_mut().zip(&*passing.layers).for_each(|(byte, given)| *byte = *given);
+            circuit.pass(cx, passing.direction, &mut cell, passing.timed, passing.tag)
+        });
+    }
+
+    /// Forgets every circuit. Their clients learn of it when they next send.
+    pub fn clear(&mut self) {
+        self.circuits.clear();
+        self.onward.clear();
+    }
+
+    /// When to call [`Self::tick`]. A relay with no circuits needs no timer.
+    pub fn deadline(&self) -> Option<Stamp> {
+        (!self.circuits.is_empty()).then_some(self.next_sweep)
+    }
+
+    pub fn tick(&mut self, now: Stamp) {
+        if now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + SWEEP_INTERVAL;
+        self.waiting.sweep(now);
+        for (_, circuit) in self.circuits.extract_if(|_, circuit| circuit.expires() <= now) {
+            self.onward.remove(&circuit.onward_id());
+        }
+    }
+
+    fn create(&mut self, now: Stamp, create: &Create<'_>, host: &mut impl Host) {
+        if !self.circuits.contains_key(&create.id) {
+            self.admit(now, create, host);
+        }
+        self.visit(now, create.id, host, |circuit, cx| circuit.create(cx, create));
+    }
+
+    fn admit(&mut self, now: Stamp, create: &Create<'_>, host: &mut impl Host) -> Option<()> {
+        let opened = self.gate.open(now, create, self.circuits.len() < self.limits.circuits);
+        let opened = opened
+            .map_err(|cause| self.gate.reject(now, create.from, create.id, cause, &mut |packet| host.send(packet)))
+            .ok()?;
+        let orders: RelayOrders = get(&opened.payload[..ORDERS_BYTES])?;
+        let RelayOrders { next, carries_payload, time_legs, per_minute, .. } = orders;
+        let application = Application { depth: create.depth, next, carries_payload, time_legs, per_minute };
+        let mut circuit = Circuit::new(now, create, self.gate.link(create, &orders.link_secret), &orders, opened)?;
+        let taken = self.onward.contains_key(&circuit.onward_id());
+        if let Err(cause) = if taken { Err(Cause::Busy) } else { host.admit(now, &application) } {
+            return circuit.refuse(host, Note::Refused(cause));
+        }
+        self.onward.insert(circuit.onward_id(), create.id);
+        self.circuits.insert(create.id, Box::new(circuit));
+        Some(())
+    }
+
+    /// Runs a step on a circuit, and returns whether there is one. A step that gives `None` dropped its packet.
+    fn visit<H: Host>(
+        &mut self,
+        now: Stamp,
+        id: LinkId,
+        host: &mut H,
+        step: impl FnOnce(&mut Circuit, &mut Context<'_, H>) -> Option<Fate>,
+    ) -> bool {
+        let Some(circuit) = self.circuits.get_mut(&id) else { return false };
+        let mut cx = Context { now, host, waiting: &mut self.waiting, rng: &mut self.gate.rng };
+        if step(circuit, &mut cx) == Some(Fate::Ends) {
+            self.onward.remove(&circuit.onward_id());
+            self.circuits.remove(&id);
+        }
+        true
+    }
+
+    fn visit_onward<H: Host>(
+        &mut self,
+        now: Stamp,
+        id: LinkId,
+        host: &mut H,
+        step: impl FnOnce(&mut Circuit, &mut Context<'_, H>) -> Option<Fate>,
+    ) {
+        if let Some(&id) = self.onward.get(&id) {
+            self.visit(now, id, host, step);
+        }
+    }
+}
