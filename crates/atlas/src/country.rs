@@ -93,7 +93,7 @@ impl Countries {
         self.union(other) == self
     }
 
-    pub fn iter(self) -> impl Iterator<Item = Country> {
+    pub fn iter(self) -> impl Iterator<Item = Country> + Clone {
         (0..4u8).flat_map(move |word| {
             let nonzero = |bits: u64| (bits != 0).then_some(bits);
             std::iter::successors(nonzero(self.0[usize::from(word)]), move |bits| nonzero(bits & (bits - 1)))

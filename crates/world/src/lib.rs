@@ -4,6 +4,7 @@
 //! process and opens no socket, and it depends on no part of the product.
 
 mod events;
+mod generate;
 mod landmarks;
 mod links;
 mod nodes;
@@ -14,6 +15,7 @@ mod world;
 
 pub use alibi_atlas::{Countries, Country, Place};
 pub use events::{Action, Event, Hijack, Node, Which};
+pub use generate::{BUILT_IN, Options, Recipe, generate};
 pub use links::{FIBRE_M_PER_US, Link, Links, draw};
 pub use nodes::{Behaviour, Client, Endpoint, Policy, Relay};
 pub use settings::{Infrastructure, Network, Settings};

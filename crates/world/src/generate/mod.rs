@@ -1,0 +1,90 @@
+//! The built-in worlds. The same name, scale and seed always give the same world.
+
+mod builder;
+mod clients;
+mod dangers;
+mod fenwater;
+mod fixed;
+mod mishaps;
+mod outages;
+mod relays;
+mod surge;
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use crate::{World, WorldError};
+use builder::Builder;
+
+const SCALES: RangeInclusive<f64> = 0.001..=20.0;
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Options {
+    /// Of the load. At 1 there are 30,000 clients and 2 million round trips a minute.
+    pub scale: f64,
+    pub seed: u64,
+    /// A brief warm-up, the least time that shows the world's point, and fewer landmarks.
+    pub short: bool,
+    /// Replaces the world's own scored time. Its faults are spread over whatever time there is.
+    pub duration_s: Option<f64>,
+    /// A folder of measured pings, which then set the links' delays.
+    pub pings: Option<PathBuf>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { scale: 1.0, seed: 7, short: false, duration_s: None, pings: None }
+    }
+}
+
+pub struct Recipe {
+    pub name: &'static str,
+    pub about: &'static str,
+    /// The scored time, in full and when short.
+    durations_s: [f64; 2],
+    build: fn(&mut Builder),
+}
+
+const fn recipe(name: &'static str, durations_s: [f64; 2], build: fn(&mut Builder), about: &'static str) -> Recipe {
+    Recipe { name, about, durations_s, build }
+}
+
+#[rustfmt::skip]
+pub const BUILT_IN: &[Recipe] = &[
+    recipe("demo", [8.0, 8.0], fixed::demo, "Five clients: three kinds of proof, a hijack and a refusal"),
+    recipe("fenwater", [120.0, 10.0], fenwater::usual, "The whole network on an ordinary day"),
+    recipe("fenwater-meetable", [120.0, 10.0], fenwater::meetable, "Every policy can be met, and 5% more is offered"),
+    recipe("fenwater-stretched", [120.0, 10.0], fenwater::stretched, "Links 1.4 to 2.6 times as long as the geodesic"),
+    recipe("fenwater-pings", [120.0, 10.0], fenwater::usual, "Links from a folder of measured pings"),
+    recipe("fenwater-no-landmarks", [120.0, 10.0], fenwater::without_landmarks, "No landmark to go around by"),
+    recipe("fenwater-hour", [3600.0, 20.0], fenwater::hour, "An hour, losing both leaders and 5% of the relays at once"),
+    recipe("surge", [120.0, 16.0], surge::usual, "A story sends a tenth of the clients after a few dozen relays"),
+    recipe("surge-3x", [120.0, 16.0], surge::overloaded, "The same, at three times what those relays can carry"),
+    recipe("hostile", [120.0, 12.0], dangers::hostile, "Half the relays hostile and colluding, and constant hijacks"),
+    recipe("graze", [120.0, 12.0], dangers::graze, "Perfect links, and one-way hijacks that only touch the border"),
+    recipe("awkward", [120.0, 12.0], fixed::awkward, "Poles, the antimeridian, antipodes, enclaves and borders"),
+    recipe("churn", [120.0, 44.0], dangers::churn, "Twelve times the churn while the directory is cut off"),
+    recipe("replicas", [120.0, 30.0], dangers::replicas, "Replicas killed, paused, cut off, wiped and rolled back"),
+    recipe("leader-loss", [40.0, 12.0], dangers::leader_loss, "The log's leader dies, and nothing else goes wrong"),
+    recipe("clients", [120.0, 16.0], dangers::clients, "Clients on old disks, travelling, and with slewed clocks"),
+    recipe("rewind", [60.0, 24.0], dangers::rewind, "The whole directory goes back to an old disk"),
+    recipe("seeded", [120.0, 16.0], dangers::seeded, "The network and its faults are all drawn from the seed"),
+];
+
+pub fn generate(name: &str, options: &Options) -> Result<World, WorldError> {
+    let recipe = BUILT_IN.iter().find(|recipe| recipe.name == name).ok_or_else(|| {
+        let names: Vec<_> = BUILT_IN.iter().map(|recipe| recipe.name).collect();
+        WorldError(format!("there is no built-in world `{name}`; there are {}", names.join(", ")))
+    })?;
+    if !SCALES.contains(&options.scale) {
+        let (least, most) = SCALES.into_inner();
+        return Err(WorldError(format!("the scale is {}, and must be from {least} to {most}", options.scale)));
+    }
+    if name == "fenwater-pings" && options.pings.is_none() {
+        return Err(WorldError("fenwater-pings needs a folder of pings, with hosts.csv and rtt.csv".into()));
+    }
+    let duration_s = options.duration_s.unwrap_or(recipe.durations_s[usize::from(options.short)]);
+    let mut builder = Builder::new(options, duration_s)?;
+    (recipe.build)(&mut builder);
+    Ok(builder.finish())
+}
