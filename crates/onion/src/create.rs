@@ -46,8 +46,6 @@ pub struct RelayOrders {
     pub next_secret: Secret,
     pub next: SocketAddr,
     pub carries_payload: bool,
-    pub time_legs: bool,
-    pub per_minute: u32,
 }
 
 /// What the client tells the endpoint.

@@ -30,6 +30,7 @@ use std::time::Duration;
 pub use client::ClientCircuit;
 pub use endpoint::Endpoint;
 pub use keys::{Binding, NodeKeys};
+pub use pace::Pacer;
 pub use packet::{CELL_BYTES, Direction, Incoming, LinkId, Outgoing, Purpose};
 pub use relay::Relay;
 

@@ -12,24 +12,25 @@ const CELL_BURST: u32 = 8;
 /// A leaky bucket.
 #[derive(Debug, Clone, Copy)]
 pub struct Pacer {
-    pub gap: Duration,
+    pub(crate) gap: Duration,
     burst: u32,
     debt: Duration,
     since: Stamp,
 }
 
 impl Pacer {
-    pub fn for_cells() -> Self {
+    pub(crate) fn for_cells() -> Self {
         Self::new(CELL_GAP, CELL_BURST)
     }
 
     /// Allows a second's worth at once.
     pub fn per_second(rate: u32) -> Self {
-        Self::new(Duration::from_secs(1) / rate.max(1), rate.max(1))
+        Self::new(Duration::from_secs(1) / rate.max(1), rate)
     }
 
-    fn new(gap: Duration, burst: u32) -> Self {
-        Self { gap, burst, debt: Duration::ZERO, since: Stamp::default() }
+    /// Allows one event for each `gap`, and `burst` of them at once after a pause.
+    pub fn new(gap: Duration, burst: u32) -> Self {
+        Self { gap, burst: burst.max(1), debt: Duration::ZERO, since: Stamp::default() }
     }
 
     pub fn ready_at(&self) -> Stamp {
@@ -38,10 +39,16 @@ impl Pacer {
 
     #[must_use]
     pub fn take(&mut self, now: Stamp) -> bool {
+        self.take_several(now, 1)
+    }
+
+    /// Counts an event that is `weight` times the usual size.
+    #[must_use]
+    pub fn take_several(&mut self, now: Stamp, weight: u32) -> bool {
         let ready = now.raw_ns >= self.ready_at().raw_ns;
         if ready {
             let repaid = Duration::from_nanos(now.raw_ns - self.since.raw_ns);
-            (self.debt, self.since) = (self.debt.saturating_sub(repaid) + self.gap, now);
+            (self.debt, self.since) = (self.debt.saturating_sub(repaid) + self.gap * weight, now);
         }
         ready
     }

@@ -231,7 +231,7 @@ impl Flight {
             Awaiting::Turn => {}
             Awaiting::Reply | Awaiting::Status => {
                 self.ask = Some(Ask::Query);
-                self.wait(Awaiting::Status, now + shared.patience());
+                self.wait(Awaiting::Status, now + shared.grace());
             }
             Awaiting::Stragglers => {
                 self.ask = self.may_recover(shared).then_some(Ask::Resend);

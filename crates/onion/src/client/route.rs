@@ -32,14 +32,12 @@ pub struct Route {
     pub time_legs: bool,
     /// A generous guess of the RTT, until it is measured. It sets only how soon a create is repeated.
     pub expected_rtt: Duration,
-    /// The round trips a minute that the client expects, which relays may refuse to take on.
-    pub per_minute: u32,
 }
 
 impl Route {
-    /// A route with no leg timing, an RTT as long as any on Earth, and little traffic.
+    /// A route with no leg timing, and an RTT as long as any on Earth.
     pub fn new(hops: [Hop; RELAYS + 1]) -> Self {
-        Self { hops, time_legs: false, expected_rtt: Duration::from_millis(500), per_minute: 0 }
+        Self { hops, time_legs: false, expected_rtt: Duration::from_millis(500) }
     }
 
     pub fn carries_payload(&self) -> bool {

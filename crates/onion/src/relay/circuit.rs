@@ -79,53 +79,60 @@ impl Circuit {
     }
 
     /// Passes on the circuit's create, the first time and when the client repeats it.
-    pub fn create(&mut self, cx: &mut Context<'_, impl Host>, create: &Create<'_>) -> Option<Fate> {
+    pub fn create(&mut self, cx: &mut Context<'_, impl Host>, create: &Create<'_>, tag: u64) -> Option<Fate> {
         let building =
             self.building.as_mut().filter(|ours| ours.check == create.check && ours.creates < MAX_CREATES)?;
         building.creates += 1;
         if usize::from(create.stop) == self.depth {
-            self.answer(cx.host, &mut [0; CELL_BYTES], Note::Reached)?;
+            self.answer(cx.host, &mut [0; CELL_BYTES], Note::Reached, tag)?;
         } else {
             building.next_create[STOP] = create.stop;
-            cx.host.send(Outgoing::untagged(self.onward.peer, &building.next_create, Purpose::Setup));
+            cx.host.send(Outgoing { to: self.onward.peer, bytes: &building.next_create, tag, purpose: Purpose::Setup });
         }
         Some(Fate::Lives)
     }
 
     pub fn refuse(&mut self, host: &mut impl Host, note: Note) -> Option<()> {
         self.building.as_mut()?.creates += 1;
-        self.answer(host, &mut [0; CELL_BYTES], note)
+        self.answer(host, &mut [0; CELL_BYTES], note, 0)
     }
 
-    pub fn created(&mut self, cx: &mut Context<'_, impl Host>, cell: &mut Cell) -> Option<Fate> {
+    pub fn created(&mut self, cx: &mut Context<'_, impl Host>, cell: &mut Cell, tag: u64) -> Option<Fate> {
         self.onward.open_created(cell)?;
-        self.answer(cx.host, cell, Note::Pass).map(|()| Fate::Lives)
+        self.answer(cx.host, cell, Note::Pass, tag).map(|()| Fate::Lives)
     }
 
     pub fn rejected(&mut self, cx: &mut Context<'_, impl Host>, from: SocketAddr, cause: Cause) -> Option<Fate> {
         (from == self.onward.peer).then_some(())?;
         match self.building {
-            Some(_) => self.answer(cx.host, &mut [0; CELL_BYTES], Note::Rejected(cause)),
-            None => self.tell_client(cx.host, Note::Rejected(cause)),
+            Some(_) => self.answer(cx.host, &mut [0; CELL_BYTES], Note::Rejected(cause), 0),
+            None => self.tell_client(cx.host, Note::Rejected(cause), 0),
         };
         Some(Fate::Ends)
     }
 
     /// Sends at most one answer for each create.
-    fn answer(&mut self, host: &mut impl Host, cell: &mut Cell, note: Note) -> Option<()> {
+    fn answer(&mut self, host: &mut impl Host, cell: &mut Cell, note: Note, tag: u64) -> Option<()> {
         let building = self.building.as_mut().filter(|building| building.answers < building.creates)?;
         building.answers += 1;
         CREATED.wrap(cell, self.depth, &mut self.layer, note)?;
         CREATED.prefix(cell, self.depth).copy_from_slice(&building.reply);
-        self.back.send_created(cell, &mut |packet| host.send(packet));
+        self.back.send_created(cell, &mut |packet| host.send(Outgoing { tag, ..packet }));
         Some(())
     }
 
-    fn tell_client(&mut self, host: &mut impl Host, note: Note) -> Option<()> {
+    pub fn tell_client(&mut self, host: &mut impl Host, note: Note, tag: u64) -> Option<()> {
         let mut cell = [0; CELL_BYTES];
         CELL.wrap(&mut cell, self.depth, &mut self.layer, note)?;
-        self.back.send(&mut cell, Signal::Plain, 0, &mut |packet| host.send(packet));
+        self.back.send(&mut cell, Signal::Plain, tag, &mut |packet| host.send(packet));
         Some(())
+    }
+
+    pub fn destroy(&mut self, host: &mut impl Host) -> Fate {
+        if let Some(link) = &mut self.onward.link {
+            link.signal(Signal::Destroy, &mut |packet| host.send(packet));
+        }
+        Fate::Ends
     }
 
     /// Handles a cell that is travelling in the given direction.
@@ -144,12 +151,7 @@ impl Circuit {
                 let signal = Signal::Bound { token, waited_us: elapsed_us(cx.now, waiting.since) };
                 self.link(behind)?.send(&mut waiting.cell, signal, waiting.tag, &mut |packet| cx.host.send(packet));
             }
-            Signal::Destroy if direction == Direction::Forward => {
-                if let Some(link) = self.link(direction) {
-                    link.signal(Signal::Destroy, &mut |packet| cx.host.send(packet));
-                }
-                return Some(Fate::Ends);
-            }
+            Signal::Destroy if direction == Direction::Forward => return Some(self.destroy(cx.host)),
             _ => {}
         }
         Some(Fate::Lives)
@@ -168,7 +170,7 @@ impl Circuit {
             (self.heard, self.building) = (cx.now, None);
             match note {
                 Note::Pass => {}
-                Note::Ping(_) => return self.tell_client(cx.host, note).map(|()| Fate::Lives),
+                Note::Ping(_) => return self.tell_client(cx.host, note, tag).map(|()| Fate::Lives),
                 _ => return None,
             }
         } else if self.building.is_some() {

@@ -44,13 +44,10 @@ pub trait Host {
 /// A circuit that asks to pass.
 #[derive(Debug, Clone, Copy)]
 pub struct Application {
-    /// 0 for the entry.
-    pub depth: usize,
     pub next: SocketAddr,
     pub carries_payload: bool,
-    pub time_legs: bool,
-    /// The round trips that the client says it expects.
-    pub per_minute: u32,
+    /// How many circuits the relay has already.
+    pub beside: usize,
 }
 
 /// A cell between a relay's two links, without the relay's own layer.
@@ -122,10 +119,10 @@ impl Relay {
             }
             (Kind::Create, Ok(cell)) => {
                 if let Some(create) = self.gate.check(from, id, cell, 0..RELAYS) {
-                    self.create(now, &create, host);
+                    self.create(now, &create, tag, host);
                 }
             }
-            (Kind::Created, Ok(cell)) => self.visit_onward(now, id, host, |circuit, cx| circuit.created(cx, cell)),
+            (Kind::Created, Ok(cell)) => self.visit_onward(now, id, host, |circuit, cx| circuit.created(cx, cell, tag)),
             (Kind::Reject, Err(_)) => {
                 let cause = create::parse_reject(bytes);
                 self.visit_onward(now, id, host, |circuit, cx| circuit.rejected(cx, from, cause?));
@@ -146,6 +143,14 @@ impl Relay {
             let mut cell = [0; CELL_BYTES];
             circuit.layers(&mut cell).iter_mut().zip(&*passing.layers).for_each(|(byte, given)| *byte = *given);
             circuit.pass(cx, passing.direction, &mut cell, passing.timed, passing.tag)
+        });
+    }
+
+    /// Closes a circuit, and tells its client that this relay is too busy.
+    pub fn shed(&mut self, now: Stamp, circuit: LinkId, host: &mut impl Host) {
+        self.visit(now, circuit, host, |circuit, cx| {
+            circuit.tell_client(cx.host, Note::Refused(Cause::Busy), 0);
+            Some(circuit.destroy(cx.host))
         });
     }
 
@@ -171,11 +176,11 @@ impl Relay {
         }
     }
 
-    fn create(&mut self, now: Stamp, create: &Create<'_>, host: &mut impl Host) {
+    fn create(&mut self, now: Stamp, create: &Create<'_>, tag: u64, host: &mut impl Host) {
         if !self.circuits.contains_key(&create.id) {
             self.admit(now, create, host);
         }
-        self.visit(now, create.id, host, |circuit, cx| circuit.create(cx, create));
+        self.visit(now, create.id, host, |circuit, cx| circuit.create(cx, create, tag));
     }
 
     fn admit(&mut self, now: Stamp, create: &Create<'_>, host: &mut impl Host) -> Option<()> {
@@ -184,8 +189,8 @@ impl Relay {
             .map_err(|cause| self.gate.reject(now, create.from, create.id, cause, &mut |packet| host.send(packet)))
             .ok()?;
         let orders: RelayOrders = get(&opened.payload[..ORDERS_BYTES])?;
-        let RelayOrders { next, carries_payload, time_legs, per_minute, .. } = orders;
-        let application = Application { depth: create.depth, next, carries_payload, time_legs, per_minute };
+        let RelayOrders { next, carries_payload, .. } = orders;
+        let application = Application { next, carries_payload, beside: self.circuits.len() };
         let mut circuit = Circuit::new(now, create, self.gate.link(create, &orders.link_secret), &orders, opened)?;
         let taken = self.onward.contains_key(&circuit.onward_id());
         if let Err(cause) = if taken { Err(Cause::Busy) } else { host.admit(now, &application) } {

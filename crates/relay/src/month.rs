@@ -1,0 +1,115 @@
+//! The monthly cap: a count of bytes that no crash can lower.
+//!
+//! The file always holds a little more than has been used. It is rewritten when the true count catches up with it,
+//! which is about a thousand times a month, and a restart goes on from the file's figure.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use alibi_base::files;
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+const FORMAT: u32 = 1;
+const WRITES_PER_CAP: u64 = 1000;
+const LEAST_ADVANCE_BYTES: u64 = 16 << 10;
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Record {
+    format: u32,
+    year: i16,
+    month: i8,
+    bytes: u64,
+}
+
+pub struct Month {
+    path: PathBuf,
+    pub cap_bytes: u64,
+    pub used_bytes: u64,
+    saved: Record,
+    /// When the month ends, as time since 1970.
+    pub ends: Duration,
+}
+
+impl Month {
+    pub fn open(data: &Path, cap_gb: f64, wall: Duration) -> anyhow::Result<Self> {
+        std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
+        let path = data.join("month.toml");
+        let saved = if path.exists() { files::read_toml(&path)? } else { Record::at(wall)? };
+        if saved.format != FORMAT {
+            return Err(files::blame(&path, format!("format {} is not {FORMAT}", saved.format)).into());
+        }
+        let ends = saved.end().map_err(|why| files::blame(&path, why))?;
+        let mut month = Self { path, cap_bytes: (cap_gb * 1e9) as u64, used_bytes: saved.bytes, saved, ends };
+        month.count(0, wall)?;
+        Ok(month)
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.used_bytes >= self.cap_bytes
+    }
+
+    /// Counts bytes before they leave. A clock that is set back starts no new month.
+    pub fn count(&mut self, bytes: u64, wall: Duration) -> anyhow::Result<()> {
+        if wall >= self.ends {
+            self.saved = Record::at(wall)?;
+            (self.used_bytes, self.ends) = (0, self.saved.end()?);
+        }
+        self.used_bytes += if self.is_spent() { 0 } else { bytes };
+        if self.used_bytes > self.saved.bytes {
+            self.saved.bytes = self.used_bytes + (self.cap_bytes / WRITES_PER_CAP).max(LEAST_ADVANCE_BYTES);
+            files::write_toml(&self.path, &self.saved)
+                .with_context(|| format!("cannot keep the monthly cap without writing {}", self.path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+impl Record {
+    fn at(wall: Duration) -> Result<Self, jiff::Error> {
+        let date = jiff::tz::Offset::UTC.to_datetime(jiff::Timestamp::UNIX_EPOCH.checked_add(wall)?);
+        Ok(Self { format: FORMAT, year: date.year(), month: date.month(), bytes: 0 })
+    }
+
+    fn end(&self) -> Result<Duration, jiff::Error> {
+        let next = jiff::civil::Date::new(self.year, self.month, 1)?.last_of_month().tomorrow()?;
+        Ok(jiff::tz::Offset::UTC.to_timestamp(next.into())?.as_duration().unsigned_abs())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(time: &str) -> Duration {
+        time.parse::<jiff::Timestamp>().unwrap().as_duration().unsigned_abs()
+    }
+
+    #[test]
+    fn a_restart_never_lowers_the_count_and_only_a_new_month_clears_it() {
+        let (folder, december) = (tempfile::tempdir().unwrap(), at("2031-12-31T23:59:59Z"));
+        let mut used = 0;
+        for _ in 0..9 {
+            let mut month = Month::open(folder.path(), 1.0, december).unwrap();
+            assert!((used..=used + 10_000_000).contains(&month.used_bytes), "{} for {used}", month.used_bytes);
+            (0..11).for_each(|_| month.count(10_000_000, december).unwrap());
+            used += 110_000_000;
+        }
+        let mut month = Month::open(folder.path(), 1.0, december).unwrap();
+        month.count(10_000_000, december).unwrap();
+        assert!(month.is_spent());
+        assert!(Month::open(folder.path(), 1.0, at("1970-01-02T00:00:00Z")).unwrap().is_spent());
+        assert!(!Month::open(folder.path(), 2.0, december).unwrap().is_spent(), "a raised cap takes effect");
+        month.count(5, at("2032-01-01T00:00:00Z")).unwrap();
+        assert_eq!((month.used_bytes, month.ends), (5, at("2032-02-01T00:00:00Z")));
+    }
+
+    #[test]
+    fn an_unknown_format_is_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("month.toml"), "format = 2\nyear = 2031\nmonth = 1\nbytes = 0").unwrap();
+        let error = Month::open(folder.path(), 1.0, Duration::ZERO).err().unwrap().to_string();
+        assert!(error.contains("month.toml: format 2 is not 1"), "{error}");
+    }
+}

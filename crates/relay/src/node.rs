@@ -1,0 +1,213 @@
+//! The packet loop.
+
+use std::time::Duration;
+
+use alibi_base::{Home, Identity, PublicKey, Stamp, codec};
+use alibi_net::clock;
+use alibi_net::udp::{Datagram, Inbox, Socket};
+use alibi_onion::relay::{Host, Limits};
+use alibi_onion::{Incoming, NodeKeys, Relay};
+use alibi_records::Network;
+use alibi_records::registration::{Descriptor, Endorsement, Registrar};
+use alibi_records::snapshot::CircuitKey;
+use anyhow::Context;
+
+use crate::hook::{Controls, Hooked};
+use crate::month::Month;
+use crate::scope::Scope;
+use crate::status::{self, MonthStatus, UNHEARD_S};
+use crate::uplink::Uplink;
+use crate::{Config, Hook, Status};
+
+/// How often a resting relay looks at the calendar.
+const REST: Duration = Duration::from_secs(60);
+/// The least time between two updates of the log and the metrics. They wake nobody.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Node<H> {
+    socket: Socket,
+    relay: Relay,
+    uplink: Uplink,
+    hook: H,
+    registrar: Registrar,
+    month: Option<Month>,
+    key: PublicKey,
+    status_query: Vec<u8>,
+    started: Stamp,
+    challenged: Option<Stamp>,
+    /// When the registration that is under way began.
+    registering: Option<Stamp>,
+    next_report: Stamp,
+    /// The last obstacle that was logged, or `Some(None)` for none.
+    reported: Option<Option<String>>,
+}
+
+impl<H: Hook> Node<H> {
+    pub fn start(home: &Home, hook: H) -> anyhow::Result<Self> {
+        let (config, identity, network) = (Config::of(home)?, home.identity()?, Network::of(home)?);
+        let socket = Socket::bind(config.listen).with_context(|| format!("cannot listen on UDP {}", config.listen))?;
+        let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
+        let keys = NodeKeys::new(&identity, &mut rand::rng());
+        let descriptor = Descriptor {
+            port: config.listen.port(),
+            circuit_key: CircuitKey(keys.circuit_key()),
+            claimed: config.position,
+            capacity: config.offered_per_s(),
+            endorsement: config.endorsement.unwrap_or_else(|| Endorsement::new(&identity, &identity.public())),
+        };
+        if config.landmark {
+            start_survey(identity.clone(), network.clone())?;
+        }
+        tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
+        Ok(Self {
+            socket,
+            relay: Relay::new(keys, Limits::default(), &mut rand::rng()),
+            uplink: Uplink::new(&config, Scope::narrowest(config.listen, &network)),
+            hook,
+            month,
+            key: identity.public(),
+            status_query: status::query(&identity).to_vec(),
+            registrar: Registrar::new(&network, identity, descriptor),
+            started: clock::now(),
+            challenged: None,
+            registering: None,
+            next_report: Stamp::default(),
+            reported: None,
+        })
+    }
+
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let mut inbox = Inbox::default();
+        loop {
+            self.socket.receive(&mut inbox, Some(self.longest_sleep()))?;
+            let (now, before) = (clock::now(), self.uplink.totals);
+            self.uplink.now = now;
+            inbox.datagrams().for_each(|datagram| self.receive(now, datagram));
+            self.run_timers(now);
+            if let Some(month) = &mut self.month {
+                month.count(self.uplink.totals.bytes - before.bytes, clock::wall())?;
+            }
+            self.socket.send(&mut self.uplink.outbox);
+            self.uplink.admission.sent(now, (self.uplink.totals.packets_sent - before.packets_sent) as usize);
+            if now >= self.next_report {
+                self.report(now);
+            }
+        }
+    }
+
+    fn is_resting(&self) -> bool {
+        self.month.as_ref().is_some_and(Month::is_spent)
+    }
+
+    fn longest_sleep(&self) -> Duration {
+        if self.is_resting() {
+            return REST;
+        }
+        let deadlines = self.relay.deadline().into_iter().chain(self.hook.deadline());
+        Duration::from_nanos(
+            deadlines.fold(self.registrar.deadline(), Stamp::min).raw_ns.saturating_sub(clock::raw_ns()),
+        )
+    }
+
+    fn receive(&mut self, now: Stamp, Datagram { peer, local, tag, bytes }: Datagram<'_>) {
+        self.uplink.local = local;
+        if local.is_none_or(|own| own == peer.ip()) && *bytes == *self.status_query {
+            let status = codec::encode(&self.status(now));
+            return self.uplink.outbox.push(peer, local, 0, &status);
+        }
+        if self.is_resting() {
+            return;
+        }
+        self.uplink.count(bytes);
+        if self.registrar.is_registry(peer) {
+            match self.registrar.handle(bytes, now) {
+                Some(registration) => self.uplink.push(peer, 0, &registration),
+                None => (self.registering, self.next_report) = (None, now),
+            }
+            return;
+        }
+        let mut packet = Incoming { from: peer, bytes, tag };
+        if self.hook.incoming(now, &mut packet)
+            && self.relay.receive(now, packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook })
+        {
+            self.registrar.challenged(now);
+            if self.challenged.replace(now).is_none() {
+                self.next_report = now;
+            }
+        }
+    }
+
+    fn run_timers(&mut self, now: Stamp) {
+        if self.is_resting() {
+            return self.relay.clear();
+        }
+        // The latest cell picks circuits in proportion to their load.
+        if let Some(circuit) = self.uplink.latest_circuit.take()
+            && self.uplink.admission.shed(now, self.relay.circuit_count())
+        {
+            self.uplink.totals.circuits_refused += 1;
+            self.relay.shed(now, circuit, &mut self.uplink);
+        }
+        self.uplink.local = None;
+        self.relay.tick(now);
+        self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
+        for (registry, request) in self.registrar.poll(now) {
+            self.registering.get_or_insert(now);
+            self.uplink.push(registry, 0, &request);
+        }
+    }
+
+    fn status(&mut self, now: Stamp) -> Status {
+        let seconds_since = |then| now.at_most_since(then).as_secs();
+        Status {
+            key: self.key,
+            port: self.socket.local_addr().port(),
+            running_s: seconds_since(self.started),
+            standing: self.registrar.standing(),
+            unanswered_s: self.registering.map(seconds_since),
+            challenged_s_ago: self.challenged.map(seconds_since),
+            circuits: self.relay.circuit_count() as u32,
+            packets_per_s: self.uplink.load(now).packets_per_s,
+            offered_per_s: self.uplink.offered_per_s,
+            month: self.month.as_ref().map(|month| MonthStatus {
+                used_bytes: month.used_bytes,
+                cap_bytes: month.cap_bytes,
+                ends_in_s: month.ends.saturating_sub(clock::wall()).as_secs(),
+            }),
+            totals: self.uplink.totals,
+        }
+    }
+
+    /// Updates the metrics, and logs any change in whether the relay can be used.
+    fn report(&mut self, now: Stamp) {
+        self.next_report = now + REPORT_INTERVAL;
+        let status = self.status(now);
+        let (obstacle, totals) = (status.obstacle(), status.totals);
+        metrics::gauge!("alibi_relay_usable").set(u8::from(obstacle.is_none()));
+        metrics::gauge!("alibi_relay_circuits").set(status.circuits);
+        metrics::counter!("alibi_relay_circuits_refused_total").absolute(totals.circuits_refused);
+        metrics::counter!("alibi_relay_packets_sent_total").absolute(totals.packets_sent);
+        metrics::counter!("alibi_relay_bytes_total").absolute(totals.bytes);
+
+        let refused = status.is_resting() || status.standing.is_some_and(|standing| !standing.is_listed());
+        let too_soon = obstacle.is_some() && !refused && status.running_s < UNHEARD_S;
+        if !too_soon && self.reported.as_ref() != Some(&obstacle) {
+            match &obstacle {
+                None => tracing::info!("the relay is listed, and a surveyor has reached its port"),
+                Some(obstacle) => tracing::warn!("the relay is not in use: {obstacle}"),
+            }
+            self.reported = Some(obstacle);
+        }
+    }
+}
+
+/// A landmark that cannot survey stops altogether, so that whatever supervises it starts it again.
+fn start_survey(identity: Identity, network: Network) -> std::io::Result<()> {
+    let survey = move || {
+        if let Err(error) = alibi_survey::run(identity, network) {
+            tracing::error!("the survey failed: {error:#}");
+            std::process::exit(1);
+        }
+    };
+    std::thread::Builder::new().name("survey".into()).spawn(survey).map(drop)
+}

@@ -1,0 +1,141 @@
+//! Why a relay is or isn't used. Its owner asks the running process, on its own port and from its own machine.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use alibi_base::{Hash, Home, Identity, PublicKey, codec};
+use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_records::registration::Standing;
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::uplink::Totals;
+
+/// Longer than any answer.
+const QUERY_BYTES: usize = 256;
+const QUERY_ATTEMPTS: usize = 4;
+const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A relay that no surveyor has reached for this long counts as unreachable.
+pub(crate) const UNHEARD_S: u64 = 30;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub key: PublicKey,
+    pub port: u16,
+    pub running_s: u64,
+    /// The directory's latest answer.
+    pub standing: Option<Standing>,
+    /// For how long the directory has left a registration unanswered.
+    pub unanswered_s: Option<u64>,
+    /// How long ago a surveyor's challenge came, which shows that strangers can reach the port.
+    pub challenged_s_ago: Option<u64>,
+    pub circuits: u32,
+    pub packets_per_s: u32,
+    pub offered_per_s: u32,
+    pub month: Option<MonthStatus>,
+    pub totals: Totals,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MonthStatus {
+    pub used_bytes: u64,
+    pub cap_bytes: u64,
+    pub ends_in_s: u64,
+}
+
+/// What only someone with the relay's key file can send.
+pub(crate) fn query(identity: &Identity) -> [u8; QUERY_BYTES] {
+    let mut query = [0; QUERY_BYTES];
+    query[1..][..32].copy_from_slice(&Hash::of("alibi relay status 1", &identity.seed()).0);
+    query
+}
+
+impl Status {
+    /// Asks the relay of a home. `None` means that it is not running.
+    pub fn ask(home: &Home) -> anyhow::Result<Option<Self>> {
+        let (mut relay, query) = (Config::of(home)?.listen, query(&home.identity()?));
+        if relay.ip().is_unspecified() {
+            relay.set_ip(if relay.is_ipv4() { IpAddr::from(Ipv4Addr::LOCALHOST) } else { Ipv6Addr::LOCALHOST.into() });
+        }
+        let socket = Socket::bind(SocketAddr::new(relay.ip(), 0))?;
+        let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+        for _ in 0..QUERY_ATTEMPTS {
+            outbox.push(relay, None, 0, &query);
+            socket.send(&mut outbox);
+            socket.receive(&mut inbox, Some(QUERY_TIMEOUT))?;
+            if let Some(answer) = inbox.datagrams().find(|answer| answer.peer == relay) {
+                return Ok(Some(codec::decode(answer.bytes)?));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.month.is_some_and(|month| month.used_bytes >= month.cap_bytes)
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.challenged_s_ago.is_some_and(|ago| ago < UNHEARD_S)
+    }
+
+    /// What keeps clients from using the relay, and what to do about it.
+    pub fn obstacle(&self) -> Option<String> {
+        let port = self.port;
+        Some(match self.standing {
+            _ if self.is_resting() => "it has spent its monthly cap, and rests until next month or a higher cap".into(),
+            None => "the directory has not answered: check network.toml, and that outgoing UDP is allowed".into(),
+            Some(standing) if !standing.is_listed() && standing != Standing::Silent => standing.to_string(),
+            _ if !self.is_reachable() => {
+                format!(
+                    "no surveyor has reached it lately: open UDP port {port} in the firewall, and forward it at the router"
+                )
+            }
+            Some(Standing::Silent) => Standing::Silent.to_string(),
+            Some(_) => return None,
+        })
+    }
+
+    fn verdict(&self) -> String {
+        match self.obstacle() {
+            Some(obstacle) => format!("Not in use: {obstacle}."),
+            None if self.circuits > 0 => "In use.".into(),
+            None => {
+                "Ready, and no circuit needs it now. Clients choose relays that are fast from their place to their \
+                     bureau, and outside the countries that they avoid."
+                    .into()
+            }
+        }
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { key, port, running_s, circuits, packets_per_s, offered_per_s, totals, .. } = self;
+        writeln!(f, "relay      {key}, running for {running_s} s")?;
+        write!(f, "directory  {}", self.standing.map_or("no answer yet".into(), |standing| standing.to_string()))?;
+        match self.unanswered_s.filter(|&seconds| seconds > 0) {
+            Some(seconds) => writeln!(f, " (unanswered for {seconds} s)")?,
+            None => writeln!(f)?,
+        }
+        let reachable = if self.is_reachable() { "yes" } else { "no" };
+        match self.challenged_s_ago {
+            Some(ago) => writeln!(f, "reachable  {reachable}: a surveyor reached UDP port {port} {ago} s ago")?,
+            None => writeln!(f, "reachable  no: no surveyor has reached UDP port {port}")?,
+        }
+        let Totals { circuits_admitted: admitted, circuits_refused: refused, packets_over_rate: dropped, .. } = totals;
+        writeln!(f, "circuits   {circuits} open; {admitted} admitted and {refused} turned away for lack of capacity")?;
+        writeln!(
+            f,
+            "load       {packets_per_s} of {offered_per_s} packets a second; {dropped} dropped at the rate cap"
+        )?;
+        match self.month {
+            Some(MonthStatus { used_bytes, cap_bytes, ends_in_s }) => {
+                let (used, cap, days) = (used_bytes as f64 / 1e9, cap_bytes as f64 / 1e9, ends_in_s as f64 / 86_400.0);
+                writeln!(f, "month      {used:.4} of {cap} GB, with {days:.1} days to go")?;
+            }
+            None => writeln!(f, "month      no cap; {:.4} GB since the start", totals.bytes as f64 / 1e9)?,
+        }
+        f.write_str(&self.verdict())
+    }
+}
