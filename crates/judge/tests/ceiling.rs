@@ -1,0 +1,77 @@
+//! The ceiling's pruned search against trying every ordered triple, straight from the definition.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use alibi_atlas::Outline;
+use alibi_judge::{Costs, Judge, Outcome, Report, Trip};
+use alibi_world::{Action, Client, Country, Event, Links, Options, Place, World, generate};
+
+const REACH_M_PER_US: f64 = 206.856_796 * 1.02;
+const BUFFER_M: f64 = 30_000.0;
+
+fn ceiling(world: &World, at_us: i64) -> u64 {
+    let mut judge = Judge::new(Arc::new(world.clone()));
+    for (client, row) in world.clients.iter().enumerate() {
+        let outcome = Outcome::Refused;
+        judge.trip(&Trip { client, policy: row.policy, outcome, reason: None, offered_us: at_us, sent: None });
+    }
+    Report::new(world, &judge.finish(), Costs::default()).unwrap().provable
+}
+
+fn any_triple_proves(world: &World, client: &Client) -> bool {
+    let (links, relays) = (Links::new(&world.settings).unwrap(), &world.relays);
+    let endpoint = world.endpoints[client.endpoint].place;
+    let gap_m = |country, place| Outline::of(country).gap_m(place) - BUFFER_M;
+    let gaps: Vec<_> = Country::all().map(|country| (gap_m(country, client.place), gap_m(country, endpoint))).collect();
+    let mut legs = HashMap::new();
+    // A leg's RTT, its length, and what a detour adds to it.
+    let mut leg = |a: Place, b: Place| {
+        *legs.entry((a, b)).or_insert_with(|| {
+            let rtt_us = [links.plain(a, b), links.plain(b, a)].iter().map(|way| way.delay_us + way.jitter_us).sum();
+            let extra_m = |country| match gap_m(country, a).min(gap_m(country, b)) > 0.0 {
+                true => Outline::of(country).rough_extra_m(a, b, BUFFER_M, 2_000.0),
+                false => 0.0,
+            };
+            [rtt_us, a.distance_m(b), client.policy.never.iter().map(extra_m).fold(f64::INFINITY, f64::min)]
+        })
+    };
+    let count = relays.len();
+    let mut triples = (0..count.pow(3)).map(|n| [n % count, n / count % count, n / count / count]);
+    triples.any(|[a, b, c]| {
+        let places = [client.place, relays[a].place, relays[b].place, relays[c].place, endpoint];
+        let legs = [0, 1, 2, 3].map(|at| leg(places[at], places[at + 1]));
+        let [first_us, middle_us, last_us] = [a, b, c].map(|relay| relays[relay].added_delay_ms * 1e3);
+        let last_mile_us = 2e3 * client.last_mile_ms;
+        let (entry_us, exit_us) = (legs[0][0] + last_mile_us + first_us, legs[3][0] + last_us);
+        let doorbells_us = if client.policy.never_twice { entry_us + exit_us } else { 0.0 };
+        let waits_us = last_mile_us + 2.0 * (first_us + middle_us + last_us) + doorbells_us;
+        let sum = |field: usize| legs.iter().map(|leg| leg[field]).sum::<f64>();
+        let bound_m = 2.0 * sum(1) + legs.iter().map(|leg| leg[2]).fold(f64::INFINITY, f64::min);
+        let misses = |rtt_us: f64, gap_m: f64| rtt_us * REACH_M_PER_US / 2.0 < gap_m;
+        (a != b && b != c && a != c)
+            && (sum(0) + waits_us) * REACH_M_PER_US < bound_m
+            && (!client.policy.never_twice
+                || gaps.iter().all(|gaps| misses(entry_us, gaps.0) || misses(exit_us, gaps.1)))
+    })
+}
+
+#[test]
+fn the_search_agrees_with_every_triple_tried() {
+    for (name, seed) in [("fenwater", 1), ("fenwater-stretched", 2), ("graze", 3)] {
+        let mut world = generate(name, &Options { scale: 0.003, seed, short: true, ..Options::default() }).unwrap();
+        world.events.clear();
+        world.relays.retain(|relay| relay.starts_up);
+        let provable = world.clients.iter().filter(|client| any_triple_proves(&world, client)).count();
+        assert!(provable > 10 && provable < world.clients.len(), "{name}: {provable} makes a poor test");
+        assert_eq!(ceiling(&world, 0), provable as u64, "{name}");
+    }
+}
+
+#[test]
+fn only_relays_that_are_live_at_the_time_count() {
+    let mut world = generate("demo", &Options::default()).unwrap();
+    let santiago = world.relays.iter().position(|relay| relay.name == "lm-santiago").unwrap();
+    world.events.push(Event { at_s: 5.0, action: Action::Leave { relay: santiago } });
+    assert_eq!((ceiling(&world, 4_000_000), ceiling(&world, 6_000_000)), (4, 3));
+}
