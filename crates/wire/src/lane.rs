@@ -15,7 +15,7 @@ use alibi_net::clock;
 use alibi_net::seam::Frame;
 use alibi_net::udp::{Inbox, Socket, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use serde::Serialize;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::links::Links;
 use crate::trunk::Trunk;
@@ -30,13 +30,14 @@ const REPORT_EVERY_NS: u64 = 100_000_000;
 const VERY_LATE_NS: u64 = 1_000_000;
 
 /// Counts of what the wire carried, and of how late it was.
-#[derive(Debug, Clone, Copy, Default, Serialize)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct Traffic {
     pub delivered: u64,
     /// Lost, cut off, or turned away by a full queue.
     pub dropped: u64,
     pub late_ns: u64,
     pub over_a_millisecond_late: u64,
+    pub cpu_ns: u64,
 }
 
 pub(crate) struct Lane {
@@ -49,6 +50,7 @@ pub(crate) struct Lane {
     held: Held,
     traffic: Traffic,
     reported_ns: u64,
+    reported_cpu_ns: u64,
 }
 
 /// Packets on their way, each a frame and its bytes, as they will be delivered.
@@ -93,7 +95,21 @@ impl Lane {
         let (socket, waker) = (Socket::bind_behind(address.into(), None)?, Waker::new()?);
         let links = Links::new(settings.seed ^ (settings.host as u64) << 32 ^ u64::from(index) << 48);
         let (inbox, held, traffic) = Default::default();
-        Ok((Self { shared, socket, waker: waker.clone(), trunk, inbox, links, held, traffic, reported_ns: 0 }, waker))
+        Ok((
+            Self {
+                shared,
+                socket,
+                waker: waker.clone(),
+                trunk,
+                inbox,
+                links,
+                held,
+                traffic,
+                reported_ns: 0,
+                reported_cpu_ns: 0,
+            },
+            waker,
+        ))
     }
 
     pub fn run(mut self) {
@@ -157,7 +173,10 @@ impl Lane {
         local.into_iter().for_each(|(_, datagram)| self.held.recycle(datagram));
         self.trunk.iter_mut().for_each(Trunk::flush);
         if now_ns - self.reported_ns > REPORT_EVERY_NS {
-            self.reported_ns = now_ns;
+            let cpu_ns =
+                Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default().as_nanos() as u64;
+            self.traffic.cpu_ns = cpu_ns - self.reported_cpu_ns;
+            (self.reported_ns, self.reported_cpu_ns) = (now_ns, cpu_ns);
             self.shared.traffic.lock().add(std::mem::take(&mut self.traffic));
         }
     }
@@ -185,6 +204,7 @@ impl Traffic {
         self.delivered += more.delivered;
         self.dropped += more.dropped;
         self.late_ns += more.late_ns;
+        self.cpu_ns += more.cpu_ns;
         self.over_a_millisecond_late += more.over_a_millisecond_late;
     }
 }

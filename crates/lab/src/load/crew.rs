@@ -1,0 +1,201 @@
+//! A crew: one process that runs many of the world's clients on the product's own driver.
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use alibi_base::Identity;
+use alibi_client::{ClientId, Driver, Event, Flush, Offer, Position, Profile, Refusal};
+use alibi_net::clock;
+use alibi_net::udp::Socket;
+use alibi_protocol::Contacts;
+use alibi_protocol::service::Reply;
+use anyhow::Context;
+
+use super::arrivals::Arrivals;
+use super::talk::{self, Change, News, Order, Reporter, Setup, What};
+use crate::stage::echo;
+
+/// News waits this long at most, so that the runner isn't woken for each piece.
+const NEWS_EVERY_NS: u64 = 20_000_000;
+/// More than a crew is ever offered. Tags start from the clock at this pace, so a restarted crew uses none again.
+const NS_A_TAG: u64 = 10_000;
+
+struct Crew {
+    driver: Driver,
+    reporters: Vec<(ClientId, Reporter)>,
+    arrivals: Arrivals,
+    /// The time of load, once it is known.
+    load_ns: Option<(u64, u64)>,
+    tag_base: u64,
+    offers: u32,
+    news: Vec<News>,
+    closing: bool,
+    closed: usize,
+}
+
+/// Runs the crew that standard input describes, until its sessions are closed or the runner is gone.
+pub fn run() -> anyhow::Result<()> {
+    let setup: Setup = talk::read(io::stdin()).context("only `lab run` starts a crew")?;
+    let socket = Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
+    let (waker, (sender, orders)) = (socket.waker()?, mpsc::channel());
+    std::thread::spawn(move || {
+        while talk::read::<Order>(io::stdin()).is_some_and(|order| sender.send(order).is_ok()) {
+            waker.wake();
+        }
+    });
+    let output = std::fs::File::from(std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned()?);
+    let news_every_ns = if setup.mortal { 0 } else { NEWS_EVERY_NS };
+    let (mut crew, mut told_ns) = (Crew::new(setup, socket)?, 0);
+    loop {
+        orders.try_iter().for_each(|order| crew.obey(order));
+        let now_ns = clock::raw_ns();
+        crew.offer(now_ns);
+        let done = crew.closed == crew.reporters.len();
+        if !crew.news.is_empty() && (done || now_ns >= told_ns + news_every_ns) {
+            talk::write(&output, &crew.news)?;
+            crew.news.clear();
+            told_ns = now_ns;
+        }
+        if done {
+            return Ok(());
+        }
+        let next_ns = crew.arrivals.next_ns().filter(|_| !crew.closing).unwrap_or(u64::MAX).min(now_ns + NEWS_EVERY_NS);
+        crew.poll(Duration::from_nanos(next_ns.saturating_sub(clock::raw_ns())))?;
+    }
+}
+
+/// A client as the product sees it.
+pub fn profile(reporter: &Reporter, contacts: Arc<Contacts>) -> Profile {
+    Profile {
+        identity: Identity::from_seed(reporter.key_seed),
+        position: position(reporter),
+        endpoint: reporter.endpoint.clone(),
+        contacts,
+        policy: policy(reporter),
+        max_unproved: reporter.max_unproved,
+        story: None,
+        local_ip: Some(reporter.address.into()),
+        flush: Flush::Batched,
+    }
+}
+
+fn position(reporter: &Reporter) -> Position {
+    Position { serial: reporter.confirmations, ..Position::exact(reporter.confirmed.0, reporter.confirmed.1.into()) }
+}
+
+fn policy(reporter: &Reporter) -> alibi_proof::Policy {
+    let never = reporter.policy.never.iter().map(|country| country.code().parse().expect("both know ISO 3166"));
+    alibi_proof::Policy::new(never, reporter.policy.never_twice)
+}
+
+fn request(reporter: &Reporter, tag: u64) -> Vec<u8> {
+    echo::request(tag, reporter.request_bytes, reporter.reply_bytes)
+}
+
+/// A refusal's kind, without its particulars.
+fn name(refusal: &Refusal) -> String {
+    let mut name =
+        if let Refusal::Plan(refusal) = refusal { format!("{:?}", refusal.cause) } else { format!("{refusal:?}") };
+    name.truncate(name.find(|letter: char| !letter.is_ascii_alphabetic()).unwrap_or(name.len()));
+    name
+}
+
+impl Crew {
+    fn new(setup: Setup, socket: Socket) -> anyhow::Result<Self> {
+        let mut driver = Driver::open(setup.network, &setup.data, socket)?;
+        let contacts: Vec<_> = setup.contacts.into_iter().map(Arc::new).collect();
+        let asks = |reporter: &Reporter| News { client: reporter.client, at_ns: 0, what: What::Asks(reporter.policy) };
+        let news = setup.reporters.iter().map(asks).collect();
+        let add = |(reporter, contacts): (Reporter, &Arc<Contacts>)| {
+            (driver.add(profile(&reporter, contacts.clone())), reporter)
+        };
+        let reporters: Vec<_> = setup.reporters.into_iter().zip(contacts.iter().cycle()).map(add).collect();
+        Ok(Self {
+            driver,
+            arrivals: Arrivals::new(reporters.len(), setup.seed),
+            reporters,
+            load_ns: None,
+            tag_base: (u64::from(setup.number) + 1) << u32::BITS,
+            offers: (clock::raw_ns() / NS_A_TAG) as u32,
+            news,
+            closing: false,
+            closed: 0,
+        })
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Load { from_ns, until_ns } => {
+                self.load_ns = Some((from_ns, until_ns));
+                (0..self.reporters.len()).for_each(|place| self.set_rate(place));
+            }
+            Order::Change { client: None, change } => {
+                (0..self.reporters.len()).for_each(|place| self.change(place, change));
+            }
+            Order::Change { client: Some(client), change } => {
+                let place = self.reporters.binary_search_by_key(&client, |(_, reporter)| reporter.client);
+                self.change(place.expect("the runner knows each client's crew"), change);
+            }
+            Order::Clock { step_ms, slew_ppm } => clock::adjust(step_ms, slew_ppm),
+        }
+    }
+
+    fn change(&mut self, place: usize, change: Change) {
+        let (id, reporter) = &mut self.reporters[place];
+        reporter.apply(change);
+        match change {
+            Change::Rate(_) => self.set_rate(place),
+            Change::Policy(asked) => {
+                self.driver.set_policy(*id, policy(reporter));
+                self.news.push(News { client: reporter.client, at_ns: clock::raw_ns(), what: What::Asks(asked) });
+            }
+            Change::Travel(address) => self.driver.network_changed(*id, address.into()),
+            Change::Confirm(_) => self.driver.confirm_position(*id, position(reporter)),
+        }
+    }
+
+    fn set_rate(&mut self, place: usize) {
+        if let (Some((from_ns, _)), (_, reporter)) = (self.load_ns, &self.reporters[place]) {
+            self.arrivals.set_rate(place, reporter.per_minute * reporter.rate_factor, from_ns.max(clock::raw_ns()));
+        }
+    }
+
+    /// An offer is dated when it fell due, so that this process's own lateness counts against the product.
+    fn offer(&mut self, now_ns: u64) {
+        let Some((_, until_ns)) = self.load_ns.filter(|_| !self.closing) else { return };
+        while let Some((at_ns, place)) = self.arrivals.pop(now_ns.min(until_ns)) {
+            self.offers = self.offers.wrapping_add(1);
+            let ((id, reporter), tag) = (&self.reporters[place], self.tag_base | u64::from(self.offers));
+            self.news.push(News { client: reporter.client, at_ns, what: What::Offered { tag } });
+            self.driver.offer(*id, Offer::message(tag, echo::SERVICE, request(reporter, tag)));
+        }
+        if now_ns >= until_ns {
+            self.closing = true;
+            self.reporters.iter().for_each(|(id, _)| self.driver.close(*id));
+        }
+    }
+
+    fn poll(&mut self, wait: Duration) -> anyhow::Result<()> {
+        Ok(self.driver.poll(wait, |id, at, event| {
+            let reporter = &self.reporters[id.0 as usize].1;
+            let what = match event {
+                Event::Refused { tag, cause } => What::Refused { tag, cause: name(&cause) },
+                Event::Sent { tag, id, relays, snapshot } => What::Sent { tag, id, relays, snapshot },
+                Event::Replied { tag, reply: Reply::Body(body) } => {
+                    What::Replied { tag, intact: body == echo::reply(&request(reporter, tag)) }
+                }
+                Event::Replied { tag, reply: Reply::Failed(_) } => What::Replied { tag, intact: true },
+                Event::Counted { tag } => What::Counted { tag },
+                Event::Ended { tag, last_payload, verdict, .. } => {
+                    What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict }
+                }
+                Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
+                Event::Ready(_) | Event::Blocked(_) => What::Settled,
+                Event::Closed => return self.closed += 1,
+            };
+            self.news.push(News { client: reporter.client, at_ns: at.raw_ns, what });
+        })?)
+    }
+}

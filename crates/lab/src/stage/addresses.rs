@@ -1,0 +1,69 @@
+//! Loopback addresses for one run, which no other run on the machine has.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+
+use anyhow::Context;
+
+/// Every node listens on this port of its own address.
+pub const NODE_PORT: u16 = 14_701;
+pub const REGISTRY_PORT: u16 = 14_702;
+pub const SERVICE_PORT: u16 = 14_703;
+const CLAIM_PORT: u16 = 14_700;
+const FIRST_LANE_PORT: u16 = 14_710;
+
+/// Runs take 127.1/16 to 127.127/16. Clients bind nothing, so all runs share the addresses above those.
+const BLOCKS: u64 = 127;
+const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 1);
+/// The start of a block is for the wires, one for each host.
+pub const MOST_HOSTS: usize = 1_023;
+pub const MOST_SERVERS: usize = (1 << 16) - MOST_HOSTS - 1;
+
+/// One 127.N/16. It stays ours for as long as this value lives.
+pub struct Block {
+    base: u32,
+    host: usize,
+    _claim: UdpSocket,
+}
+
+impl Block {
+    pub fn claim_any() -> anyhow::Result<Self> {
+        let first = u64::from(rand::random::<u32>());
+        (first..first + BLOCKS).find_map(|lot| Self::claim(lot, 0).ok()).context("no loopback addresses are free")
+    }
+
+    /// The hosts of one run draw the same `lot`, and so agree on every address.
+    pub fn claim(lot: u64, host: usize) -> io::Result<Self> {
+        let base = Ipv4Addr::new(127, 1 + (lot % BLOCKS) as u8, 0, 0).to_bits();
+        Ok(Self { base, host, _claim: UdpSocket::bind((wire_ip(base, host), CLAIM_PORT))? })
+    }
+
+    pub fn wire(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(wire_ip(self.base, self.host), FIRST_LANE_PORT)
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = Ipv4Addr> + use<> {
+        (self.base + 1 + MOST_HOSTS as u32..).take(MOST_SERVERS).map(Ipv4Addr::from_bits)
+    }
+
+    pub fn clients(&self) -> impl Iterator<Item = Ipv4Addr> + use<> {
+        FIRST_CLIENT..Ipv4Addr::new(127, 255, 255, 255)
+    }
+}
+
+fn wire_ip(base: u32, host: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(base + 1 + host as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_runs_get_different_addresses() {
+        let (first, second) = (Block::claim_any().unwrap(), Block::claim_any().unwrap());
+        let prefix = |ip: Ipv4Addr| ip.to_bits() >> 16;
+        assert_ne!(prefix(*first.wire().ip()), prefix(*second.wire().ip()));
+        assert!(first.servers().all(|ip| prefix(ip) == prefix(*first.wire().ip()) && ip != *first.wire().ip()));
+    }
+}
