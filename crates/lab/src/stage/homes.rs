@@ -70,6 +70,7 @@ impl Stage {
                     endorsement: Some(Endorsement::new(&operator, &member.key)),
                     landmark: relay.landmark,
                     herding: self.herding,
+                    caps: Default::default(),
                 })?
             }
             Part::Endpoint(index) => {
