@@ -125,7 +125,7 @@ impl Admin {
         Ok(())
     }
 
-    /// Takes a replica out of the group. Its key is refused from then on.
+    /// Takes a replica out of the group. It gets no entries or files from then on.
     pub async fn remove(&self, old: PublicKey) -> Result<(), AdminError> {
         self.change(Change::Remove(old)).await.map(drop)
     }

@@ -143,8 +143,9 @@ impl Member {
         }
         // Raft goes on with an installation whose caller has given up, so its files stay protected until it is done.
         let installing = tokio::spawn(async move {
-            let _receiving = receiving;
-            raft.install_full_snapshot(vote, state::snapshot(save)).await
+            let response = raft.install_full_snapshot(vote, state::snapshot(save)).await;
+            tokio::task::spawn_blocking(move || self.state.sweep(&receiving));
+            response
         });
         installing.await.map_err(stopping)?.map_err(stopping)
     }

@@ -39,6 +39,9 @@ impl<M: Machine> AnyMachine for M {
 
 pub(crate) type Opener = Box<dyn Fn(Option<&[u8]>, Files) -> io::Result<Box<dyn AnyMachine>> + Send + Sync>;
 
+/// Shows that no one else is writing files that no save lists.
+pub(crate) type Receiving = tokio::sync::OwnedMutexGuard<()>;
+
 /// Clones share one machine.
 #[derive(Clone)]
 pub(crate) struct State(Arc<Shared>);
@@ -103,7 +106,7 @@ impl State {
     }
 
     /// Keeps arriving files from being swept away, and other transfers out.
-    pub async fn receiving(&self) -> tokio::sync::OwnedMutexGuard<()> {
+    pub async fn receiving(&self) -> Receiving {
         self.0.receiving.clone().lock_owned().await
     }
 
@@ -149,12 +152,22 @@ impl State {
         save.write(&self.0.disk)?;
         *self.0.saved.lock() = save.clone();
         self.0.wal.saved(applied);
-        if let Ok(_idle) = self.0.receiving.try_lock()
-            && let Err(error) = save.sweep(&self.0.disk)
-        {
-            tracing::error!(%error, "cannot delete a removed file; the next save tries again");
+        if let Ok(receiving) = self.0.receiving.clone().try_lock_owned() {
+            self.sweep_while_saving(&receiving);
         }
         Ok(save)
+    }
+
+    /// Deletes the files that the last save does not list.
+    pub fn sweep(&self, receiving: &Receiving) {
+        let _saving = self.0.saving.lock();
+        self.sweep_while_saving(receiving);
+    }
+
+    fn sweep_while_saving(&self, _: &Receiving) {
+        if let Err(error) = self.saved().sweep(&self.0.disk) {
+            tracing::error!(%error, "cannot delete a removed file; the next save tries again");
+        }
     }
 
     /// Rewrites the manifest from memory if the disk's copy is damaged. Returns whether it was.

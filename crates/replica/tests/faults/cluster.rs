@@ -1,0 +1,221 @@
+//! Replica processes, and what can be done to them.
+
+use std::fs::{self, File};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use alibi_base::{Identity, Peer};
+use alibi_replica::{Admin, Group, Phase, Status};
+use alibi_rpc::Node;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::ledger::{self, Setup};
+use crate::network::Cuts;
+
+/// Only a hang takes this long.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Cluster {
+    pub node: Node,
+    pub peers: Vec<Peer>,
+    /// The members that a replica is told of when it starts.
+    pub hints: Vec<Peer>,
+    eager: bool,
+    listens: Vec<SocketAddr>,
+    processes: Vec<Option<Child>>,
+    cuts: Cuts,
+    folder: TempDir,
+}
+
+impl Cluster {
+    /// A running group of `size`, with spare hosts. Its replicas save eagerly, and its links can be cut.
+    pub async fn new(size: usize) -> Self {
+        Self::with(size, true).await
+    }
+
+    /// Without `eager`, replicas have the default tuning and direct links, as for a measurement.
+    pub async fn with(size: usize, eager: bool) -> Self {
+        let (cuts, mut peers, mut listens) = (Cuts::default(), Vec::new(), Vec::new());
+        // An address of its own keeps others from taking a replica's port while it is down.
+        let subnet: [u8; 2] = [rand::random_range(200..250), rand::random()];
+        for host in 0..size as u8 + 3 {
+            let listen = UdpSocket::bind(SocketAddr::from(([127, subnet[0], subnet[1], host + 1], 0)));
+            let listen = listen.unwrap().local_addr().unwrap();
+            let address = if eager { cuts.forward(listen).await } else { listen };
+            peers.push(Peer { key: Identity::from_seed([host; 32]).public(), address });
+            listens.push(listen);
+        }
+        let mut cluster = Self {
+            node: Node::caller(&ledger::operator(), listens[0]).unwrap(),
+            hints: peers[..size].into(),
+            processes: peers.iter().map(|_| None).collect(),
+            folder: TempDir::new().unwrap(),
+            peers,
+            eager,
+            listens,
+            cuts,
+        };
+        for host in 0..size {
+            alibi_replica::create(&cluster.data(host), &cluster.hints).unwrap();
+            cluster.start(host);
+        }
+        cluster.settle(0..size).await;
+        cluster
+    }
+
+    pub fn group(&self) -> Group {
+        Group::new(&self.node, &self.hints)
+    }
+
+    pub fn admin(&self) -> Admin {
+        Admin::new(&self.node, &self.hints)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn data(&self, host: usize) -> PathBuf {
+        self.path(&format!("data-{host}"))
+    }
+
+    pub fn start(&mut self, host: usize) {
+        let (listen, members) = (self.listens[host], self.hints.clone());
+        let setup = Setup { seed: host as u8, listen, data: self.data(host), members, eager: self.eager };
+        let log = File::options().create(true).append(true).open(self.path(&format!("log-{host}"))).unwrap();
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["ledger::process", "--exact", "--ignored", "--nocapture"]);
+        command.env(ledger::SETUP_VARIABLE, serde_json::to_string(&setup).unwrap());
+        command.env("ALIBI_DISK_FAULTS", self.path(&format!("disk-{host}")));
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn().unwrap();
+        assert!(self.processes[host].replace(child).is_none());
+    }
+
+    pub fn kill(&mut self, host: usize) {
+        let mut child = self.processes[host].take().unwrap();
+        assert_eq!(child.try_wait().unwrap(), None, "replica {host} ended by itself");
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+
+    pub fn pid(&self, host: usize) -> Pid {
+        Pid::from_child(self.processes[host].as_ref().unwrap())
+    }
+
+    pub fn signal(&self, host: usize, signal: Signal) {
+        kill_process(self.pid(host), signal).unwrap();
+    }
+
+    pub fn cut(&self, host: usize, one_way: bool) {
+        self.cuts.cut(self.listens[host], one_way);
+    }
+
+    pub fn heal(&self, host: usize) {
+        self.cuts.heal(self.listens[host]);
+    }
+
+    pub fn disk_fault(&self, host: usize, fault: &str) {
+        fs::write(self.path(&format!("disk-{host}")), fault).unwrap();
+    }
+
+    /// Restarts a replica on an empty folder.
+    pub fn wipe(&mut self, host: usize) {
+        self.kill(host);
+        fs::remove_dir_all(self.data(host)).unwrap();
+        self.start(host);
+    }
+
+    /// Copies a replica's folder as a crash would leave it.
+    pub fn back_up(&self, host: usize) {
+        let copy = self.path(&format!("copy-{host}"));
+        let _ = fs::remove_dir_all(&copy);
+        self.signal(host, Signal::STOP);
+        copy_folder(&self.data(host), &copy);
+        self.signal(host, Signal::CONT);
+    }
+
+    pub fn roll_back(&mut self, host: usize) {
+        self.kill(host);
+        fs::remove_dir_all(self.data(host)).unwrap();
+        copy_folder(&self.path(&format!("copy-{host}")), &self.data(host));
+        self.start(host);
+    }
+
+    /// The files in a folder of a replica's, in order.
+    pub fn list(&self, host: usize, folder: &str) -> Vec<PathBuf> {
+        let mut files: Vec<_> =
+            self.data(host).join(folder).read_dir().unwrap().map(|file| file.unwrap().path()).collect();
+        files.sort();
+        files
+    }
+
+    pub async fn status(&self, host: usize) -> Option<Status> {
+        alibi_replica::status(&self.node, self.peers[host], Duration::from_secs(1)).await.ok()
+    }
+
+    pub async fn wait_for(&self, host: usize, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        let start = Instant::now();
+        loop {
+            match self.status(host).await {
+                Some(status) if holds(&status) => return status,
+                last => assert!(start.elapsed() < PATIENCE, "replica {host} is never {what}: {last:#?}"),
+            }
+            tokio::time::sleep(Duration::from_millis(30)).await;
+        }
+    }
+
+    /// Waits until these replicas have caught up with a leader among them, and returns it.
+    pub async fn settle(&self, hosts: impl IntoIterator<Item = usize>) -> usize {
+        let hosts: Vec<_> = hosts.into_iter().collect();
+        let place = |status: &Status| hosts.iter().copied().find(|&host| Some(self.peers[host]) == status.leader);
+        let is_settled =
+            |status: &Status| matches!(status.phase, Phase::Following | Phase::Leading) && status.has_quorum;
+        let mut leader = None;
+        for &host in &hosts {
+            leader =
+                place(&self.wait_for(host, "settled", |status| is_settled(status) && place(status).is_some()).await);
+        }
+        leader.unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for (host, process) in std::mem::take(&mut self.processes).into_iter().enumerate() {
+            if let Some(mut child) = process {
+                let _ = child.kill().and_then(|()| child.wait());
+            }
+            if std::thread::panicking()
+                && let Ok(log) = fs::read_to_string(self.path(&format!("log-{host}")))
+            {
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- replica {host}\n{}", lines[lines.len().saturating_sub(25)..].join("\n"));
+            }
+        }
+    }
+}
+
+/// Flips a bit at some share of the way through a file, if it is there and not empty.
+pub fn corrupt(path: &Path, share: f64) {
+    let Ok(file) = File::options().read(true).write(true).open(path) else { return };
+    let (place, mut byte) = ((file.metadata().unwrap().len() as f64 * share) as u64, [0]);
+    if file.read_exact_at(&mut byte, place).is_ok() {
+        file.write_all_at(&[byte[0] ^ 1], place).unwrap();
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir(to).unwrap();
+    for entry in from.read_dir().unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy_folder(&entry.path(), &to.join(entry.file_name()));
+        } else {
+            // A signal takes a moment to land, and meanwhile a file may go. That too is an old disk.
+            let _ = fs::copy(entry.path(), to.join(entry.file_name()));
+        }
+    }
+}

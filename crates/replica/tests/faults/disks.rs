@@ -1,0 +1,104 @@
+//! Damaged and full disks, and files that the machine drops.
+
+use std::time::{Duration, Instant};
+
+use alibi_replica::{MAX_COMMAND, Unavailable};
+
+use crate::cluster::{Cluster, PATIENCE, corrupt};
+use crate::history::{History, read_file};
+use crate::ledger::{Count, ROWS_PER_FILE, Write, file_name};
+
+/// A group of three that has saved a file and a half.
+pub async fn filled() -> (Cluster, History) {
+    let (cluster, history) = (Cluster::new(3).await, History::default());
+    history.fill(&cluster.group(), 30, ROWS_PER_FILE / 20).await;
+    let applied = cluster.wait_for(cluster.settle(0..3).await, "up", |_| true).await.applied;
+    for host in 0..3 {
+        cluster.wait_for(host, "saved", |status| status.saved >= applied).await;
+    }
+    (cluster, history)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_scrubber_repairs_what_nobody_reads() {
+    let (cluster, _) = filled().await;
+    let files = cluster.list(0, "files");
+    let contents =
+        |host| cluster.list(host, "files").iter().map(|file| std::fs::read(file).unwrap()).collect::<Vec<_>>();
+    corrupt(&files[0], 0.3);
+    std::fs::remove_file(&files[1]).unwrap();
+    let start = Instant::now();
+    while contents(0) != contents(1) {
+        assert!(start.elapsed() < PATIENCE);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    cluster.wait_for(0, "counting its repairs", |status| status.repaired_reads >= 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_block_that_every_replica_has_damaged_is_never_served() {
+    let (cluster, history) = filled().await;
+    let flip = |host| corrupt(&cluster.list(host, "files")[0], 0.3);
+    (0..3).for_each(|host| cluster.signal(host, rustix::process::Signal::STOP));
+    (0..3).for_each(flip);
+    (0..3).for_each(|host| cluster.signal(host, rustix::process::Signal::CONT));
+    assert!(read_file(&cluster, 0, 0).await.unwrap_err().contains("damaged"));
+    flip(2);
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_starts_with_a_damaged_manifest_or_last_block() {
+    let (mut cluster, history) = filled().await;
+    for (host, file) in [(0, "manifest"), (1, "files/rows-1")] {
+        cluster.kill(host);
+        corrupt(&cluster.data(host).join(file), 0.999_999);
+        cluster.start(host);
+        cluster.settle(0..3).await;
+    }
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_leader_hands_over_and_a_full_group_refuses_until_there_is_room() {
+    let (cluster, history) = filled().await;
+    let (group, leader) = (cluster.group(), cluster.settle(0..3).await);
+    for full in [vec![leader], vec![0, 1, 2]] {
+        history.fill(&group, 3, 1).await;
+        for &host in &full {
+            cluster.disk_fault(host, "full");
+            cluster.wait_for(host, "full", |status| !status.takes_commands).await;
+        }
+        if full.len() == 1 {
+            history.fill(&group, 3, 1).await;
+        }
+    }
+    assert_eq!(history.write(&group, 1, Duration::from_secs(2)).await, Err(Unavailable::DiskFull.into()));
+    assert!(group.call_any(&Count { confirmed: true }, PATIENCE).await.unwrap() >= history.seen());
+    (0..3).for_each(|host| cluster.disk_fault(host, ""));
+    history.fill(&group, 3, 1).await;
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dropped_file_leaves_every_disk_even_one_that_was_down() {
+    let (mut cluster, history) = filled().await;
+    let group = cluster.group();
+    cluster.kill(2);
+    group.call(&Write::DropFile(0), PATIENCE).await.unwrap();
+    history.fill(&group, 9, ROWS_PER_FILE / 20).await;
+    cluster.start(2);
+    for host in 0..3 {
+        let dropped = cluster.data(host).join("files").join(file_name(0));
+        cluster.wait_for(host, "rid of the file", |_| !dropped.exists()).await;
+        assert!(read_file(&cluster, host, 1).await.unwrap() == read_file(&cluster, 0, 1).await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_largest_command_commits_and_a_larger_one_is_refused() {
+    let group = &Cluster::with(3, false).await;
+    let write = async |len| group.group().call(&Write::Append(vec![0; len].into()), PATIENCE).await;
+    assert_eq!(write(MAX_COMMAND).await, Err(Unavailable::TooLarge.into()));
+    assert!(write(MAX_COMMAND - 16).await.is_ok());
+}

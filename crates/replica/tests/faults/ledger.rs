@@ -1,0 +1,161 @@
+//! A small service on the replica crate, run as its own process: a ledger of numbered rows.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use alibi_base::{Identity, Peer, codec};
+use alibi_replica::{Files, Machine, Options, Replica, Tuning, Unavailable};
+use alibi_rpc::{Call, Node};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub const SETUP_VARIABLE: &str = "LEDGER_SETUP";
+pub const ROW_BYTES: usize = 200;
+pub const ROWS_PER_FILE: u64 = 20_000;
+
+/// A row is its id, repeated, so that a reader can tell a damaged one.
+pub fn row(id: u64) -> Vec<u8> {
+    id.to_le_bytes().repeat(ROW_BYTES / 8)
+}
+
+pub fn operator() -> Identity {
+    Identity::from_seed([200; 32])
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Setup {
+    pub seed: u8,
+    pub listen: SocketAddr,
+    pub data: PathBuf,
+    pub members: Vec<Peer>,
+    /// Saves, purges and scrubs so often that a short test meets every one of them.
+    pub eager: bool,
+}
+
+/// Its reply is the place of the first new row.
+#[derive(Serialize, Deserialize)]
+pub enum Write {
+    Append(Bytes),
+    DropFile(u64),
+}
+
+impl Call for Write {
+    const NAME: &'static str = "ledger.write";
+    const MAX_REQUEST: usize = 32 << 20;
+    type Reply = Result<u64, Unavailable>;
+}
+
+/// Asks how many rows there are.
+#[derive(Serialize, Deserialize)]
+pub struct Count {
+    pub confirmed: bool,
+}
+
+impl Call for Count {
+    const NAME: &'static str = "ledger.count";
+    type Reply = Result<u64, Unavailable>;
+}
+
+/// Asks for the rows of one file.
+#[derive(Serialize, Deserialize)]
+pub struct ReadFile(pub u64);
+
+impl Call for ReadFile {
+    const NAME: &'static str = "ledger.read";
+    const MAX_REPLY: usize = 8 << 20;
+    type Reply = Result<Result<Bytes, String>, Unavailable>;
+}
+
+struct Ledger {
+    files: Files,
+    rows: u64,
+}
+
+impl Ledger {
+    /// Reads the last row, so that opening and applying can both meet damage.
+    fn touch(&self) -> io::Result<()> {
+        let Some(last) = self.rows.checked_sub(1) else { return Ok(()) };
+        self.files.read(&file_name(last / ROWS_PER_FILE), last % ROWS_PER_FILE * ROW_BYTES as u64, ROW_BYTES).map(drop)
+    }
+}
+
+pub fn file_name(file: u64) -> String {
+    format!("rows-{file}")
+}
+
+impl Machine for Ledger {
+    type Config = ();
+    type Command = Write;
+    type Outcome = u64;
+
+    fn open(_: &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
+        let ledger = Self { files, rows: saved.map_or(0, |blob| codec::decode(blob).unwrap()) };
+        ledger.touch().map(|()| ledger)
+    }
+
+    fn apply(&mut self, command: Write) -> io::Result<u64> {
+        self.touch()?;
+        let first = self.rows;
+        match command {
+            Write::DropFile(file) => self.files.remove(&file_name(file)),
+            Write::Append(rows) => {
+                for row in rows.chunks(ROW_BYTES) {
+                    self.files.append(&file_name(self.rows / ROWS_PER_FILE), row);
+                    self.rows += 1;
+                }
+            }
+        }
+        Ok(first)
+    }
+
+    fn save(&self) -> Vec<u8> {
+        codec::encode(&self.rows)
+    }
+}
+
+/// The harness runs this test binary again, with this test's name, to get a replica that it can kill and pause.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a replica's process, started by the other tests"]
+async fn process() {
+    let Ok(setup) = std::env::var(SETUP_VARIABLE) else { return };
+    let setup: Setup = serde_json::from_str(&setup).unwrap();
+    tracing_subscriber::fmt().with_ansi(false).with_env_filter("alibi_replica=info").with_writer(io::stderr).init();
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::abort()
+    }));
+    // The harness holds the other end, so this process never outlives it.
+    std::thread::spawn(|| std::process::exit(io::stdin().lines().count() as i32));
+
+    let eager = Tuning {
+        save_after_bytes: 200 << 10,
+        save_after: Duration::from_millis(500),
+        keep_least_bytes: 100 << 10,
+        keep_most_bytes: 1 << 20,
+        scrub_pause: Duration::from_secs(1),
+    };
+    let tuning = if setup.eager { eager } else { Tuning::default() };
+    let node = Node::bind(&Identity::from_seed([setup.seed; 32]), setup.listen).unwrap();
+    let options = Options { data: setup.data, members: setup.members, operator: operator().public() };
+    serve(&node, Replica::start_tuned(&node, options, tuning, ()).await.unwrap());
+    std::future::pending().await
+}
+
+fn serve(node: &Node, replica: Replica<Ledger>) {
+    let (writer, counter) = (replica.clone(), replica.clone());
+    node.serve(|_| true, move |_, write: Write| writer.propose(&write));
+    node.serve_admitted(move |_, Count { confirmed }| {
+        let replica = counter.clone();
+        async move { if confirmed { replica.read(|ledger| ledger.rows).await } else { replica.local(|ledger| ledger.rows) } }
+    });
+    node.serve_admitted(move |_, ReadFile(file)| {
+        let (replica, name) = (replica.clone(), file_name(file));
+        async move {
+            let files = replica.read(|ledger| ledger.files.clone()).await?;
+            let read = tokio::task::spawn_blocking(move || files.read(&name, 0, files.len(&name) as usize));
+            Ok(read.await.unwrap().map(Bytes::from).map_err(|why| why.to_string()))
+        }
+    });
+}

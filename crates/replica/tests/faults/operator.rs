@@ -1,0 +1,104 @@
+//! Changing members, forcing a group up, and backups.
+
+use alibi_base::Identity;
+use alibi_replica::{AdminError, Phase, create, restore, status};
+use alibi_rpc::{Error, Node};
+
+use crate::cluster::{Cluster, PATIENCE, corrupt};
+use crate::disks::filled;
+use crate::history::History;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_leader_is_replaced_and_the_group_grows_to_five_under_load() {
+    let (mut cluster, history) = filled().await;
+    let (admin, load, dead) = (cluster.admin(), history.load(&cluster), cluster.settle(0..3).await);
+    cluster.kill(dead);
+    let refused = admin.remove(cluster.peers[(dead + 1) % 3].key).await;
+    assert!(matches!(refused, Err(AdminError::Refused(_))), "{refused:?}");
+    (3..6).for_each(|host| cluster.start(host));
+    admin.replace(cluster.peers[dead].key, cluster.peers[3], PATIENCE).await.unwrap();
+    for host in 4..6 {
+        admin.add(cluster.peers[host], PATIENCE).await.unwrap();
+    }
+    // A replica with the old list of members and an empty disk finds the new ones, and waits for no removed one.
+    let members = || (0..6).filter(|&host| host != dead);
+    cluster.settle(members()).await;
+    cluster.wipe((dead + 1) % 3);
+    cluster.settle(members()).await;
+    // The removed replica comes back to no effect, and the newcomers carry the group alone.
+    (0..3).filter(|&host| host != dead).for_each(|host| cluster.kill(host));
+    cluster.start(dead);
+    cluster.settle(3..6).await;
+    cluster.hints = cluster.peers[3..].into();
+    history.fill(&cluster.group(), 3, 1).await;
+    drop(load);
+    history.check(&cluster, 3..6).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiting_replica_goes_on_once_the_majority_removes_the_dead_peer() {
+    let (mut cluster, history) = (Cluster::new(5).await, History::default());
+    history.fill(&cluster.group(), 3, 1).await;
+    cluster.kill(4);
+    cluster.wipe(3);
+    let waiting = Phase::Recovering { waiting_for: vec![cluster.peers[4]] };
+    cluster.wait_for(3, "waiting", |status| status.phase == waiting).await;
+    cluster.admin().remove(cluster.peers[4].key).await.unwrap();
+    history.check(&cluster, 0..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_is_forced_up_without_a_peer_that_a_power_loss_killed() {
+    let (mut cluster, history) = filled().await;
+    (0..3).for_each(|host| cluster.kill(host));
+    (0..2).for_each(|host| cluster.start(host));
+    let (admin, waiting) = (cluster.admin(), Phase::Recovering { waiting_for: vec![cluster.peers[2]] });
+    for host in 0..2 {
+        cluster.wait_for(host, "waiting", |status| status.phase == waiting).await;
+    }
+    assert!(matches!(admin.force_without(&[cluster.peers[1].key]).await, Err(AdminError::Refused(_))));
+    admin.force_without(&[cluster.peers[2].key]).await.unwrap();
+    history.fill(&cluster.group(), 3, 1).await;
+    history.check(&cluster, 0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
+    let (mut cluster, history) = filled().await;
+    let (admin, backup) = (cluster.admin(), cluster.path("backup"));
+    let first = admin.backup(&backup).await.unwrap();
+    corrupt(&backup.join("files/rows-0"), 0.5);
+    let refused = restore(&backup, &cluster.data(3), &cluster.peers[3..]).await.unwrap_err();
+    assert!(refused.to_string().contains("damaged"), "{refused}");
+    history.fill(&cluster.group(), 3, 7).await;
+    assert!(admin.backup(&backup).await.unwrap() > first);
+    (0..3).for_each(|host| cluster.kill(host));
+    restore_on_spares(&mut cluster, &backup, &history).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_survivor_founds_a_new_group_with_its_unsaved_entries() {
+    let (mut cluster, history) = (Cluster::with(3, false).await, History::default());
+    history.fill(&cluster.group(), 20, 7).await;
+    let survivor = cluster.data(cluster.settle(0..3).await);
+    (0..3).for_each(|host| cluster.kill(host));
+    restore_on_spares(&mut cluster, &survivor, &history).await;
+}
+
+async fn restore_on_spares(cluster: &mut Cluster, source: &std::path::Path, history: &History) {
+    cluster.hints = cluster.peers[3..].into();
+    for host in 3..6 {
+        restore(source, &cluster.data(host), &cluster.hints).await.unwrap();
+        cluster.start(host);
+    }
+    history.fill(&cluster.group(), 3, 1).await;
+    history.check(cluster, 3..6).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stranger_is_no_operator_and_a_replica_is_not_formatted_twice() {
+    let cluster = Cluster::new(1).await;
+    let stranger = Node::caller(&Identity::generate(), cluster.peers[0].address).unwrap();
+    assert_eq!(status(&stranger, cluster.peers[0], PATIENCE).await, Err(Error::Denied));
+    assert_eq!(create(&cluster.data(0), &cluster.hints).unwrap_err().kind(), std::io::ErrorKind::AlreadyExists);
+}

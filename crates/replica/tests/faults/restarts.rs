@@ -1,0 +1,81 @@
+//! The schedules in which plain Raft, or a weaker recovery rule, loses a confirmed write.
+
+use std::time::Duration;
+
+use alibi_replica::{Group, Phase, Unavailable};
+
+use crate::cluster::{Cluster, PATIENCE};
+use crate::history::History;
+use crate::ledger::Count;
+
+/// Several election timeouts.
+pub const A_WHILE: Duration = Duration::from_secs(4);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_emptied_replica_does_not_elect_a_lagging_one() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::default());
+    let leader = cluster.settle(0..3).await;
+    let (emptied, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.cut(lagging, false);
+    history.fill(&cluster.group(), 5, 1).await;
+    cluster.cut(leader, false);
+    cluster.wipe(emptied);
+    cluster.heal(lagging);
+
+    assert!(history.write(&cluster.group(), 1, A_WHILE).await.is_err());
+    let waiting = Phase::Recovering { waiting_for: vec![cluster.peers[leader]] };
+    cluster.wait_for(emptied, "waiting for the leader", |status| status.phase == waiting).await;
+    let local = cluster.node.call(cluster.peers[emptied], &Count { confirmed: false }, PATIENCE).await;
+    assert_eq!(local, Ok(Err(Unavailable::CatchingUp)));
+
+    cluster.heal(leader);
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_has_asked_everyone_but_is_still_empty_does_not_elect_a_lagging_one() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::default());
+    let leader = cluster.settle(0..3).await;
+    let (emptied, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.cut(lagging, false);
+    history.fill(&cluster.group(), 5, 1).await;
+    // The only full copy answers the survey, but its failing disk keeps it from leading, and so from refilling anyone.
+    cluster.kill(leader);
+    cluster.disk_fault(leader, "fail-before");
+    cluster.start(leader);
+    cluster.wipe(emptied);
+    cluster.heal(lagging);
+    cluster.wait_for(emptied, "done asking", |status| status.phase == Phase::CatchingUp).await;
+
+    assert!(history.write(&cluster.group(), 1, A_WHILE).await.is_err());
+    cluster.disk_fault(leader, "");
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cut_off_leader_confirms_no_write_and_no_read() {
+    let (cluster, history) = (Cluster::new(3).await, History::default());
+    let leader = cluster.settle(0..3).await;
+    let (peer, others) = (cluster.peers[leader], [(leader + 1) % 3, (leader + 2) % 3]);
+    let stale = Group::new(&cluster.node, &[peer]);
+    history.fill(&stale, 1, 1).await;
+    others.iter().for_each(|&host| cluster.cut(host, false));
+    assert!(history.write(&stale, 1, A_WHILE).await.is_err());
+    assert_eq!(cluster.node.call(peer, &Count { confirmed: true }, PATIENCE).await, Ok(Err(Unavailable::NoQuorum)));
+    others.iter().for_each(|&host| cluster.heal(host));
+    history.fill(&stale, 1, 1).await;
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_of_one_restarts_with_its_writes() {
+    let (mut cluster, history) = (Cluster::new(1).await, History::default());
+    for _ in 0..2 {
+        history.fill(&cluster.group(), 30, 50).await;
+        cluster.kill(0);
+        cluster.start(0);
+    }
+    history.check(&cluster, [0]).await;
+}

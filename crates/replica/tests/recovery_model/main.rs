@@ -1,0 +1,85 @@
+//! Exhaustive searches of a model of the recovery rule, and of weaker rules that the search must reject.
+//!
+//! The deep ones: `cargo test --release -p alibi-replica --test recovery_model -- --ignored --nocapture`
+
+mod model;
+
+use std::collections::BTreeSet;
+
+use model::{COMES_BACK, Group, KEEPS_COMMITTED};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const THREE: Group = Group {
+    size: 3,
+    asks: 2,
+    asks_again: true,
+    candidates: 3,
+    terms: 2,
+    entries: 1,
+    restarts: 2,
+    held_messages: 0,
+    backups: false,
+};
+const FIVE: Group = Group { size: 5, asks: 4, candidates: 2, restarts: 1, ..THREE };
+
+fn assert_holds(group: Group) {
+    let threads = std::thread::available_parallelism().unwrap().get().min(4);
+    let checker = group.checker().threads(threads).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn assert_breaks(group: Group, property: &'static str) {
+    let checker = group.checker().finish_when(HasDiscoveries::AnyOf(BTreeSet::from([property]))).spawn_bfs().join();
+    println!("{:?}", checker.assert_any_discovery(property).into_actions());
+}
+
+#[test]
+fn three_replicas_that_ask_everyone_lose_nothing_and_come_back() {
+    assert_holds(THREE);
+}
+
+#[test]
+fn five_replicas_that_ask_everyone_lose_nothing_and_come_back() {
+    assert_holds(FIVE);
+}
+
+#[test]
+fn asking_nobody_is_unsafe() {
+    assert_breaks(Group { asks: 0, ..THREE }, KEEPS_COMMITTED);
+}
+
+#[test]
+fn asking_only_a_majority_is_unsafe() {
+    assert_breaks(Group { asks: 1, ..THREE }, KEEPS_COMMITTED);
+    assert_breaks(Group { asks: 3, ..FIVE }, KEEPS_COMMITTED);
+}
+
+#[test]
+fn a_group_that_never_asks_again_can_stay_down() {
+    assert_breaks(Group { asks_again: false, terms: 1, restarts: 3, ..THREE }, COMES_BACK);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_terms() {
+    assert_holds(Group { terms: 3, entries: 2, ..THREE });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_power_loss() {
+    assert_holds(Group { entries: 2, restarts: 4, ..THREE });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_late_messages_and_rollbacks() {
+    assert_holds(Group { held_messages: 1, backups: true, ..THREE });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_two_of_five_disks_lost() {
+    assert_holds(Group { restarts: 2, ..FIVE });
+}

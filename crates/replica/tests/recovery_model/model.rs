@@ -1,0 +1,308 @@
+//! Raft with restarts on old and empty disks, under a recovery rule.
+//!
+//! An exchange is one step, whose result the asker remembers and may act on much later: so a candidate can win with a
+//! forgotten vote, and a leader can commit with a forgotten copy. Any exchange may never happen, which covers loss,
+//! pauses and partitions. One message at a time may also be held back, and outlive its sender.
+
+use stateright::{Model, Property};
+
+pub const KEEPS_COMMITTED: &str = "no committed entry is lost, and no term has two leaders";
+pub const COMES_BACK: &str = "once the faults stop, the group can commit again";
+pub const COMMITS_AFTER_LOSS: &str = "some run commits under two leaders with a disk lost";
+
+/// The term of each entry.
+type Log = Vec<u8>;
+/// The last entry's term and the length, which is the order in which Raft compares logs.
+type LogId = (u8, usize);
+
+#[derive(Clone, Copy)]
+pub struct Group {
+    pub size: usize,
+    /// How many of the others a starting replica must hear from.
+    pub asks: usize,
+    /// Whether a replica with no leader asks everyone again, and lowers its floor.
+    pub asks_again: bool,
+    /// The search's bounds. Only the first `candidates` replicas stand.
+    pub candidates: usize,
+    pub terms: u8,
+    pub entries: usize,
+    pub restarts: u8,
+    pub held_messages: u8,
+    pub backups: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+struct Replica {
+    term: u8,
+    voted: bool,
+    log: Log,
+    role: Role,
+    floor: LogId,
+    /// Known to the checker only. Set by an old disk, and cleared when the log reaches the floor.
+    lost: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+enum Role {
+    #[default]
+    Follower,
+    /// One bit for each voter.
+    Candidate(u8),
+    /// How much each replica is believed to hold.
+    Leader(Vec<usize>),
+    Recovering(Survey),
+    AskingAgain(Survey),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+struct Survey {
+    answered: u8,
+    term: u8,
+    last: LogId,
+}
+
+/// A vote request, or an append of a whole log.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct Message {
+    is_append: bool,
+    term: u8,
+    log: Log,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    replicas: Vec<Replica>,
+    held: Option<Message>,
+    backup: Option<(usize, u8, Log)>,
+    restarts: u8,
+    held_messages: u8,
+    committed: Log,
+    led_terms: u32,
+    any_lost: bool,
+    broken: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Step {
+    Stand(usize),
+    Send(usize, usize),
+    Hold(usize),
+    Deliver(usize),
+    Win(usize),
+    Propose(usize),
+    Commit(usize),
+    Restart(usize),
+    /// Restarts with only so many entries, and no later term or vote.
+    Lose(usize, usize),
+    BackUp(usize),
+    RollBack(usize),
+    Ask(usize, usize),
+    AskAgain(usize),
+}
+
+fn last(log: &Log) -> LogId {
+    (log.last().copied().unwrap_or(0), log.len())
+}
+
+impl Replica {
+    fn message(&self) -> Option<Message> {
+        let is_append = matches!(self.role, Role::Leader(_));
+        (is_append || matches!(self.role, Role::Candidate(_))).then(|| Message {
+            is_append,
+            term: self.term,
+            log: self.log.clone(),
+        })
+    }
+
+    /// Returns whether it voted, or holds the entries.
+    fn receive(&mut self, message: &Message) -> bool {
+        let is_unworthy = !message.is_append && last(&message.log) < last(&self.log).max(self.floor);
+        if matches!(self.role, Role::Recovering(_)) || message.term < self.term || is_unworthy {
+            return false;
+        }
+        if !message.is_append && message.term == self.term && self.voted {
+            return false;
+        }
+        (self.term, self.voted) = (message.term, true);
+        if self.message().is_some() {
+            self.role = Role::Follower;
+        }
+        if message.is_append && !self.log.starts_with(&message.log) {
+            self.log = message.log.clone();
+        }
+        self.drop_reached_floor();
+        true
+    }
+
+    fn drop_reached_floor(&mut self) {
+        if last(&self.log) >= self.floor {
+            (self.floor, self.lost) = Default::default();
+        }
+    }
+}
+
+impl Group {
+    fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.size
+    }
+
+    /// `None` if the step cannot be taken.
+    fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Stand(at) => {
+                let replica = &mut state.replicas[at];
+                (matches!(replica.role, Role::Follower | Role::Candidate(_)) && replica.floor == (0, 0))
+                    .then_some(())?;
+                (replica.term, replica.voted, replica.role) = (replica.term + 1, true, Role::Candidate(1 << at));
+            }
+            Step::Send(from, to) => {
+                let message = state.replicas[from].message()?;
+                state.replicas[to].receive(&message).then_some(())?;
+                match &mut state.replicas[from].role {
+                    Role::Candidate(votes) => *votes |= 1 << to,
+                    Role::Leader(held) => held[to] = message.log.len(),
+                    _ => unreachable!("only they send"),
+                }
+            }
+            Step::Hold(from) => {
+                state.held = Some(state.replicas[from].message()?);
+                state.held_messages += 1;
+            }
+            Step::Deliver(to) => state.replicas[to].receive(&state.held.take()?).then_some(())?,
+            Step::Win(at) => {
+                let replica = &mut state.replicas[at];
+                matches!(replica.role, Role::Candidate(votes) if self.is_majority(votes.count_ones() as usize))
+                    .then_some(())?;
+                replica.role = Role::Leader(vec![0; self.size]);
+                replica.log.push(replica.term);
+                state.broken |= state.led_terms & 1 << replica.term != 0;
+                state.led_terms |= 1 << replica.term;
+            }
+            Step::Propose(at) => {
+                let replica = &mut state.replicas[at];
+                matches!(replica.role, Role::Leader(_)).then(|| replica.log.push(replica.term))?;
+            }
+            Step::Commit(at) => {
+                let Replica { role: Role::Leader(held), log, term, .. } = &state.replicas[at] else { return None };
+                let is_held = |&len: &usize| self.is_majority(1 + held.iter().filter(|&&held| held >= len).count());
+                let agreed = &log[..(1..=log.len()).rfind(is_held).filter(|&len| log[len - 1] == *term)?];
+                if !state.committed.starts_with(agreed) {
+                    state.broken |= !agreed.starts_with(&state.committed);
+                    state.committed = agreed.into();
+                }
+            }
+            Step::Restart(at) => {
+                let replica = &mut state.replicas[at];
+                (replica.role, replica.floor) = (Role::Recovering(Survey::default()), (0, 0));
+                state.restarts += 1;
+                self.finish_survey(replica);
+            }
+            Step::Lose(at, kept) => {
+                let log: Log = state.replicas[at].log.get(..kept)?.into();
+                self.restart_on(state, at, last(&log).0, log)?;
+            }
+            Step::BackUp(at) => state.backup = Some((at, state.replicas[at].term, state.replicas[at].log.clone())),
+            Step::RollBack(at) => {
+                let (_, term, log) = state.backup.clone().filter(|backup| backup.0 == at)?;
+                self.restart_on(state, at, term, log)?;
+            }
+            Step::AskAgain(at) => {
+                let replica = &mut state.replicas[at];
+                (self.asks_again && replica.role == Role::Follower && replica.floor != (0, 0)).then_some(())?;
+                replica.role = Role::AskingAgain(Survey::default());
+            }
+            Step::Ask(at, other) => {
+                let (term, other_last) = (state.replicas[other].term, last(&state.replicas[other].log));
+                let replica = &mut state.replicas[at];
+                let (Role::Recovering(survey) | Role::AskingAgain(survey)) = &mut replica.role else { return None };
+                (survey.answered & 1 << other == 0).then_some(())?;
+                *survey = Survey {
+                    answered: survey.answered | 1 << other,
+                    term: survey.term.max(term),
+                    last: survey.last.max(other_last),
+                };
+                self.finish_survey(replica);
+            }
+        }
+        Some(())
+    }
+
+    /// Only a minority of disks may be lost at a time.
+    fn restart_on(&self, state: &mut State, at: usize, term: u8, log: Log) -> Option<()> {
+        state.replicas[at] = Replica { term, log, lost: true, ..Replica::default() };
+        state.any_lost = true;
+        (!self.is_majority(state.replicas.iter().filter(|replica| replica.lost).count())).then_some(())?;
+        self.take(state, Step::Restart(at))
+    }
+
+    fn finish_survey(&self, replica: &mut Replica) {
+        let is_complete = |survey: &Survey| survey.answered.count_ones() as usize >= self.asks;
+        match &replica.role {
+            Role::Recovering(survey) if is_complete(survey) => {
+                (replica.term, replica.voted, replica.floor) = (replica.term.max(survey.term), true, survey.last);
+            }
+            Role::AskingAgain(survey) if is_complete(survey) => replica.floor = replica.floor.min(survey.last),
+            _ => return,
+        }
+        replica.role = Role::Follower;
+        replica.drop_reached_floor();
+    }
+
+    /// Plays one schedule without faults: everyone asks, twice, then the best log stands and replicates.
+    fn comes_back(&self, state: &State) -> bool {
+        let (mut state, all) = (state.clone(), 0..self.size);
+        let before = state.committed.len();
+        let best = all.clone().max_by_key(|&at| last(&state.replicas[at].log)).unwrap();
+        let others = |at| all.clone().filter(move |&other| other != at);
+        let survey = |at| others(at).map(move |other| Step::Ask(at, other));
+        let asking = all.clone().flat_map(|at| survey(at).chain([Step::AskAgain(at)]).chain(survey(at)));
+        asking.for_each(|step| _ = self.take(&mut state, step));
+        // Refusals would teach the candidate the highest term, and end a lead of its own.
+        let term = state.replicas.iter().map(|replica| replica.term).max().unwrap();
+        (state.replicas[best].term, state.replicas[best].role) = (term, Role::Follower);
+        let sends = || others(best).map(|other| Step::Send(best, other));
+        let leading = [Step::Stand(best)].into_iter().chain(sends()).chain([Step::Win(best)]).chain(sends());
+        leading.chain([Step::Commit(best)]).for_each(|step| _ = self.take(&mut state, step));
+        state.committed.len() > before && !state.broken
+    }
+}
+
+impl Model for Group {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { replicas: vec![Replica::default(); self.size], ..State::default() }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        for (at, replica) in state.replicas.iter().enumerate() {
+            let others = (0..self.size).filter(|&other| other != at);
+            steps.extend(others.flat_map(|other| [Step::Send(at, other), Step::Ask(at, other)]));
+            steps.extend([Step::Deliver(at), Step::Win(at), Step::Commit(at), Step::AskAgain(at)]);
+            steps.extend((at < self.candidates && replica.term < self.terms).then_some(Step::Stand(at)));
+            steps.extend((replica.log.len() < self.entries).then_some(Step::Propose(at)));
+            steps.extend((state.held_messages < self.held_messages).then_some(Step::Hold(at)));
+            if state.restarts < self.restarts {
+                steps.extend([Step::Restart(at), Step::RollBack(at)]);
+                steps.extend((0..=replica.log.len()).map(|kept| Step::Lose(at, kept)));
+                steps.extend((self.backups && state.backup.is_none()).then_some(Step::BackUp(at)));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.take(&mut next, step).map(|()| next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(KEEPS_COMMITTED, |_, state: &State| !state.broken),
+            Property::always(COMES_BACK, |group: &Self, state| group.comes_back(state)),
+            Property::sometimes(COMMITS_AFTER_LOSS, |_, state: &State| {
+                state.any_lost && state.committed.first() != state.committed.last()
+            }),
+        ]
+    }
+}
