@@ -55,13 +55,29 @@ impl<M: Machine> Replica<M> {
         &self,
         command: &M::Command,
     ) -> impl Future<Output = Result<M::Outcome, Unavailable>> + Send + use<M> {
-        let (replica, command) = (self.clone(), codec::encode(command));
+        self.commit(self.may_propose(), command)
+    }
+
+    /// Like [`Replica::propose`], but it may use the room kept in reserve. For a small command that removes files.
+    pub fn propose_to_free(
+        &self,
+        command: &M::Command,
+    ) -> impl Future<Output = Result<M::Outcome, Unavailable>> + Send + use<M> {
+        self.commit(self.own_term(), command)
+    }
+
+    fn commit(
+        &self,
+        term: Result<u64, Unavailable>,
+        command: &M::Command,
+    ) -> impl Future<Output = Result<M::Outcome, Unavailable>> + Send + use<M> {
+        let (member, command) = (self.member.clone(), term.map(|_| codec::encode(command)));
         async move {
+            let command = command?;
             if command.len() > MAX_COMMAND {
                 return Err(Unavailable::TooLarge);
             }
-            let member = &replica.member;
-            replica.may_propose()?;
+
             let written =
                 tokio::time::timeout(COMMIT_TIMEOUT, member.raft()?.client_write(Command(command.into()))).await;
             let outcome = written.map_err(|_| Unavailable::NoQuorum)?.map_err(|_| member.redirect())?.data.value;
@@ -109,11 +125,14 @@ impl<M: Machine> Replica<M> {
     }
 
     fn may_propose(&self) -> Result<u64, Unavailable> {
+        let term = self.own_term()?;
+        self.member.disk.takes_commands().then_some(term).ok_or(Unavailable::DiskFull)
+    }
+
+    fn own_term(&self) -> Result<u64, Unavailable> {
         let leadership = self.member.leadership.borrow();
         match leadership.leader {
-            Some(leader) if leader.key == self.member.node.peer().key => {
-                self.member.disk.takes_commands().then_some(leadership.term).ok_or(Unavailable::DiskFull)
-            }
+            Some(leader) if leader.key == self.member.node.peer().key => Ok(leadership.term),
             other => Err(Unavailable::NotLeader(other)),
         }
     }

@@ -73,7 +73,8 @@ impl Member {
             let is_due = unsaved >= self.tuning.save_after_bytes
                 || unsaved > 0 && last_save.elapsed() >= self.tuning.save_after
                 // After a power loss, a group that had not saved a removal would wait for the removed peer.
-                || self.state.members().log_id() != saved.members.log_id();
+                || self.state.members().log_id() != saved.members.log_id()
+|| unsaved > 0 && self.files.has_removed_from(&saved);
             if is_due {
                 last_save = Instant::now();
                 let _ = raft.trigger().snapshot().await;

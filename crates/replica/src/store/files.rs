@@ -83,7 +83,7 @@ impl Files {
         self.0.table.read().keys().cloned().collect()
     }
 
-    /// Removes a file at once for readers, and from the disk at the next save.
+    /// Removes a file at once for readers, and from the disk by a save that follows at once.
     pub fn remove(&self, name: &str) {
         self.0.table.write().remove(name);
     }
@@ -97,6 +97,12 @@ impl Files {
     pub(crate) fn reset(&self, save: &Manifest) {
         *self.0.table.write() =
             save.files.iter().map(|(name, &extent)| (name.clone(), OpenFile::saved(extent))).collect();
+    }
+
+    /// Whether the next save would free a file.
+    pub(crate) fn has_removed_from(&self, save: &Manifest) -> bool {
+        let table = self.0.table.read();
+        save.files.keys().any(|name| !table.contains_key(name))
     }
 
     pub(crate) fn capture(&self) -> Capture {

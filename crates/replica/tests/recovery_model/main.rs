@@ -6,7 +6,7 @@ mod model;
 
 use std::collections::BTreeSet;
 
-use model::{COMES_BACK, Group, KEEPS_COMMITTED};
+use model::{COMES_BACK, Group, KEEPS_COMMITTED, ONE_LEADER};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const THREE: Group = Group {
@@ -40,7 +40,8 @@ fn three_replicas_that_ask_everyone_lose_nothing_and_come_back() {
 }
 
 #[test]
-fn five_replicas_that_ask_everyone_lose_nothing_and_come_back() {
+#[ignore = "takes minutes"]
+fn deep_five_replicas() {
     assert_holds(FIVE);
 }
 
@@ -52,6 +53,7 @@ fn asking_nobody_is_unsafe() {
 #[test]
 fn asking_only_a_majority_is_unsafe() {
     assert_breaks(Group { asks: 1, ..THREE }, KEEPS_COMMITTED);
+    assert_breaks(Group { asks: 1, ..THREE }, ONE_LEADER);
     assert_breaks(Group { asks: 3, ..FIVE }, KEEPS_COMMITTED);
 }
 

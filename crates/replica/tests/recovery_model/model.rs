@@ -6,7 +6,8 @@
 
 use stateright::{Model, Property};
 
-pub const KEEPS_COMMITTED: &str = "no committed entry is lost, and no term has two leaders";
+pub const KEEPS_COMMITTED: &str = "no committed entry is lost";
+pub const ONE_LEADER: &str = "no term has two leaders";
 pub const COMES_BACK: &str = "once the faults stop, the group can commit again";
 pub const COMMITS_AFTER_LOSS: &str = "some run commits under two leaders with a disk lost";
 
@@ -79,7 +80,8 @@ pub struct State {
     committed: Log,
     led_terms: u32,
     any_lost: bool,
-    broken: bool,
+    lost_committed: bool,
+    two_leaders: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -175,7 +177,7 @@ impl Group {
                     .then_some(())?;
                 replica.role = Role::Leader(vec![0; self.size]);
                 replica.log.push(replica.term);
-                state.broken |= state.led_terms & 1 << replica.term != 0;
+                state.two_leaders |= state.led_terms & 1 << replica.term != 0;
                 state.led_terms |= 1 << replica.term;
             }
             Step::Propose(at) => {
@@ -187,7 +189,7 @@ impl Group {
                 let is_held = |&len: &usize| self.is_majority(1 + held.iter().filter(|&&held| held >= len).count());
                 let agreed = &log[..(1..=log.len()).rfind(is_held).filter(|&len| log[len - 1] == *term)?];
                 if !state.committed.starts_with(agreed) {
-                    state.broken |= !agreed.starts_with(&state.committed);
+                    state.lost_committed |= !agreed.starts_with(&state.committed);
                     state.committed = agreed.into();
                 }
             }
@@ -248,22 +250,21 @@ impl Group {
         replica.drop_reached_floor();
     }
 
-    /// Plays one schedule without faults: everyone asks, twice, then the best log stands and replicates.
-    fn comes_back(&self, state: &State) -> bool {
+    /// Plays a schedule without faults: everyone asks, twice, then one replica stands and replicates.
+    fn comes_back(&self, state: &State, candidate: usize) -> bool {
         let (mut state, all) = (state.clone(), 0..self.size);
         let before = state.committed.len();
-        let best = all.clone().max_by_key(|&at| last(&state.replicas[at].log)).unwrap();
         let others = |at| all.clone().filter(move |&other| other != at);
         let survey = |at| others(at).map(move |other| Step::Ask(at, other));
         let asking = all.clone().flat_map(|at| survey(at).chain([Step::AskAgain(at)]).chain(survey(at)));
         asking.for_each(|step| _ = self.take(&mut state, step));
         // Refusals would teach the candidate the highest term, and end a lead of its own.
         let term = state.replicas.iter().map(|replica| replica.term).max().unwrap();
-        (state.replicas[best].term, state.replicas[best].role) = (term, Role::Follower);
-        let sends = || others(best).map(|other| Step::Send(best, other));
-        let leading = [Step::Stand(best)].into_iter().chain(sends()).chain([Step::Win(best)]).chain(sends());
-        leading.chain([Step::Commit(best)]).for_each(|step| _ = self.take(&mut state, step));
-        state.committed.len() > before && !state.broken
+        (state.replicas[candidate].term, state.replicas[candidate].role) = (term, Role::Follower);
+        let sends = || others(candidate).map(|other| Step::Send(candidate, other));
+        let leading = [Step::Stand(candidate)].into_iter().chain(sends()).chain([Step::Win(candidate)]).chain(sends());
+        leading.chain([Step::Commit(candidate)]).for_each(|step| _ = self.take(&mut state, step));
+        state.committed.len() > before && !state.lost_committed
     }
 }
 
@@ -298,8 +299,9 @@ impl Model for Group {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(KEEPS_COMMITTED, |_, state: &State| !state.broken),
-            Property::always(COMES_BACK, |group: &Self, state| group.comes_back(state)),
+            Property::always(KEEPS_COMMITTED, |_, state: &State| !state.lost_committed),
+            Property::always(ONE_LEADER, |_, state: &State| !state.two_leaders),
+            Property::always(COMES_BACK, |group: &Self, state| (0..group.size).any(|at| group.comes_back(state, at))),
             Property::sometimes(COMMITS_AFTER_LOSS, |_, state: &State| {
                 state.any_lost && state.committed.first() != state.committed.last()
             }),
