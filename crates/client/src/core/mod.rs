@@ -12,6 +12,8 @@ mod lease;
 mod outbox;
 mod payload;
 mod session;
+#[cfg(test)]
+mod tests;
 mod turn;
 
 use std::collections::VecDeque;

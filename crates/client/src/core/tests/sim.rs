@@ -1,0 +1,271 @@
+//! One client in Berlin, twelve real relays and an endpoint in Paris, on virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Identity, Stamp, codec};
+use alibi_onion::client::Cause;
+use alibi_onion::endpoint::Decision;
+use alibi_onion::relay::{Application, Host, Relay};
+use alibi_onion::survey::Load;
+use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
+use alibi_proof::{Disc, Point, Policy};
+use alibi_protocol::Contacts;
+use alibi_records::snapshot::{CircuitKey, Entry, Kind};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::bureau::{Bureau, snapshot_key};
+use crate::core::{Action, Core, Shared};
+use crate::store::{Kept, Slot};
+use crate::{Event, Flush, Offer, Position, Profile};
+
+pub const RELAYS: usize = 12;
+pub const LANDMARK: usize = 1;
+const ENDPOINT: usize = RELAYS;
+const CLIENT: usize = RELAYS + 1;
+pub const LINK: Duration = Duration::from_millis(3);
+const FSYNC: Duration = Duration::from_millis(5);
+
+pub fn place(text: &str) -> Point {
+    text.parse().unwrap()
+}
+
+fn address(node: usize) -> SocketAddr {
+    (Ipv4Addr::new(10, 0, 0, node as u8), 9000).into()
+}
+
+pub fn berlin(serial: u64) -> Position {
+    Position { serial, ..Position::exact(place("52.52,13.40"), address(CLIENT).ip()) }
+}
+
+/// Packets, each with the node that it is for and its tag.
+#[derive(Default)]
+struct Sent(Vec<(usize, Vec<u8>, u64)>);
+
+impl Host for Sent {
+    fn send(&mut self, packet: Outgoing<'_>) {
+        let node = (0..=CLIENT).find(|&node| address(node) == packet.to).unwrap();
+        self.0.push((node, packet.bytes.to_vec(), packet.tag));
+    }
+
+    fn admit(&mut self, _: Stamp, _: &Application) -> Result<(), Cause> {
+        Ok(())
+    }
+
+    fn load(&mut self, _: Stamp) -> Load {
+        Load::default()
+    }
+}
+
+struct Packet {
+    from: usize,
+    to: usize,
+    bytes: Vec<u8>,
+    tag: u64,
+}
+
+pub struct Sim {
+    pub now: Stamp,
+    pub random: StdRng,
+    pub profile: Profile,
+    pub core: Core,
+    pub shared: Shared,
+    pub disk: Kept,
+    pub disk_works: bool,
+    pub bureau: Bureau,
+    pub events: Vec<(Stamp, Event)>,
+    /// When each payload cell really left the client, and its tag.
+    pub payload_cells: Vec<(Stamp, u64)>,
+    pub packet_count: u64,
+    pub loss: f64,
+    /// Added to payload cells only, as by someone who can tell them from probes.
+    pub diversion: Duration,
+    pub dead: BTreeSet<usize>,
+    relays: Vec<Relay>,
+    endpoint: Endpoint<()>,
+    in_flight: BTreeMap<(u64, u64), Packet>,
+    storing: Option<(Stamp, u64)>,
+    wake: Stamp,
+    offered: u64,
+}
+
+impl Sim {
+    pub fn new(seed: u64, adjust: impl FnOnce(&mut Profile)) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let identities: Vec<_> = (0..=ENDPOINT).map(|node| Identity::from_seed([node as u8; 32])).collect();
+        let keys: Vec<_> = identities.iter().map(|identity| NodeKeys::new(identity, &mut random)).collect();
+        let entry = |node: usize| Entry {
+            key: identities[node].public(),
+            address: address(node),
+            circuit_key: CircuitKey(keys[node].circuit_key()),
+            operator: identities[node].public(),
+            capacity: 10_000,
+            kind: match node {
+                ENDPOINT => Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place("48.86,2.35"), 1000) },
+                LANDMARK => Kind::Landmark { surveyed: Disc::new(place("50.11,8.68"), 1000) },
+                _ => Kind::Volunteer { claimed: place("50.9,7.0") },
+            },
+        };
+        let mut bureau = Bureau::default();
+        bureau.listed = (0..=ENDPOINT).map(entry).collect();
+        bureau.planned = bureau.listed[..RELAYS].to_vec();
+        bureau.routes = (0..64).map(|n| [n / 16 * 3, n / 4 % 4 * 3 + 1, n % 4 * 3 + 2]).collect();
+        bureau.snapshot = 10;
+        let mut profile = Profile {
+            identity: Identity::from_seed([100; 32]),
+            position: berlin(0),
+            endpoint: "paris".into(),
+            contacts: Arc::new(Contacts::sample(bureau.listed.iter(), seed)),
+            policy: Policy::new(["CN".parse().unwrap()], false),
+            max_unproved: 3,
+            story: None,
+            local_ip: Some(address(CLIENT).ip()),
+            flush: Flush::Batched,
+        };
+        adjust(&mut profile);
+        let now = Stamp::default() + Duration::from_secs(1000);
+        let mut shared = Shared::new(vec![snapshot_key().public()], StdRng::from_rng(&mut random));
+        Self {
+            core: Core::new(profile.clone(), &Kept::default(), address(CLIENT).ip().into(), now, &mut shared),
+            relays: keys[..RELAYS]
+                .iter()
+                .map(|keys| Relay::new(keys.clone(), Default::default(), &mut random))
+                .collect(),
+            endpoint: Endpoint::new(keys[ENDPOINT].clone(), Default::default(), &mut random),
+            now,
+            random,
+            profile,
+            shared,
+            disk: Kept::default(),
+            disk_works: true,
+            bureau,
+            events: Vec::new(),
+            payload_cells: Vec::new(),
+            packet_count: 0,
+            loss: 0.0,
+            diversion: Duration::ZERO,
+            dead: BTreeSet::new(),
+            in_flight: BTreeMap::new(),
+            storing: None,
+            wake: now,
+            offered: 0,
+        }
+    }
+
+    /// Kills the client, and starts it on whatever is on its disk.
+    pub fn restart(&mut self) {
+        self.core =
+            Core::new(self.profile.clone(), &self.disk, address(CLIENT).ip().into(), self.now, &mut self.shared);
+        self.storing = None;
+    }
+
+    pub fn offer(&mut self) -> u64 {
+        self.offered += 1;
+        self.core.offer(
+            Offer::message(self.offered, "echo", vec![self.offered as u8; 400]),
+            self.now,
+            &mut self.shared,
+        );
+        self.offered
+    }
+
+    /// Offers round trips at random moments, this many a second.
+    pub fn load(&mut self, seconds: u64, rate: f64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.offer();
+            let gap = -self.random.random_range(f64::EPSILON..1.0).ln() / rate;
+            self.run(Duration::from_secs_f64(gap).min(end.at_least_since(self.now)));
+        }
+    }
+
+    pub fn run_s(&mut self, seconds: u64) {
+        self.run(Duration::from_secs(seconds));
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let (end_ns, mut spins) = ((self.now + time).raw_ns, 0);
+        self.turn();
+        loop {
+            let timers = [Some(self.wake), self.endpoint.deadline(), self.storing.map(|(at, _)| at)];
+            let timers = timers.into_iter().flatten().chain(self.bureau.answers.iter().map(|(ready, ..)| *ready));
+            let arrival_ns = self.in_flight.keys().next().map_or(u64::MAX, |(at_ns, _)| *at_ns);
+            let next_ns = timers.map(|timer| timer.raw_ns).fold(arrival_ns, u64::min);
+            spins = if next_ns <= self.now.raw_ns { spins + 1 } else { 0 };
+            assert!(spins < 1000, "something is always due");
+            self.now = self.now + Duration::from_nanos(next_ns.min(end_ns).saturating_sub(self.now.raw_ns));
+            if next_ns > end_ns {
+                return;
+            }
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        let (now, mut stirred) = (self.now, self.wake.raw_ns <= self.now.raw_ns);
+        if let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now.raw_ns) {
+            let Packet { from, to, mut bytes, tag } = first.remove();
+            let (packet, mut sent) = (Incoming { from: address(from), bytes: &mut bytes, tag }, Sent::default());
+            match to {
+                CLIENT => self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, now),
+                ENDPOINT => {
+                    drop(self.endpoint.receive(now, packet, |_| Decision::Accept { data: (), welcome: vec![] }))
+                }
+                relay => drop(self.relays[relay].receive(now, packet, &mut sent)),
+            }
+            stirred |= to == CLIENT;
+            self.post(to, sent);
+        }
+        self.bureau.serve(&mut self.endpoint, now);
+        let mut sent = Sent::default();
+        self.endpoint.transmit(now, &mut |packet| sent.send(packet));
+        self.post(ENDPOINT, sent);
+        if let Some((_, number)) = self.storing.take_if(|(at, _)| *at <= now) {
+            self.disk.insert(Slot::Snapshot, codec::encode(&number));
+            self.core.snapshot_stored(number);
+            stirred = true;
+        }
+        if stirred {
+            self.turn();
+        }
+    }
+
+    fn turn(&mut self) {
+        let mut sent = Sent::default();
+        self.shared.store_failing = !self.disk_works;
+        self.core.advance(self.now, &mut self.shared);
+        self.wake = self.core.transmit(self.now, &mut self.shared, &mut |packet| sent.send(packet));
+        self.payload_cells.extend(sent.0.iter().filter(|packet| packet.2 != 0).map(|packet| (self.now, packet.2)));
+        self.post(CLIENT, sent);
+        for action in self.shared.actions.drain(..) {
+            match action {
+                Action::Tell(at, event) => {
+                    if let Event::Sent { snapshot, .. } = event {
+                        let stored: u64 = codec::decode(&self.disk[&Slot::Snapshot]).unwrap();
+                        assert!(stored >= snapshot, "snapshot {snapshot} was used with {stored} on disk");
+                    }
+                    self.events.push((at, event));
+                }
+                Action::Write(slot, Some(value)) => drop(self.disk.insert(slot, value)),
+                Action::Write(slot, None) => drop(self.disk.remove(&slot)),
+                Action::StoreSnapshot { number, .. } => {
+                    self.storing = self.disk_works.then_some((self.now + FSYNC, number))
+                }
+                Action::Listen(_) | Action::Forget(_) => {}
+            }
+        }
+    }
+
+    fn post(&mut self, from: usize, sent: Sent) {
+        for (to, bytes, tag) in sent.0 {
+            self.packet_count += 1;
+            let delay = LINK + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
+            if !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
+                self.in_flight.insert(((self.now + delay).raw_ns, self.packet_count), Packet { from, to, bytes, tag });
+            }
+        }
+    }
+}
