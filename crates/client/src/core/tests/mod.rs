@@ -5,7 +5,7 @@ mod history;
 mod sim;
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use alibi_proof::{Disc, Policy, Reason, Verdict};
@@ -30,8 +30,7 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
     for never_twice in [false, true] {
         let mut sim = Sim::new(1, |profile| {
             (profile.flush, profile.policy.never_twice) = (Flush::AtOnce, never_twice);
-            profile.position =
-                Position { link: berlin(0).link, ..Position::exact(place("52.23,21.01"), Ipv4Addr::LOCALHOST.into()) };
+            profile.position.disc = Disc::coarse(place("50.45,30.52"));
         });
         let start = sim.now;
         sim.offer();

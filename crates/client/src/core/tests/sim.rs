@@ -211,10 +211,8 @@ impl Sim {
             let (packet, mut sent) = (Incoming { from: address(from), bytes: &mut bytes, tag }, Sent::default());
             match to {
                 CLIENT => self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, now),
-                ENDPOINT => {
-                    drop(self.endpoint.receive(now, packet, |_| Decision::Accept { data: (), welcome: vec![] }))
-                }
-                relay => drop(self.relays[relay].receive(now, packet, &mut sent)),
+                ENDPOINT => _ = self.endpoint.receive(now, packet, |_| Decision::Accept { data: (), welcome: vec![] }),
+                relay => _ = self.relays[relay].receive(now, packet, &mut sent),
             }
             stirred |= to == CLIENT;
             self.post(to, sent);
