@@ -382,11 +382,14 @@ impl Core {
 
     /// Ends the payload of the circuit that is on trial or in use, if there is one.
     pub(super) fn leave(&mut self, ending: Ending, turn: &mut Turn) {
-        let Some(circuit) =
-            self.circuits.iter_mut().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active))
-        else {
+        let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.is_chosen()) else {
             return;
         };
+        if let (Some(session), Some(lane)) = (&mut self.session, &circuit.lane)
+            && ending != Ending::Closed
+        {
+            session.circuit_failed(lane, turn);
+        }
         circuit.retire();
         self.choosing.enter(Stage::Free);
         self.choosing.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, ending));

@@ -125,6 +125,11 @@ impl Circuit {
         self.role != Role::Gone && self.wire.is_open()
     }
 
+    /// Whether it is on trial or in use. At most one circuit is.
+    pub fn is_chosen(&self) -> bool {
+        matches!(self.role, Role::Trying | Role::Active)
+    }
+
     pub fn has_flights(&self) -> bool {
         self.lane.as_ref().is_some_and(|lane| !lane.flights.is_empty())
     }

@@ -125,7 +125,7 @@ impl Core {
         if circuit.lane.is_none() {
             self.dialer.failed(circuit.relays, ending);
         }
-        if matches!(circuit.role, Role::Trying | Role::Active) {
+        if circuit.is_chosen() {
             let dismissed = dial::dismissal(ending);
             if matches!(ending, Ending::Hop { hop: RELAYS, .. }) || dismissed == Some(Dismissal::AnchorGone) {
                 self.leases.doubt();
@@ -189,7 +189,7 @@ impl Core {
 
     pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
         let Some(control) = self.control() else { return };
-        let chosen = self.circuits.iter().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active));
+        let chosen = self.circuits.iter().find(|circuit| circuit.is_chosen());
         let entries =
             chosen.and_then(|circuit| circuit.lane.as_ref()).map_or(self.choosing.drawn(), |lane| &lane.anchors);
         let landmarks = entries.iter().filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());

@@ -49,7 +49,6 @@ pub struct Core {
     session: Option<Session>,
     dialer: Dialer,
     choosing: Choosing,
-    /// At most one is `Trying` or `Active`.
     circuits: Vec<Circuit>,
     /// Offers, oldest first, each with the time at which it is refused.
     waiting: VecDeque<(Offer, Stamp)>,
@@ -255,6 +254,6 @@ impl Core {
     }
 
     fn chosen(&self) -> Option<&Circuit> {
-        self.circuits.iter().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active))
+        self.circuits.iter().find(|circuit| circuit.is_chosen())
     }
 }

@@ -201,15 +201,13 @@ impl Core {
         }
     }
 
-    /// Counts one Unproved round trip, and stops every circuit through these relays if that passes the limit.
+    /// Counts one Unproved round trip, and stops the circuit through these relays if that passes the limit.
     pub(super) fn count_unproved(&mut self, tag: u64, relays: [PublicKey; 3], reason: Reason, turn: &mut Turn) {
         turn.tell(Event::Counted { tag });
         let Some(session) = &mut self.session else { return };
-        session.count_unproved(relays);
+        session.count_unproved(relays, reason);
         // Only the chosen circuit can still send payload, since every other was retired.
-        let chosen = self.circuits.iter().find(|circuit| matches!(circuit.role, Role::Trying | Role::Active));
-        if let Some(circuit) = chosen.filter(|circuit| session.has_stopped(circuit.relays)) {
-            session.circuit_stopped(circuit.lane.as_ref().map_or(0, |lane| lane.proved), reason, turn);
+        if self.circuits.iter().any(|circuit| circuit.is_chosen() && session.has_stopped(circuit.relays)) {
             self.leave(alibi_plan::Ending::Stopped, turn);
         }
     }

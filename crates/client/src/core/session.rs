@@ -9,12 +9,13 @@ use alibi_proof::Reason;
 use alibi_receipts::{ClaimId, SessionId};
 use foldhash::HashMap;
 
+use super::circuit::Lane;
 use super::outbox::Sealed;
 use super::turn::Turn;
 
-/// Circuits in a row that may be stopped, having proved little, before the session pauses.
+/// Circuits in a row that may fail, having proved little, before the session pauses.
 const FAILURES_BEFORE_PAUSE: u32 = 3;
-/// A stopped circuit did well enough if it proved this many round trips for each Unproved one.
+/// A failed circuit did well enough if it proved this many round trips for each Unproved one.
 const FAIR_RATIO: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
@@ -28,6 +29,7 @@ pub struct Session {
     last_context: Option<Arc<Sealed>>,
     /// By the relays in key order, so that neither a rebuild nor another order of them starts a new count.
     unproved: HashMap<[PublicKey; 3], u32>,
+    last_reason: Reason,
     failures: u32,
     pause: Option<(Stamp, Reason)>,
 }
@@ -35,7 +37,17 @@ pub struct Session {
 impl Session {
     pub fn new(record: alibi_receipts::Session, max_unproved: u32) -> Self {
         let (id, unproved) = (record.id(), HashMap::default());
-        Self { record, id, max_unproved, sent: 0, last_context: None, unproved, failures: 0, pause: None }
+        Self {
+            record,
+            id,
+            max_unproved,
+            sent: 0,
+            last_context: None,
+            unproved,
+            last_reason: Reason::TimedOut,
+            failures: 0,
+            pause: None,
+        }
     }
 
     /// Names the round trip whose payload is leaving.
@@ -50,23 +62,31 @@ impl Session {
         self.last_context.take().map(|context| (context, self.sent))
     }
 
-    pub fn count_unproved(&mut self, mut relays: [PublicKey; 3]) {
+    pub fn count_unproved(&mut self, mut relays: [PublicKey; 3], reason: Reason) {
         relays.sort_unstable();
         *self.unproved.entry(relays).or_default() += 1;
+        self.last_reason = reason;
     }
 
-    pub fn has_stopped(&self, mut relays: [PublicKey; 3]) -> bool {
+    fn count(&self, mut relays: [PublicKey; 3]) -> u32 {
         relays.sort_unstable();
-        self.unproved.get(&relays).is_some_and(|&count| count > self.max_unproved) && !planted(Fault::PayloadAfterCount)
+        self.unproved.get(&relays).copied().unwrap_or(0)
     }
 
-    /// Takes the stop of a circuit. Whoever lets probes pass and diverts payload would otherwise get a few round
-    /// trips from every new circuit, for ever.
-    pub fn circuit_stopped(&mut self, proved: u32, reason: Reason, turn: &mut Turn) {
-        let fair = proved >= self.max_unproved.saturating_add(1).saturating_mul(FAIR_RATIO);
-        self.failures = if fair { 0 } else { self.failures + 1 };
-        if let Some(doublings) = self.failures.checked_sub(FAILURES_BEFORE_PAUSE) {
-            self.pause = Some((turn.back_off(FIRST_PAUSE, doublings, LONGEST_PAUSE), reason));
+    pub fn has_stopped(&self, relays: [PublicKey; 3]) -> bool {
+        self.count(relays) > self.max_unproved && !planted(Fault::PayloadAfterCount)
+    }
+
+    /// Takes a circuit that was stopped or broke. Whoever lets probes pass, and then diverts or swallows payload,
+    /// would otherwise get a few round trips from every new circuit, for ever.
+    pub fn circuit_failed(&mut self, lane: &Lane, turn: &mut Turn) {
+        let lost = self.count(lane.context.relays()).max(u32::from(!lane.flights.is_empty()));
+        if lane.proved >= lost.max(1).saturating_mul(FAIR_RATIO) {
+            self.failures = 0;
+        } else if lost > 0 {
+            self.failures += 1;
+            let pause = |doublings| (turn.back_off(FIRST_PAUSE, doublings, LONGEST_PAUSE), self.last_reason);
+            self.pause = self.failures.checked_sub(FAILURES_BEFORE_PAUSE).map(pause);
         }
     }
 
