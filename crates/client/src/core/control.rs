@@ -48,22 +48,16 @@ impl Core {
         match event {
             WireEvent::Ready { .. } => self.dialer.connected(),
             WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
-            WireEvent::Spoiled { trip, flaw } => {
-                if matches!(flaw, Flaw::Lost | Flaw::NoAck | Flaw::TimedOut) {
-                    circuit.suspect(turn.now);
-                }
-                self.spoiled(index, trip, flaw, turn);
-            }
+            WireEvent::Unanswered => circuit.suspect(turn.now),
+            WireEvent::Spoiled { trip, flaw } => self.spoiled(index, trip, flaw, turn),
             WireEvent::Replied { trip, reply } => {
                 circuit.heard_endpoint();
                 self.replied(index, trip, &reply, turn);
             }
             WireEvent::Finished { trip, outcome } => self.finished(index, trip, outcome, turn),
             WireEvent::Probed { outcome, .. } => {
-                match outcome {
-                    Err(Flaw::Lost | Flaw::TimedOut) if circuit.role == Role::Trying => circuit.suspect(turn.now),
-                    Err(Flaw::Lost | Flaw::TimedOut | Flaw::Closed) => {}
-                    _ => circuit.heard_endpoint(),
+                if !matches!(outcome, Err(Flaw::TimedOut | Flaw::Closed)) {
+                    circuit.heard_endpoint();
                 }
                 // The close that follows says more than the probe that it cut short.
                 if outcome != Err(Flaw::Closed) {
