@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_proof::Verdict;
+use alibi_proof::{Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
 use alibi_receipts::ClaimId;
 
@@ -35,9 +35,11 @@ pub enum Event {
     /// It is Unproved, and has been counted against its circuit. This comes at most once.
     Counted { tag: u64 },
     /// No more of its payload will leave or arrive. The verdict is the client's own, until the log gives one.
-    Ended { tag: u64, id: ClaimId, verdict: Verdict, last_payload: Stamp },
+    Ended { tag: u64, id: ClaimId, verdict: Verdict, timings: Option<Timings>, last_payload: Stamp },
     /// The log has the receipt on a majority's disks. `tag` is `None` for a claim from before a restart.
     Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict },
+    /// An idle stream has something to fetch.
+    Bell { stream: u64 },
     /// Payload can leave now.
     Ready(Outlook),
     /// Payload cannot leave, and a short wait will not help. The client keeps trying.
@@ -53,4 +55,6 @@ pub struct Outlook {
     /// The longest RTT that never-once allows, if the policy asks for it.
     pub max_rtt: Option<Duration>,
     pub landmarks: usize,
+    /// The most that its relays say they could carry, if they carried nothing else.
+    pub cells_per_s: u32,
 }

@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use alibi_net::clock;
 use alibi_net::udp::{Socket, Waker};
-use alibi_proof::Verdict;
+use alibi_proof::{Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
 use alibi_receipts::ClaimId;
 use anyhow::Context;
 use foldhash::HashMap;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::{ClientId, Driver, Event, Offer, Outlook, Profile, Refusal, Reporter, machine};
 
 /// How soon a running client notices that the reporter has set her position again.
 const POSITION_POLL: Duration = Duration::from_millis(500);
+const BELLS_QUEUED: usize = 256;
 
 /// A running client. Its clones share one session, which [`Self::close`] ends.
 #[derive(Clone)]
@@ -24,6 +25,7 @@ pub struct Client {
     orders: mpsc::Sender<Order>,
     waker: Waker,
     status: watch::Receiver<Status>,
+    bells: broadcast::Sender<u64>,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -47,8 +49,8 @@ pub enum Unfinished {
 /// A stage fails if it will never come: after a refusal, or once the client has stopped.
 pub struct Trip {
     pub reply: oneshot::Receiver<Result<Reply, NoReply>>,
-    /// The client's own verdict, which follows the reply at once.
-    pub verdict: oneshot::Receiver<Verdict>,
+    /// The client's own verdict, which follows the reply at once, and the times if every cell had one.
+    pub verdict: oneshot::Receiver<(Verdict, Option<Timings>)>,
     /// The log's verdict, once the receipt is saved.
     pub saved: oneshot::Receiver<(ClaimId, Verdict)>,
 }
@@ -63,7 +65,7 @@ pub enum NoReply {
 
 struct Waiters {
     reply: Option<oneshot::Sender<Result<Reply, NoReply>>>,
-    verdict: Option<oneshot::Sender<Verdict>>,
+    verdict: Option<oneshot::Sender<(Verdict, Option<Timings>)>>,
     saved: oneshot::Sender<(ClaimId, Verdict)>,
 }
 
@@ -82,12 +84,20 @@ impl Client {
         let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));
         let (waker, serial) = (driver.waker()?, profile.position.serial);
         let id = driver.add(profile);
-        let worker = Worker { driver, id, reporter: reporter.clone(), serial, waiters: HashMap::default() };
+        let bells = broadcast::Sender::new(BELLS_QUEUED);
+        let worker = Worker {
+            driver,
+            id,
+            reporter: reporter.clone(),
+            serial,
+            waiters: HashMap::default(),
+            bells: bells.clone(),
+        };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
         })?;
-        Ok(Self { orders, waker, status })
+        Ok(Self { orders, waker, status, bells })
     }
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
@@ -105,6 +115,11 @@ impl Client {
     /// Changes with each new circuit, and each new reason for having none.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
+    }
+
+    /// The streams that the endpoint says have something to fetch. A bell may be lost.
+    pub fn bells(&self) -> broadcast::Receiver<u64> {
+        self.bells.subscribe()
     }
 
     /// Waits until payload can leave, or it is known why not. That takes 10 s at most.
@@ -152,6 +167,7 @@ struct Worker {
     /// Of the position in use.
     serial: u64,
     waiters: HashMap<u64, Waiters>,
+    bells: broadcast::Sender<u64>,
 }
 
 impl Worker {
@@ -185,7 +201,7 @@ impl Worker {
                 self.follow_position();
             }
             let wait = if abandoned { Duration::ZERO } else { POSITION_POLL };
-            self.driver.poll(wait, |_, _, event| pass_on(event, &mut self.waiters, told))?;
+            self.driver.poll(wait, |_, _, event| pass_on(event, &mut self.waiters, told, &self.bells))?;
         }
         let closed = self.driver.is_closed();
         self.driver.finish()?;
@@ -203,7 +219,12 @@ impl Worker {
 }
 
 /// Whoever asked may have stopped listening, which changes nothing.
-fn pass_on(event: Event, waiters: &mut HashMap<u64, Waiters>, told: &watch::Sender<Status>) {
+fn pass_on(
+    event: Event,
+    waiters: &mut HashMap<u64, Waiters>,
+    told: &watch::Sender<Status>,
+    bells: &broadcast::Sender<u64>,
+) {
     let mut answer = |tag, reply| {
         if let Some(waiter) = waiters.get_mut(&tag).and_then(|waiters| waiters.reply.take()) {
             waiter.send(reply).ok();
@@ -215,10 +236,10 @@ fn pass_on(event: Event, waiters: &mut HashMap<u64, Waiters>, told: &watch::Send
             waiters.remove(&tag);
         }
         Event::Replied { tag, reply } => answer(tag, Ok(reply)),
-        Event::Ended { tag, verdict, .. } => {
+        Event::Ended { tag, verdict, timings, .. } => {
             answer(tag, Err(NoReply::Lost));
             if let Some(waiter) = waiters.get_mut(&tag).and_then(|waiters| waiters.verdict.take()) {
-                waiter.send(verdict).ok();
+                waiter.send((verdict, timings)).ok();
             }
         }
         Event::Saved { tag, id, verdict } => {
@@ -226,6 +247,7 @@ fn pass_on(event: Event, waiters: &mut HashMap<u64, Waiters>, told: &watch::Send
                 waiters.saved.send((id, verdict)).ok();
             }
         }
+        Event::Bell { stream } => drop(bells.send(stream)),
         Event::Ready(outlook) => drop(told.send_replace(Status::Ready(outlook))),
         Event::Blocked(cause) => drop(told.send_replace(Status::Blocked(cause))),
         Event::Sent { .. } | Event::Counted { .. } | Event::Closed => {}

@@ -43,6 +43,10 @@ pub enum Down {
     Redeemed {
         accepted: bool,
     },
+    /// An idle stream has something to fetch.
+    Bell {
+        stream: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

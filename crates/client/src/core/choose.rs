@@ -337,9 +337,8 @@ impl Core {
         let hop = |node: &Entry| Hop { key: node.key, address: node.address, circuit_key: Some(node.circuit_key.0) };
         let mut route = Route::new(nodes.map(hop));
         (route.time_legs, route.expected_rtt) = (policy.never_twice, RTT_BASE + RTT_PER_KM.mul_f64(way_m / 1000.0));
-        let anchors = nodes.into_iter().filter(|node| node.is_anchor()).cloned().collect();
 
-        let lane = terms.filter(|_| !stopped).map(|terms| Lane::new(context.clone(), terms, anchors, *ping));
+        let lane = terms.filter(|_| !stopped).map(|terms| Lane::new(context.clone(), terms, nodes, *ping));
         let Some(mut circuit) = lane.and_then(|lane| Circuit::build(&route, Some(lane), &profile.identity, turn))
         else {
             let ending = if stopped { Ending::Stopped } else { Ending::Broken { hop: None } };

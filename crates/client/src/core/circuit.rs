@@ -22,6 +22,8 @@ const CHECK_GRACE: Duration = Duration::from_millis(60);
 /// After a first probe that settles nothing, probes go in bursts, far enough apart not to queue behind each other.
 const BURST: u8 = 3;
 const PROBE_GAP: Duration = Duration::from_millis(8);
+/// The packets that a cell costs on a timed leg.
+const TIMED_PACKETS: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -54,6 +56,7 @@ pub struct Lane {
     pub anchors: Vec<Entry>,
     pub flights: HashMap<Trip, Flight>,
     pub proved: u32,
+    cells_per_s: u32,
     pub probes: Probes,
 }
 
@@ -90,15 +93,23 @@ impl Flight {
 }
 
 impl Lane {
-    pub fn new(context: Arc<Sealed>, terms: Terms, anchors: Vec<Entry>, ping: bool) -> Box<Self> {
+    pub fn new(context: Arc<Sealed>, terms: Terms, nodes: [&Entry; RELAYS + 1], ping: bool) -> Box<Self> {
+        let anchors = nodes.into_iter().filter(|node| node.is_anchor()).cloned().collect();
+        let capacity = nodes[..RELAYS].iter().fold(u32::MAX, |least, relay| least.min(relay.capacity));
+        let cells_per_s = capacity / if context.context.policy.never_twice { TIMED_PACKETS } else { 1 };
         let probes = Probes { ping, left: 1, next_at: Stamp::default(), least_rtt_us: u32::MAX };
-        Box::new(Self { context, terms, anchors, flights: HashMap::default(), proved: 0, probes })
+        Box::new(Self { context, terms, anchors, flights: HashMap::default(), proved: 0, cells_per_s, probes })
     }
 
     pub fn outlook(&self) -> Outlook {
         let time = |micros: u32| Duration::from_micros(micros.into());
         let landmarks = self.context.context.landmarks().count();
-        Outlook { rtt: time(self.probes.least_rtt_us), max_rtt: self.terms.max_rtt_us().map(time), landmarks }
+        Outlook {
+            rtt: time(self.probes.least_rtt_us),
+            max_rtt: self.terms.max_rtt_us().map(time),
+            landmarks,
+            cells_per_s: self.cells_per_s,
+        }
     }
 }
 

@@ -106,6 +106,7 @@ impl Core {
                 }
                 self.outbox.not_saved(run, why, turn);
             }
+            Down::Bell { stream } => turn.tell(Event::Bell { stream }),
             Down::Contacts(contacts) if contacts.relays.len() >= RELAYS => {
                 turn.keep(Slot::Contacts, &contacts);
                 self.dialer.cache(contacts);

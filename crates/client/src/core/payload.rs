@@ -195,7 +195,7 @@ impl Core {
                 self.count_unproved(mark.tag, relays, reason, turn);
             }
         }
-        turn.tell(Event::Ended { tag: mark.tag, id: mark.id, verdict, last_payload });
+        turn.tell(Event::Ended { tag: mark.tag, id: mark.id, verdict, timings: measured.ok(), last_payload });
         if measured.is_ok() && verdict == Verdict::Unproved(Reason::TooFast) {
             self.expire_position(Expiry::Contradicted, turn);
         }

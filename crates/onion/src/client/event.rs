@@ -41,6 +41,8 @@ pub enum Event {
         trip: Trip,
         outcome: Result<Timed, Flaw>,
     },
+    /// A round trip or probe is overdue, and so is the answer to the query about it. The circuit may be dead.
+    Unanswered,
     /// A relay answered a ping. Its word is all that this rests on, so it is advice and never proof.
     Pong {
         hop: usize,

@@ -230,6 +230,7 @@ impl Flight {
             _ if now >= self.expires => self.fail(Flaw::TimedOut, shared),
             Awaiting::Turn => {}
             Awaiting::Reply | Awaiting::Status => {
+                shared.events.extend((self.awaiting == Awaiting::Status).then_some(Event::Unanswered));
                 self.ask = Some(Ask::Query);
                 self.wait(Awaiting::Status, now + shared.grace());
             }

@@ -71,7 +71,7 @@ async fn follow(client: &Client, trip: Trip) -> anyhow::Result<()> {
         Err(_) => Err(anyhow!("the client stopped")),
     };
     // With nothing sent, there is no receipt to wait for.
-    let verdict = trip.verdict.await.ok();
+    let verdict = trip.verdict.await.ok().map(|(verdict, _)| verdict);
     let closed = client.close(if verdict.is_some() { SAVE_PATIENCE } else { INTERRUPTED_PATIENCE }).await;
     let saved = trip.saved.await.ok();
     match (saved, &closed) {

@@ -15,7 +15,8 @@ pub struct Trip {
     pub refused: Option<Refusal>,
     pub sent: Option<Departure>,
     pub replied: Option<Stamp>,
-    pub counted: Option<Stamp>,
+    /// The number of the event that told it.
+    pub counted: Option<usize>,
     pub saved: Option<(Stamp, Verdict)>,
 }
 
@@ -46,7 +47,7 @@ impl Sim {
     pub fn history(&self) -> BTreeMap<u64, Trip> {
         let mut trips = BTreeMap::<u64, Trip>::new();
         let mut newest = 0;
-        for (at, event) in self.events.iter().cloned() {
+        for (number, (at, event)) in self.events.iter().cloned().enumerate() {
             match event {
                 Event::Refused { tag, cause } => trips.entry(tag).or_default().refused = Some(cause),
                 Event::Sent { tag, id, relays, snapshot } => {
@@ -59,7 +60,7 @@ impl Sim {
                     assert_eq!(reply, Reply::Body(vec![tag as u8; 400]));
                     trips.entry(tag).or_default().replied = Some(at);
                 }
-                Event::Counted { tag } => assert!(trips.entry(tag).or_default().counted.replace(at).is_none()),
+                Event::Counted { tag } => assert!(trips.entry(tag).or_default().counted.replace(number).is_none()),
                 Event::Saved { tag: Some(tag), id, verdict } => {
                     let (trip, (claim, logged)) = (trips.entry(tag).or_default(), self.bureau.receipts[&id]);
                     assert_eq!((logged, claim.snapshot), (verdict, trip.sent.unwrap().snapshot));
@@ -70,10 +71,10 @@ impl Sim {
             }
         }
         let counted: Vec<_> = trips.values().filter_map(|trip| trip.circuit().zip(trip.counted)).collect();
-        for (left, tag) in &self.payload_cells {
+        for (told, tag) in &self.payload_cells {
             assert_eq!(trips[tag].refused, None, "payload left for a refused round trip");
             let circuit = trips[tag].circuit().unwrap();
-            let count = counted.iter().filter(|(on, at)| *on == circuit && at <= left).count();
+            let count = counted.iter().filter(|(on, number)| *on == circuit && number < told).count();
             assert!(count <= self.profile.max_unproved as usize, "payload left after {count} Unproved round trips");
         }
         trips

@@ -77,8 +77,9 @@ pub struct Sim {
     pub disk_works: bool,
     pub bureau: Bureau,
     pub events: Vec<(Stamp, Event)>,
-    /// When each payload cell really left the client, and its tag.
-    pub payload_cells: Vec<(Stamp, u64)>,
+    /// For each payload cell that really left the client: how many events had been told by the end of its turn,
+    /// and its tag. Virtual time cannot order them, since two turns may share a nanosecond.
+    pub payload_cells: Vec<(usize, u64)>,
     pub packet_count: u64,
     pub loss: f64,
     /// Added to payload cells only, as by someone who can tell them from probes.
@@ -236,8 +237,6 @@ impl Sim {
         self.shared.store_failing = !self.disk_works;
         self.core.advance(self.now, &mut self.shared);
         self.wake = self.core.transmit(self.now, &mut self.shared, &mut |packet| sent.send(packet));
-        self.payload_cells.extend(sent.0.iter().filter(|packet| packet.2 != 0).map(|packet| (self.now, packet.2)));
-        self.post(CLIENT, sent);
         for action in self.shared.actions.drain(..) {
             match action {
                 Action::Tell(at, event) => {
@@ -255,6 +254,9 @@ impl Sim {
                 Action::Listen(_) | Action::Forget(_) => {}
             }
         }
+        self.payload_cells
+            .extend(sent.0.iter().filter(|packet| packet.2 != 0).map(|packet| (self.events.len(), packet.2)));
+        self.post(CLIENT, sent);
     }
 
     fn post(&mut self, from: usize, sent: Sent) {
