@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use alibi_base::BadInput;
 use anyhow::Context;
 use clap::Parser;
-use commands::{explain, lab, nodes, planner, receipts, relay, reporter};
+use commands::{explain, lab, nodes, operator, planner, receipts, relay, reporter};
 
 /// An onion relay network whose round trips prove which countries they avoided.
 #[derive(Parser)]
@@ -34,6 +34,8 @@ enum Command {
     Receipts(receipts::Command),
     #[command(flatten)]
     Relay(relay::Command),
+    #[command(flatten)]
+    Operator(operator::Command),
     #[command(flatten)]
     Nodes(nodes::Command),
     #[command(flatten)]
@@ -61,6 +63,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Explain(command) => explain::run(command),
         Command::Receipts(command) => receipts::run(command),
         Command::Relay(command) => relay::run(command),
+        Command::Operator(command) => operator::run(command),
         Command::Nodes(command) => nodes::run(command),
         Command::Planner(command) => planner::run(command),
         Command::Lab(command) => lab::run(command),

@@ -185,7 +185,13 @@ impl Shared {
     fn remember(&self, head: SignedHead, anchors: Arc<Anchors>) -> (SignedHead, Arc<Anchors>) {
         let mut snapshots = self.snapshots.lock();
         if snapshots.len() >= REMEMBERED_SNAPSHOTS {
-            snapshots.pop_first();
+            // The farthest from this one goes, so that a reader of old snapshots keeps its own too.
+            let below = snapshots.range(..head.head.number).take(REMEMBERED_SNAPSHOTS / 2 + 1).count();
+            if below > REMEMBERED_SNAPSHOTS / 2 {
+                snapshots.pop_first()
+            } else {
+                snapshots.pop_last()
+            };
         }
         // Neighbours nearly always have the same anchors, and can share one copy.
         let before = snapshots.range(..head.head.number).next_back().map(|(_, (_, anchors))| anchors);

@@ -114,7 +114,7 @@ impl Server {
         self.network.operator_keys.contains(key)
             || match callers {
                 Callers::Operator => false,
-                Callers::Replicas => self.network.directory.iter().any(|replica| replica.key == *key),
+                Callers::Replicas => self.replica.status().voters.iter().any(|replica| replica.key == *key),
                 Callers::Endpoints => matches!(role(), Some(Role::Endpoint { .. })),
                 Callers::Surveyors => {
                     matches!(role(), Some(Role::Endpoint { .. } | Role::Landmark { .. } | Role::Planner { .. }))

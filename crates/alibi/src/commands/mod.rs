@@ -3,6 +3,7 @@
 pub mod explain;
 pub mod lab;
 pub mod nodes;
+pub mod operator;
 pub mod planner;
 pub mod receipts;
 pub mod relay;

@@ -1,0 +1,237 @@
+//! `alibi init`, `alibi status` and `alibi admin`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use alibi_base::Home;
+use alibi_operator::{Folder, Layout, Session};
+use alibi_proof::{Disc, Point};
+use alibi_records::roster::Role;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a new network: its keys, and a home folder for each node
+    Init {
+        /// A TOML file that says which nodes run where
+        layout: PathBuf,
+        #[command(flatten)]
+        folder: FolderArg,
+    },
+    /// Show the network's health; exits 1 if something needs the operator
+    Status(FolderArg),
+    /// Change a running network, as its operator
+    Admin {
+        #[command(flatten)]
+        folder: FolderArg,
+        #[command(subcommand)]
+        action: Action,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct FolderArg {
+    /// The operator's folder
+    #[arg(long, global = true, env = "ALIBI_OPERATOR", default_value = "alibi-network")]
+    home: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Print a one-time invitation for a reporter
+    Invite { name: String },
+    /// Enrol an editor, and write the home folder to hand to her
+    AddEditor {
+        name: String,
+        #[command(flatten)]
+        stories: Stories,
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+    },
+    /// Replace the stories that an editor may read
+    Stories {
+        name: String,
+        #[command(flatten)]
+        stories: Stories,
+    },
+    /// List everyone and every node that is enrolled
+    Members,
+    /// Remove a person, landmark, endpoint, planner or ban, by name or key; live circuits end
+    Revoke { who: String },
+    /// List the relays that have registered, with their operators
+    Relays,
+    /// Ban a relay, or every relay of an operator
+    Ban { key: String },
+    /// Add the landmarks, endpoints, planners and log shards of a layout file
+    Add { layout: PathBuf },
+    /// Record a landmark's or endpoint's surveyed place, after a move or a suspension
+    Resurvey {
+        who: String,
+        #[arg(value_name = "LAT,LON", allow_hyphen_values = true)]
+        place: Point,
+        #[arg(long, default_value_t = 1000)]
+        radius_m: u32,
+    },
+    /// Take a dead replica out of its group, and add a new one
+    ReplaceReplica {
+        #[command(flatten)]
+        old: OldReplica,
+        #[command(flatten)]
+        new: NewReplica,
+    },
+    /// Add a replica to a group
+    AddReplica {
+        /// The address of any replica of that group
+        beside: SocketAddr,
+        #[command(flatten)]
+        new: NewReplica,
+    },
+    /// Take a replica out of its group
+    RemoveReplica(OldReplica),
+    /// Copy the directory and the log into a folder; a later backup there fetches only what is new
+    Backup { out: PathBuf },
+    /// Fill the replicas' home folders from a backup; all that was saved since is lost
+    Restore {
+        backup: PathBuf,
+        /// Only this group: directory, log-0, log-1, ...
+        #[arg(long)]
+        group: Option<String>,
+    },
+    /// Put new keys in use for signing snapshots and checkpoints
+    ChangeKeys,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Stories {
+    /// A story that she may read; repeat it for more
+    #[arg(long)]
+    story: Option<Vec<String>>,
+    #[arg(long)]
+    all_stories: bool,
+}
+
+#[derive(clap::Args)]
+pub struct OldReplica {
+    #[arg(value_name = "IP:PORT")]
+    old: SocketAddr,
+    /// The other replicas restarted and are waiting for it: let them go on without its word
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(clap::Args)]
+pub struct NewReplica {
+    /// The new replica's address
+    #[arg(long, value_name = "IP:PORT")]
+    new: SocketAddr,
+    /// How long to wait for it to be started and filled
+    #[arg(long, default_value_t = 3600)]
+    wait_s: u64,
+}
+
+#[tokio::main]
+pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Init { layout, folder } => {
+            let homes = alibi_operator::init(&Layout::read(&layout)?, &folder.home)?;
+            println!("{} now holds every key of the network: keep it private, and back it up.", folder.home.display());
+            to_start(&homes);
+        }
+        Command::Status(folder) => {
+            let status = Session::open(Folder::open(&folder.home)?)?.status().await;
+            print!("{status}");
+            return Ok(if status.is_healthy() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        }
+        Command::Admin { folder, action } => administer(Folder::open(&folder.home)?, action).await?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
+    let session = Session::open;
+    match action {
+        Action::Invite { name } => println!("{}", session(folder)?.invite(&name).await?),
+        Action::AddEditor { name, stories, out } => {
+            session(folder)?.add_editor(&name, stories.story, &out).await?;
+            println!("Hand {} to {name}: it is her --home for `alibi audit`.", out.display());
+        }
+        Action::Stories { name, stories } => session(folder)?.set_stories(&name, stories.story).await?,
+        Action::Members => {
+            let roster = session(folder)?.view().await?.roster;
+            let mut members: Vec<_> =
+                roster.members().map(|member| (describe(&member.role), &member.name, member.key)).collect();
+            members.sort();
+            members.iter().for_each(|(role, name, key)| println!("{key}  {name}: {role}"));
+        }
+        Action::Revoke { who } => {
+            for member in session(folder)?.revoke(&who).await? {
+                println!("Revoked {}: {}", member.name, describe(&member.role));
+            }
+        }
+        Action::Relays => {
+            for (key, standing, entry) in session(folder)?.relays().await? {
+                let details = entry.map(|entry| format!(", at {}, operator {:?}", entry.address, entry.operator));
+                println!("{key:?}  {standing}{}", details.unwrap_or_default());
+            }
+        }
+        Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
+        Action::Add { layout } => to_start(&session(folder)?.add(&Layout::read(&layout)?).await?),
+        Action::Resurvey { who, place, radius_m } => {
+            let home = session(folder)?.resurvey(&who, Disc::new(place, radius_m)).await?;
+            home.inspect(|home| println!("Copy {} to its host, and restart it.", home.config_path().display()));
+        }
+        Action::ReplaceReplica { old, new } => {
+            let mut session = session(folder)?;
+            let group = session.remove_replica(old.old, old.force).await?;
+            add_replica(session, group.members[0].address, new).await?;
+        }
+        Action::AddReplica { beside, new } => add_replica(session(folder)?, beside, new).await?,
+        Action::RemoveReplica(old) => {
+            let group = session(folder)?.remove_replica(old.old, old.force).await?;
+            println!("{group} now has {} replicas.", group.members.len());
+        }
+        Action::Backup { out } => {
+            session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
+        }
+        Action::Restore { backup, group } => {
+            let homes = folder.restore(&backup, group.as_deref()).await?;
+            println!("Stop all the old replicas of these groups before you start any.");
+            to_start(&homes);
+        }
+        Action::ChangeKeys => {
+            folder.change_signing_keys()?;
+            println!("Copy network.toml and signing.key from each node's home to its host, and restart them in turn.");
+            println!("Reporters and editors need the new network.toml before the next change of keys.");
+        }
+    }
+    Ok(())
+}
+
+async fn add_replica(mut session: Session, beside: SocketAddr, new: NewReplica) -> anyhow::Result<()> {
+    to_start(&[session.prepare_replica(beside, new.new).await?]);
+    println!("Waiting for it. If this is cut short, `alibi admin add-replica {beside} --new {}` goes on.", new.new);
+    session.admit_replica(new.new, Duration::from_secs(new.wait_s)).await?;
+    println!("{} has caught up, and votes.", new.new);
+    Ok(())
+}
+
+fn to_start(homes: &[Home]) {
+    println!("Copy each of these folders into /var/lib/alibi on its host, and start the service unit in it:");
+    homes.iter().for_each(|home| println!("  {}", home.path().display()));
+}
+
+fn describe(role: &Role) -> String {
+    match role {
+        Role::Client => "reporter".to_owned(),
+        Role::Invitation => "unused invitation".to_owned(),
+        Role::Editor { stories: None } => "editor of every story".to_owned(),
+        Role::Editor { stories: Some(stories) } => format!("editor of {}", stories.join(", ")),
+        Role::Landmark { surveyed } => format!("landmark at {}", surveyed.centre),
+        Role::Endpoint { surveyed } => format!("endpoint at {}", surveyed.centre),
+        Role::Planner { .. } => "planner".to_owned(),
+        Role::Log { shard, .. } => format!("replica of log-{shard}"),
+        Role::Banned => "banned".to_owned(),
+    }
+}

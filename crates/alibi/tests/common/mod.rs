@@ -1,0 +1,219 @@
+//! A real network on loopback, made and run with the commands that an operator and volunteers use.
+//!
+//! Nothing delays its packets, so every node and reporter must be in [`PLACE`], or replies would beat light.
+#![allow(dead_code, reason = "each test program uses a part")]
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+pub const PLACE: &str = "48.8566,2.3522";
+/// A country so far from [`PLACE`] that even a busy test machine answers in time.
+pub const FAR: &str = "WS";
+pub const BUREAU: &str = "paris";
+pub const DIRECTORY_PORTS: [u16; 3] = [7000, 7002, 7004];
+pub const LOG_PORTS: [u16; 3] = [7100, 7101, 7102];
+const VOLUNTEERS: u16 = 6;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Network {
+    /// A loopback address that no other test uses.
+    pub ip: Ipv4Addr,
+    running: BTreeMap<String, Child>,
+    folder: tempfile::TempDir,
+}
+
+/// What a finished command said.
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub out: String,
+    pub err: String,
+}
+
+impl From<Output> for Ran {
+    fn from(output: Output) -> Self {
+        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        Self { code: output.status.code(), out: text(&output.stdout), err: text(&output.stderr) }
+    }
+}
+
+impl Ran {
+    /// Asserts that it succeeded, and returns its output.
+    #[track_caller]
+    pub fn ok(self) -> String {
+        assert_eq!(self.code, Some(0), "{}{}", self.out, self.err);
+        self.out
+    }
+
+    /// Asserts that it exited with this code, and said these words.
+    #[track_caller]
+    pub fn fails(self, code: i32, words: &str) {
+        let said = self.out + &self.err;
+        assert!(
+            self.code == Some(code) && said.contains(words),
+            "exit {:?}, not {code} with {words:?}: {said}",
+            self.code
+        );
+    }
+}
+
+/// Waits for something that takes the network a moment. The last `Err` is shown if it never happens.
+#[track_caller]
+pub fn eventually<T, E: std::fmt::Debug>(what: &str, mut check: impl FnMut() -> Result<T, E>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match check() {
+            Ok(value) => return value,
+            Err(last) => assert!(Instant::now() < deadline, "never happened: {what}: {last:#?}"),
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Starts a TCP server that sends back what it gets, which suits both service protocols.
+pub fn echo_service() -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            thread::spawn(move || io::copy(&mut &stream, &mut &stream));
+        }
+    });
+    address
+}
+
+impl Network {
+    /// A network whose bureau has the service `echo`.
+    pub fn start() -> Self {
+        Self::with_services(&format!("services.echo = {{ address = \"{}\" }}", echo_service()))
+    }
+
+    /// `services` are the lines that list the bureau's services in the layout.
+    pub fn with_services(services: &str) -> Self {
+        let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        let mut network = Self { ip, running: BTreeMap::new(), folder: tempfile::tempdir().unwrap() };
+        let addresses = |ports: [u16; 3]| ports.map(|port| format!("{ip}:{port}"));
+        let (directory, log) = (addresses(DIRECTORY_PORTS), addresses(LOG_PORTS));
+        let layout = format!(
+            "name = \"test\"\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = [\"{ip}:7200\"]\n\
+             [[landmark]]\nname = \"tower\"\naddress = \"{ip}:7300\"\nplace = \"{PLACE}\"\n\
+             [[endpoint]]\nname = \"{BUREAU}\"\naddress = \"{ip}:7400\"\nplace = \"{PLACE}\"\n{services}\n"
+        );
+        fs::write(network.path("layout.toml"), layout).unwrap();
+        let told = network.run(&["init", "layout.toml"]).ok();
+        network.start_listed(&told);
+        for number in 0..VOLUNTEERS {
+            let (name, listen) = (format!("volunteer-{number}"), network.address(7500 + number));
+            let options = ["--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "1000"];
+            network.spawn(&name, &[&["relay", "--home", &name, "--listen", &listen], &options[..]].concat());
+        }
+        network.await_status(&format!("{VOLUNTEERS} volunteer relays"));
+        network
+    }
+
+    pub fn address(&self, port: u16) -> String {
+        format!("{}:{port}", self.ip)
+    }
+
+    /// A path in the folder in which every command runs. The operator's folder is `alibi-network`.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_alibi"));
+        command.args(arguments).current_dir(self.folder.path()).stdin(Stdio::null());
+        command
+    }
+
+    pub fn run(&self, arguments: &[&str]) -> Ran {
+        self.command(arguments).output().unwrap().into()
+    }
+
+    /// Starts a process that lasts until [`Self::kill`] or the test's end. What it says goes to `NAME.log`.
+    pub fn spawn(&mut self, name: &str, arguments: &[&str]) {
+        let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log"))).unwrap();
+        let child = self.command(arguments).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+        assert!(self.running.insert(name.to_owned(), child).is_none(), "{name} is already running");
+    }
+
+    pub fn log_of(&self, name: &str) -> String {
+        fs::read_to_string(self.path(&format!("{name}.log"))).unwrap()
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.running.keys().cloned().collect()
+    }
+
+    pub fn kill(&mut self, name: &str) {
+        let mut child = self.running.remove(name).unwrap_or_else(|| panic!("{name} is not running"));
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+
+    /// The home of one of the cooperative's nodes, named as in `log-7100`.
+    pub fn home_of(&self, name: &str) -> PathBuf {
+        self.path(&format!("alibi-network/hosts/{}/{name}", self.ip))
+    }
+
+    /// Starts one of the cooperative's nodes with the command in its service unit.
+    pub fn start_node(&mut self, name: &str) {
+        let home = self.home_of(name);
+        let unit = fs::read_to_string(home.join(format!("alibi-{name}.service"))).unwrap();
+        let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/alibi ")).unwrap();
+        let line = line.replace("127.0.0.1:", &format!("{}:", self.ip));
+        let line = line.replace("/var/lib/alibi", home.parent().unwrap().to_str().unwrap());
+        self.spawn(name, &line.split(' ').collect::<Vec<_>>());
+    }
+
+    /// Starts the nodes whose homes an operator's command listed.
+    pub fn start_listed(&mut self, told: &str) {
+        for home in told.lines().filter_map(|line| line.strip_prefix("  ")) {
+            self.start_node(Path::new(home).file_name().unwrap().to_str().unwrap());
+        }
+    }
+
+    /// Waits until `alibi status` finds all well and says these words, and returns all that it said.
+    #[track_caller]
+    pub fn await_status(&self, words: &str) -> String {
+        eventually(words, || match self.run(&["status"]) {
+            Ran { code: Some(0), out, .. } if out.contains(words) => Ok(out),
+            other => Err(other),
+        })
+    }
+
+    pub fn invite(&self, name: &str) -> String {
+        self.run(&["admin", "invite", name]).ok().trim().to_owned()
+    }
+
+    /// Makes a reporter whose home is `name`, who is in [`PLACE`] and sends to [`BUREAU`], never through [`FAR`].
+    pub fn join(&self, name: &str) {
+        self.run(&["join", &self.invite(name), "--home", name, "--at", PLACE, "--bureau", BUREAU, "--never", FAR]).ok();
+    }
+
+    /// Sends a message to `echo`.
+    pub fn send(&self, reporter: &str, story: &str, message: &str) -> Ran {
+        self.run(&["send", "--home", reporter, "--service", "echo", "--story", story, message])
+    }
+
+    /// Makes an editor of every story, whose home is `name`.
+    pub fn add_editor(&self, name: &str) {
+        self.run(&["admin", "add-editor", name, "--all-stories", "--out", name]).ok();
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        for name in self.names() {
+            self.kill(&name);
+            if thread::panicking() {
+                eprintln!("--- {name} ---\n{}", self.log_of(&name));
+            }
+        }
+    }
+}

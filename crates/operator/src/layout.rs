@@ -1,0 +1,115 @@
+//! The file in which the operator says which nodes run where.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::Path;
+
+use alibi_base::{BadInput, files};
+use alibi_endpoint::Service;
+use alibi_proof::{Disc, Point};
+use serde::{Deserialize, Deserializer};
+
+/// A whole new network, or nodes to add to one.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Layout {
+    pub name: Option<String>,
+    /// Each replica also takes the next port, for registrations.
+    #[serde(default)]
+    pub directory: Vec<SocketAddr>,
+    /// The replicas of each shard.
+    #[serde(default)]
+    pub log_shards: Vec<Vec<SocketAddr>>,
+    #[serde(default)]
+    pub planners: Vec<SocketAddr>,
+    #[serde(default, rename = "landmark")]
+    pub landmarks: Vec<Site>,
+    #[serde(default, rename = "endpoint")]
+    pub endpoints: Vec<Site>,
+}
+
+/// A landmark or an endpoint, at its surveyed place.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    pub name: String,
+    pub address: SocketAddr,
+    #[serde(deserialize_with = "coordinates")]
+    pub place: Point,
+    #[serde(default = "default_radius_m")]
+    pub radius_m: u32,
+    /// For an endpoint.
+    #[serde(default)]
+    pub services: BTreeMap<String, Service>,
+}
+
+const MAX_NAME_BYTES: usize = 64;
+
+fn coordinates<'de, D: Deserializer<'de>>(from: D) -> Result<Point, D::Error> {
+    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+}
+
+fn default_radius_m() -> u32 {
+    1000
+}
+
+impl Site {
+    pub fn surveyed(&self) -> Disc {
+        Disc::new(self.place, self.radius_m)
+    }
+}
+
+pub fn registry_of(replica: SocketAddr) -> SocketAddr {
+    SocketAddr::new(replica.ip(), replica.port().wrapping_add(1))
+}
+
+pub fn check_name(name: &str) -> Result<(), BadInput> {
+    if name.trim().is_empty() || name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
+        return Err(BadInput(format!("the name {name:?} must be 1 to {MAX_NAME_BYTES} bytes of printable text")));
+    }
+    Ok(())
+}
+
+pub fn check_address(address: SocketAddr) -> Result<(), BadInput> {
+    if address.ip().is_unspecified() || address.port() == 0 {
+        return Err(BadInput(format!("{address} is not an address at which other hosts can reach a node")));
+    }
+    Ok(())
+}
+
+impl Layout {
+    pub fn read(path: &Path) -> Result<Self, BadInput> {
+        let layout: Self = files::read_toml(path)?;
+        layout.check().map_err(|why| files::blame(path, why))?;
+        Ok(layout)
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        let sites = self.landmarks.iter().chain(&self.endpoints).map(|site| site.address);
+        let replicas = self.directory.iter().flat_map(|address| [*address, registry_of(*address)]);
+        replicas.chain(self.log_shards.iter().flatten().chain(&self.planners).copied()).chain(sites)
+    }
+
+    fn check(&self) -> Result<(), BadInput> {
+        let mut seen = BTreeSet::new();
+        for address in self.addresses() {
+            check_address(address)?;
+            if !seen.insert(address) {
+                return Err(BadInput(format!("{address} is used twice (a directory replica takes the next port too)")));
+            }
+        }
+        self.landmarks
+            .iter()
+            .chain(&self.endpoints)
+            .map(|site| &site.name)
+            .chain(&self.name)
+            .try_for_each(|name| check_name(name))?;
+        let faults = [
+            (seen.is_empty(), "it lists no node"),
+            (self.log_shards.iter().any(Vec::is_empty), "a log shard has no replica"),
+            (self.landmarks.iter().any(|site| !site.services.is_empty()), "only an endpoint has services"),
+            (self.endpoints.iter().any(|site| site.services.is_empty()), "an endpoint lists no service"),
+        ];
+        faults.iter().find(|(found, _)| *found).map_or(Ok(()), |(_, why)| Err(BadInput::new(why)))
+    }
+}

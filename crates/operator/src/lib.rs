@@ -1,0 +1,18 @@
+//! What the network's operator does: founding it, enrolling people and nodes, and looking after the replicas.
+//!
+//! The operator's folder holds every key. Nothing here reaches into another host: it writes a home folder for each
+//! node, for the operator to copy there, and makes calls under the operator's key.
+
+mod folder;
+mod layout;
+mod nodes;
+mod people;
+mod replicas;
+mod session;
+mod status;
+
+pub use folder::Folder;
+pub use layout::Layout;
+pub use nodes::init;
+pub use session::Session;
+pub use status::Status;
