@@ -13,6 +13,8 @@ mod control;
 mod create;
 pub mod endpoint;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod keys;
 mod layer;
 mod leg;

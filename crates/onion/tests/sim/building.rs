@@ -1,0 +1,142 @@
+//! Building and ending circuits, and learning which hop failed.
+
+use alibi_onion::client::{Cause, Ending, Event, Flaw};
+use alibi_onion::{ClientCircuit, IDLE_TIMEOUT, LinkId, MAX_GREETING_BYTES, SendError};
+
+use crate::network::*;
+
+const ONE_RTT: u64 = RTT_US as u64 / 1000 + 1;
+
+#[test]
+fn a_circuit_takes_one_round_trip_to_build() {
+    let mut net = Network::new(1, false);
+    net.client.send_control(b"early".to_vec(), net.now(CLIENT)).unwrap();
+    net.run(ms(ONE_RTT));
+    assert!(net.client.is_open());
+    assert_eq!(net.log.len(), 8 + 1);
+    net.run(ms(ONE_RTT));
+    assert_eq!(net.controls, [b"early"]);
+}
+
+#[test]
+fn losing_any_one_packet_only_delays_it() {
+    for nth in 0..8 {
+        let mut net = Network::new(2, false);
+        net.drop_nth(nth, |_| true);
+        net.run(ms(400));
+        assert_eq!(net.circuit_counts(), [1; 4]);
+        assert!(net.trip(400, 400).is_ok(), "after losing packet {nth}");
+    }
+}
+
+#[test]
+fn a_refusal_or_a_stale_key_names_its_hop_within_one_rtt() {
+    for hop in 0..4 {
+        let mut net = Network::new(3, false);
+        net.refusing = Some(hop + 1);
+        net.run(ms(ONE_RTT));
+        let refusal = Ending::Endpoint { reason: b"go away".to_vec() };
+        assert_eq!(net.ending(), Some(&if hop == 3 { refusal } else { Ending::Hop { hop, cause: Cause::Busy } }));
+        net.run(ms(ONE_RTT));
+        assert_eq!(net.circuit_counts(), [0; 4]);
+
+        net.refusing = None;
+        net.route.hops[hop].circuit_key = Some([9; 32]);
+        net.rebuild();
+        net.run(ms(ONE_RTT));
+        assert_eq!(net.ending(), Some(&Ending::Hop { hop, cause: Cause::StaleKey }));
+    }
+}
+
+#[test]
+fn a_silent_hop_is_named_within_a_second() {
+    for hop in 0..4 {
+        let mut net = Network::new(4, false);
+        net.route.hops[hop].address = address(99);
+        net.rebuild();
+        net.run(ms(1000));
+        assert_eq!(net.ending(), Some(&Ending::Hop { hop, cause: Cause::Silent }));
+        net.run(ms(45_000));
+        assert_eq!(net.circuit_counts(), [0; 4]);
+    }
+}
+
+#[test]
+fn one_identity_key_makes_a_circuit_that_carries_no_payload() {
+    for hop in 0..4 {
+        let mut net = Network::new(5, false);
+        net.route.hops[hop].circuit_key = None;
+        net.rebuild();
+        net.client.send_control(b"lease".to_vec(), net.now(CLIENT)).unwrap();
+        net.run(ms(100));
+        assert_eq!(net.controls, [b"lease"]);
+        assert_eq!(net.client.send(net.now(CLIENT), vec![], 1, TIMEOUT), Err(SendError::NoPayload));
+    }
+}
+
+#[test]
+fn a_hello_serves_one_circuit_and_has_a_limit() {
+    let mut net = Network::new(6, false);
+    let (now, mut first) = (net.now(CLIENT), Vec::new());
+    let mut build = |hello: &mut dyn FnMut([u8; 32]) -> Vec<u8>| {
+        ClientCircuit::new(now, &mut net.rng, &net.route, |binding| hello(binding.0))
+    };
+    assert!(matches!(build(&mut |_| vec![0; MAX_GREETING_BYTES + 1]), Err(SendError::TooLong { .. })));
+    build(&mut |binding| {
+        first = binding.to_vec();
+        vec![0; MAX_GREETING_BYTES]
+    })
+    .unwrap();
+    net.client = build(&mut |_| first.clone()).unwrap();
+    net.run(ms(100));
+    assert!(matches!(net.ending(), Some(Ending::Endpoint { .. })));
+}
+
+#[test]
+fn a_hop_that_forgot_the_circuit_ends_it_at_the_next_cell() {
+    for hop in 0..3 {
+        let mut net = Network::open(7, false);
+        net.relays[hop].clear();
+        let trip = net.send(request(400, 400), 1);
+        net.run(ms(ONE_RTT));
+        assert_eq!(net.outcome(trip), Err(Flaw::Closed));
+        assert_eq!(net.events.last(), Some(&Event::Closed(Ending::Hop { hop, cause: Cause::Forgotten })));
+    }
+}
+
+#[test]
+fn any_party_can_close_a_circuit_and_every_table_empties() {
+    type Close = fn(&mut Network);
+    let shed: Close = |net| {
+        net.trip(4, 0).unwrap();
+        let circuit = LinkId::of(&net.log.iter().find(|packet| packet.to == 2).unwrap().bytes).unwrap();
+        let now = net.now(2);
+        net.at_relay(2, |relay, owner| relay.shed(now, circuit, owner));
+    };
+    let closers: [(Close, Ending); 4] = [
+        (|net| net.client.close(), Ending::Local),
+        (|net| net.endpoint.close(net.handle(), b"revoked".to_vec()), Ending::Endpoint { reason: b"revoked".to_vec() }),
+        (shed, Ending::Hop { hop: 1, cause: Cause::Busy }),
+        (|net| net.run(IDLE_TIMEOUT), Ending::Idle),
+    ];
+    for (close, ending) in closers {
+        let mut net = Network::open(8, false);
+        close(&mut net);
+        net.run(ms(100));
+        assert_eq!((net.ending(), net.circuit_counts()), (Some(&ending), vec![0; 4]));
+        assert_eq!((net.client.deadline(), net.endpoint.deadline(), net.relays[0].deadline()), (None, None, None));
+    }
+}
+
+#[test]
+fn the_circuit_of_a_client_that_vanished_expires() {
+    let mut net = Network::open(9, false);
+    net.link = Box::new(|packet| {
+        packet.extra = None;
+        Vec::new()
+    });
+    net.run(IDLE_TIMEOUT - ms(1000));
+    assert_eq!(net.circuit_counts(), [1; 4]);
+    net.run(ms(12_000));
+    assert_eq!(net.circuit_counts(), [0; 4]);
+}

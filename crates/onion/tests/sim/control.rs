@@ -1,0 +1,68 @@
+//! Control messages and pings.
+
+use alibi_onion::client::Event;
+use alibi_onion::{MAX_CONTROL_BYTES, SendError};
+use rand::prelude::*;
+
+use crate::network::*;
+
+#[test]
+fn a_message_with_nothing_to_ride_on_leaves_at_the_earliest_deadline_and_costs_one_cell() {
+    let mut net = Network::open(1, true);
+    net.client.send_control(b"later".to_vec(), net.now(CLIENT) + ms(900)).unwrap();
+    net.client.send_control(b"sooner".to_vec(), net.now(CLIENT) + ms(500)).unwrap();
+    net.run(ms(499));
+    assert_eq!(net.log.len(), 0);
+    net.run(ms(20));
+    assert_eq!(net.controls, [&b"later"[..], b"sooner"]);
+    net.run(ms(5000));
+    assert_eq!(net.log.len(), 4, "no ack, doorbell or answer");
+}
+
+#[test]
+fn messages_of_every_size_arrive_whole_or_not_at_all() {
+    let mut net = Network::open(2, false);
+    let mut rng = StdRng::seed_from_u64(2);
+    net.link = Box::new(move |packet| {
+        packet.extra = rng.random_ratio(399, 400).then(|| ms(1).mul_f64(rng.random()));
+        Vec::new()
+    });
+    let mut sent = Vec::new();
+    for round in 0..300 {
+        let longest = *[1, 300, 3000, MAX_CONTROL_BYTES].choose(&mut net.rng).unwrap();
+        let length = if round % 10 == 0 { longest } else { net.rng.random_range(0..longest) };
+        let message: Vec<u8> = (0..length).map(|_| net.rng.random()).collect();
+        net.client.send_control(message.clone(), net.now(CLIENT) + ms(15)).unwrap();
+        net.endpoint.send_control(net.handle(), message.clone(), net.now(ENDPOINT) + ms(15)).unwrap();
+        sent.push(message);
+        net.send(request(400, 400), 1);
+        net.run(ms(10));
+    }
+    net.run(ms(1000));
+    let down = net.events.iter().filter_map(|event| if let Event::Control(bytes) = event { Some(bytes) } else { None });
+    for received in [Vec::from_iter(&net.controls), down.collect()] {
+        assert!(received.iter().all(|message| sent.contains(message)));
+        assert!((260..300).contains(&received.len()), "{} arrived", received.len());
+    }
+}
+
+#[test]
+fn the_queue_is_bounded() {
+    let mut net = Network::open(3, false);
+    let later = net.now(CLIENT) + ms(1000);
+    assert!(matches!(net.client.send_control(vec![0; MAX_CONTROL_BYTES + 1], later), Err(SendError::TooLong { .. })));
+    let refusal = (0..10).find_map(|_| net.client.send_control(vec![0; MAX_CONTROL_BYTES], later).err());
+    assert_eq!(refusal, Some(SendError::Full));
+}
+
+#[test]
+fn each_relay_answers_a_ping() {
+    let mut net = Network::open(4, false);
+    (0..3).for_each(|hop| net.client.ping(hop));
+    net.run(ms(100));
+    let pongs = net.events.iter().map(|event| match event {
+        Event::Pong { hop, rtt } => (*hop, (rtt.as_micros() + 500) / 1000),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(pongs.collect::<Vec<_>>(), [(0, 4), (1, 14), (2, 28)]);
+}

@@ -1,0 +1,8 @@
+//! A client, three relays and an endpoint on virtual time, over links that know what really happened.
+
+mod building;
+mod control;
+mod hostile;
+mod junk;
+mod network;
+mod trips;
