@@ -1,0 +1,122 @@
+//! Replicas fail while runs keep coming. Whatever was called saved must be read back, with the same verdict.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use alibi_logbench::REPLICAS;
+use tokio::task::JoinSet;
+
+use super::*;
+
+/// Clients that each keep one run under way.
+struct Writers {
+    saved: Arc<AtomicUsize>,
+    stop: Arc<AtomicBool>,
+    tasks: JoinSet<Vec<(ClaimId, Verdict)>>,
+}
+
+impl Writers {
+    async fn start(room: &Newsroom) -> Self {
+        let mut writers = Self { saved: Arc::default(), stop: Arc::default(), tasks: JoinSet::new() };
+        for number in 1..=16 {
+            let mut reporter = room.reporter("story", never(&["RU"])).await;
+            let (saved, stop) = (writers.saved.clone(), writers.stop.clone());
+            let (submitter, snapshot) = (room.submitter.clone(), room.snapshot);
+            writers.tasks.spawn(async move {
+                let mut told = Vec::new();
+                while !stop.load(Relaxed) {
+                    let signed = reporter.run(snapshot, (0..number).map(|claim| claim % 5 < 4));
+                    save(&submitter, &signed).await;
+                    told.extend(receipts_of(&signed));
+                    saved.fetch_add(1, Relaxed);
+                }
+                told
+            });
+        }
+        writers
+    }
+
+    async fn progress(&self) {
+        let target = self.saved.load(Relaxed) + 200;
+        eventually("more runs to be saved", async || (self.saved.load(Relaxed) >= target).then_some(())).await.unwrap();
+    }
+
+    async fn finish(self) -> BTreeMap<ClaimId, Verdict> {
+        self.stop.store(true, Relaxed);
+        self.tasks.join_all().await.into_iter().flatten().collect()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_saved_receipt_is_lost_when_leaders_die_disks_are_wiped_or_all_stop_at_once() {
+    let mut room = Newsroom::start().await;
+    let writers = Writers::start(&room).await;
+    for wipe in [false, true, true] {
+        writers.progress().await;
+        let leader = room.rig.leader(0).await.unwrap();
+        room.rig.logs.remove(&(0, leader));
+        if wipe {
+            std::fs::remove_dir_all(room.rig.log_home(0, leader).data()).unwrap();
+        }
+        writers.progress().await;
+        room.rig.start_log(0, leader).unwrap();
+        // It fails if the log does not extend what the last one saw.
+        assert!(!room.alibi("audit --home editor", 1).contains("rewritten"));
+    }
+    room.rig.leader(0).await.unwrap();
+    room.rig.logs.clear();
+    (0..REPLICAS).for_each(|number| room.rig.start_log(0, number).unwrap());
+    writers.progress().await;
+    let told = writers.finish().await;
+    assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), told);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_on_every_replica_is_repaired_and_never_served() {
+    let room = Newsroom::start().await;
+    let writers = Writers::start(&room).await;
+    writers.progress().await;
+    writers.progress().await;
+    let told = writers.finish().await;
+    for number in 0..REPLICAS {
+        let all_on_disk = async || room.rig.status(0, number).await.filter(|status| status.saved == status.applied);
+        eventually("a replica to write its files", all_on_disk).await.unwrap();
+    }
+    let flip = |number, file: &str, at: usize| {
+        let path = room.rig.log_home(0, number).data().join("files").join(file);
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[at] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    };
+    let leader = room.rig.leader(0).await.unwrap();
+    for (number, file) in ["0.runs", "0.parts", "tree"].into_iter().enumerate() {
+        flip((leader + number) % REPLICAS, file, 70);
+    }
+    for _ in 0..2 * REPLICAS {
+        assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), told);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_refuses_receipts_and_loses_none() {
+    let room = Newsroom::start().await;
+    let mut reporter = room.reporter("story", never(&["RU"])).await;
+    let set_disks = |fault: &str| {
+        for number in 0..REPLICAS {
+            std::fs::write(room.rig.log_home(0, number).path().join("disk-fault"), fault).unwrap();
+        }
+    };
+    let (before, during) = (reporter.run(room.snapshot, [true]), reporter.run(room.snapshot, [true]));
+    room.save(&before).await;
+    set_disks("full");
+    for number in 0..REPLICAS {
+        let full = async || room.rig.status(0, number).await.filter(|status| !status.takes_commands);
+        eventually("a full disk", full).await.unwrap();
+    }
+    assert_eq!(room.submit(&during).await, Err(NotSaved::DiskFull));
+    assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), receipts_of(&before).collect());
+    set_disks("");
+    room.save(&during).await;
+    room.save(&reporter.close()).await;
+    room.alibi("audit --home editor", 0);
+}

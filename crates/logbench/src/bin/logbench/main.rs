@@ -1,0 +1,79 @@
+//! Measures one shard of the receipt log, and etcd beside it: three replicas each, on loopback, with fsync.
+
+mod drive;
+mod etcd;
+mod log;
+mod workload;
+
+use std::path::PathBuf;
+
+use clap::Parser;
+
+use crate::drive::{Load, Measured};
+use crate::workload::Mix;
+
+/// Every answer is checked, and after each load the whole log is audited and counted.
+#[derive(Parser)]
+struct Settings {
+    /// The program to measure
+    #[arg(long, default_value = "target/release/alibi")]
+    alibi: PathBuf,
+    /// The etcd server to measure too
+    #[arg(long)]
+    etcd: Option<PathBuf>,
+    /// Where the replicas keep their data; it should be a real disk
+    #[arg(long, default_value = "target")]
+    folder: PathBuf,
+    /// Claims to a run: `fenwater` for the mix that its clients send, or a number
+    #[arg(long, value_delimiter = ',', default_value = "fenwater,1,2,8,64")]
+    mixes: Vec<Mix>,
+    /// How many receipts each flat-out load saves
+    #[arg(long, default_value_t = 2_000_000)]
+    receipts: usize,
+    /// How many times to measure everything, with a new seed each time
+    #[arg(long, default_value_t = 3)]
+    repeats: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+/// `fenwater` at full size.
+const FULL_RATE: f64 = 33_334.0;
+const PACED_SECONDS: f64 = 10.0;
+const LONE_WRITES: usize = 1000;
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let settings = Settings::parse();
+    println!(
+        "| System | Load | Claims a run | Saved/s | Per CPU-s | p50 ms | p99 ms | MB a replica | Bytes each | Audited per CPU-s |"
+    );
+    println!("|---|---|---|---|---|---|---|---|---|---|");
+    for seed in settings.seed..settings.seed + settings.repeats {
+        let flat_out = settings.mixes.iter().map(|&mix| (mix, Load::Writers(log::WRITERS), settings.receipts));
+        let paced = (Mix::Fenwater, Load::Rate(FULL_RATE), (FULL_RATE * PACED_SECONDS) as usize);
+        for (mix, load, receipts) in flat_out.chain([paced, (Mix::Fixed(1), Load::Writers(1), LONE_WRITES)]) {
+            let (measured, kept) = log::measure(&settings, seed, mix, load, receipts).await?;
+            let rest = format!("{:.1} | {:.0}", kept.bytes_a_receipt, kept.audited_per_cpu_second);
+            print_row(&format!("alibi, {mix}"), load, &measured, &rest);
+        }
+        let Some(program) = &settings.etcd else { continue };
+        for (puts, load, records) in etcd::LOADS {
+            print_row(
+                &format!("etcd, {puts}"),
+                load,
+                &etcd::measure(program, &settings.folder, puts, load, records).await?,
+                " | ",
+            );
+        }
+    }
+    Ok(())
+}
+
+fn print_row(system: &str, load: Load, measured: &Measured, rest: &str) {
+    let Measured { records, writes, seconds, cpu_seconds, p50_ms, p99_ms, resident_mb } = measured;
+    let (each, rate, per_cpu) = (records / writes, records / seconds, records / cpu_seconds);
+    println!(
+        "| {system} | {load} | {each:.2} | {rate:.0} | {per_cpu:.0} | {p50_ms:.1} | {p99_ms:.1} | {resident_mb} | {rest} |"
+    );
+}

@@ -1,0 +1,232 @@
+//! A directory of one replica, and log shards of three.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use alibi_base::{Home, Identity, Peer, Stamp, files};
+use alibi_directory::{Admin, Follower};
+use alibi_log::Submitter;
+use alibi_proof::{Disc, Point};
+use alibi_records::registration::{Descriptor, Endorsement, Registrar};
+use alibi_records::roster::{Member, Role};
+use alibi_records::snapshot::{CircuitKey, Entry};
+use alibi_records::{DirectoryReplica, Network};
+use alibi_replica::Phase;
+use alibi_rpc::Node;
+use anyhow::{Context, ensure};
+use tempfile::TempDir;
+use tokio::net::UdpSocket;
+
+use crate::Process;
+
+pub const REPLICAS: usize = 3;
+/// Below the ports that the kernel hands out. Each rig has a loopback address of its own.
+const FIRST_PORT: u16 = 2100;
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(50);
+
+pub struct Rig {
+    pub network: Network,
+    pub operator: Identity,
+    pub directory: Follower,
+    /// The running log replicas, by shard and number. Taking one out kills it.
+    pub logs: BTreeMap<(u16, usize), Process>,
+    program: PathBuf,
+    log_key: Identity,
+    node: Node,
+    _directory: Process,
+    folder: TempDir,
+}
+
+/// Tries until there is an answer.
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> anyhow::Result<T> {
+    let start = Instant::now();
+    loop {
+        if let Some(answer) = attempt().await {
+            return Ok(answer);
+        }
+        ensure!(start.elapsed() < PATIENCE, "gave up waiting for {what}");
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+fn write_home(
+    folder: &Path,
+    network: &Network,
+    identity: &Identity,
+    signing: Option<&Identity>,
+) -> anyhow::Result<Home> {
+    let home = Home::new(folder);
+    std::fs::create_dir_all(folder)?;
+    identity.write(&home.identity_path())?;
+    signing.map(|key| key.write(&home.signing_key_path())).transpose()?;
+    files::write_toml(&home.network_path(), network)?;
+    std::fs::write(home.config_path(), "")?;
+    Ok(home)
+}
+
+fn node_command(program: &Path, role: &str, home: &Home) -> Command {
+    let mut command = Command::new(program);
+    command.args([role, "--home"]).arg(home.path()).env("ALIBI_DISK_FAULTS", home.path().join("disk-fault"));
+    command
+}
+
+impl Rig {
+    /// Starts the directory and shard 0 from `program`, which is `alibi`, in a new folder under `within`.
+    pub async fn start(program: &Path, within: &Path) -> anyhow::Result<Self> {
+        let [operator, replica, snapshot_key, log_key] = std::array::from_fn(|_| Identity::generate());
+        let ip = Ipv4Addr::new(127, 251, rand::random(), rand::random_range(1..255));
+        let (address, registry) = ((ip, FIRST_PORT - 1).into(), (ip, FIRST_PORT - 2).into());
+        let network = Network {
+            format: Network::FORMAT,
+            name: "rig".into(),
+            operator_keys: vec![operator.public()],
+            snapshot_keys: vec![snapshot_key.public()],
+            log_keys: vec![log_key.public()],
+            directory: vec![DirectoryReplica { key: replica.public(), address, registry }],
+        };
+        let folder = TempDir::new_in(within)?;
+        let home = write_home(&folder.path().join("directory"), &network, &replica, Some(&snapshot_key))?;
+        alibi_directory::create(&home)?;
+        let _directory = Process::start(&mut node_command(program, "directory", &home), &home.path().join("output"))
+            .with_context(|| format!("cannot run {}", program.display()))?;
+        let node = Node::caller(&operator, address)?;
+        let (directory, logs, program) = (Follower::start(&node, &network), BTreeMap::new(), program.into());
+        let mut rig = Self { network, operator, directory, logs, program, log_key, node, _directory, folder };
+        rig.add_shard(0).await?;
+        Ok(rig)
+    }
+
+    /// The `alibi` program, to be run in the rig's folder.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        command.current_dir(self.path());
+        command
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn admin(&self) -> Admin {
+        Admin::new(&self.node, &self.network)
+    }
+
+    /// Writes a person's folder. It enrols nobody.
+    pub fn home(&self, name: &str, identity: &Identity) -> anyhow::Result<Home> {
+        write_home(&self.path().join(name), &self.network, identity, None)
+    }
+
+    pub async fn enrol(&self, name: &str, role: Role) -> anyhow::Result<Identity> {
+        let identity = Identity::generate();
+        self.admin().enrol(vec![Member { key: identity.public(), name: name.into(), role }]).await?;
+        Ok(identity)
+    }
+
+    pub async fn add_shard(&mut self, shard: u16) -> anyhow::Result<()> {
+        let mut members = Vec::new();
+        for number in 0..REPLICAS {
+            let (identity, address) = (Identity::generate(), self.log_address(shard, number));
+            write_home(self.log_home(shard, number).path(), &self.network, &identity, Some(&self.log_key))?;
+            members.push(Member { key: identity.public(), name: "log".into(), role: Role::Log { shard, address } });
+        }
+        self.admin().enrol(members).await?;
+        self.create_shard(shard).await
+    }
+
+    /// Formats and starts a shard's replicas, which must be enrolled, stopped and empty.
+    pub async fn create_shard(&mut self, shard: u16) -> anyhow::Result<()> {
+        for number in 0..REPLICAS {
+            let home = self.log_home(shard, number);
+            let created = node_command(&self.program, "log", &home).arg("--create").output()?;
+            ensure!(created.status.success(), "{}", String::from_utf8_lossy(&created.stderr));
+            self.start_log(shard, number)?;
+        }
+        self.leader(shard).await.map(drop)
+    }
+
+    fn log_address(&self, shard: u16, number: usize) -> SocketAddr {
+        SocketAddr::new(self.network.directory[0].address.ip(), FIRST_PORT + shard * REPLICAS as u16 + number as u16)
+    }
+
+    pub fn log_home(&self, shard: u16, number: usize) -> Home {
+        Home::new(self.path().join(format!("log-{shard}-{number}")))
+    }
+
+    pub fn log_peer(&self, shard: u16, number: usize) -> anyhow::Result<Peer> {
+        Ok(Peer { key: self.log_home(shard, number).identity()?.public(), address: self.log_address(shard, number) })
+    }
+
+    pub fn start_log(&mut self, shard: u16, number: usize) -> anyhow::Result<()> {
+        let home = self.log_home(shard, number);
+        let process = Process::start(&mut node_command(&self.program, "log", &home), &home.path().join("output"))?;
+        self.logs.insert((shard, number), process);
+        Ok(())
+    }
+
+    pub async fn status(&self, shard: u16, number: usize) -> Option<alibi_replica::Status> {
+        alibi_replica::status(&self.node, self.log_peer(shard, number).ok()?, Duration::from_millis(500)).await.ok()
+    }
+
+    /// Waits until every running replica of a shard has caught up, and returns the leader's number.
+    pub async fn leader(&self, shard: u16) -> anyhow::Result<usize> {
+        let settled = async || {
+            let mut leader = None;
+            for &(_, number) in self.logs.keys().filter(|(of, _)| *of == shard) {
+                match self.status(shard, number).await?.phase {
+                    Phase::Leading => leader = Some(number),
+                    Phase::Following => {}
+                    _ => return None,
+                }
+            }
+            leader
+        };
+        eventually("a log leader", settled).await
+    }
+
+    /// Enrols and registers endpoints, by name, and landmarks, which have none. Returns each one's key and entry.
+    pub async fn add_anchors(&self, places: &[(Option<&str>, Point)]) -> anyhow::Result<Vec<(Identity, Entry)>> {
+        let mut identities = Vec::new();
+        for &(name, place) in places {
+            let surveyed = Disc::new(place, 1000);
+            let role = if name.is_some() { Role::Endpoint { surveyed } } else { Role::Landmark { surveyed } };
+            let identity = self.enrol(name.unwrap_or("landmark"), role).await?;
+            self.register(&identity, place).await?;
+            identities.push(identity);
+        }
+        let entry = |it: &Identity| Some((it.clone(), self.directory.view().anchors.get(&it.public())?.clone()));
+        eventually("the anchors' snapshot", async || identities.iter().map(entry).collect()).await
+    }
+
+    /// Registers a node as if it had just started, so that a new snapshot follows.
+    pub async fn register(&self, identity: &Identity, claimed: Point) -> anyhow::Result<()> {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let (port, circuit_key) = (socket.local_addr()?.port(), CircuitKey(rand::random()));
+        let endorsement = Endorsement::new(&self.operator, &identity.public());
+        let descriptor = Descriptor { port, circuit_key, claimed, capacity: 1000, endorsement };
+        let (mut registrar, mut answer) = (Registrar::new(&self.network, identity.clone(), descriptor), [0; 512]);
+        let attempt = async || {
+            let (registry, mut request) = registrar.poll(registrar.deadline()).pop()?;
+            loop {
+                socket.send_to(&request, registry).await.ok()?;
+                let length = tokio::time::timeout(Duration::from_secs(1), socket.recv(&mut answer)).await.ok()?.ok()?;
+                match registrar.handle(&answer[..length], Stamp::default()) {
+                    Some(next) => request = next,
+                    None => return registrar.standing(),
+                }
+            }
+        };
+        let standing = eventually("a registration", attempt).await?;
+        ensure!(standing.is_listed(), "{standing}");
+        Ok(())
+    }
+
+    /// What an endpoint with this key would write through.
+    pub async fn submitter(&self, endpoint: &Identity) -> anyhow::Result<Submitter> {
+        self.directory.refresh().await?;
+        Ok(Submitter::new(Node::caller(endpoint, self.network.directory[0].address)?, self.directory.clone()))
+    }
+}
