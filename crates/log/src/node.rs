@@ -164,7 +164,7 @@ async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<
     let mut pruned = None;
     if !matches!(order, Retain::Look) {
         let Outcome::Retained(segment) =
-            log.replica.propose(&Command::Retain { order, operator, today: today() }).await?
+            log.replica.propose_to_free(&Command::Retain { order, operator, today: today() }).await?
         else {
             return Ok(Err(Refusal::OutOfRange));
         };

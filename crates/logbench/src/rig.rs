@@ -53,6 +53,10 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
     }
 }
 
+fn loopback() -> Ipv4Addr {
+    Ipv4Addr::new(127, 251, rand::random(), rand::random_range(1..255))
+}
+
 fn write_home(
     folder: &Path,
     network: &Network,
@@ -78,7 +82,7 @@ impl Rig {
     /// Starts the directory and shard 0 from `program`, which is `alibi`, in a new folder under `within`.
     pub async fn start(program: &Path, within: &Path) -> anyhow::Result<Self> {
         let [operator, replica, snapshot_key, log_key] = std::array::from_fn(|_| Identity::generate());
-        let ip = Ipv4Addr::new(127, 251, rand::random(), rand::random_range(1..255));
+        let ip = loopback();
         let (address, registry) = ((ip, FIRST_PORT - 1).into(), (ip, FIRST_PORT - 2).into());
         let network = Network {
             format: Network::FORMAT,
@@ -203,7 +207,8 @@ impl Rig {
 
     /// Registers a node as if it had just started, so that a new snapshot follows.
     pub async fn register(&self, identity: &Identity, claimed: Point) -> anyhow::Result<()> {
-        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        // The directory limits the nodes at one address.
+        let socket = UdpSocket::bind((loopback(), 0)).await?;
         let (port, circuit_key) = (socket.local_addr()?.port(), CircuitKey(rand::random()));
         let endorsement = Endorsement::new(&self.operator, &identity.public());
         let descriptor = Descriptor { port, circuit_key, claimed, capacity: 1000, endorsement };

@@ -101,7 +101,8 @@ impl Newsroom {
 
 /// Sends a run until it is saved, as a client's outbox does, and checks its verdicts.
 async fn save(submitter: &Submitter, signed: &Signed) {
-    let attempt = async || submitter.submit(signed.context.clone(), signed.run.clone()).await.ok();
+    let (submitter, Signed { context, run, .. }) = (submitter.clone(), signed.clone());
+    let attempt = async move || submitter.submit(context.clone(), run.clone()).await.ok();
     let saved = eventually("a run to be saved", attempt).await.unwrap();
     assert_eq!((saved.run(), saved.verdicts()), (signed.run.id(), signed.verdicts.as_slice()));
 }

@@ -22,7 +22,8 @@ fn mutations(value: &Value) -> Vec<Value> {
             let replaced = text.char_indices().map(|(at, old)| {
                 format!("{}{}{}", &text[..at], if old == 'B' { 'C' } else { 'B' }, &text[at + old.len_utf8()..])
             });
-            let whole = ["proved", "unproved", "lost_cell", "", &format!("{text}\n"), &text.to_uppercase()].map(Value::from);
+            let whole =
+                ["proved", "unproved", "lost_cell", "", &format!("{text}\n"), &text.to_uppercase()].map(Value::from);
             replaced.map(Value::from).chain(whole).collect()
         }
         Value::Array(items) => {

@@ -222,3 +222,6 @@ impl Log {
         self.state.tree.bytes() + self.state.segments.iter().map(Segment::bytes).sum::<u64>()
     }
 }
+
+#[cfg(test)]
+mod tests;
