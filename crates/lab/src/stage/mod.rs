@@ -34,7 +34,7 @@ use serde::Deserialize;
 pub use split::Split;
 
 /// What one of the wire's lanes carries with time to spare.
-const ROUND_TRIPS_A_LANE: f64 = 5_000.0;
+const ROUND_TRIPS_A_LANE: f64 = 500.0;
 const ASK_REPLICA: Duration = Duration::from_millis(500);
 
 /// Where a run keeps things.
