@@ -16,6 +16,10 @@ use alibi_net::seam::Frame;
 use alibi_net::udp::{Inbox, Socket, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::time::{ClockId, clock_gettime};
+use thread_priority::{
+    RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy,
+    thread_native_id,
+};
 
 use crate::links::Links;
 use crate::trunk::Trunk;
@@ -114,6 +118,10 @@ impl Lane {
 
     pub fn run(mut self) {
         rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
+        // A real network doesn't wait for a CPU. Without the privilege the lane runs as any thread does, and its
+        // lateness shows in the report.
+        let ahead_of_all = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+        let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, ahead_of_all);
         while !self.shared.stopping.load(Ordering::SeqCst) {
             self.receive().expect("a bound socket can be read");
             self.deliver();
