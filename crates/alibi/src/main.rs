@@ -47,6 +47,7 @@ enum Command {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging(cli.log_level);
+    abort_on_panic();
     run(cli).unwrap_or_else(|error| {
         eprintln!("alibi: {error:#}");
         ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
@@ -68,6 +69,15 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Planner(command) => planner::run(command),
         Command::Lab(command) => lab::run(command),
     }
+}
+
+/// A broken invariant stops the whole process, rather than one of its threads or tasks.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 /// Logs our own crates only: a library's messages may hold a peer's address.
