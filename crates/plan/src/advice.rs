@@ -55,6 +55,12 @@ impl Request {
     pub fn new(goal: Goal) -> Self {
         Self { goal, guards: Vec::new(), shunned: Vec::new(), pings: Vec::new(), may_scout: false }
     }
+
+    pub(crate) fn is_within_limits(&self) -> bool {
+        self.guards.len() <= Self::MOST_GUARDS
+            && self.shunned.len() <= Self::MOST_SHUNNED
+            && self.pings.len() <= Self::MOST_PINGS
+    }
 }
 
 /// The least time in which a relay answered the client.

@@ -155,7 +155,7 @@ impl Chooser {
         drawn.unwrap_or_else(|| Step::Ask(self.request(self.scouting_rounds < SCOUTING_ROUNDS)))
     }
 
-    /// A request to send over a working circuit, when the plan kept for its failure has grown old.
+    /// A request to send over a working circuit, when the plan kept for its failure has grown old or been used.
     pub fn refresh(&mut self, now: Stamp) -> Option<Request> {
         self.refresh_at.take_if(|due| *due <= now).map(|_| self.request(false))
     }
@@ -216,6 +216,9 @@ impl Chooser {
                 // One failure of a circuit that worked is met from the plan in hand, at once.
                 (self.failures, self.refusals) = (self.failures.min(FREE_FAILURES - 1), 0);
                 self.tries_left = self.tries_left.max(1);
+                if self.tried.len() >= TRIES_PER_PLAN as usize || self.refresh_at.is_none() {
+                    self.refresh_at = Some(now);
+                }
             }
             Probing::Drop => self.fail(now, false),
         }

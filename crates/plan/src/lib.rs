@@ -21,3 +21,6 @@ pub use map::{Area, Map};
 pub use planning::{Planning, Settings};
 pub use refusal::{Cause, Refusal};
 pub use trial::Probing;
+
+#[cfg(test)]
+mod tests;

@@ -11,3 +11,6 @@ mod surveyor;
 mod targets;
 
 pub use driver::{run, start};
+
+#[cfg(test)]
+mod tests;

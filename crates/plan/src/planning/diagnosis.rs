@@ -1,23 +1,23 @@
 //! Working out why no circuit was found, and which other bureaus would do.
 
-use super::Planning;
+use rand::Rng;
+
 use super::ladder::{LEAST_SLACK, Ladder, SAFE_SLACK, fits};
-use super::scene::Scene;
+use super::scene::{Scene, Setting};
+use super::{Planning, Settings};
 use crate::map::{Map, NEVER, Node, Outlook, Spot, TICK_US, ticks};
 use crate::trial::LEG_WORTH;
-use crate::{Cause, Goal};
+use crate::{Cause, Goal, Herding, Request};
 
 /// A last mile shorter than this may be only noise.
 const NOTABLE_LAST_MILE_US: f32 = 1_000.0;
 const BUREAUS_TRIED: usize = 5;
 const BUREAUS_NAMED: usize = 3;
 
-/// Why a ladder gave no circuit.
-pub(super) fn cause(ladder: &Ladder) -> Cause {
+/// The cause when load is not to blame.
+fn lasting_cause(ladder: &Ladder) -> Cause {
     let (scene, setting) = (ladder.scene, ladder.scene.setting);
-    if setting.met_full.get() {
-        return Cause::Busy;
-    }
+
     if setting.map.operator_count() < 3 {
         return Cause::TooFewRelays;
     }
@@ -38,6 +38,17 @@ pub(super) fn cause(ladder: &Ladder) -> Cause {
 }
 
 impl Planning {
+    /// Why a ladder gave no circuit.
+    pub(super) fn cause(&self, ladder: &Ladder, random: &mut impl Rng) -> Cause {
+        let setting = ladder.scene.setting;
+        let idle = Settings { herding: Herding::Fastest, ..self.settings };
+        let forgiving = Request { shunned: Vec::new(), ..setting.request.clone() };
+        let busy = (setting.met_full.get() || forgiving != *setting.request)
+            && Setting::new(self, idle, setting.map, &forgiving)
+                .is_ok_and(|idle| !Ladder::new(&Scene::new(&idle, ladder.scene.outlook)).descend(random).is_empty());
+        if busy { Cause::Busy } else { lasting_cause(ladder) }
+    }
+
     /// The nearest other endpoints that should prove with room to spare. It is a quick, cautious estimate: no landmark,
     /// one long link, and the other relays beside the ends.
     pub(super) fn other_bureaus(&self, map: &Map, goal: &Goal) -> Vec<String> {

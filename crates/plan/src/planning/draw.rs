@@ -6,7 +6,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 
 use super::field::Lane;
-use super::scene::{Forecast, apart};
+use super::scene::Forecast;
 use crate::map::{Node, TICK_US};
 
 /// Relays looked at for each hop. One of them is then chosen by weight.
@@ -56,9 +56,7 @@ impl<'a> Lane<'_, 'a> {
                 (0..PROPOSALS).filter_map(|_| propose()).collect()
             }
         };
-        proposals.retain(|&(least, node)| {
-            least + setting.toll(node, chosen.len()) <= budget && chosen.iter().all(|other| apart(node, other))
-        });
+        proposals.retain(|&(least, node)| self.admits(chosen, node, budget - least));
         let weight = |&(_, node): &(i32, &Node)| {
             node.room(herding) * node.trust(herding) * map.operator_weight(node) * favour(node)
         };

@@ -1,13 +1,13 @@
 //! The least time that the rest of a circuit can take, from each place at each hop.
 //!
-//! These tables ignore operators and single relays' delays, so they never overestimate. With them a draw or a search
-//! picks one hop at a time, and seldom has to turn back.
+//! These tables ignore operators, so they never overestimate. With them a draw or a search picks one hop at a time,
+//! and seldom has to turn back.
 
 use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use super::bounds::capped;
-use super::scene::Scene;
+use super::scene::{Scene, apart};
 use crate::map::{NEVER, Node, Ticks};
 
 /// Which circuits to consider.
@@ -22,13 +22,16 @@ pub(super) enum Class {
 
 /// The tables for one pair of limits on the outer legs.
 pub(super) struct Field<'a> {
-    pub scene: &'a Scene<'a>,
-    /// What each outer leg adds to a round trip, or [`NEVER`] if it is over its limit.
+    scene: &'a Scene<'a>,
+    leg_limits: [Ticks; 2],
+    /// What each outer leg adds to a round trip.
     first: Vec<Ticks>,
     last: Vec<Ticks>,
-    from_middle: OnceCell<Vec<Ticks>>,
-    from_entry: OnceCell<Vec<Ticks>>,
-    to_middle: OnceCell<Vec<Ticks>>,
+    /// For each hop, the places where a volunteer can take it, and the least that one adds there.
+    stops: [Vec<(usize, Ticks)>; 3],
+    after_middle: OnceCell<Vec<Ticks>>,
+    after_entry: OnceCell<Vec<Ticks>>,
+    before_middle: OnceCell<Vec<Ticks>>,
 }
 
 /// The circuits of a field that have the same landmark at the same hop, or none.
@@ -52,51 +55,72 @@ impl<'a> Field<'a> {
     pub fn new(scene: &'a Scene<'a>, leg_limits: [Ticks; 2]) -> Option<Self> {
         let crossings = scene.setting.crossings() as Ticks;
         let leg = |links: &[Ticks], limit: Ticks| {
-            let cost = |&link: &Ticks| if link <= limit { link.saturating_mul(crossings) } else { NEVER };
-            links.iter().any(|&link| link <= limit).then(|| links.iter().map(cost).collect())
+            let costs = || links.iter().map(|link| link.saturating_mul(crossings)).collect();
+            links.iter().any(|&link| link <= limit).then(costs)
         };
         let (first, last) = (leg(&scene.first, leg_limits[0])?, leg(&scene.last, leg_limits[1])?);
-        let (from_middle, from_entry, to_middle) = Default::default();
-        Some(Self { scene, first, last, from_middle, from_entry, to_middle })
+        let (stops, after_middle, after_entry, before_middle) = Default::default();
+        let field = Self { scene, leg_limits, first, last, stops, after_middle, after_entry, before_middle };
+        let stops = std::array::from_fn(|hop| {
+            let delays = scene.setting.least_delays().iter().enumerate();
+            delays.filter_map(|(place, &delay)| Some((place, field.toll(hop, place, delay?)?))).collect()
+        });
+        Some(Self { stops, ..field })
     }
 
     pub fn shapes(&self, class: Class) -> Vec<Shape<'_, 'a>> {
         let setting = self.scene.setting;
         let shape = |landmark, limit, least: Ticks| Shape { field: self, landmark, limit, least: least.into() };
         if class == Class::Direct {
-            let direct = |limit| shape(None, limit, self.least_sum(&self.first, self.after_entry()));
+            let direct = |limit| shape(None, limit, self.least_sum(0, &self.first, self.after_entry()));
             return setting.bounds.direct.map(direct).into_iter().collect();
         }
         let hops: &[usize] = if class == Class::Middle { &[1] } else { &[0, 2] };
         let through = |(node, limit): (&'a Node, i32)| {
-            hops.iter().map(move |&hop| shape(Some((hop, node)), limit, self.least_through(hop, node.place)))
+            hops.iter().filter_map(move |&hop| Some(shape(Some((hop, node)), limit, self.least_through(hop, node)?)))
         };
         setting.landmarks().flat_map(through).collect()
     }
 
-    fn least_through(&self, hop: usize, place: usize) -> Ticks {
-        let to_middle = || self.to_middle.get_or_init(|| self.extend(&self.first));
-        match hop {
-            0 => self.first[place].saturating_add(self.after_entry()[place]),
-            1 => to_middle()[place].saturating_add(self.after_middle()[place]),
-            _ if self.last[place] == NEVER => NEVER,
-            _ => self.least_sum(to_middle(), self.scene.row(place)).saturating_add(self.last[place]),
-        }
+    /// What a relay with this delay adds at a hop, unless it puts an outer leg over its limit.
+    fn toll(&self, hop: usize, place: usize, delay: i32) -> Option<Ticks> {
+        let leg_fits = |links: &[Ticks], limit: Ticks| i32::from(links[place]) + delay <= limit.into();
+        let fits = match hop {
+            0 => leg_fits(&self.scene.first, self.leg_limits[0]),
+            1 => true,
+            _ => leg_fits(&self.scene.last, self.leg_limits[1]),
+        };
+        fits.then(|| capped(self.scene.setting.toll(delay, hop)))
+    }
+
+    fn toll_of(&self, hop: usize, node: &Node) -> Option<Ticks> {
+        self.toll(hop, node.place, self.scene.setting.delay(node))
+    }
+
+    fn least_through(&self, hop: usize, landmark: &Node) -> Option<Ticks> {
+        let (toll, place) = (self.toll_of(hop, landmark)?, landmark.place);
+        let before_middle = || self.before_middle.get_or_init(|| self.extend(0, &self.first));
+        let (before, after) = match hop {
+            0 => (self.first[place], self.after_entry()[place]),
+            1 => (before_middle()[place], self.after_middle()[place]),
+            _ => (self.least_sum(1, before_middle(), self.scene.row(place)), self.last[place]),
+        };
+        Some(before.saturating_add(toll).saturating_add(after))
     }
 
     fn after_middle(&self) -> &[Ticks] {
-        self.from_middle.get_or_init(|| self.extend(&self.last))
+        self.after_middle.get_or_init(|| self.extend(2, &self.last))
     }
 
     fn after_entry(&self) -> &[Ticks] {
-        self.from_entry.get_or_init(|| self.extend(self.after_middle()))
+        self.after_entry.get_or_init(|| self.extend(1, self.after_middle()))
     }
 
-    /// Takes times that start at volunteers, and gives the least from each place by way of one of them.
-    fn extend(&self, times: &[Ticks]) -> Vec<Ticks> {
+    /// Takes the times from each place at a hop to one of the ends, and gives those from one link farther away.
+    fn extend(&self, hop: usize, times: &[Ticks]) -> Vec<Ticks> {
         let mut least = vec![NEVER; times.len()];
-        for place in self.volunteer_places().filter(|&place| times[place] < NEVER) {
-            let time = times[place];
+        for &(place, toll) in &self.stops[hop] {
+            let time = times[place].saturating_add(toll);
             for (least, link) in least.iter_mut().zip(self.scene.row(place)) {
                 *least = (*least).min(link.saturating_add(time));
             }
@@ -104,13 +128,9 @@ impl<'a> Field<'a> {
         least
     }
 
-    fn least_sum(&self, one: &[Ticks], other: &[Ticks]) -> Ticks {
-        self.volunteer_places().map(|place| one[place].saturating_add(other[place])).min().unwrap_or(NEVER)
-    }
-
-    fn volunteer_places(&self) -> impl Iterator<Item = usize> {
-        let places = self.scene.setting.map.places.all().iter().enumerate();
-        places.filter(|(_, place)| !place.volunteers.is_empty()).map(|(number, _)| number)
+    fn least_sum(&self, hop: usize, before: &[Ticks], after: &[Ticks]) -> Ticks {
+        let sum = |&(place, toll): &(usize, Ticks)| before[place].saturating_add(toll).saturating_add(after[place]);
+        self.stops[hop].iter().map(sum).min().unwrap_or(NEVER)
     }
 }
 
@@ -130,14 +150,15 @@ impl<'f, 'a> Shape<'f, 'a> {
 
     pub fn lane(self) -> Lane<'f, 'a> {
         let field = self.field;
-        let by_way_of = |place: usize, then: &[Ticks]| -> Vec<Ticks> {
-            field.scene.row(place).iter().map(|link| link.saturating_add(then[place])).collect()
+        let by_way_of = |hop: usize, landmark: &Node, after: &[Ticks]| -> Vec<Ticks> {
+            let rest = field.toll_of(hop, landmark).unwrap_or(NEVER).saturating_add(after[landmark.place]);
+            field.scene.row(landmark.place).iter().map(|link| link.saturating_add(rest)).collect()
         };
         let (entry, middle) = match self.landmark {
-            Some((1, node)) => (by_way_of(node.place, field.after_middle()).into(), field.after_middle().into()),
+            Some((1, node)) => (by_way_of(1, node, field.after_middle()).into(), field.after_middle().into()),
             Some((2, node)) => {
-                let middle = by_way_of(node.place, &field.last);
-                (field.extend(&middle).into(), middle.into())
+                let middle = by_way_of(2, node, &field.last);
+                (field.extend(1, &middle).into(), middle.into())
             }
             _ => (field.after_entry().into(), field.after_middle().into()),
         };
@@ -155,24 +176,30 @@ impl<'a> Lane<'_, 'a> {
         self.shape.landmark.filter(|&(at, _)| at == hop).map(|(_, node)| node)
     }
 
-    /// The least RTT of a circuit that starts with these relays and goes on to a place, as a function of the place.
-    pub fn least_by_place(&self, chosen: &[&Node]) -> impl Fn(usize) -> i32 {
-        let (scene, mut links, mut spent) = (self.scene(), self.shape.field.first.as_slice(), 0);
+    /// The places where the hop after these could be within a budget. Each comes with the least RTT by way of it, not
+    /// counting what that hop's relay adds.
+    pub fn next_places(&self, chosen: &[&Node], budget: i32) -> Vec<(i32, usize)> {
+        let field = self.shape.field;
+        let (mut links, mut spent) = (field.first.as_slice(), 0);
         for (hop, node) in chosen.iter().enumerate() {
-            spent += i32::from(links[node.place]) + scene.setting.toll(node, hop);
-            links = scene.row(node.place);
+            spent += i32::from(links[node.place]) + i32::from(field.toll_of(hop, node).unwrap_or(NEVER));
+            links = field.scene.row(node.place);
         }
         let onward = &self.onward[chosen.len()];
-        move |place| spent + i32::from(links[place]) + i32::from(onward[place])
+        let within = |&(place, toll): &(usize, Ticks)| {
+            let least = spent + i32::from(links[place]) + i32::from(onward[place]);
+            (least + i32::from(toll) <= budget).then_some((least, place))
+        };
+        match self.landmark_at(chosen.len()) {
+            Some(landmark) => within(&(landmark.place, 0)).into_iter().collect(),
+            None => field.stops[chosen.len()].iter().filter_map(within).collect(),
+        }
     }
 
-    /// The places where the next hop could be within a budget, each with the least RTT by way of it.
-    pub fn next_places(&self, chosen: &[&Node], budget: i32) -> Vec<(i32, usize)> {
-        let least = self.least_by_place(chosen);
-        let within = |place| Some((least(place), place)).filter(|&(least, _)| least <= budget);
-        match self.landmark_at(chosen.len()) {
-            Some(landmark) => within(landmark.place).into_iter().collect(),
-            None => self.shape.field.volunteer_places().filter_map(within).collect(),
-        }
+    /// Whether a relay can follow these, adding no more than `spare`.
+    pub fn admits(&self, chosen: &[&Node], next: &Node, spare: i32) -> bool {
+        let mut others = chosen.iter().copied().chain((chosen.len() + 1..3).filter_map(|hop| self.landmark_at(hop)));
+        let toll = self.shape.field.toll_of(chosen.len(), next);
+        toll.is_some_and(|toll| i32::from(toll) <= spare) && others.all(|other| apart(next, other))
     }
 }

@@ -16,7 +16,7 @@ mod search;
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_proof::{Borders, Disc, Reason};
+use alibi_proof::{Disc, Reason};
 use quick_cache::sync::Cache;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -60,73 +60,44 @@ impl Planning {
     }
 
     pub fn answer(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Answer {
-        self.with_setting(map, request, |setting| advise(setting, random)).unwrap_or_else(|cause| {
+        self.advise(map, request, random).unwrap_or_else(|cause| {
             let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TooFewRelays);
             let bureaus = if elsewhere { self.other_bureaus(map, &request.goal) } else { Vec::new() };
             Answer::Refused(Refusal { cause, bureaus })
         })
     }
 
-    fn with_setting<T>(
-        &self,
-        map: &Map,
-        request: &Request,
-        work: impl for<'a> FnOnce(&'a Setting<'a>) -> Result<T, Cause>,
-    ) -> Result<T, Cause> {
-        let goal = &request.goal;
-        if request.guards.len() > Request::MOST_GUARDS
-            || request.shunned.len() > Request::MOST_SHUNNED
-            || request.pings.len() > Request::MOST_PINGS
-        {
+    /// Tries what is sure, then what a few pings could make sure, then what might work.
+    fn advise(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Result<Answer, Cause> {
+        if !request.is_within_limits() {
             return Err(Cause::BadPolicy(Reason::PastLimits));
         }
-        let endpoint = map.find(&goal.endpoint).filter(|node| node.entry.endpoint_name().is_some());
-        let (endpoint, endpoint_disc) =
-            endpoint.and_then(|node| Some((node, node.entry.surveyed()?))).ok_or(Cause::UnknownEndpoint)?;
-        let bounds = self.bounds(goal, endpoint_disc).map_err(Cause::BadPolicy)?;
-        bounds.hopeless.clone().map_or(Ok(()), Err)?;
-        let forbidden = Borders::current().regions(&goal.policy).map_err(Cause::BadPolicy)?;
-        let (settings, (met_full, landmarks)) = (self.settings, Default::default());
-        work(&Setting {
-            map,
-            settings,
-            request,
-            endpoint,
-            endpoint_disc,
-            bounds: &bounds,
-            forbidden,
-            met_full,
-            landmarks,
-        })
+        let setting = &Setting::new(self, self.settings, map, request)?;
+        if setting.bounds.direct.is_none() && setting.landmarks().next().is_none() {
+            return Err(if setting.met_full.get() { Cause::Busy } else { Cause::NoWayAround });
+        }
+        let sure = Scene::new(setting, Outlook::Sure);
+        let routes = Ladder::new(&sure).descend(random);
+        let best = routes.iter().map(|route| route.slack).max().unwrap_or(0);
+        if best < SAFE_SLACK && setting.request.may_scout {
+            let scouts = scouting::scouts(&sure, best + LEAST_SLACK);
+            if !scouts.is_empty() {
+                return Ok(Answer::Scout(scouts));
+            }
+        }
+        if !routes.is_empty() {
+            return Ok(Answer::Plan(assemble(&sure, &routes)));
+        }
+        let hopeful = Scene::new(setting, Outlook::Hopeful);
+        let ladder = Ladder::new(&hopeful);
+        let routes = ladder.descend(random);
+        if routes.is_empty() { Err(self.cause(&ladder, random)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
     }
 
     fn bounds(&self, goal: &Goal, endpoint: Disc) -> Result<Arc<Bounds>, Reason> {
         let key = Hash::of("alibi plan bounds", &(&goal.policy, goal.client, endpoint));
         self.bounds.get_or_insert_with(&key, || Bounds::new(&goal.policy, goal.client, endpoint).map(Arc::new))
     }
-}
-
-/// Tries what is sure, then what a few pings could make sure, then what might work.
-fn advise<'a>(setting: &'a Setting<'a>, random: &mut impl Rng) -> Result<Answer, Cause> {
-    if setting.bounds.direct.is_none() && setting.landmarks().next().is_none() {
-        return Err(Cause::NoWayAround);
-    }
-    let sure = Scene::new(setting, Outlook::Sure);
-    let routes = Ladder::new(&sure).descend(random);
-    let best = routes.iter().map(|route| route.slack).max().unwrap_or(0);
-    if best < SAFE_SLACK && setting.request.may_scout {
-        let scouts = scouting::scouts(&sure, best + LEAST_SLACK);
-        if !scouts.is_empty() {
-            return Ok(Answer::Scout(scouts));
-        }
-    }
-    if !routes.is_empty() {
-        return Ok(Answer::Plan(assemble(&sure, &routes)));
-    }
-    let hopeful = Scene::new(setting, Outlook::Hopeful);
-    let ladder = Ladder::new(&hopeful);
-    let routes = ladder.descend(random);
-    if routes.is_empty() { Err(diagnosis::cause(&ladder)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
 }
 
 /// The routes that were drawn, and then others through the same relays, so that one dead relay spoils few of them.
@@ -160,3 +131,6 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
     let relays = relays.into_iter().map(|node| node.entry.clone()).collect();
     Plan { herding: scene.setting.settings.herding, relays, routes }
 }
+
+#[cfg(test)]
+mod tests;

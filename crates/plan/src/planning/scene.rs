@@ -1,14 +1,15 @@
 //! One request's view of the map: the client's and endpoint's own links, and the forecast for any three relays.
 
 use std::cell::{Cell, OnceCell};
+use std::sync::Arc;
 
-use alibi_proof::{Disc, Regions};
+use alibi_proof::{Borders, Disc, Regions};
 
-use super::Settings;
 use super::bounds::Bounds;
+use super::{Planning, Settings};
 use crate::map::{Map, Node, Outlook, Spot, Ticks, ticks};
 use crate::trial::LEG_WORTH;
-use crate::{RelayId, Request};
+use crate::{Cause, RelayId, Request};
 
 pub(super) type Hops<'a> = [&'a Node; 3];
 
@@ -17,13 +18,14 @@ pub(super) struct Setting<'a> {
     pub map: &'a Map,
     pub settings: Settings,
     pub request: &'a Request,
-    pub endpoint: &'a Node,
-    pub endpoint_disc: Disc,
-    pub bounds: &'a Bounds,
-    pub forbidden: Regions<'a>,
+    endpoint: &'a Node,
+    endpoint_disc: Disc,
+    pub bounds: Arc<Bounds>,
+    forbidden: Regions<'a>,
     /// Set when a relay was passed over only for being full.
     pub met_full: Cell<bool>,
-    pub landmarks: OnceCell<Vec<(RelayId, i32)>>,
+    landmarks: OnceCell<Vec<(RelayId, i32)>>,
+    least_delays: OnceCell<Vec<Option<i32>>>,
 }
 
 /// Times are in ticks.
@@ -44,10 +46,33 @@ pub(super) struct Forecast<'a> {
 }
 
 impl<'a> Setting<'a> {
-    /// The landmarks through which light could be fast enough, each with its limit.
+    /// An error is a refusal that no relay could change.
+    pub fn new(planning: &Planning, settings: Settings, map: &'a Map, request: &'a Request) -> Result<Self, Cause> {
+        let endpoint = map.find(&request.goal.endpoint).filter(|node| node.entry.endpoint_name().is_some());
+        let (endpoint, endpoint_disc) =
+            endpoint.and_then(|node| Some((node, node.entry.surveyed()?))).ok_or(Cause::UnknownEndpoint)?;
+        let bounds = planning.bounds(&request.goal, endpoint_disc).map_err(Cause::BadPolicy)?;
+        bounds.hopeless.clone().map_or(Ok(()), Err)?;
+        let forbidden = Borders::current().regions(&request.goal.policy).map_err(Cause::BadPolicy)?;
+        let (met_full, landmarks, least_delays) = Default::default();
+        Ok(Self {
+            map,
+            settings,
+            request,
+            endpoint,
+            endpoint_disc,
+            bounds,
+            forbidden,
+            met_full,
+            landmarks,
+            least_delays,
+        })
+    }
+
+    /// The usable landmarks through which light could be fast enough, each with its limit.
     pub fn landmarks(&self) -> impl Iterator<Item = (&'a Node, i32)> {
         let limits = self.landmarks.get_or_init(|| {
-            let landmarks = self.map.landmarks().filter(|_| self.settings.landmarks);
+            let landmarks = self.map.landmarks().filter(|node| self.settings.landmarks && self.allows(node));
             landmarks.filter_map(|node| Some((node.id(), self.limit_through(node)?))).collect()
         });
         limits.iter().filter_map(|&(id, limit)| Some((self.map.node(id)?, limit)))
@@ -60,12 +85,28 @@ impl<'a> Setting<'a> {
 
     /// Whether a relay may be in any circuit for this request.
     pub fn allows(&self, node: &Node) -> bool {
-        if !node.missed_by.is_empty() || self.request.shunned.contains(&node.id()) {
-            return false;
-        }
+        self.is_available(node) && !self.forbidden.touches(node.entry.place().into())
+    }
+
+    fn is_available(&self, node: &Node) -> bool {
         let full = node.room(self.settings.herding) <= 0.0;
         self.met_full.set(self.met_full.get() || full);
-        !full && !self.forbidden.touches(node.entry.place().into())
+        !full && node.missed_by.is_empty() && !self.request.shunned.contains(&node.id())
+    }
+
+    /// For each place, the least delay of a volunteer that is available there.
+    pub fn least_delays(&self) -> &[Option<i32>] {
+        let least_at = |place| {
+            let mut least = None;
+            for node in self.map.volunteers(place).filter(|node| self.is_available(node)) {
+                least = Some(self.delay(node).min(least.unwrap_or(i32::MAX)));
+                if least == Some(0) {
+                    break;
+                }
+            }
+            least
+        };
+        self.least_delays.get_or_init(|| (0..self.map.places.all().len()).map(least_at).collect())
     }
 
     /// How many times a round trip crosses each outer leg. Never-twice adds a doorbell and its token.
@@ -78,8 +119,8 @@ impl<'a> Setting<'a> {
     }
 
     /// What a relay adds to a round trip: its delay, for each packet that it sends.
-    pub fn toll(&self, node: &Node, hop: usize) -> i32 {
-        self.delay(node) * if hop == 1 { 2 } else { 1 + self.crossings() }
+    pub fn toll(&self, delay: i32, hop: usize) -> i32 {
+        delay * if hop == 1 { 2 } else { 1 + self.crossings() }
     }
 
     /// The relays that the client pinged, each with the time of the link to it.
@@ -144,7 +185,7 @@ impl<'a> Scene<'a> {
         };
         let (first, last) = (i32::from(self.first[entry.place]), i32::from(self.last[exit.place]));
         let inner: i32 = [entry, exit].iter().map(|end| i32::from(self.row(middle.place)[end.place])).sum();
-        let tolls: i32 = hops.iter().enumerate().map(|(hop, node)| setting.toll(node, hop)).sum();
+        let tolls: i32 = hops.iter().enumerate().map(|(hop, node)| setting.toll(setting.delay(node), hop)).sum();
         let rtt = setting.crossings() * (first + last) + inner + tolls;
         let legs = [first + setting.delay(entry), last + setting.delay(exit)];
         let leg_slack = setting.bounds.ways.iter().map(|way| (way[0] - legs[0]).min(way[1] - legs[1])).max()?;

@@ -9,7 +9,7 @@ use crate::map::Node;
 /// Three operators at a place are enough for any circuit; a fourth gives the next fastest.
 const SHORTLIST: usize = 4;
 /// Bounds the work when the tables promise circuits that the operators rule out.
-const MOST_STEPS: usize = 2_000;
+const MOST_STEPS: usize = 500;
 
 struct Search<'a> {
     slack: i32,
@@ -65,12 +65,11 @@ impl<'a> Search<'a> {
                 break;
             }
             let nodes = match lane.landmark_at(chosen.len()) {
-                Some(landmark) => Vec::from_iter(setting.allows(landmark).then_some(landmark)),
+                Some(landmark) => vec![landmark],
                 None => self.shortlists.entry(place).or_insert_with(|| shortlist(setting, place)).clone(),
             };
             for node in nodes {
-                let fits = least + setting.toll(node, chosen.len()) <= self.budget(&lane.shape);
-                if fits && chosen.iter().all(|other| apart(node, other)) {
+                if lane.admits(chosen, node, self.budget(&lane.shape) - least) {
                     chosen.push(node);
                     self.extend(lane, chosen);
                     chosen.pop();

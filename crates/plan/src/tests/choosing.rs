@@ -1,0 +1,110 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_proof::{Borders, Terms, Timings};
+
+use super::*;
+use crate::{Cause, Chooser, Ending, Memory, Probing, Step};
+
+/// A chooser whose every probe takes as long as the test says.
+struct Client {
+    chooser: Chooser,
+    terms: Terms,
+    now: Stamp,
+}
+
+impl Client {
+    fn new(memory: Memory, seed: u64) -> Self {
+        let goal = Iberia::goal();
+        let terms = Terms::new(Borders::current(), &goal.policy, goal.client, &[], point(PARIS).into()).unwrap();
+        Self { chooser: Chooser::new(goal, memory, seed), terms, now: Stamp::default() }
+    }
+
+    /// Follows the chooser to its next circuit, or to a refusal. With no network, no planner answers.
+    fn build(&mut self, mut network: Option<&mut Iberia>) -> Result<[PublicKey; 3], Cause> {
+        loop {
+            match self.chooser.next(self.now) {
+                Step::Ask(request) => self.chooser.answered(self.now, network.as_mut().map(|it| it.answer(&request))),
+                Step::Build { hops, .. } => return Ok(hops.map(|hop| hop.key)),
+                Step::Wait(until) => self.now = until,
+                Step::Refuse { refusal, until } => {
+                    self.now = until;
+                    return Err(refusal.cause);
+                }
+                Step::Scout(_) => panic!("the bound is loose"),
+            }
+        }
+    }
+
+    /// Probes until the chooser decides, and returns whether it keeps the circuit.
+    fn probe(&mut self, slack_us: i32) -> bool {
+        let rtt_us = self.terms.max_rtt_us().unwrap().saturating_add_signed(-slack_us);
+        let timings = Timings { rtt_us, entry_rtt_us: None, exit_rtt_us: None };
+        let mut probes = std::iter::repeat_with(|| self.chooser.probed(self.now, &self.terms, Some(&timings)));
+        probes.find(|probing| *probing != Probing::Again) == Some(Probing::Use)
+    }
+}
+
+#[test]
+fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
+    let (mut network, mut first) = (Iberia::new(|_, _| {}), Client::new(Memory::default(), 1));
+    first.build(Some(&mut network)).unwrap();
+    let (mut client, mut used) = (Client::new(first.chooser.memory().clone(), 2), BTreeSet::new());
+    while let Ok(mut relays) = client.build(None) {
+        relays.sort();
+        assert!(used.insert(relays) && client.probe(20_000));
+        client.chooser.ended(client.now, Ending::Stopped);
+    }
+    assert!(used.len() > 20, "{}", used.len());
+    assert_eq!(client.build(None), Err(Cause::NoPlanner));
+}
+
+#[test]
+fn a_client_keeps_to_three_entries_through_many_failures() {
+    let (mut network, mut client) = (Iberia::new(|_, _| {}), Client::new(Memory::default(), 1));
+    let mut entries = BTreeSet::new();
+    for _ in 0..50 {
+        entries.insert(client.build(Some(&mut network)).unwrap()[0]);
+        assert!(client.probe(20_000));
+        if let Some(request) = client.chooser.refresh(client.now) {
+            client.chooser.answered(client.now, Some(network.answer(&request)));
+        }
+        (0..30).for_each(|_| client.chooser.proved());
+        client.chooser.ended(client.now, Ending::Stopped);
+    }
+    assert_eq!(entries.len(), 3);
+}
+
+#[test]
+fn circuits_with_too_little_slack_are_dropped_ever_more_slowly() {
+    let (mut network, mut client) = (Iberia::new(|_, _| {}), Client::new(Memory::default(), 1));
+    let mut tries = 0;
+    while client.now < Stamp::default() + Duration::from_secs(600) {
+        match client.build(Some(&mut network)) {
+            Ok(_) => tries += u32::from(!client.probe(100)),
+            Err(cause) => assert_eq!(cause, Cause::ProbesFail),
+        }
+    }
+    assert!((20..60).contains(&tries), "{tries}");
+}
+
+/// The planner hears nothing here, so only the client's own rules stand in the way.
+#[test]
+fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {
+    let (mut network, hostile): (_, Vec<PublicKey>) = (Iberia::new(|_, _| {}), (0..10).map(key).collect());
+    let mut settle = |seed| {
+        let mut client = Client::new(Memory::default(), seed);
+        loop {
+            let Ok(relays) = client.build(Some(&mut network)) else { continue };
+            let [entry, middle, exit] = relays.map(|relay| hostile.contains(&relay));
+            assert!(client.probe(20_000));
+            if entry && exit || !(entry || middle || exit) {
+                return entry;
+            }
+            client.chooser.ended(client.now, Ending::Stopped);
+        }
+    };
+    let caught = (0..10_000).filter(|&seed| settle(seed)).count();
+    assert!((50..160).contains(&caught), "{caught} in 10,000, where chance alone gives 100");
+}

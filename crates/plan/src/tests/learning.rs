@@ -1,0 +1,116 @@
+use alibi_base::codec;
+
+use super::*;
+use crate::{Cause, Feedback, Outcome, Ping, Refusal};
+
+fn refusal(answer: Answer) -> Refusal {
+    match answer {
+        Answer::Refused(refusal) => refusal,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_vast_claimed_capacity_wins_no_circuits() {
+    let mut network = Iberia::new(|number, entry| entry.capacity = if number < 10 { u32::MAX } else { 3000 });
+    assert!((0.08..0.12).contains(&network.share_of(0..10)));
+}
+
+#[test]
+fn an_operator_of_half_the_relays_gets_a_small_share() {
+    let mut network = Iberia::new(|number, entry| entry.operator = key(number.max(49)));
+    assert!(network.share_of(0..50) < 0.12);
+}
+
+#[test]
+fn relays_that_add_delay_or_are_elsewhere_stop_being_drawn() {
+    let mut network = Iberia::new(|_, _| {});
+    let slow: Vec<PublicKey> = (0..10).map(key).collect();
+    survey(&mut network.map, |entry| if slow.contains(&entry.key) { 10_000 } else { 0 });
+    assert!(network.share_of(0..10) < 0.005);
+}
+
+#[test]
+fn relays_that_spoil_circuits_stop_being_drawn_and_the_others_do_not() {
+    let mut network = Iberia::new(|_, _| {});
+    let spoilers: Vec<RelayId> = (0..10).map(id).collect();
+    for _ in 0..1000 {
+        let plan = network.plan();
+        let relays = plan.hops(&plan.routes[0]).unwrap().map(|hop| RelayId::from(&hop.key));
+        let outcome = if relays.iter().any(|id| spoilers.contains(id)) { Outcome::Spoiled } else { Outcome::Good };
+        network.map.heard(&Feedback { relays, outcome, pings_us: None });
+    }
+    assert!(network.share_of(0..10) < 0.01);
+    assert!((0.09..0.13).contains(&network.share_of(10..20)));
+}
+
+#[test]
+fn full_relays_are_passed_over_until_none_is_left() {
+    let mut network = Iberia::new(|_, _| {});
+    let full = |number| Timing { node: id(number), heard: Heard::Near { rtt_us: 600, load: 9000 } };
+    network.map.surveyed(&key(ENDPOINT), &(0..90).map(full).collect::<Vec<_>>());
+    assert_eq!(network.share_of(90..100), 1.0);
+    network.map.surveyed(&key(ENDPOINT), &(90..100).map(full).collect::<Vec<_>>());
+    assert_eq!(refusal(network.answer(&Request::new(Iberia::goal()))).cause, Cause::Busy);
+}
+
+#[test]
+fn it_takes_two_surveyors_to_have_a_relay_dropped() {
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&landmark(200, MADRID));
+    let silence = [0, 1].map(|number| Timing { node: id(number), heard: Heard::Nothing });
+    let dropped = |map: &mut Map| (0..60).flat_map(|_| map.tick()).map(|entry| entry.key).collect::<Vec<_>>();
+    network.map.surveyed(&key(200), &silence);
+    network.map.surveyed(&key(200), &silence);
+    network.map.surveyed(&key(5), &silence);
+    assert_eq!(dropped(&mut network.map), []);
+    assert_eq!(network.share_of(0..2), 0.0);
+    network.map.surveyed(&key(ENDPOINT), &silence[..1]);
+    assert_eq!(dropped(&mut network.map), [key(0)]);
+}
+
+#[test]
+fn a_plan_is_small_and_keeps_the_guards() {
+    let mut network = Iberia::new(|_, _| {});
+    let guards = vec![id(3), id(4), id(5)];
+    let answer = network.answer(&Request { guards: guards.clone(), ..Request::new(Iberia::goal()) });
+    assert!(codec::encode(&answer).len() < 2400);
+    let Answer::Plan(plan) = answer else { panic!("{answer:?}") };
+    let entries: Vec<RelayId> = plan.routes.iter().map(|route| (&plan.hops(route).unwrap()[0].key).into()).collect();
+    assert_eq!(entries[..3], guards);
+}
+
+#[test]
+fn refusals_name_their_cause_and_a_bureau_that_works() {
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&endpoint(300, "lisbon", LISBON));
+    network.map.list(&volunteer(301, LISBON));
+    let mut refuse = |goal| refusal(network.answer(&Request::new(goal)));
+    let code = |code: &str| vec![code.parse().unwrap()];
+    assert_eq!(refuse(goal(LISBON, &["PT", "CN"], false)).cause, Cause::ClientInside(code("PT")));
+    assert_eq!(refuse(goal(LISBON, &["ES"], false)).cause, Cause::NoWayAround);
+    assert_eq!(refuse(goal((45.76, 4.84), &[], true)).cause, Cause::SameCountry);
+    assert!(matches!(refuse(goal(LISBON, &[], false)).cause, Cause::BadPolicy(_)));
+    let inside = refuse(goal((38.0, -8.0), &["FR"], false));
+    assert_eq!(inside, Refusal { cause: Cause::EndpointInside(code("FR")), bureaus: vec!["lisbon".into()] });
+
+    let pings = vec![Ping { relay: id(0), rtt_us: 200_000 }];
+    let slow = refusal(network.answer(&Request { pings, ..Request::new(Iberia::goal()) }));
+    assert!(matches!(slow.cause, Cause::SlowLastMile { adds_us: 190_000..200_000 }), "{slow:?}");
+}
+
+#[test]
+fn a_landmark_leads_around_a_country_and_is_used_only_then() {
+    let (johannesburg, dakar, algiers) = ((-26.2, 28.0), (14.7, -17.4), (36.75, 3.06));
+    let mut network = Iberia::new(|_, _| {});
+    [landmark(200, dakar), landmark(201, algiers), volunteer(202, johannesburg)]
+        .iter()
+        .for_each(|it| network.map.list(it));
+    assert_eq!(network.plan().landmarks().count(), 0);
+
+    let request = Request::new(goal(johannesburg, &["CF"], false));
+    let Answer::Plan(plan) = network.answer(&request) else { panic!("no plan") };
+    assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap().iter().any(|hop| hop.key == key(200))));
+    network.planning = Planning::new(Settings { landmarks: false, ..Settings::default() });
+    assert_eq!(refusal(network.answer(&request)).cause, Cause::NoWayAround);
+}
