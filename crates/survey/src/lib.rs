@@ -11,6 +11,7 @@ mod surveyor;
 mod targets;
 
 pub use driver::{run, start};
+pub use surveyor::Surveyor;
 
 #[cfg(test)]
 mod tests;

@@ -40,8 +40,9 @@ const LATE_US: u32 = 3_000;
 /// After a pause, overdue challenges are spread out, since a burst would queue and spoil its own timings.
 const MOST_AT_ONCE: usize = 16;
 
+/// Decides whom to challenge, and what the answers show.
 #[derive(Debug)]
-pub(crate) struct Surveyor {
+pub struct Surveyor {
     own: PublicKey,
     sweep: [Duration; 2],
     targets: Targets,

@@ -96,31 +96,28 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut Small
 
 #[test]
 fn plans_match_brute_force_over_all_triples() {
-    let drawing = Planning::new(Settings::default());
-    let fastest = Planning::new(Settings { herding: Herding::Fastest, ..Settings::default() });
     let (mut refused, mut by_landmark, mut direct) = (0, 0, 0);
-    for seed in 0..600 {
-        let random = &mut SmallRng::seed_from_u64(seed);
+    for seed in 0..2000 {
+        let (random, herding) = (&mut SmallRng::seed_from_u64(seed), Herding::ALL[seed as usize % 4]);
+        let planning = Planning::new(Settings { herding, ..Settings::default() });
         let mut map = charted_map_of([&endpoint(ENDPOINT, "bureau", city(random))]);
         (0..random.random_range(3..20)).for_each(|number| map.list(&any_relay(number, random)));
         survey(&mut map, |entry| if entry.key.0[0] < 40 { 20 * u32::from(entry.key.0[1]) } else { 0 });
         let request = any_request(random);
-        let mut all = brute_force(&drawing, &map, &request, Outlook::Sure);
+        let mut all = brute_force(&planning, &map, &request, Outlook::Sure);
         if all.is_empty() {
-            all = brute_force(&drawing, &map, &request, Outlook::Hopeful);
+            all = brute_force(&planning, &map, &request, Outlook::Hopeful);
         }
         let is_direct = |ids: &[RelayId; 3]| ids.iter().all(|&id| !map.node(id).unwrap().entry.is_anchor());
         let safe_and_direct = all.iter().filter(|(ids, (_, slack))| is_direct(ids) && *slack >= SAFE_SLACK);
         let least_safe_rtt = safe_and_direct.map(|(_, &(rtt, _))| rtt).min();
 
-        for planning in [&drawing, &fastest] {
-            let offered = planned(planning, &map, &request, random);
-            assert_eq!(offered.is_empty(), all.is_empty(), "seed {seed}");
-            assert!(offered.iter().all(|(ids, times)| all.get(ids) == Some(times)), "seed {seed}");
-            assert!(least_safe_rtt.is_none() || offered.keys().any(is_direct), "seed {seed}");
-        }
-        if least_safe_rtt.is_some() && !request.goal.policy.never_twice {
-            assert_eq!(planned(&fastest, &map, &request, random).values().map(|it| it.0).min(), least_safe_rtt);
+        let offered = planned(&planning, &map, &request, random);
+        assert_eq!(offered.is_empty(), all.is_empty(), "seed {seed}");
+        assert!(offered.iter().all(|(ids, times)| all.get(ids) == Some(times)), "seed {seed}");
+        assert!(least_safe_rtt.is_none() || offered.keys().any(is_direct), "seed {seed}");
+        if least_safe_rtt.is_some() && herding == Herding::Fastest && !request.goal.policy.never_twice {
+            assert_eq!(offered.values().map(|it| it.0).min(), least_safe_rtt, "seed {seed}");
         }
         refused += u32::from(all.is_empty());
         direct += u32::from(least_safe_rtt.is_some());

@@ -91,7 +91,7 @@ fn refusals_name_their_cause_and_a_bureau_that_works() {
     assert_eq!(refuse(goal(LISBON, &["ES"], false)).cause, Cause::NoWayAround);
     assert_eq!(refuse(goal((45.76, 4.84), &[], true)).cause, Cause::SameCountry);
     assert!(matches!(refuse(goal(LISBON, &[], false)).cause, Cause::BadPolicy(_)));
-    let inside = refuse(goal((38.0, -8.0), &["FR"], false));
+    let inside = refuse(goal((38.6, -8.9), &["FR"], false));
     assert_eq!(inside, Refusal { cause: Cause::EndpointInside(code("FR")), bureaus: vec!["lisbon".into()] });
 
     let pings = vec![Ping { relay: id(0), rtt_us: 200_000 }];
@@ -101,14 +101,14 @@ fn refusals_name_their_cause_and_a_bureau_that_works() {
 
 #[test]
 fn a_landmark_leads_around_a_country_and_is_used_only_then() {
-    let (johannesburg, dakar, algiers) = ((-26.2, 28.0), (14.7, -17.4), (36.75, 3.06));
+    let (sydney, santiago, singapore) = ((-33.9, 151.2), (-33.4, -70.7), (1.3, 103.8));
     let mut network = Iberia::new(|_, _| {});
-    [landmark(200, dakar), landmark(201, algiers), volunteer(202, johannesburg)]
+    [landmark(200, santiago), landmark(201, singapore), volunteer(202, sydney)]
         .iter()
         .for_each(|it| network.map.list(it));
     assert_eq!(network.plan().landmarks().count(), 0);
 
-    let request = Request::new(goal(johannesburg, &["CF"], false));
+    let request = Request::new(goal(sydney, &["CN"], false));
     let Answer::Plan(plan) = network.answer(&request) else { panic!("no plan") };
     assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap().iter().any(|hop| hop.key == key(200))));
     network.planning = Planning::new(Settings { landmarks: false, ..Settings::default() });
