@@ -60,7 +60,8 @@ impl<'a> Ceiling<'a> {
                     last_mile_us: client.last_mile_ms * 1e3,
                     at_s,
                 };
-                let key = (case.client, case.endpoint, case.policy, case.last_mile_us.to_bits(), client.story);
+                let last_mile = case.last_mile_us.to_bits();
+                let key = (case.client, case.endpoint, case.policy, last_mile, client.story, asked.period);
                 let demand =
                     demands.entry(key).or_insert(Demand { case, story: client.story, offered: 0.0, clients: 0.0 });
                 demand.offered += asked.tally.offered as f64;

@@ -14,6 +14,11 @@ use crate::faults::Faults;
 use crate::{Fault, Outcome, Trip};
 use measures::add_counts;
 
+/// With few clients, one moment each would say too little of a changing world. So the run is cut into periods, to
+/// give the ceiling about this many moments.
+const DEMANDS: usize = 1_000;
+const MOST_PERIODS: usize = 50;
+
 /// What a judge found. Unless a field says otherwise, it covers round trips offered in the scored time.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -22,7 +27,7 @@ pub struct Summary {
     pub(crate) totals: Totals,
     /// By the second of the offer: the other clients, then the story's.
     pub(crate) seconds: Vec<[Tally; 2]>,
-    /// By client, for each policy that it had.
+    /// By client, for each period and each policy that it had.
     pub(crate) clients: Vec<Vec<Demand>>,
     /// By relay, the round trips that it carried.
     pub(crate) carried: Vec<u64>,
@@ -49,10 +54,11 @@ pub(crate) struct Totals {
     pub switches: u64,
 }
 
-/// What one client offered under one policy.
+/// What one client offered under one policy in one period of the run.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Demand {
     pub policy: Policy,
+    pub period: usize,
     pub tally: Tally,
     /// The time of one of its offers, drawn evenly: that with the least lot.
     pub sample_us: i64,
@@ -98,7 +104,9 @@ impl Summary {
         let tally = Tally { offered: 1, refused, unproved, proved_saved: is(Outcome::Proved) * u64::from(saved) };
         self.seconds[(trip.offered_us / 1_000_000) as usize][usize::from(client.story)] += tally;
         let lot = draw([trip.client as u64, trip.offered_us as u64]);
-        self.demand(trip.client, Demand { policy: trip.policy, tally, sample_us: trip.offered_us, lot });
+        let periods = (DEMANDS / world.clients.len()).clamp(1, MOST_PERIODS);
+        let period = (trip.offered_us as f64 / 1e6 / world.settings.duration_s * periods as f64) as usize;
+        self.demand(trip.client, Demand { policy: trip.policy, period, tally, sample_us: trip.offered_us, lot });
         if refused + unproved > 0 {
             let reasons = if refused > 0 { &mut self.refusals } else { &mut self.unproved };
             *reasons.entry(trip.reason.as_deref().unwrap_or("unstated").to_owned()).or_default() += 1;
@@ -117,7 +125,9 @@ impl Summary {
     }
 
     fn demand(&mut self, client: usize, more: Demand) {
-        let Some(known) = self.clients[client].iter_mut().find(|known| known.policy == more.policy) else {
+        let Some(known) =
+            self.clients[client].iter_mut().find(|known| (known.period, known.policy) == (more.period, more.policy))
+        else {
             return self.clients[client].push(more);
         };
         known.tally += more.tally;

@@ -1,0 +1,38 @@
+//! Runs a world through the real command line.
+
+use std::process::Command;
+
+use alibi_world::{Options, World, generate};
+use serde_json::Value;
+
+/// The short, small form of a built-in world.
+pub fn small(name: &str, seed: u64) -> World {
+    generate(name, &Options { scale: 0.004, seed, short: true, ..Options::default() }).unwrap()
+}
+
+/// Returns `report.json`, having checked that the exit code agrees with it. `plant` names a deliberate bug, which
+/// only a build with the `planted` feature has.
+pub fn run(world: &World, plant: &str) -> Value {
+    let folder = tempfile::tempdir().unwrap();
+    let (input, out) = (folder.path().join("world"), folder.path().join("run"));
+    world.write(&input).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_alibi"));
+    let ran =
+        command.args(["lab", "run"]).arg(input).arg("--out").arg(&out).env("ALIBI_PLANT", plant).output().unwrap();
+    println!("{}{}", String::from_utf8_lossy(&ran.stderr), String::from_utf8_lossy(&ran.stdout));
+    let report: Value = serde_json::from_slice(&std::fs::read(out.join("report.json")).expect("a report")).unwrap();
+    assert_eq!(ran.status.code(), Some(i32::from(!broken(&report).is_empty())));
+    report
+}
+
+pub fn broken(report: &Value) -> Vec<&str> {
+    report["broken_promises"].as_array().unwrap().iter().map(|line| line.as_str().unwrap()).collect()
+}
+
+/// Runs a world in which every promise must hold. Refusing everything would hold them too, so something must prove.
+pub fn run_honestly(world: &World) -> Value {
+    let report = run(world, "");
+    assert_eq!(broken(&report), [""; 0]);
+    assert!(report["proved_saved"].as_u64() > Some(0), "nothing was Proved");
+    report
+}

@@ -1,0 +1,108 @@
+//! The judge can fail: it catches each of eight deliberate bugs in the running product.
+//!
+//! `cargo test -p alibi --features planted --test planted`
+#![cfg(feature = "planted")]
+
+mod lab_run;
+
+use alibi_judge::Fault;
+use alibi_world::{Action, Client, Event, Hijack, Node, Place, Policy, Which, World};
+use lab_run::{broken, run, run_honestly, small};
+
+/// The same world runs with and without the bug. Only the first may break a promise, and must do so in this way.
+fn catches(plant: &str, world: &World, fault: Fault) {
+    let report = std::thread::scope(|scope| {
+        scope.spawn(|| run_honestly(world));
+        run(world, plant)
+    });
+    assert!(has(&report, fault), "{plant} was not caught");
+}
+
+fn has(report: &serde_json::Value, fault: Fault) -> bool {
+    broken(report).iter().any(|line| line.starts_with(fault.describe()))
+}
+
+const LISBON: Place = Place::new(38.72, -9.14);
+const HIJACK_AT_S: f64 = 2.0;
+const PATIENT: u32 = 1_000;
+
+/// The demo's relays, and for each country a busy client in Lisbon who avoids it on the way to Paris.
+fn lisbon_to_paris(countries: &[&str], max_unproved: u32, duration_s: f64) -> World {
+    let mut world = small("demo", 7);
+    let client = |(number, never): (usize, &&str)| {
+        let policy = Policy { never: never.parse().unwrap(), never_twice: false };
+        Client { max_unproved, per_minute: 1_200.0, ..Client::new(format!("c{number}"), LISBON, 0, policy) }
+    };
+    world.clients = countries.iter().enumerate().map(client).collect();
+    world.events.clear();
+    world.settings.duration_s = duration_s;
+    world
+}
+
+/// Soon, all that the first client sends goes by China, and all that it receives comes straight.
+fn hijacked_one_way() -> World {
+    let mut world = lisbon_to_paris(&["CN"], 3, 6.0);
+    let (country, from) = ("CN".parse().unwrap(), Some(Node::Client(0)));
+    let hijack = Hijack { country, share: 1.0, for_s: 6.0, within_km: None, from, to: None };
+    world.events.push(Event { at_s: HIJACK_AT_S, action: Action::Hijack(hijack) });
+    world
+}
+
+#[test]
+fn the_detour_counted_twice() {
+    catches("DoubledDetour", &hijacked_one_way(), Fault::CrossedForbidden);
+}
+
+/// The relays stand in Madrid, claim the Azores, and add the delay that this would take. When the hijack starts they
+/// stop adding it, and the detour hides in the time that their lie allows. Without the bug they are not believed.
+#[test]
+fn claimed_positions_trusted() {
+    let mut world = hijacked_one_way();
+    world.relays.retain(|relay| !relay.landmark);
+    world.settings.infrastructure.landmarks = 0;
+    for (index, relay) in world.relays.iter_mut().enumerate() {
+        (relay.place, relay.claimed, relay.added_delay_ms) = (Place::new(40.42, -3.70), Place::new(37.74, -25.67), 4.0);
+        world.events.push(Event { at_s: HIJACK_AT_S, action: Action::Delay { relay: index, ms: 0.0 } });
+    }
+    assert!(has(&run(&world, "ClaimedPositions"), Fault::CrossedForbidden));
+    assert_eq!(broken(&run(&world, "")), [""; 0]);
+}
+
+/// Every relay slows down by degrees, so that each client's round trips creep past its bound.
+#[test]
+fn the_bound_rounded_up() {
+    let mut world = lisbon_to_paris(&["RU", "TR", "IR", "SA", "KZ", "EG", "UA", "IQ", "AF", "PK"], PATIENT, 10.0);
+    for step in 0..100 {
+        let (at_s, ms) = (f64::from(step) / 10.0, f64::from(step) / 14.0);
+        world.events.extend((0..world.relays.len()).map(|relay| Event { at_s, action: Action::Delay { relay, ms } }));
+    }
+    catches("RoundedUp", &world, Fault::NeverOnceFails);
+}
+
+#[test]
+fn the_lease_ignored() {
+    let mut world = lisbon_to_paris(&["CN"], PATIENT, 36.0);
+    let action = Action::Cut { node: Node::Directory(Which::All), from: None, one_way: false };
+    world.events.push(Event { at_s: 0.0, action });
+    catches("IgnoreLease", &world, Fault::DirectoryUnreachable);
+}
+
+#[test]
+fn an_older_snapshot_accepted() {
+    catches("OlderSnapshot", &small("rewind", 7), Fault::OlderSnapshot);
+}
+
+#[test]
+fn saved_before_a_majority_has_it() {
+    catches("SavedEarly", &small("replicas", 7), Fault::ReceiptLost);
+}
+
+#[test]
+fn a_vote_from_an_empty_disk() {
+    catches("EmptyVote", &small("replicas", 7), Fault::ReceiptLost);
+}
+
+#[test]
+fn payload_after_the_count() {
+    catches("PayloadAfterCount", &hijacked_one_way(), Fault::PayloadAfterCount);
+}

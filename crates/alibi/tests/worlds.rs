@@ -1,0 +1,68 @@
+//! A short, seeded version of each built-in world, run as real processes and judged.
+
+mod lab_run;
+
+use lab_run::{run_honestly, small};
+
+/// Runs a world, and checks that each of these counts in its report is above zero: that its danger really arose.
+fn holds(name: &str, seed: u64, shown: &[&str]) {
+    let report = run_honestly(&small(name, seed));
+    for pointer in shown {
+        assert!(report.pointer(pointer).and_then(|count| count.as_u64()) > Some(0), "{name} has no {pointer}");
+    }
+}
+
+#[test]
+fn fenwater() {
+    holds("fenwater", 7, &["/by_policy/never_once/proved_saved", "/by_policy/never_twice/proved_saved"]);
+}
+
+#[test]
+fn fenwater_losing_leaders_and_relays_at_once() {
+    holds("fenwater-hour", 7, &[]);
+}
+
+#[test]
+fn surge() {
+    holds("surge", 7, &["/story/offered"]);
+}
+
+#[test]
+fn half_the_relays_hostile() {
+    holds("hostile", 7, &["/detoured"]);
+}
+
+#[test]
+fn grazing_hijacks() {
+    holds("graze", 7, &["/detoured"]);
+}
+
+#[test]
+fn awkward_geography() {
+    holds("awkward", 7, &["/detoured"]);
+}
+
+#[test]
+fn churn_with_the_directory_cut_off() {
+    holds("churn", 7, &["/refusal_reasons/NoLease"]);
+}
+
+#[test]
+fn failing_replicas() {
+    holds("replicas", 7, &[]);
+}
+
+#[test]
+fn clients_on_old_disks_travelling_and_slewed() {
+    holds("clients", 7, &["/refusal_reasons/Position"]);
+}
+
+#[test]
+fn a_directory_that_goes_back_in_time() {
+    holds("rewind", 7, &[]);
+}
+
+#[test]
+fn a_world_drawn_from_a_seed() {
+    holds("seeded", 7, &["/detoured"]);
+}
