@@ -1,5 +1,6 @@
 //! A stand-in for the links between replicas, which can be cut: each replica is reached through a forwarder.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -45,10 +46,10 @@ impl Cuts {
         tokio::spawn(async move {
             let (mut backs, mut packet) = (HashMap::new(), [0; 2048]);
             while let Ok((len, caller)) = front.recv_from(&mut packet).await {
-                if !backs.contains_key(&caller) {
+                if let Entry::Vacant(slot) = backs.entry(caller) {
                     let back = bind().await;
                     tokio::spawn(cuts.clone().carry_replies(back.clone(), front.clone(), caller));
-                    backs.insert(caller, back);
+                    slot.insert(back);
                 }
                 if cuts.passes(caller, real) {
                     let _ = backs[&caller].send_to(&packet[..len], real).await;
