@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::group::Leadership;
 use crate::peers::{Network, ReadIndex};
 use crate::raft::{self, LogId, Raft};
-use crate::recovery::{Highest, Report, Roll};
+use crate::recovery::{Report, Roll, Survey};
 use crate::state::{Opener, State};
 use crate::store::disk::Disk;
 use crate::store::manifest::Manifest;
@@ -50,7 +50,7 @@ impl Member {
     /// Reads the folder. From here on the replica can answer the others' questions.
     pub async fn load(node: &Node, options: Options, tuning: Tuning, opener: Opener) -> io::Result<Self> {
         let Options { data, members, operator } = options;
-        let alone = members.len() <= 1;
+        let alone = members.iter().all(|peer| peer.key == node.peer().key);
         let (disk, saved, wal) = blocking(move || {
             let disk = Arc::new(Disk::open(&data)?);
             let saved = Manifest::read(&disk.manifest())?;
@@ -87,22 +87,25 @@ impl Member {
         Ok(member)
     }
 
-    /// Opens the machine. If that needs a block that no other replica can repair, the disk counts as an empty one.
+    /// Opens the machine. That may need a damaged block which no one can repair, since the others have dropped its file.
+    ///
+    /// The disk then counts as an empty one, but only once a majority is known to be sound: it may be the best copy left.
     pub async fn open_machine(&self) -> io::Result<()> {
-        let open = async || {
+        let mut may_start_empty = false;
+        loop {
             let (state, failed_before) = (self.state.clone(), self.files.damaged_reads().1);
             match blocking(move || state.open()).await {
-                Err(_) if self.files.damaged_reads().1 > failed_before && !self.roll.others().is_empty() => Ok(false),
-                other => other.map(|()| true),
+                Err(error) if self.files.damaged_reads().1 > failed_before && !self.roll.others().is_empty() => {
+                    tracing::error!(%error, "cannot open the machine until the other replicas help");
+                }
+                other => return other,
             }
-        };
-        if open().await? {
-            return Ok(());
-        }
-        tracing::warn!("the machine's files are damaged; waiting for all the other replicas");
-        self.roll.survey(&self.node).await;
-        if open().await? {
-            return Ok(());
+            if may_start_empty {
+                break;
+            }
+            tokio::time::sleep(READ_TIMEOUT).await;
+            let sound = self.roll.survey(&self.node).await.sound;
+            may_start_empty = 2 * sound > self.roll.others().len() + 1;
         }
         tracing::warn!("no replica can repair the files; starting empty, and copying the group's state");
         let state = self.state.clone();
@@ -112,16 +115,16 @@ impl Member {
 
     /// Follows the recovery rule, and only then starts Raft.
     pub async fn recover(&self) -> io::Result<&Raft> {
-        let highest = if planted(Fault::EmptyVote) {
+        let survey = if planted(Fault::EmptyVote) {
             // Even this replica must know whom to listen to.
             let _ = timeout(READ_TIMEOUT, self.roll.survey(&self.node)).await;
-            Highest::default()
+            Survey::default()
         } else {
             self.roll.survey(&self.node).await
         };
-        let term = highest.term.max(self.wal.suffix().term());
+        let term = survey.term.max(self.wal.suffix().term());
         self.wal.write(vec![Record::Vote(raft::spent_vote(term))]).await?;
-        *self.floor.lock() = highest.last;
+        *self.floor.lock() = survey.last;
         tracing::info!(term, "all the other replicas have answered");
         let (own, config) = (self.node.peer().key, Arc::new(raft::config()));
         let raft = Raft::new(own, config, Network(self.node.clone()), self.wal.clone(), self.state.clone()).await;
@@ -134,7 +137,7 @@ impl Member {
     }
 
     pub fn report(&self) -> Report {
-        let committed = self.state.members();
+        let (committed, is_sound) = (self.state.members(), *self.state.applied().borrow() > 0);
         let suffix = self.wal.suffix();
         let newest = suffix.range(..).rev().find_map(raft::members_of).unwrap_or_else(|| committed.clone());
         Report {
@@ -142,6 +145,7 @@ impl Member {
             last: suffix.last(),
             committed,
             newest,
+            is_sound,
             takes_commands: self.disk.takes_commands(),
         }
     }
@@ -160,9 +164,9 @@ impl Member {
     }
 
     /// Takes a later survey's floor if it is lower, as a restart would: the first may name an entry that is now lost.
-    pub fn lower_floor(&self, highest: &Highest) {
+    pub fn lower_floor(&self, survey: &Survey) {
         let mut floor = self.floor.lock();
-        *floor = highest.last.min(*floor);
+        *floor = survey.last.min(*floor);
     }
 
     pub fn is_caught_up(&self) -> bool {

@@ -26,9 +26,10 @@ use crate::store::wal::BATCH_BYTES;
 use crate::transfer::{Copy, Fetch};
 use crate::{MAX_COMMAND, Unavailable, state};
 
-/// For heartbeats and votes. When one of these meets silence, the connection is dialled afresh.
+/// For heartbeats and pre-votes. When one of these meets silence, the connection is dialled afresh.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
-const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// For calls that wait for the disk.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// A dead peer fails a call long before this. A live one may have terabytes to copy.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -195,7 +196,7 @@ impl RaftNetworkV2<Types> for Link {
             let answer = self.call(Append(request), Duration::from_millis(50)).await;
             return Ok(answer.unwrap_or(Ok(sent)).map_err(Into::into));
         }
-        let timeout = if request.entries.is_empty() { SHORT_TIMEOUT } else { APPEND_TIMEOUT };
+        let timeout = if request.entries.is_empty() { SHORT_TIMEOUT } else { SYNC_TIMEOUT };
         Ok(self.call(Append(request), timeout).await?.map_err(Into::into))
     }
 
@@ -204,7 +205,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Canvass { request, pre_vote: false }, SHORT_TIMEOUT).await?)
+        Ok(self.call(Canvass { request, pre_vote: false }, SYNC_TIMEOUT).await?)
     }
 
     async fn pre_vote(

@@ -41,14 +41,17 @@ pub(crate) struct Report {
     pub committed: Members,
     /// The newest membership in its log.
     pub newest: Members,
+    /// Whether its machine has opened, on a disk that is not empty.
+    pub is_sound: bool,
     pub takes_commands: bool,
 }
 
-/// The highest that all the others reported.
+/// What all the others reported: the highest term and log, and how many are sound.
 #[derive(Default)]
-pub(crate) struct Highest {
+pub(crate) struct Survey {
     pub term: u64,
     pub last: Option<LogId>,
+    pub sound: usize,
 }
 
 /// Who the other replicas are, from this replica's disk and from what they report.
@@ -110,7 +113,7 @@ impl Roll {
     }
 
     /// Asks until every other voter has answered. It keeps asking those that have, since they may drop a dead peer.
-    pub async fn survey(&self, node: &Node) -> Highest {
+    pub async fn survey(&self, node: &Node) -> Survey {
         let mut reports = BTreeMap::<PublicKey, Report>::new();
         let mut asked = BTreeSet::new();
         let mut answers = FuturesUnordered::new();
@@ -131,9 +134,10 @@ impl Roll {
             answers.push(ask(peer, ASK_AGAIN));
         }
         reports.retain(|key, _| self.member(key).is_some());
-        Highest {
+        Survey {
             term: reports.values().map(|report| report.term).max().unwrap_or(0),
             last: reports.values().filter_map(|report| report.last).max(),
+            sound: reports.values().filter(|report| report.is_sound).count(),
         }
     }
 

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use alibi_base::Peer;
 use openraft::async_runtime::watch::WatchReceiver;
+use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::blocking;
@@ -66,8 +67,10 @@ impl Member {
         let (mut last_save, mut purged_after) = (Instant::now(), None);
         loop {
             self.disk.measure();
-            if !raft.runtime_config().is_elect_enabled() && self.may_stand() {
-                raft.runtime_config().elect(true);
+            // On slow disks, standing again after the usual timeout would cut every election short.
+            let may_stand = self.may_stand() && !self.wal.is_election_syncing();
+            if raft.runtime_config().is_elect_enabled() != may_stand {
+                raft.runtime_config().elect(may_stand);
             }
             let (saved, unsaved) = (self.state.saved(), self.state.unsaved_bytes());
             let is_due = unsaved >= self.tuning.save_after_bytes
@@ -110,8 +113,8 @@ impl Member {
         loop {
             sleep(LONELY / 2).await;
             let is_lonely = !raft.is_leader() && self.heard.lock().elapsed() > LONELY;
-            if is_lonely && let Ok(highest) = timeout(LONELY, self.roll.survey(&self.node)).await {
-                self.lower_floor(&highest);
+            if is_lonely && let Ok(survey) = timeout(LONELY, self.roll.survey(&self.node)).await {
+                self.lower_floor(&survey);
             }
         }
     }
@@ -143,25 +146,33 @@ impl Member {
     }
 
     /// Reads everything saved, slowly. A read repairs what it finds damaged.
+    ///
+    /// A pass begins at each start, and takes the files in a random order, so frequent restarts starve none of them.
     async fn scrub(&self) {
         loop {
-            sleep(self.tuning.scrub_pause).await;
             let (saved, state) = (self.state.saved(), self.state.clone());
             if saved.applied.is_some() && matches!(blocking(move || state.scrub_manifest()).await, Ok(true)) {
                 tracing::warn!("the manifest was damaged, and has been written again");
             }
-            for (name, extent) in &saved.files {
-                for chunk in blocks::chunks(0..extent.len) {
-                    let pause = SCRUB_STEP.mul_f64((chunk.end - chunk.start) as f64 / blocks::CHUNK as f64);
-                    let (files, name) = (self.files.clone(), name.clone());
-                    match blocking(move || files.piece(&name, chunk, true)).await {
-                        Err(error) if error.kind() == std::io::ErrorKind::NotFound => break,
-                        Err(error) => tracing::error!(%error, "the scrubber cannot repair a file"),
-                        Ok(_) => {}
-                    }
-                    sleep(pause).await;
-                }
+            let mut files: Vec<_> = saved.files.iter().collect();
+            files.shuffle(&mut rand::rng());
+            for (name, extent) in files {
+                self.scrub_file(name, extent.len).await;
             }
+            sleep(self.tuning.scrub_pause).await;
+        }
+    }
+
+    async fn scrub_file(&self, name: &str, len: u64) {
+        for chunk in blocks::chunks(0..len) {
+            let pause = SCRUB_STEP.mul_f64((chunk.end - chunk.start) as f64 / blocks::CHUNK as f64);
+            let (files, name) = (self.files.clone(), name.to_owned());
+            match blocking(move || files.piece(&name, chunk, true)).await {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => return,
+                Err(error) => tracing::error!(%error, "the scrubber cannot repair a file"),
+                Ok(_) => {}
+            }
+            sleep(pause).await;
         }
     }
 }

@@ -57,7 +57,16 @@ pub fn read_stored(path: &Path, offset: u64, bytes: &mut [u8]) -> Option<()> {
 
 /// Cuts a range that starts at a block into chunks.
 pub fn chunks(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    range.clone().step_by(CHUNK as usize).map(move |start| start..range.end.min(start + CHUNK))
+    cut(range, CHUNK)
+}
+
+/// Cuts a range that starts at a block into blocks.
+pub fn singles(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    cut(range, DATA)
+}
+
+fn cut(range: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    range.clone().step_by(size as usize).map(move |start| start..range.end.min(start + size))
 }
 
 impl Extent {

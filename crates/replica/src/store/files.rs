@@ -167,21 +167,28 @@ impl Files {
         Ok((extent, blocks, read.and_then(|()| extent.decode(&stored))))
     }
 
-    /// Overwrites the damaged chunks among some blocks. A flush may write the same place, but only with the same bytes.
-    fn repair(&self, name: &str, extent: Extent, blocks: Range<u64>) {
+    /// Overwrites the damaged ones among some blocks. It asks for those alone, since a donor may have others damaged.
+    ///
+    /// A flush may write the same place meanwhile, but only with the same bytes.
+    fn repair(&self, name: &str, extent: Extent, blocks: Range<u64>) -> Option<()> {
         for chunk in blocks::chunks(blocks) {
-            if !matches!(self.check(name, chunk.clone()), Ok((.., None))) {
-                continue;
-            }
-            tracing::warn!(name, ?chunk, "a file is damaged; asking the other replicas");
-            let Some(stored) = (self.0.donor)(name, chunk.clone()).and_then(|piece| extent.encode(&chunk, &piece))
-            else {
-                return;
-            };
-            if self.0.disk.write_at(&self.0.disk.files().join(name), extent.stored(&chunk).start, &stored).is_err() {
-                return;
+            let is_damaged = |block: &Range<u64>| matches!(self.check(name, block.clone()), Ok((.., None)));
+            let damaged: Vec<_> = blocks::singles(chunk).filter(is_damaged).collect();
+            for run in damaged.chunk_by(|one, next| one.end == next.start) {
+                tracing::warn!(name, from = run[0].start, blocks = run.len(), "a file is damaged; asking the others");
+                if self.mend(name, extent, &(run[0].start..run[run.len() - 1].end)).is_none() {
+                    // Perhaps no one replica has all of them sound.
+                    (run.len() > 1).then_some(())?;
+                    run.iter().try_for_each(|block| self.mend(name, extent, block))?;
+                }
             }
         }
+        Some(())
+    }
+
+    fn mend(&self, name: &str, extent: Extent, blocks: &Range<u64>) -> Option<()> {
+        let stored = extent.encode(blocks, &(self.0.donor)(name, blocks.clone())?)?;
+        self.0.disk.write_at(&self.0.disk.files().join(name), extent.stored(blocks).start, &stored).ok()
     }
 }
 

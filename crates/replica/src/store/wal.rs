@@ -2,8 +2,9 @@
 
 use std::fmt::Debug;
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
@@ -18,11 +19,18 @@ use crate::raft::{self, Entry, LogId, Types, Vote};
 /// One message to a follower carries this many bytes of entries, and one entry more.
 pub const BATCH_BYTES: u64 = 2 << 20;
 
+/// An election takes four syncs, one after another. The spread keeps slow replicas from standing in step.
+const SYNCS_PER_ELECTION: Range<f64> = 4.0..8.0;
+/// A longer sync was a stall that has ended, and says nothing about the next.
+const SLOWEST_SYNC: Duration = Duration::from_secs(2);
+
 /// Clones share one log. Jobs are queued under the suffix's lock, so the disk sees changes in memory's order.
 #[derive(Clone)]
 pub struct Wal {
     suffix: Arc<Mutex<Suffix>>,
     jobs: mpsc::Sender<Job>,
+    /// `None` while a vote is being saved.
+    election_ends: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Wal {
@@ -30,7 +38,8 @@ impl Wal {
     pub fn open(disk: Arc<Disk>, saved: Option<LogId>) -> io::Result<Self> {
         let (segments, mut suffix) = Segments::read(disk)?;
         suffix.purge(saved);
-        let wal = Self { suffix: Arc::new(suffix.into()), jobs: segments.spawn()? };
+        let election_ends = Arc::new(Some(Instant::now()).into());
+        let wal = Self { suffix: Arc::new(suffix.into()), jobs: segments.spawn()?, election_ends };
         wal.start_segment(&wal.suffix());
         Ok(wal)
     }
@@ -44,6 +53,11 @@ impl Wal {
 
     pub fn suffix(&self) -> MutexGuard<'_, Suffix> {
         self.suffix.lock()
+    }
+
+    /// Whether the election that this replica last voted in may still be waiting for disks as slow as this one.
+    pub fn is_election_syncing(&self) -> bool {
+        self.election_ends.lock().is_none_or(|end| Instant::now() < end)
     }
 
     /// Frees the disk of what a durable save covers.
@@ -122,7 +136,12 @@ impl RaftLogStorage<Types> for Wal {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write(vec![Record::Vote(*vote)]).await
+        let start = Instant::now();
+        *self.election_ends.lock() = None;
+        self.write(vec![Record::Vote(*vote)]).await?;
+        let patience = start.elapsed().min(SLOWEST_SYNC).mul_f64(rand::random_range(SYNCS_PER_ELECTION));
+        *self.election_ends.lock() = Some(Instant::now() + patience);
+        Ok(())
     }
 
     async fn append<I: IntoIterator<Item = Entry> + Send>(

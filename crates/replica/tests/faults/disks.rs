@@ -7,6 +7,7 @@ use alibi_replica::{MAX_COMMAND, Unavailable};
 use crate::cluster::{Cluster, PATIENCE, corrupt};
 use crate::history::{History, read_file};
 use crate::ledger::{Count, ROWS_PER_FILE, Write, file_name};
+use crate::restarts::A_WHILE;
 
 /// A group of three that has saved a file and a half.
 pub async fn filled() -> (Cluster, History) {
@@ -48,6 +49,18 @@ async fn a_block_that_every_replica_has_damaged_is_never_served() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_replica_is_refilled_from_two_that_have_neighbouring_blocks_damaged() {
+    let (mut cluster, history) = filled().await;
+    (0..3).for_each(|host| cluster.kill(host));
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    for host in 0..2 {
+        corrupt(&cluster.list(host, "files")[0], 0.3 + 0.001 * host as f64);
+    }
+    (0..3).for_each(|host| cluster.start(host));
+    history.check(&cluster, [2, 1, 0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_starts_with_a_damaged_manifest_or_last_block() {
     let (mut cluster, history) = filled().await;
     for (host, file) in [(0, "manifest"), (1, "files/rows-1")] {
@@ -57,6 +70,42 @@ async fn a_replica_starts_with_a_damaged_manifest_or_last_block() {
         cluster.settle(0..3).await;
     }
     history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_that_all_cannot_open_keep_their_disks_until_one_is_mended() {
+    let (mut cluster, history) = filled().await;
+    let flip = |cluster: &Cluster, host| corrupt(&cluster.data(host).join("files/rows-1"), 0.999_999);
+    (0..3).for_each(|host| cluster.kill(host));
+    (0..3).for_each(|host| flip(&cluster, host));
+    (0..3).for_each(|host| cluster.start(host));
+    tokio::time::sleep(A_WHILE).await;
+    flip(&cluster, 0);
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_needs_a_damaged_file_which_the_others_dropped_starts_afresh() {
+    let (mut cluster, history) = filled().await;
+    cluster.kill(0);
+    corrupt(&cluster.data(0).join("files/rows-1"), 0.999_999);
+    history.fill(&cluster.group(), 11, ROWS_PER_FILE / 20).await;
+    cluster.group().call(&Write::DropFile(1), PATIENCE).await.unwrap();
+    cluster.start(0);
+    for file in [0, 2] {
+        assert!(read_file(&cluster, 0, file).await.unwrap() == read_file(&cluster, 1, file).await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_whose_disks_are_all_slow_commits_and_elects() {
+    let (mut cluster, history) = (Cluster::with(3, false).await, History::default());
+    let (group, leader) = (cluster.group(), cluster.settle(0..3).await);
+    (0..3).for_each(|host| cluster.disk_fault(host, "slow 800"));
+    history.fill(&group, 4, 1).await;
+    cluster.kill(leader);
+    history.fill(&group, 1, 1).await;
+    history.check(&cluster, (0..3).filter(|&host| host != leader)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

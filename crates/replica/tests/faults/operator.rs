@@ -36,6 +36,20 @@ async fn a_dead_leader_is_replaced_and_the_group_grows_to_five_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_live_leader_is_removed_under_load_and_removing_it_again_is_harmless() {
+    let (cluster, history) = (Cluster::new(3).await, History::default());
+    let (load, old) = (history.load(&cluster), cluster.settle(0..3).await);
+    let others = || (0..3).filter(|&host| host != old);
+    for _ in 0..2 {
+        cluster.admin().remove(cluster.peers[old].key).await.unwrap();
+        cluster.settle(others()).await;
+        history.fill(&cluster.group(), 3, 1).await;
+    }
+    drop(load);
+    history.check(&cluster, others()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_waiting_replica_goes_on_once_the_majority_removes_the_dead_peer() {
     let (mut cluster, history) = (Cluster::new(5).await, History::default());
     history.fill(&cluster.group(), 3, 1).await;
