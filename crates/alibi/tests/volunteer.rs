@@ -1,0 +1,128 @@
+//! A volunteer's walk through `docs/volunteers.md`, on a network that the operator's commands made.
+
+mod common;
+
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use alibi_onion::survey::Challenge;
+use common::{Network, PLACE, eventually};
+use serde_json::Value;
+
+const NETWORK_TOML: &str = "alibi-network/network.toml";
+
+fn first_start(network: &mut Network, name: &str, port: u16, options: &[&str]) {
+    let listen = network.address(port);
+    let start = ["relay", "--home", name, "--network", NETWORK_TOML, "--listen", &listen];
+    network.spawn(name, &[&start[..], options].concat());
+}
+
+fn restart(network: &mut Network, name: &str, options: &[&str]) {
+    network.kill(name);
+    network.spawn(name, &[&["relay", "--home", name], options].concat());
+}
+
+fn status(network: &Network, name: &str) -> Value {
+    eventually("an answer", || serde_json::from_str(&network.run(&["relay", "status", "--home", name, "--json"]).out))
+}
+
+#[track_caller]
+fn await_words(network: &Network, name: &str, code: i32, words: &str) {
+    eventually(words, || match network.run(&["relay", "status", "--home", name]) {
+        ran if ran.code == Some(code) && ran.out.contains(words) => Ok(()),
+        ran => Err(ran),
+    });
+}
+
+#[test]
+fn a_relay_starts_with_one_command_carries_a_message_and_says_why_it_is_not_used() {
+    let mut network = Network::start();
+    first_start(&mut network, "mine", 7600, &["--place", "Paris, FR", "--operator-key", "me.key"]);
+    await_words(&network, "mine", 0, "listed as a volunteer relay");
+    let said = network.run(&["relay", "status", "--home", "mine", "--wait", "30"]).ok();
+    assert!(said.contains("reachable  yes") && said.contains("no circuit needs it now"), "{said}");
+
+    // With only two other volunteers left, some circuit soon needs it.
+    (2..6).for_each(|number| network.kill(&format!("volunteer-{number}")));
+    network.await_status("3 volunteer relays");
+    network.join("reporter");
+    eventually("a message through the relay", || {
+        network.send("reporter", "story", "hello").ok();
+        let totals = status(&network, "mine")["totals"].take();
+        if totals["circuits_admitted"] != 0 { Ok(()) } else { Err(totals) }
+    });
+
+    let key = status(&network, "mine")["key"].take();
+    restart(&mut network, "mine", &["--place", "-33.87,151.21"]);
+    await_words(&network, "mine", 1, "too fast to be at its stated place");
+    restart(&mut network, "mine", &["--place", PLACE]);
+    await_words(&network, "mine", 0, "listed as a volunteer relay");
+    assert_eq!(status(&network, "mine")["key"], key);
+
+    network.run(&["admin", "ban", key.as_str().unwrap()]).ok();
+    restart(&mut network, "mine", &[]);
+    await_words(&network, "mine", 1, "banned");
+    assert!(network.log_of("mine").contains("not in use: not listed: the network's operator banned it"));
+    network.kill("mine");
+    network.run(&["relay", "status", "--home", "mine"]).fails(1, "not running");
+}
+
+/// Challenges a relay as fast as it will answer, and returns how many answers came.
+fn flood(network: &Network, port: u16, key: &Value, challenges: u32) -> u32 {
+    let socket = UdpSocket::bind(network.address(0)).unwrap();
+    socket.connect(network.address(port)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+    let challenge = Challenge { node: key.as_str().unwrap().parse().unwrap(), nonce: 1 }.encode();
+    let answered = |_: &u32| socket.send(&challenge).and_then(|_| socket.recv(&mut [0; 64])).is_ok();
+    (0..challenges).filter(answered).count() as u32
+}
+
+#[test]
+fn caps_hold_across_restarts() {
+    let mut network = Network::start();
+    first_start(&mut network, "capped", 7600, &["--place", PLACE, "--rate-mbit", "0.1", "--monthly-gb", "0.0002"]);
+    await_words(&network, "capped", 0, "of 0.0002 GB");
+    let (key, started) = (status(&network, "capped")["key"].take(), Instant::now());
+    let answers = flood(&network, 7600, &key, 500);
+    let allowed_bits = 0.1e6 * (started.elapsed().as_secs_f64() + 0.3);
+    assert!(answers > 0 && f64::from(answers * (64 + 28) * 8) <= allowed_bits, "{answers} answers");
+
+    flood(&network, 7600, &key, 2000);
+    await_words(&network, "capped", 1, "spent its monthly cap");
+    restart(&mut network, "capped", &[]);
+    await_words(&network, "capped", 1, "spent its monthly cap");
+    assert_eq!(flood(&network, 7600, &key, 50), 0);
+    assert_eq!(status(&network, "capped")["totals"]["bytes"], 0);
+
+    restart(&mut network, "capped", &["--monthly-gb", "1"]);
+    await_words(&network, "capped", 0, "of 1 GB");
+    restart(&mut network, "capped", &["--no-monthly-cap"]);
+    await_words(&network, "capped", 0, "no cap");
+}
+
+#[test]
+fn mistakes_are_named_and_leave_nothing_behind() {
+    let mut network = Network::start();
+    let mistakes: [(&[&str], &str); 6] = [
+        (&["--place", PLACE], "--network"),
+        (&["--network", NETWORK_TOML], "--place"),
+        (&["--network", "layout.toml", "--place", PLACE], "layout.toml"),
+        (&["--network", NETWORK_TOML, "--place", "Paris"], "Paris, FR"),
+        (&["--network", NETWORK_TOML, "--place", PLACE, "--rate-mbit", "0"], "the rate in Mbit/s"),
+        (&["--network", NETWORK_TOML, "--place", PLACE, "--monthly-gb", "NaN"], "the monthly cap"),
+    ];
+    for (options, words) in mistakes {
+        network.run(&[&["relay", "--home", "new"], options].concat()).fails(2, words);
+        assert!(!network.path("new").exists());
+    }
+    network.run(&["relay", "--home", "volunteer-0"]).fails(1, "cannot listen");
+
+    // A file saved on Windows, which names a directory that is not there.
+    let text = std::fs::read_to_string(network.path(NETWORK_TOML)).unwrap();
+    std::fs::write(network.path("stale.toml"), format!("\u{feff}{}", text.replace(":70", ":79").replace('\n', "\r\n")))
+        .unwrap();
+    let listen = network.address(7600);
+    network
+        .spawn("lost", &["relay", "--home", "lost", "--network", "stale.toml", "--place", PLACE, "--listen", &listen]);
+    await_words(&network, "lost", 1, "the directory has not answered");
+}
