@@ -1,0 +1,110 @@
+//! A new reporter's first day, as docs/reporters.md tells it, on a network that the lab did not start.
+
+mod common;
+
+use std::fs;
+use std::io::Write;
+use std::process::Stdio;
+
+use common::{BUREAU, FAR, LOG_PORTS, Network, PLACE, Ran, eventually};
+
+/// Runs one of Ana's commands.
+fn ana(network: &Network, arguments: &[&str]) -> Ran {
+    network.run(&[arguments, &["--home", "ana"]].concat())
+}
+
+fn fed(network: &Network, arguments: &[&str], input: &[u8]) -> Ran {
+    let mut command = network.command(arguments);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // A command that refuses its options never reads.
+    child.stdin.take().unwrap().write_all(input).ok();
+    child.wait_with_output().unwrap().into()
+}
+
+/// Changes one line of her position's file, as time or travel would change what it is compared with.
+fn edit_position(network: &Network, key: &str, value: &str) {
+    let path = network.path("ana/position.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let line = text.lines().find(|line| line.starts_with(&format!("{key} = "))).unwrap();
+    fs::write(path, text.replace(line, &format!("{key} = {value}"))).unwrap();
+}
+
+#[test]
+fn she_joins_sends_travels_and_is_told_what_is_wrong() {
+    let network = Network::start();
+    let invitation = network.invite("Ana");
+    network.send("ana", "harbour", "hello").fails(2, "alibi join");
+
+    // Mistakes do not spend the invitation, and a mail program's folding does not spoil it.
+    ana(&network, &["join", &invitation[..invitation.len() - 9]]).fails(2, "cut short");
+    ana(&network, &["join", &invitation, "--at", "Atlantis, XX"]).fails(2, "not a known city");
+    ana(&network, &["join", &invitation, "--never", "Narnia"]).fails(2, "Narnia");
+    let folded = format!("\u{feff}{}\r\n{}\r\n", &invitation[..70], &invitation[70..]);
+    assert!(fed(&network, &["join", "-", "--home", "ana"], folded.as_bytes()).ok().contains(BUREAU));
+    network.run(&["join", &invitation, "--home", "thief"]).fails(1, "already used");
+    ana(&network, &["join", &invitation]).fails(2, "already in use");
+    // A join that was cut short after the invitation was spent is finished by running it again.
+    fs::remove_file(network.path("ana/node.toml")).unwrap();
+    ana(&network, &["join", &invitation]).ok();
+
+    network.send("ana", "harbour", "hello").fails(2, "no policy");
+    assert!(ana(&network, &["settings", "--never", FAR]).ok().contains(FAR));
+    network.send("ana", "harbour", "hello").fails(2, "position is not set");
+    ana(&network, &["position", "Paris"]).fails(2, "Paris, FR");
+    assert!(ana(&network, &["position", "Paris, FR"]).ok().contains("Paris"));
+    assert!(ana(&network, &["doctor"]).ok().contains("ready"));
+
+    let sent = network.send("ana", "harbour", "<b>héllo</b>");
+    assert!(sent.err.contains("Proved and saved"), "{sent:?}");
+    assert_eq!(sent.ok(), "<b>héllo</b>");
+    let (send, long) = (["send", "--home", "ana", "--service", "echo", "--story", "harbour"], "long ".repeat(13_000));
+    assert_eq!(fed(&network, &send, long.as_bytes()).ok(), long);
+    fed(&network, &send, format!("{long}!").as_bytes()).fails(2, "at most 65000 bytes");
+    fed(&network, &send, b"").fails(2, "empty");
+    network.add_editor("editor");
+    network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR]).ok();
+
+    ana(&network, &["send", "--service", "wire", "hello"]).fails(1, "it has: echo");
+    ana(&network, &["send", "--bureau", "rome", "hello"]).fails(2, "there are: paris");
+    ana(&network, &["send", "--never", "France", "hello"]).fails(1, "nothing was sent: you are in FR");
+    ana(&network, &["doctor", "--never-twice"]).fails(1, "different countries");
+
+    edit_position(&network, "source", "\"192.0.2.7\"");
+    network.send("ana", "harbour", "hello").fails(1, "another network");
+    ana(&network, &["confirm"]).ok();
+    network.send("ana", "harbour", "hello").ok();
+    edit_position(&network, "boot", "\"an earlier one\"");
+    ana(&network, &["position"]).fails(1, "asleep or off");
+    ana(&network, &["position", PLACE, "--fixed"]).ok();
+    edit_position(&network, "boot", "\"an earlier one\"");
+    network.send("ana", "harbour", "hello").ok();
+}
+
+#[test]
+fn a_receipt_that_the_log_could_not_take_is_saved_by_a_later_command() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("editor");
+    let logs = LOG_PORTS.map(|port| format!("log-{port}"));
+    logs.iter().for_each(|name| network.kill(name));
+    let sent = network.send("ana", "harbour", "hello");
+    assert_eq!(sent.out, "hello");
+    sent.fails(1, "not saved yet");
+
+    logs.iter().for_each(|name| network.start_node(name));
+    eventually("the outbox is empty", || match ana(&network, &["doctor"]) {
+        Ran { code: Some(0), .. } => Ok(()),
+        other => Err(other),
+    });
+    network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR]).ok();
+}
+
+#[test]
+fn the_doctor_tells_a_silent_bureau_from_blocked_udp() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.kill("endpoint-7400");
+    ana(&network, &["doctor"]).fails(1, "the bureau does not");
+    network.names().iter().for_each(|name| network.kill(name));
+    ana(&network, &["doctor"]).fails(1, "blocks UDP");
+}
