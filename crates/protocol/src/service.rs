@@ -12,12 +12,92 @@ pub enum Request {
         #[serde(with = "serde_bytes")]
         body: Vec<u8>,
     },
+    /// One step of a stream. The client draws its id, which names it only among that client's.
+    Stream { id: u64, step: Step },
+}
+
+/// Any step may arrive twice, late, or by another circuit, and has its effect once.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Connects to the service listed as `host:port`, or else as `host`.
+    Open {
+        host: String,
+        port: u16,
+    },
+    Exchange(Exchange),
+    /// Forgets the stream. Unless it is `clean`, the service's connection is reset.
+    Close {
+        clean: bool,
+    },
+}
+
+/// Bytes for the service, if there are any, and a request for the next [`Slice`] of its own.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exchange {
+    /// Counts from 0. An exchange that is sent again keeps its number, and gets the same bytes back.
+    pub number: u64,
+    /// Every exchange below this number has had its reply.
+    pub floor: u64,
+    /// How many of the service's bytes the client has passed on.
+    pub consumed: u64,
+    pub offset: u64,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+    /// No bytes follow these.
+    pub last: bool,
+}
+
+/// The bytes that fell to one exchange, and how the stream stood then.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub offset: u64,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+    pub standing: Standing,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// How many bytes the service has sent.
+    pub produced: u64,
+    /// The offset up to which the client may send.
+    pub limit: u64,
+    /// The endpoint reads no more from the service until it hears that more was consumed.
+    pub stalled: bool,
+    /// `produced` is final.
+    pub ended: bool,
+    /// The service's connection failed, so bytes may be missing in either direction.
+    pub broken: bool,
+}
+
+impl Request {
+    /// The user's own bytes in it.
+    pub fn cargo(&self) -> &[u8] {
+        match self {
+            Self::Message { body, .. } => body,
+            Self::Stream { step: Step::Exchange(exchange), .. } => &exchange.bytes,
+            Self::Stream { .. } => &[],
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Body(#[serde(with = "serde_bytes")] Vec<u8>),
     Failed(Failure),
+    /// A stream was opened or closed.
+    Done,
+    Slice(Slice),
+}
+
+impl Reply {
+    /// The service's own bytes in it.
+    pub fn cargo(&self) -> &[u8] {
+        match self {
+            Self::Body(bytes) | Self::Slice(Slice { bytes, .. }) => bytes,
+            Self::Failed(_) | Self::Done => &[],
+        }
+    }
 }
 
 /// Why the endpoint brought no reply from the service.
@@ -35,4 +115,6 @@ pub enum Failure {
     ReplyTooLarge,
     #[error("the endpoint has too many requests waiting for the service")]
     Busy,
+    #[error("the endpoint no longer has this connection; it has restarted, or heard nothing for too long")]
+    StreamGone,
 }

@@ -1,0 +1,111 @@
+//! An endpoint's streams. All its threads share them, since a client's next circuit may arrive on any.
+
+mod link;
+mod state;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use alibi_base::PublicKey;
+use alibi_protocol::service::{Exchange, Failure, Slice};
+use foldhash::HashMap;
+use link::Link;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+
+const MAX_STREAMS: usize = 8192;
+const MAX_STREAMS_OF_A_CLIENT: usize = 512;
+
+/// Tells the client, without payload, that a stream has news. It may go unheard.
+pub type Bell = Arc<dyn Fn() + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Streams {
+    table: Arc<Mutex<Table>>,
+    held_bytes: Arc<AtomicUsize>,
+    runtime: Handle,
+}
+
+#[derive(Default)]
+struct Table {
+    links: HashMap<PublicKey, HashMap<u64, Arc<Link>>>,
+    count: usize,
+}
+
+impl Streams {
+    /// The services' connections are tended on `runtime`, which should not be one whose delays are timed.
+    pub fn new(runtime: Handle) -> Self {
+        Self { table: Arc::default(), held_bytes: Arc::default(), runtime }
+    }
+
+    /// Opens a stream, unless it is open already. `connect` is awaited only for a new one.
+    pub async fn open(
+        &self,
+        client: PublicKey,
+        id: u64,
+        bell: Bell,
+        connect: impl Future<Output = Result<TcpStream, Failure>> + Send + 'static,
+    ) -> Result<(), Failure> {
+        let link = {
+            let mut table = self.table.lock();
+            match table.find(&client, id) {
+                Ok(link) => link,
+                Err(_) => {
+                    let link = Arc::new(Link::new(self.held_bytes.clone(), bell));
+                    table.insert(client, id, link.clone())?;
+                    let (table, tended) = (self.table.clone(), link.clone());
+                    self.runtime.spawn(async move {
+                        tended.tend(connect).await;
+                        table.lock().remove(&client, id);
+                    });
+                    link
+                }
+            }
+        };
+        link.connected().await
+    }
+
+    /// `bell` reaches the client by the circuit that this exchange came on.
+    pub async fn exchange(&self, client: PublicKey, id: u64, bell: Bell, exchange: Exchange) -> Result<Slice, Failure> {
+        let link = self.table.lock().find(&client, id)?;
+        link.exchange(exchange, bell).await
+    }
+
+    pub fn close(&self, client: PublicKey, id: u64, clean: bool) {
+        if let Ok(link) = self.table.lock().find(&client, id) {
+            link.close(clean);
+        }
+    }
+
+    /// Ends the streams of clients who are no longer `enrolled`.
+    pub fn retain(&self, enrolled: impl Fn(&PublicKey) -> bool) {
+        for (_, links) in self.table.lock().links.iter().filter(|(client, _)| !enrolled(client)) {
+            links.values().for_each(|link| link.close(false));
+        }
+    }
+}
+
+impl Table {
+    fn find(&self, client: &PublicKey, id: u64) -> Result<Arc<Link>, Failure> {
+        self.links.get(client).and_then(|links| links.get(&id)).cloned().ok_or(Failure::StreamGone)
+    }
+
+    fn insert(&mut self, client: PublicKey, id: u64, link: Arc<Link>) -> Result<(), Failure> {
+        if self.count >= MAX_STREAMS || self.links.get(&client).map_or(0, HashMap::len) >= MAX_STREAMS_OF_A_CLIENT {
+            return Err(Failure::Busy);
+        }
+        self.links.entry(client).or_default().insert(id, link);
+        self.count += 1;
+        Ok(())
+    }
+
+    fn remove(&mut self, client: &PublicKey, id: u64) {
+        let links = self.links.get_mut(client).expect("only a link's own task removes it");
+        links.remove(&id);
+        if links.is_empty() {
+            self.links.remove(client);
+        }
+        self.count -= 1;
+    }
+}

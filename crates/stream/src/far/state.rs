@@ -1,0 +1,245 @@
+//! What the endpoint knows of one stream; no I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use alibi_protocol::service::{Exchange, Failure, Slice, Standing};
+
+use crate::reassembly::{Reassembly, discard};
+use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES, PIECE_BYTES, WINDOW_BYTES};
+
+/// Once an endpoint's streams hold this much, each gets only the least window.
+const AMPLE_BYTES: usize = 256 << 20;
+const PIECE: u64 = PIECE_BYTES as u64;
+
+#[derive(Default)]
+pub struct State {
+    up: Reassembly,
+    /// The offset at which the client's bytes end, once it has said.
+    up_end: Option<u64>,
+    /// The service's bytes, from `consumed` on.
+    down: VecDeque<u8>,
+    consumed: u64,
+    /// Every byte before this has fallen to some exchange.
+    dealt_to: u64,
+    /// What fell to each answered exchange from the floor up.
+    dealt: BTreeMap<u64, Range<u64>>,
+    floor: u64,
+    /// One more than the highest exchange number heard, and than the highest answered.
+    heard_to: u64,
+    answered_to: u64,
+    ended: bool,
+    broken: bool,
+    /// The standing in the latest reply.
+    told: Standing,
+    /// The bytes that all streams hold, and this one's part of them.
+    all_held: Arc<AtomicUsize>,
+    held: usize,
+}
+
+impl State {
+    pub fn new(all_held: Arc<AtomicUsize>) -> Self {
+        let mut state = Self::default();
+        (state.all_held, state.told.limit) = (all_held, LEAST_WINDOW_BYTES);
+        state
+    }
+
+    /// Takes the client's half of an exchange.
+    pub fn hear(&mut self, exchange: Exchange) -> Result<(), Failure> {
+        let Exchange { number, floor, consumed, offset, bytes, last } = exchange;
+        let end = offset.saturating_add(bytes.len() as u64);
+        let numbered = number < u64::MAX && number.checked_sub(floor).is_some_and(|ahead| ahead < MAX_EXCHANGES);
+        let past_end = self.up_end.is_some_and(|up_end| end > up_end);
+        if !numbered || past_end || consumed > self.dealt_to || bytes.len() > PIECE_BYTES {
+            return Err(Failure::Malformed);
+        }
+        if !bytes.is_empty() && end > self.standing().limit.max(self.up.whole_to()) {
+            return Err(Failure::Busy);
+        }
+        if !self.up.add(offset, bytes) {
+            return Err(Failure::Malformed);
+        }
+        self.up_end = self.up_end.or(last.then_some(end));
+        discard(&mut self.down, consumed.saturating_sub(self.consumed) as usize);
+        self.consumed = self.consumed.max(consumed);
+        self.floor = self.floor.max(floor);
+        self.dealt = self.dealt.split_off(&self.floor);
+        self.heard_to = self.heard_to.max(number + 1);
+        self.account();
+        Ok(())
+    }
+
+    pub fn heard_to(&self) -> u64 {
+        self.heard_to
+    }
+
+    pub fn is_newest(&self, number: u64) -> bool {
+        number.saturating_add(1) >= self.heard_to
+    }
+
+    /// Whether holding an exchange's reply could still bring the client anything.
+    pub fn may_hold(&self, number: u64) -> bool {
+        self.is_newest(number) && number >= self.answered_to && !(self.ended && self.up_end.is_some())
+    }
+
+    /// The reply to an exchange that was heard.
+    ///
+    /// A repeat gets the same bytes. One below the floor gets none: it is a straggler whose reply nobody awaits, and
+    /// bytes dealt to it would be lost for good.
+    pub fn answer(&mut self, number: u64) -> Slice {
+        let mut range = self.consumed..self.consumed;
+        if number >= self.floor {
+            if !self.dealt.contains_key(&number) {
+                self.told = self.standing();
+                let from = self.dealt_to;
+                self.dealt_to = self.told.produced.min(from + PIECE);
+                self.dealt.insert(number, from..self.dealt_to);
+            }
+            range = self.dealt[&number].clone();
+        }
+        self.answered_to = self.answered_to.max(number + 1);
+        let at = |offset: u64| offset.saturating_sub(self.consumed) as usize;
+        let bytes = self.down.range(at(range.start)..at(range.end)).copied().collect();
+        Slice { offset: range.start, bytes, standing: self.standing() }
+    }
+
+    /// How many of the service's bytes wait for an exchange.
+    pub fn undealt_bytes(&self) -> u64 {
+        self.standing().produced - self.dealt_to
+    }
+
+    /// Whether a reply now would tell the client something that it may be waiting for.
+    pub fn has_news(&self) -> bool {
+        self.undealt_bytes() > 0 || self.has_changed()
+    }
+
+    /// Whether there is news that the client has no reason to ask for.
+    pub fn needs_bell(&self) -> bool {
+        let unannounced = self.dealt_to == self.told.produced && self.undealt_bytes() > 0;
+        self.answered_to == self.heard_to && (unannounced || self.has_changed())
+    }
+
+    fn has_changed(&self) -> bool {
+        let (now, told) = (self.standing(), self.told);
+        let cramped = self.up.whole_to() + PIECE > told.limit && self.up_end.is_none();
+        (now.ended, now.broken) != (told.ended, told.broken) || cramped && now.limit >= told.limit + PIECE
+    }
+
+    fn standing(&self) -> Standing {
+        Standing {
+            produced: self.consumed + self.down.len() as u64,
+            limit: self.up.taken() + self.window(),
+            stalled: !self.ended && !self.has_room(),
+            ended: self.ended,
+            broken: self.broken,
+        }
+    }
+
+    fn window(&self) -> u64 {
+        if self.all_held.load(Relaxed) < AMPLE_BYTES { WINDOW_BYTES } else { LEAST_WINDOW_BYTES }
+    }
+
+    pub fn has_room(&self) -> bool {
+        (self.down.len() as u64) < self.window()
+    }
+
+    pub fn produce(&mut self, bytes: &[u8]) {
+        self.down.extend(bytes);
+        self.account();
+    }
+
+    pub fn end(&mut self) {
+        self.ended = true;
+    }
+
+    pub fn fail(&mut self) {
+        self.broken = true;
+    }
+
+    /// The next bytes for the service.
+    pub fn unwritten(&self) -> &[u8] {
+        self.up.front()
+    }
+
+    pub fn wrote(&mut self, count: usize) {
+        self.up.take(count);
+        self.account();
+    }
+
+    pub fn is_all_written(&self) -> bool {
+        self.up_end == Some(self.up.taken())
+    }
+
+    fn account(&mut self) {
+        self.hold(self.up.held_bytes() + self.down.len());
+    }
+
+    fn hold(&mut self, bytes: usize) {
+        self.all_held.fetch_add(bytes.wrapping_sub(self.held), Relaxed);
+        self.held = bytes;
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        self.hold(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn exchange(number: u64, floor: u64) -> Exchange {
+        Exchange { number, floor, consumed: 0, offset: 0, bytes: Vec::new(), last: false }
+    }
+
+    fn ask(state: &mut State, number: u64, floor: u64) -> Vec<u8> {
+        state.hear(exchange(number, floor)).unwrap();
+        state.answer(number).bytes
+    }
+
+    #[test]
+    fn repeats_and_stragglers_take_no_new_bytes() {
+        let mut state = State::new(Arc::default());
+        state.produce(b"one");
+        assert_eq!(ask(&mut state, 0, 0), b"one");
+        state.produce(b"two");
+        assert_eq!(ask(&mut state, 0, 0), b"one");
+        assert!(state.needs_bell(), "the first reply may be the one that arrived, and it told of nothing more");
+        assert_eq!(ask(&mut state, 1, 1), b"two");
+        state.produce(b"three");
+        assert_eq!(ask(&mut state, 0, 0), b"");
+        assert_eq!(ask(&mut state, 2, 2), b"three");
+    }
+
+    #[test]
+    fn impossible_exchanges_are_refused() {
+        let mut state = State::new(Arc::default());
+        let bad = [
+            exchange(MAX_EXCHANGES, 0),
+            exchange(0, 1),
+            exchange(u64::MAX, u64::MAX),
+            Exchange { consumed: 1, ..exchange(0, 0) },
+            Exchange { bytes: vec![0; PIECE_BYTES + 1], ..exchange(0, 0) },
+            Exchange { offset: u64::MAX, bytes: vec![0], ..exchange(0, 0) },
+            Exchange { offset: WINDOW_BYTES, bytes: vec![0], ..exchange(0, 0) },
+        ];
+        for exchange in bad {
+            assert!(state.hear(exchange).is_err());
+        }
+        assert_eq!(state.held, 0);
+    }
+
+    #[test]
+    fn windows_narrow_while_other_streams_hold_too_much() {
+        let all_held = Arc::new(AtomicUsize::new(AMPLE_BYTES - 1));
+        let (state, mut hog) = (State::new(all_held.clone()), State::new(all_held));
+        hog.produce(b"x");
+        assert_eq!(state.standing().limit, LEAST_WINDOW_BYTES);
+        drop(hog);
+        assert_eq!(state.standing().limit, WINDOW_BYTES);
+    }
+}

@@ -1,0 +1,34 @@
+//! Ordered, reliable byte streams made only of round trips.
+//!
+//! The *near* half runs at the client, beside a program's connection. The *far* half runs at the endpoint, beside a
+//! service's. Bytes move only in an exchange that the near half starts, so each belongs to a timed, receipted round
+//! trip. A lost exchange is sent again unchanged, by whatever circuit there is by then.
+//!
+//! An idle stream has no exchange in flight. When the far half has news, it rings a *bell*, which carries no payload.
+//! Pacing, retries and verdicts are left to the [`Carrier`].
+
+mod far;
+mod near;
+mod reassembly;
+
+use std::time::Duration;
+
+pub use far::{Bell, Streams};
+pub use near::{Carrier, Stream, StreamError};
+
+/// The most that one exchange carries each way. A lost cell leaves this much Unproved.
+pub const PIECE_BYTES: usize = 32_000;
+/// The bytes that the far half holds for each direction of a stream.
+const WINDOW_BYTES: u64 = 64 * PIECE_BYTES as u64;
+/// The window while the endpoint is short of memory, and so all that the near half may assume.
+const LEAST_WINDOW_BYTES: u64 = 2 * PIECE_BYTES as u64;
+/// An exchange's number is less than this far above its floor.
+const MAX_EXCHANGES: u64 = 128;
+/// The far half forgets a stream of which it has heard nothing for this long.
+const EXPIRY: Duration = Duration::from_secs(600);
+
+/// Makes the peer see a reset when the connection is dropped, so that it cannot take a cut stream for a whole one.
+fn reset_on_drop(connection: &tokio::net::TcpStream) {
+    // This fails only if the connection is already gone.
+    connection.set_zero_linger().ok();
+}

@@ -1,0 +1,161 @@
+//! A client's stream: it moves bytes between a program's connection and round trips.
+
+mod state;
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step};
+use state::State;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{EXPIRY, PIECE_BYTES, reset_on_drop};
+
+/// An idle stream makes one round trip this often, so that the endpoint keeps it.
+const KEEP_ALIVE: Duration = Duration::from_secs(EXPIRY.as_secs() * 2 / 5);
+const BUSY_WAIT: Duration = Duration::from_secs(1);
+
+/// What makes a stream's round trips.
+pub trait Carrier: Clone + Send + Sync + 'static {
+    type Error: Send;
+    /// Held while a round trip is in flight.
+    type Turn: Send;
+
+    /// Waits until a round trip that moves this many bytes fits the pace.
+    fn turn(&self, bytes: usize) -> impl Future<Output = Self::Turn> + Send;
+
+    /// Sends the request until it has a reply, or there is no hope of one.
+    fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Self::Error>> + Send;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StreamError<E> {
+    #[error("{0}")]
+    Carrier(E),
+    #[error(transparent)]
+    Endpoint(#[from] Failure),
+    #[error("the endpoint's reply makes no sense")]
+    Garbled,
+    #[error("the service reset the connection")]
+    ServiceReset,
+    #[error("the program reset the connection")]
+    Program(#[from] io::Error),
+}
+
+/// An open stream. It should end with [`Self::close`], or the endpoint keeps it until it expires.
+#[derive(Clone)]
+pub struct Stream<C> {
+    carrier: C,
+    id: u64,
+}
+
+impl<C: Carrier> Stream<C> {
+    pub async fn open(carrier: C, host: &str, port: u16) -> Result<Self, StreamError<C::Error>> {
+        let stream = Self { carrier, id: rand::random() };
+        stream.step(Step::Open { host: host.to_owned(), port }).await?;
+        Ok(stream)
+    }
+
+    /// What the endpoint's bell names.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Carries both directions until both have ended.
+    ///
+    /// The caller must `nudge` it at each of its bells and each change of circuit. If it fails or is cancelled,
+    /// the program sees a reset.
+    pub async fn carry(&self, connection: TcpStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
+        let mut program = Program { connection, finished: false };
+        self.pump(&mut program.connection, nudge).await?;
+        program.finished = true;
+        Ok(())
+    }
+
+    pub async fn close(self, clean: bool) -> Result<(), StreamError<C::Error>> {
+        self.step(Step::Close { clean }).await.map(drop)
+    }
+
+    async fn pump(&self, connection: &mut TcpStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
+        let (mut reader, mut writer) = connection.split();
+        let (mut state, mut exchanges, mut shut) = (State::default(), JoinSet::new(), false);
+        let mut keep_alive = pin!(sleep_until(Instant::now() + KEEP_ALIVE));
+        // It outlives a turn of the loop, or the stream would keep losing its place in the queue.
+        let mut awaited_turn = None;
+        loop {
+            if state.is_all_delivered() {
+                if state.is_broken() {
+                    return Err(StreamError::ServiceReset);
+                }
+                if !std::mem::replace(&mut shut, true) {
+                    writer.shutdown().await?;
+                }
+                if state.is_all_sent() {
+                    return Ok(());
+                }
+            }
+            awaited_turn = awaited_turn.or_else(|| state.wanted().map(|bytes| Box::pin(self.carrier.turn(bytes))));
+            let room = PIECE_BYTES - state.unsent.len();
+            let mut input = (&mut reader).take(room as u64);
+            state.unsent.reserve(room);
+            tokio::select! {
+                // An exchange starts last, so that it carries all there is to say.
+                biased;
+                Some(ended) = exchanges.join_next() => {
+                    let (number, slice) = ended.expect("an exchange does not panic")?;
+                    state.finish_exchange(number, slice).then_some(()).ok_or(StreamError::Garbled)?;
+                }
+                count = writer.write(state.down.front()), if !state.down.front().is_empty() => state.down.take(count?),
+                count = input.read_buf(&mut state.unsent), if room > 0 && !state.up_ended => {
+                    state.up_ended = count? == 0;
+                }
+                () = nudge.notified() => state.nudged = true,
+                () = &mut keep_alive, if !state.nudged => state.nudged = true,
+                Some(turn) = async { Some(awaited_turn.as_mut()?.await) } => {
+                    awaited_turn = None;
+                    if state.wanted().is_some() {
+                        keep_alive.as_mut().reset(Instant::now() + KEEP_ALIVE);
+                        exchanges.spawn(self.clone().exchange(state.start_exchange(), turn));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn exchange(self, exchange: Exchange, _turn: C::Turn) -> Result<(u64, Slice), StreamError<C::Error>> {
+        loop {
+            match self.step(Step::Exchange(exchange.clone())).await {
+                Ok(Reply::Slice(slice)) => return Ok((exchange.number, slice)),
+                Ok(_) => return Err(StreamError::Garbled),
+                Err(StreamError::Endpoint(Failure::Busy)) => {}
+                Err(error) => return Err(error),
+            }
+            sleep(BUSY_WAIT).await;
+        }
+    }
+
+    async fn step(&self, step: Step) -> Result<Reply, StreamError<C::Error>> {
+        match self.carrier.call(Request::Stream { id: self.id, step }).await.map_err(StreamError::Carrier)? {
+            Reply::Failed(failure) => Err(failure.into()),
+            reply => Ok(reply),
+        }
+    }
+}
+
+struct Program {
+    connection: TcpStream,
+    finished: bool,
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        if !self.finished {
+            reset_on_drop(&self.connection);
+        }
+    }
+}

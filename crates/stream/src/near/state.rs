@@ -1,0 +1,97 @@
+//! What the client knows of one stream, and when it starts an exchange; no I/O.
+
+use std::collections::BTreeSet;
+
+use alibi_protocol::service::{Exchange, Slice, Standing};
+
+use crate::reassembly::Reassembly;
+use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES, PIECE_BYTES};
+
+/// With this many exchanges in flight, small writes are gathered until one ends, since each costs a receipt.
+const EAGER_EXCHANGES: usize = 8;
+const PIECE: u64 = PIECE_BYTES as u64;
+
+#[derive(Default)]
+pub struct State {
+    /// The program's bytes that have not left; at most a piece.
+    pub unsent: Vec<u8>,
+    /// The program will write no more.
+    pub up_ended: bool,
+    /// The endpoint may have news, or may not know the circuit in use.
+    pub nudged: bool,
+    pub down: Reassembly,
+    sent: u64,
+    last_sent: bool,
+    /// The total of the slices that have come.
+    received: u64,
+    consumed_told: u64,
+    /// The latest word on each point. Replies come in any order.
+    far: Standing,
+    in_flight: BTreeSet<u64>,
+    next_number: u64,
+}
+
+impl State {
+    /// The bytes that the next exchange should move, both ways together, if one is called for.
+    pub fn wanted(&self) -> Option<usize> {
+        if self.next_number - self.floor() >= MAX_EXCHANGES {
+            return None;
+        }
+        let eager = self.in_flight.len() < EAGER_EXCHANGES || self.unsent.len() == PIECE_BYTES || self.up_ended;
+        let up = if eager { self.sendable() } else { 0 };
+        let asked_to = self.received + self.in_flight.len() as u64 * PIECE;
+        let down = self.far.produced.saturating_sub(asked_to).min(PIECE) as usize;
+        let end_untold = self.up_ended && self.unsent.is_empty() && !self.last_sent;
+        let room_untold = self.far.stalled && self.down.taken() > self.consumed_told;
+        (up + down > 0 || end_untold || room_untold || self.nudged).then_some(up + down)
+    }
+
+    fn sendable(&self) -> usize {
+        let fits = self.sent + self.unsent.len() as u64 <= self.far.limit.max(LEAST_WINDOW_BYTES);
+        if fits && !self.far.broken { self.unsent.len() } else { 0 }
+    }
+
+    fn floor(&self) -> u64 {
+        self.in_flight.first().copied().unwrap_or(self.next_number)
+    }
+
+    pub fn start_exchange(&mut self) -> Exchange {
+        let (number, floor, offset) = (self.next_number, self.floor(), self.sent);
+        let bytes: Vec<u8> = self.unsent.drain(..self.sendable()).collect();
+        self.in_flight.insert(number);
+        self.next_number += 1;
+        self.sent += bytes.len() as u64;
+        self.last_sent = self.up_ended && self.unsent.is_empty();
+        self.far.stalled &= self.down.taken() == self.consumed_told;
+        (self.consumed_told, self.nudged) = (self.down.taken(), false);
+        Exchange { number, floor, consumed: self.consumed_told, offset, bytes, last: self.last_sent }
+    }
+
+    /// False if the slice cannot belong to the stream.
+    #[must_use]
+    pub fn finish_exchange(&mut self, number: u64, Slice { offset, bytes, standing }: Slice) -> bool {
+        self.in_flight.remove(&number);
+        self.received += bytes.len() as u64;
+        self.far = Standing {
+            produced: self.far.produced.max(standing.produced),
+            limit: self.far.limit.max(standing.limit),
+            stalled: self.far.stalled || standing.stalled,
+            ended: self.far.ended || standing.ended,
+            broken: self.far.broken || standing.broken,
+        };
+        self.down.add(offset, bytes)
+    }
+
+    /// Whether the program has every byte that the service sent.
+    pub fn is_all_delivered(&self) -> bool {
+        self.far.ended && self.down.taken() == self.far.produced
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.far.broken
+    }
+
+    pub fn is_all_sent(&self) -> bool {
+        self.last_sent && self.in_flight.is_empty()
+    }
+}
