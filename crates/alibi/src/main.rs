@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use alibi_base::BadInput;
 use anyhow::Context;
 use clap::Parser;
-use commands::{explain, lab, nodes, operator, planner, receipts, relay, reporter};
+use commands::{explain, inbox, lab, nodes, operator, planner, receipts, relay, reporter};
 
 /// An onion relay network whose round trips prove which countries they avoided.
 #[derive(Parser)]
@@ -41,6 +41,8 @@ enum Command {
     #[command(flatten)]
     Planner(planner::Command),
     #[command(flatten)]
+    Inbox(inbox::Command),
+    #[command(flatten)]
     Lab(lab::Command),
 }
 
@@ -67,6 +69,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Operator(command) => operator::run(command),
         Command::Nodes(command) => nodes::run(command),
         Command::Planner(command) => planner::run(command),
+        Command::Inbox(command) => inbox::run(command),
         Command::Lab(command) => lab::run(command),
     }
 }

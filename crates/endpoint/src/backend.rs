@@ -12,6 +12,7 @@ use alibi_planner::Planners;
 use alibi_proof::LEASE_MS;
 use alibi_protocol::{Contacts, Down, Lease, LeaseRequest};
 use alibi_records::registration::Registrar;
+use alibi_stream::Streams;
 use parking_lot::Mutex;
 
 /// How long a client waits to hear that the directory cannot be read.
@@ -23,6 +24,7 @@ pub struct Backend {
     pub directory: Follower,
     pub log: Submitter,
     pub planners: Planners,
+    pub streams: Streams,
     pub registries: Vec<SocketAddr>,
     pub registrar: Mutex<Registrar>,
     pub contacts: Mutex<Contacts>,

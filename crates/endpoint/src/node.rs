@@ -13,9 +13,10 @@ use alibi_records::Network;
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use alibi_rpc::Node;
+use alibi_stream::Streams;
 use anyhow::Context;
 use parking_lot::Mutex;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle};
 use tokio::task::{JoinSet, LocalSet};
 
 use crate::backend::Backend;
@@ -49,6 +50,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             log: Submitter::new(node.clone(), directory.clone()),
             planners: Planners::new(node, directory.clone()),
             directory,
+            streams: Streams::new(Handle::current()),
             registries: network.directory.iter().map(|replica| replica.registry).collect(),
             registrar: Mutex::new(Registrar::new(&network, identity.clone(), descriptor)),
             contacts: Mutex::default(),

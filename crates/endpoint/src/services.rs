@@ -5,8 +5,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::codec;
-use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
+use alibi_base::{PublicKey, codec};
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
+use alibi_stream::{Bell, Streams};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -21,7 +22,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One thread's way to the services.
-pub struct Services(BTreeMap<String, Listed>);
+pub struct Services {
+    listed: BTreeMap<String, Listed>,
+    streams: Streams,
+}
 
 struct Listed {
     way: Way,
@@ -34,26 +38,51 @@ enum Way {
 }
 
 impl Services {
-    pub fn start(services: &BTreeMap<String, Service>) -> Self {
+    pub fn start(services: &BTreeMap<String, Service>, streams: Streams) -> Self {
         let start = |service: &Service| match service.protocol {
             Protocol::Plain => Way::Plain(service.address),
             Protocol::Framed => Way::Framed(Framed::start(service.address)),
         };
         let listed = |service| Listed { way: start(service), room: Semaphore::new(MAX_WAITING) };
-        Self(services.iter().map(|(name, service)| (name.clone(), listed(service))).collect())
+        Self { listed: services.iter().map(|(name, service)| (name.clone(), listed(service))).collect(), streams }
     }
 
-    /// Turns a round trip's request into its reply, both encoded.
-    pub async fn answer(&self, request: &[u8]) -> Vec<u8> {
+    /// Turns a round trip's request into its reply, both encoded. `bell_for` makes a stream's bell.
+    pub async fn answer(&self, client: PublicKey, request: &[u8], bell_for: impl FnOnce(u64) -> Bell) -> Vec<u8> {
         let reply = match codec::decode(request) {
             Ok(Request::Message { service, body }) => self.forward(&service, body).await.map(Reply::Body),
+            Ok(Request::Stream { id, step }) => Box::pin(self.step(client, id, bell_for(id), step)).await,
             Err(_) => Err(Failure::Malformed),
         };
         codec::encode(&reply.unwrap_or_else(Reply::Failed))
     }
 
+    async fn step(&self, client: PublicKey, id: u64, bell: Bell, step: Step) -> Result<Reply, Failure> {
+        match step {
+            Step::Open { host, port } => self.streams.open(client, id, bell, connect(self.find(&host, port)?)).await?,
+            Step::Exchange(exchange) => {
+                return self.streams.exchange(client, id, bell, exchange).await.map(Reply::Slice);
+            }
+            Step::Close { clean } => self.streams.close(client, id, clean),
+        }
+        Ok(Reply::Done)
+    }
+
+    /// The plain service listed as `host:port`, or else as `host`. Names are only compared, never resolved.
+    fn find(&self, host: &str, port: u16) -> Result<SocketAddr, Failure> {
+        let plain = self.listed.iter().filter_map(|(name, listed)| match listed.way {
+            Way::Plain(address) => Some((name, address)),
+            Way::Framed(_) => None,
+        });
+        let host = host.strip_suffix('.').unwrap_or(host);
+        let named = |wanted: &str| plain.clone().find(|(name, _)| name.eq_ignore_ascii_case(wanted));
+        let found = named(&format!("{host}:{port}")).or_else(|| named(host)).map(|(_, address)| address);
+        found.ok_or_else(|| Failure::Unlisted { listed: plain.map(|(name, _)| name.clone()).collect() })
+    }
+
     async fn forward(&self, name: &str, body: Vec<u8>) -> Result<Vec<u8>, Failure> {
-        let listed = self.0.get(name).ok_or_else(|| Failure::Unlisted { listed: self.0.keys().cloned().collect() })?;
+        let listed =
+            self.listed.get(name).ok_or_else(|| Failure::Unlisted { listed: self.listed.keys().cloned().collect() })?;
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
         let call = async {
             match &listed.way {
@@ -106,8 +135,24 @@ mod tests {
     }
 
     async fn ask(services: &Services, service: &str, body: &[u8]) -> Reply {
-        let request = Request::Message { service: service.to_owned(), body: body.to_vec() };
-        codec::decode(&services.answer(&codec::encode(&request)).await).unwrap()
+        let request = codec::encode(&Request::Message { service: service.to_owned(), body: body.to_vec() });
+        let client = alibi_base::Identity::from_seed([1; 32]).public();
+        codec::decode(&services.answer(client, &request, |_| unreachable!("a message has no bell")).await).unwrap()
+    }
+
+    fn streams() -> Streams {
+        Streams::new(tokio::runtime::Handle::current())
+    }
+
+    #[tokio::test]
+    async fn a_stream_finds_only_what_is_listed() {
+        let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let listed = [("wiki", 1), ("wiki:22", 2), ("git.example:443", 3)];
+        let listed = listed.map(|(name, port)| (name.into(), Service { address: at(port), protocol: Protocol::Plain }));
+        let services = Services::start(&listed.into(), streams());
+        let asked = [("WIKI.", 80), ("wiki", 22), ("git.example", 443), ("git.example", 80), ("127.0.0.1", 1)];
+        let found = asked.map(|(host, port)| services.find(host, port).ok());
+        assert_eq!(found, [Some(at(1)), Some(at(2)), Some(at(3)), None, None]);
     }
 
     #[tokio::test]
@@ -115,8 +160,10 @@ mod tests {
         let test = async {
             let address = echo().await;
             let listed = [("framed", Protocol::Framed), ("plain", Protocol::Plain)];
-            let services =
-                Services::start(&listed.map(|(name, protocol)| (name.into(), Service { address, protocol })).into());
+            let services = Services::start(
+                &listed.map(|(name, protocol)| (name.into(), Service { address, protocol })).into(),
+                streams(),
+            );
             for (name, _) in listed {
                 let large = vec![7; MAX_BODY_BYTES];
                 let (small_reply, large_reply) =

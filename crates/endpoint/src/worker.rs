@@ -17,6 +17,7 @@ use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
 use alibi_onion::{Endpoint, Incoming, NodeKeys};
 use alibi_protocol::Down;
 use alibi_records::roster::Role;
+use alibi_stream::Bell;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
@@ -62,8 +63,8 @@ pub async fn run(
     let (done, mut finished) = mpsc::unbounded_channel();
     let (mut updates, mut registration) = (backend.directory.subscribe(), tokio::time::interval(REGISTRATION_TICK));
     let mut worker = Worker {
+        services: Rc::new(Services::start(services, backend.streams.clone())),
         backend,
-        services: Rc::new(Services::start(services)),
         circuits: Endpoint::new(keys, Limits::default(), &mut rand::rng()),
         outbox: Outbox::default(),
         done,
@@ -121,10 +122,7 @@ impl Worker {
     fn transmit(&mut self, socket: &Socket) -> Stamp {
         while let Some(event) = self.circuits.next_event() {
             match event {
-                Event::Request { circuit, trip, request } => {
-                    let (services, done) = (self.services.clone(), self.done.clone());
-                    spawn_local(async move { done.send(Done::Reply(circuit, trip, services.answer(&request).await)) });
-                }
+                Event::Request { circuit, trip, request } => self.request(circuit, trip, request),
                 Event::Control { circuit, message } => self.control(circuit, &message),
                 Event::Closed { .. } => {}
             }
@@ -133,6 +131,18 @@ impl Worker {
         self.circuits.transmit(now, &mut |packet| self.outbox.push(packet.to, None, packet.tag, packet.bytes));
         socket.send(&mut self.outbox);
         now
+    }
+
+    fn request(&self, circuit: Handle, trip: Trip, request: Vec<u8>) {
+        let Some(client) = self.circuits.data(circuit).map(|caller| caller.key) else { return };
+        let (services, done) = (self.services.clone(), self.done.clone());
+        spawn_local(async move {
+            let bell_for = |stream| {
+                let done = done.clone();
+                Arc::new(move || drop(done.send(Done::Control(circuit, Down::Bell { stream }, clock::now())))) as Bell
+            };
+            done.send(Done::Reply(circuit, trip, services.answer(client, &request, bell_for).await))
+        });
     }
 
     fn control(&mut self, circuit: Handle, message: &[u8]) {
@@ -163,6 +173,7 @@ impl Worker {
             return;
         }
         self.checked_under = view.anchors.root();
+        self.backend.streams.retain(|client| view.roster.is_client(client));
         let dismiss =
             |(circuit, caller): (Handle, &Caller)| Some((circuit, caller.may_stay(&self.backend.key, &view).err()?));
         for (circuit, dismissal) in self.circuits.circuits().filter_map(dismiss).collect::<Vec<_>>() {

@@ -46,7 +46,11 @@ impl Lossy {
         self.travel(within_ms).await;
         let Request::Stream { id, step } = request else { panic!("a stream sent a message") };
         let (Path { streams, client, service, .. }, path) = (&*self.0, self.clone());
-        let bell: Bell = Arc::new(move || drop((!path.happens()).then(|| path.0.nudge.notify_one())));
+        let bell: Bell = Arc::new(move || {
+            if !path.happens() {
+                path.0.nudge.notify_one();
+            }
+        });
         let service = *service;
         let connect = async move { TcpStream::connect(service).await.map_err(|_| Failure::Unreachable) };
         let reply = match step {

@@ -1,0 +1,15 @@
+//! What a reporter does with many round trips: a SOCKS5 proxy, and sending files.
+//!
+//! Both run on a [`Line`], which paces one client's round trips and counts what became of them. Circuits, verdicts
+//! and receipts are the client's.
+
+mod ledger;
+mod line;
+mod pace;
+pub mod proxy;
+mod tally;
+pub mod upload;
+
+pub use ledger::Account;
+pub use line::Line;
+pub use tally::{Count, Tally};

@@ -1,6 +1,7 @@
 //! The subcommands, grouped by who uses them.
 
 pub mod explain;
+pub mod inbox;
 pub mod lab;
 pub mod nodes;
 pub mod operator;

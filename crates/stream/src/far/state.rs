@@ -124,7 +124,10 @@ impl State {
     fn has_changed(&self) -> bool {
         let (now, told) = (self.standing(), self.told);
         let cramped = self.up.whole_to() + PIECE > told.limit && self.up_end.is_none();
-        (now.ended, now.broken) != (told.ended, told.broken) || cramped && now.limit >= told.limit + PIECE
+        let room_opened = cramped && now.limit >= told.limit + PIECE;
+        // The window can narrow below what was dealt, and then only the client's word frees it.
+        let newly_stalled = now.stalled && !told.stalled && self.undealt_bytes() == 0;
+        (now.ended, now.broken) != (told.ended, told.broken) || room_opened || newly_stalled
     }
 
     fn standing(&self) -> Standing {

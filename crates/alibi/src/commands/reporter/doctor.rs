@@ -31,7 +31,7 @@ pub async fn run(session: SessionArgs) -> anyhow::Result<ExitCode> {
     Ok(if outlook.is_ok() && closed.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn in_words(outlook: &Outlook) -> String {
+pub fn in_words(outlook: &Outlook) -> String {
     let ms = |time: Duration| format!("{:.1} ms", time.as_secs_f64() * 1000.0);
     let limit = outlook.max_rtt.map_or(String::new(), |limit| format!(" of the {} allowed", ms(limit)));
     let via = if outlook.landmarks > 0 { ", by way of a landmark" } else { "" };

@@ -1,7 +1,10 @@
 //! The reporter's commands.
 
 mod doctor;
+mod proxy;
+mod running;
 mod send;
+mod send_file;
 mod setup;
 
 use std::path::PathBuf;
@@ -24,6 +27,10 @@ pub enum Command {
     Settings(setup::Defaults),
     /// Send a message; exits 0 only if it was delivered, Proved and saved
     Send(send::Send),
+    /// Send a file, or resume sending it; exits 0 only if all of it was delivered, Proved and saved
+    SendFile(send_file::SendFile),
+    /// Run a SOCKS5 proxy to the bureau's services, for curl, git, ssh or a browser
+    Proxy(proxy::Proxy),
     /// Check whether you can send, and say what would work if not
     Doctor(SessionArgs),
 }
@@ -93,6 +100,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Confirm(home) => setup::confirm(&home),
         Command::Settings(asked) => setup::settings(asked),
         Command::Send(asked) => block_on(send::run(asked)),
+        Command::SendFile(asked) => block_on(send_file::run(asked)),
+        Command::Proxy(asked) => block_on(proxy::run(asked)),
         Command::Doctor(session) => block_on(doctor::run(session)),
     }
 }

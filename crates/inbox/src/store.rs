@@ -1,0 +1,82 @@
+//! The inbox's folder.
+
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use alibi_base::{codec, files};
+use anyhow::Context;
+
+use crate::files::Files;
+use crate::upload::{Answer, Ask};
+
+const FORMAT: &str = "1";
+const MESSAGES: &str = "messages";
+
+pub struct Store {
+    folder: PathBuf,
+    files: Files,
+    /// Keeps a second inbox out of the folder.
+    _lock: File,
+}
+
+impl Store {
+    /// Makes the folder if there is none.
+    pub fn open(folder: &Path) -> anyhow::Result<Self> {
+        let open = || {
+            let folder = std::path::absolute(folder)?;
+            make_folder(&folder)?;
+            let lock = File::open(&folder)?;
+            lock.try_lock().context("another inbox is using it")?;
+            let format = folder.join("format");
+            if !format.exists() {
+                files::write_durably(&format, format!("{FORMAT}\n").as_bytes())?;
+            } else if files::read_text(&format)?.trim() != FORMAT {
+                return Err(files::blame(&format, format!("this version reads only format {FORMAT}")).into());
+            }
+            anyhow::Ok(Self { files: Files::new(folder.clone()), folder, _lock: lock })
+        };
+        open().with_context(|| folder.display().to_string())
+    }
+
+    /// The reply to one request. It blocks until what the reply says is on disk.
+    pub(crate) fn answer(&self, request: &[u8]) -> io::Result<Vec<u8>> {
+        let answer = match Ask::decode(request) {
+            None => return self.keep_message(request).map(String::into_bytes),
+            Some(Ok(Ask::Offer { secret, manifest })) => self.files.offer(manifest.id(&secret), manifest),
+            Some(Ok(Ask::Piece { id, index, bytes })) => self.files.take_piece(id, index, &bytes),
+            Some(Err(_)) => Ok(Answer::Refused("it cannot read the request, and may be of another version".into())),
+        };
+        Ok(codec::encode(&answer.unwrap_or_else(refusal)))
+    }
+
+    fn keep_message(&self, body: &[u8]) -> io::Result<String> {
+        let time = jiff::Timestamp::now().strftime("%Y-%m-%dT%H%M%S%.3fZ");
+        let name = format!("{MESSAGES}/{time}-{:016x}.txt", rand::random::<u64>());
+        make_folder(&self.folder.join(MESSAGES))?;
+        files::write_durably(&self.folder.join(&name), body)?;
+        tracing::info!(name, "stored a message");
+        Ok(format!("Stored as {name}\n"))
+    }
+}
+
+/// Tells the sender only the kind of failure, since the whole error may show the bureau's paths.
+pub fn refusal(error: io::Error) -> Answer {
+    tracing::warn!(%error, "cannot store a file");
+    Answer::Refused(format!("its disk failed ({})", error.kind()))
+}
+
+/// Makes a private folder, and any above it, so that it survives a power loss. Editors may remove one at any time.
+pub fn make_folder(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent() else { return Ok(()) };
+    if !parent.exists() {
+        make_folder(parent)?;
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    sync(parent)
+}
+
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

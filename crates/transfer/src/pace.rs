@@ -1,0 +1,172 @@
+//! How fast bulk may flow on a circuit; no I/O.
+//!
+//! A queue at a relay spoils proofs long before it drops a cell, so the pace follows delay, and the delay that it
+//! tolerates is a part of the proof's margin.
+
+use std::time::Duration;
+
+use alibi_client::Outlook;
+use tokio::time::Instant;
+
+pub const CELL_BYTES: usize = 1024;
+/// Rates are in cells a second.
+const FIRST_RATE: f64 = 2_000.0;
+const LEAST_RATE: f64 = 32.0;
+const GREATEST_RATE: f64 = 16_000.0;
+/// The share of the slowest relay that one reporter takes.
+const RELAY_SHARE: f64 = 0.5;
+/// A standing queue may take this part of the margin, and no more than the longest.
+const MARGIN_PARTS: u32 = 4;
+const LONGEST_QUEUE: Duration = Duration::from_millis(10);
+/// For never-twice alone, whose limits are on the legs.
+const USUAL_QUEUE: Duration = Duration::from_millis(1);
+/// The pace changes only on this many round trips, all begun since it last changed.
+const SAMPLES: u32 = 3;
+const RISE_LIMITS: (f64, f64) = (0.01, 0.2);
+const FALL_AT_QUEUE: f64 = 0.8;
+const FALL_AT_UNPROVED: f64 = 0.6;
+
+#[derive(Debug, Clone)]
+pub struct Pace {
+    rate: f64,
+    ceiling: f64,
+    rtt: Duration,
+    allowance: Duration,
+    /// The best time of a bulk round trip on this circuit. That is its worst cell's, so no probe's would do.
+    unqueued: Duration,
+    epoch: Epoch,
+}
+
+/// What was seen since the pace last changed.
+#[derive(Debug, Clone)]
+struct Epoch {
+    began: Instant,
+    samples: u32,
+    least: Duration,
+    held_back: bool,
+}
+
+impl Epoch {
+    fn new(began: Instant) -> Self {
+        Self { began, samples: 0, least: Duration::MAX, held_back: false }
+    }
+}
+
+impl Pace {
+    pub fn new(now: Instant) -> Self {
+        let (rtt, allowance, unqueued) = (Duration::ZERO, USUAL_QUEUE, Duration::MAX);
+        Self { rate: FIRST_RATE, ceiling: FIRST_RATE, rtt, allowance, unqueued, epoch: Epoch::new(now) }
+    }
+
+    pub fn change_circuit(&mut self, outlook: &Outlook, now: Instant) {
+        let margin = outlook.max_rtt.map(|limit| limit.saturating_sub(outlook.rtt));
+        self.allowance = margin.map_or(USUAL_QUEUE, |margin| LONGEST_QUEUE.min(margin / MARGIN_PARTS));
+        (self.ceiling, self.rtt, self.unqueued) = (ceiling(outlook), outlook.rtt, Duration::MAX);
+        self.set(self.rate.min(FIRST_RATE), now);
+    }
+
+    /// The time for each cell.
+    pub fn gap(&self) -> Duration {
+        Duration::from_secs_f64(1.0 / self.rate)
+    }
+
+    /// The cells that keep the circuit busy at this pace, if a reply may be held for `hold`.
+    pub fn window(&self, hold: Duration) -> usize {
+        (self.rate * (self.rtt + hold).as_secs_f64()) as usize
+    }
+
+    /// Notes that the pace, and nothing else, made bulk wait. An unused pace does not rise.
+    pub fn held_back(&mut self) {
+        self.epoch.held_back = true;
+    }
+
+    /// Takes the time of a Proved bulk round trip.
+    pub fn proved(&mut self, began: Instant, rtt: Duration, now: Instant) {
+        if began < self.epoch.began {
+            return;
+        }
+        self.unqueued = self.unqueued.min(rtt);
+        (self.epoch.samples, self.epoch.least) = (self.epoch.samples + 1, self.epoch.least.min(rtt));
+        if self.epoch.samples < SAMPLES {
+            return;
+        }
+        // Jitter comes and goes, so only the least of several times shows a queue that stands.
+        let factor = if self.epoch.least - self.unqueued > self.allowance {
+            FALL_AT_QUEUE
+        } else if self.epoch.held_back {
+            // A rise past a relay's capacity builds a queue of that share of the two epochs that it takes to see.
+            let rise = self.allowance.div_duration_f64(2 * (now - self.epoch.began));
+            1.0 + rise.max(RISE_LIMITS.0).min(RISE_LIMITS.1)
+        } else {
+            1.0
+        };
+        self.set(self.rate * factor, now);
+    }
+
+    pub fn unproved(&mut self, began: Instant, now: Instant) {
+        if began >= self.epoch.began {
+            self.set(self.rate * FALL_AT_UNPROVED, now);
+        }
+    }
+
+    fn set(&mut self, rate: f64, now: Instant) {
+        (self.rate, self.epoch) = (rate.clamp(LEAST_RATE, self.ceiling), Epoch::new(now));
+    }
+}
+
+fn ceiling(outlook: &Outlook) -> f64 {
+    (f64::from(outlook.cells_per_s) * RELAY_SHARE).clamp(LEAST_RATE, GREATEST_RATE)
+}
+
+/// How long these bytes take on a circuit: at the fastest that the pace can become, and at the pace that it starts at.
+pub fn forecast(outlook: &Outlook, bytes: u64) -> [Duration; 2] {
+    let cells = bytes as f64 / CELL_BYTES as f64;
+    [ceiling(outlook), ceiling(outlook).min(FIRST_RATE)].map(|rate| Duration::from_secs_f64(cells / rate))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const PIECE_CELLS: u32 = 32;
+
+    /// Sends pieces for a minute through a relay that claims far more than its `capacity`, on a 40 ms circuit.
+    /// Returns the share of that capacity that was used, and the longest queue.
+    fn flow(capacity: u32, margin: Duration) -> (f64, Duration) {
+        let (start, rtt, run) = (Instant::now(), Duration::from_millis(40), Duration::from_secs(60));
+        let mut pace = Pace::new(start);
+        pace.change_circuit(&Outlook { rtt, max_rtt: Some(rtt + margin), landmarks: 0, cells_per_s: 100_000 }, start);
+        let (mut now, mut queue, mut longest, mut cells) = (start, Duration::ZERO, Duration::ZERO, 0);
+        let mut flying = VecDeque::new();
+        while now < start + run {
+            let (began, sending) = (now, pace.gap() * PIECE_CELLS);
+            queue = (queue + Duration::from_secs(1) / capacity * PIECE_CELLS).saturating_sub(sending);
+            (now, longest, cells) = (now + sending, longest.max(queue), cells + PIECE_CELLS);
+            flying.push_back((began, rtt + queue, now + rtt + queue));
+            pace.held_back();
+            while let Some((began, took, ended)) = flying.pop_front_if(|(.., ended)| *ended <= now) {
+                pace.proved(began, took, ended);
+            }
+        }
+        (f64::from(cells) / f64::from(capacity) / run.as_secs_f64(), longest)
+    }
+
+    #[test]
+    fn the_pace_finds_a_relay_s_real_capacity_within_the_margin() {
+        for (capacity, margin_ms) in [(2_500, 12), (2_500, 40), (6_000, 12), (6_000, 40), (12_000, 100)] {
+            let margin = Duration::from_millis(margin_ms);
+            let (used, longest) = flow(capacity, margin);
+            assert!(used > 0.7 && longest < margin, "{capacity} {margin:?}: {used} {longest:?}");
+        }
+    }
+
+    #[test]
+    fn one_burst_of_unproved_round_trips_slows_it_once() {
+        let start = Instant::now();
+        let mut pace = Pace::new(start);
+        (0..20).for_each(|_| pace.unproved(start, start + Duration::from_secs(1)));
+        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_UNPROVED);
+    }
+}

@@ -1,0 +1,55 @@
+//! Counting round trips by what became of them.
+
+use std::ops::{Add, AddAssign, SubAssign};
+
+use alibi_proof::Reason;
+
+/// Round trips, and the user's bytes in them. A byte that travels twice counts twice.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Count {
+    pub trips: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// The log has saved a Proved receipt.
+    pub proved: Count,
+    /// By the client's word or the log's.
+    pub unproved: Count,
+    /// In flight, or waiting for the log.
+    pub pending: Count,
+    pub last_reason: Option<Reason>,
+}
+
+impl Count {
+    pub fn bytes(&self) -> u64 {
+        self.sent_bytes + self.received_bytes
+    }
+}
+
+impl Add for Count {
+    type Output = Self;
+
+    fn add(mut self, other: Self) -> Self {
+        self += other;
+        self
+    }
+}
+
+impl AddAssign for Count {
+    fn add_assign(&mut self, other: Self) {
+        self.trips += other.trips;
+        self.sent_bytes += other.sent_bytes;
+        self.received_bytes += other.received_bytes;
+    }
+}
+
+impl SubAssign for Count {
+    fn sub_assign(&mut self, other: Self) {
+        self.trips -= other.trips;
+        self.sent_bytes -= other.sent_bytes;
+        self.received_bytes -= other.received_bytes;
+    }
+}
