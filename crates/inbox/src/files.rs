@@ -1,6 +1,6 @@
 //! Uploads on disk. Each is a folder, which moves from `partial/` to `files/` once its hash is checked.
 
-use std::collections::HashMap;
+use std::collections::hash_map::{Entry, HashMap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -54,7 +54,7 @@ impl Files {
         }
         let mut outcomes = self.checks.outcomes.lock();
         outcomes.retain(|_, outcome| outcome.as_ref().is_none_or(|(_, at)| at.elapsed() < OUTCOME_KEPT));
-        if !outcomes.contains_key(&id) {
+        if let Entry::Vacant(entry) = outcomes.entry(id) {
             if !self.folder(FILES, id).exists()
                 && let Some(answer) = self.prepare(id, &manifest)?
             {
@@ -66,7 +66,7 @@ impl Files {
                 files.checks.outcomes.lock().insert(id, Some((outcome, Instant::now())));
                 files.checks.ended.notify_all();
             })?;
-            outcomes.insert(id, None);
+            entry.insert(None);
         }
         self.checks.ended.wait_while_for(&mut outcomes, |outcomes| outcomes.get(&id) == Some(&None), CHECK_WAIT);
         let outcome = outcomes.get(&id).cloned().flatten();

@@ -14,7 +14,7 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         folder: PathBuf,
         /// The address that the endpoint lists for its `inbox` service
-        #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7600")]
+        #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7800")]
         listen: SocketAddr,
     },
 }

@@ -194,6 +194,7 @@ impl Crew {
                 Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
                 Event::Ready(_) | Event::Blocked(_) => What::Settled,
                 Event::Closed => return self.closed += 1,
+                Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) } => What::Replied { tag, intact: false },
                 Event::Bell { .. } => return,
             };
             self.news.push(News { client: reporter.client, at_ns: at.raw_ns, what });

@@ -65,6 +65,7 @@ async fn follow(client: &Client, trip: Trip) -> anyhow::Result<()> {
             let mut out = std::io::stdout();
             out.write_all(&body).and_then(|()| out.flush()).context("delivered, but the reply could not be written")
         }
+        Ok(Ok(Reply::Done | Reply::Slice(_))) => Err(anyhow!("the endpoint's reply makes no sense")),
         Ok(Ok(Reply::Failed(failure))) => Err(anyhow!(failure).context("not delivered")),
         Ok(Err(NoReply::Refused(cause @ Refusal::UnknownBureau { .. }))) => Err(BadInput::new(cause).into()),
         Ok(Err(no_reply)) => Err(no_reply.into()),
