@@ -33,7 +33,7 @@ pub struct Costs {
 }
 
 /// Counts are of round trips offered in the scored time, and shares are of all those offered, refusals and time-outs
-/// included. A figure with nothing to measure is null. `docs/worlds.md` defines each field.
+/// included. A figure with nothing to measure is null. `docs/judge.md` defines each field.
 #[derive(Debug, Clone, Serialize)]
 pub struct Report {
     pub offered: u64,
