@@ -59,6 +59,11 @@ impl Outline {
         Self { rings: rings.into_iter().map(Ring::new).collect(), edges, caps }
     }
 
+    /// The closed rings, outer and inner alike, for drawing.
+    pub fn rings(&self) -> impl Iterator<Item = &[Place]> {
+        self.rings.iter().map(|ring| &ring.points[..])
+    }
+
     /// The points of the outline, at most 0.1° apart.
     pub fn vertices(&self) -> impl Iterator<Item = Place> {
         self.edges.iter().map(|edge| edge.start)

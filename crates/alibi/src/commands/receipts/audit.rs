@@ -1,11 +1,13 @@
 //! `alibi audit`.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use alibi_audit::{Bundle, Editor, Item, NOT_SHOWN, Report, fingerprint, write_line};
 use alibi_base::{BadInput, Home, files};
 use alibi_records::Network;
+use alibi_viewer::Page;
 use tempfile::NamedTempFile;
 
 use super::Scope;
@@ -22,6 +24,9 @@ pub struct Audit {
     /// Write a sealed bundle: the receipts, closing counts, keys, borders and report
     #[arg(long, value_name = "FILE")]
     bundle: Option<PathBuf>,
+    /// Write a web page with totals, filters and a map of each receipt, to open in a browser
+    #[arg(long, value_name = "FILE")]
+    page: Option<PathBuf>,
     /// Print the report as one JSON object
     #[arg(long)]
     json: bool,
@@ -37,9 +42,11 @@ impl Audit {
         let (home, filter) = (Home::new(self.home), self.scope.filter()?);
         let policy = (self.policy.text() != Default::default()).then(|| self.policy.policy()).transpose()?;
         let (network, identity) = (Network::of(&home)?, home.identity()?);
-        if self.export.is_some() && self.export == self.bundle {
-            return Err(BadInput::new("--export and --bundle name the same file").into());
+        let outputs: Vec<&PathBuf> = [&self.export, &self.bundle, &self.page].into_iter().flatten().collect();
+        if BTreeSet::from_iter(&outputs).len() < outputs.len() {
+            return Err(BadInput::new("two of --export, --bundle and --page name the same file").into());
         }
+        let mut page = self.page.map(Output::create).transpose()?.map(|out| (Page::default(), out));
         let mut export = self.export.map(Output::create).transpose()?;
         let bundle = self.bundle.map(Output::create).transpose()?;
         let mut bundle = bundle.map(|out| Bundle::begin(out, &network, &filter, policy.as_ref())).transpose()?;
@@ -48,6 +55,7 @@ impl Audit {
             if let Some(out) = export.as_mut().filter(|_| item.receipt.is_some()) {
                 write_line(out, &item.line())?;
             }
+            page.iter_mut().for_each(|(page, _)| page.add(&item));
             bundle.as_mut().map_or(Ok(()), |bundle| bundle.add(&item))
         };
         let editor = Editor::connect(network.clone(), identity.clone()).await?;
@@ -59,6 +67,10 @@ impl Audit {
         if let Some(bundle) = bundle {
             let path = bundle.seal(&report, &identity)?.finish()?;
             eprintln!("Wrote the bundle {}. Its keys' fingerprint is {}", path.display(), fingerprint(&network));
+        }
+        if let Some((page, mut out)) = page {
+            page.write(&report, &mut out)?;
+            eprintln!("Wrote the page {}. Open it in a browser.", out.finish()?.display());
         }
         print(&report, self.json)?;
         Ok(report.passed())

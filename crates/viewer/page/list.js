@@ -1,0 +1,73 @@
+// The totals, the filters and the table.
+
+const PAGE_ROWS = 20;
+
+/** @type {Receipt[]} */
+const receipts = data.receipts.map(([number, seq, day, reason, [rtt, entry, exit], snapshot, leaseMs]) => {
+  const circuit = data.circuits[number];
+  return { id: `${circuit.session}-${seq}`, circuit, day, reason, rtt, entry, exit, snapshot, leaseMs };
+});
+const filters = /** @type {HTMLFormElement} */ (byId("filters"));
+const stories = [...new Set(data.circuits.map((circuit) => circuit.story))].sort();
+/** @type {{matching: Receipt[], first: number, chosen: Receipt | undefined}} */
+const list = { matching: [], first: 0, chosen: undefined };
+
+/** @type {(receipt: Receipt) => string} */
+const verdictOf = (receipt) => (receipt.reason ? "Unproved" : "Proved");
+
+function filter() {
+  const { verdict, story, from, to, text } = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(filters)));
+  const words = text.trim().toLowerCase();
+  const named = new Set(data.circuits.filter((circuit) => `${circuit.reporter} ${circuit.bureau} ${circuit.policy}`.toLowerCase().includes(words)));
+  list.matching = receipts.filter((receipt) =>
+    (!verdict || verdictOf(receipt) === verdict) && (!story || receipt.circuit.story === stories[Number(story)]) &&
+    (!from || receipt.day >= from) && (!to || receipt.day <= to) && (named.has(receipt.circuit) || receipt.id.includes(words)));
+  const proved = list.matching.filter((receipt) => !receipt.reason).length;
+  const reporters = new Set(list.matching.map((receipt) => receipt.circuit.reporter)).size;
+  byId("totals").textContent = `${figure(proved)} Proved, ${figure(list.matching.length - proved)} Unproved. Reporters: ${figure(reporters)}.`;
+  list.first = 0;
+  choose(list.matching[0]);
+}
+
+/** @param {Receipt | undefined} receipt */
+function choose(receipt) {
+  if (!receipt) byId("receipt").hidden = true;
+  else if (receipt !== list.chosen) showReceipt(receipt);
+  list.chosen = receipt;
+  turn(0);
+}
+
+/** @param {number} pages */
+function turn(pages) {
+  list.first += pages * PAGE_ROWS;
+  const shown = list.matching.slice(list.first, list.first + PAGE_ROWS);
+  byId("rows").replaceChildren(...shown.map(row));
+  byId("range").textContent = shown.length ? `${figure(list.first + 1)} to ${figure(list.first + shown.length)} of ${figure(list.matching.length)}` : "No receipt matches";
+  byId("earlier").toggleAttribute("disabled", list.first === 0);
+  byId("later").toggleAttribute("disabled", list.first + PAGE_ROWS >= list.matching.length);
+}
+
+/** @param {Receipt} receipt */
+function row(receipt) {
+  const { circuit, rtt } = receipt;
+  const cells = [receipt.id.replace(/^(.{4}).*-/, "$1…-"), receipt.day, circuit.story ?? "", circuit.bureau, rtt === null ? "" : `${figure(rtt / 1000, 1)} ms`];
+  const line = element("tr", "", receipt === list.chosen ? "chosen" : "");
+  line.append(...cells.map((text) => element("td", text)), element("td", verdictOf(receipt), receipt.reason ? "bad" : "good"));
+  line.tabIndex = 0;
+  line.onclick = () => choose(receipt);
+  line.onkeydown = (event) => event.key === "Enter" && choose(receipt);
+  return line;
+}
+
+Object.assign(byId("outcome"), data.passed ? { textContent: "passed", className: "good" } : { textContent: "failed", className: "bad" });
+byId("report").textContent = data.report;
+Object.assign(byId("cut"), {
+  hidden: receipts.length === data.audited,
+  textContent: `This page lists ${figure(receipts.length)} of the ${figure(data.audited)} receipts that were audited. Audit one story, reporter or day to see the rest.`,
+});
+stories.forEach((story, index) => filters.story.add(new Option(story ?? "(no story)", String(index))));
+filters.oninput = filter;
+filters.onsubmit = (event) => event.preventDefault();
+byId("earlier").onclick = () => turn(-1);
+byId("later").onclick = () => turn(1);
+filter();
