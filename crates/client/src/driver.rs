@@ -1,7 +1,6 @@
 //! Runs any number of clients on one socket and one thread. Each packet, order or timer costs only its own client.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
@@ -19,6 +18,7 @@ use rand::rngs::StdRng;
 
 use crate::core::{Action, Core, Shared};
 use crate::store::{Kept, Slot, Store};
+use crate::timers::Timers;
 use crate::{Event, Link, Offer, Position, Profile, machine};
 
 /// No machine moves to another network faster than this, so one look serves every reply within it.
@@ -37,8 +37,7 @@ pub struct Driver {
     shared: Shared,
     seats: Vec<Seat>,
     listeners: HashMap<LinkId, ClientId>,
-    /// An entry counts only while its time is its seat's `due_ns`.
-    timers: BinaryHeap<Reverse<(u64, ClientId)>>,
+    timers: Timers,
     /// Clients that have been fed since their last turn.
     stirred: Vec<ClientId>,
     events: Vec<(ClientId, Stamp, Event)>,
@@ -51,7 +50,6 @@ pub struct Driver {
 struct Seat {
     core: Core,
     source: Source,
-    due_ns: u64,
     stirred: bool,
 }
 
@@ -74,7 +72,7 @@ impl Driver {
             shared: Shared::new(network.snapshot_keys, StdRng::from_os_rng()),
             seats: Vec::new(),
             listeners: HashMap::default(),
-            timers: BinaryHeap::new(),
+            timers: Timers::default(),
             stirred: Vec::new(),
             events: Vec::new(),
             store,
@@ -98,15 +96,19 @@ impl Driver {
         };
         let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
         let core = Core::new(profile, &kept, link, now, &mut self.shared);
-        self.seats.push(Seat { core, source, due_ns: u64::MAX, stirred: false });
+        self.seats.push(Seat { core, source, stirred: false });
         self.carry_out(id);
-        self.schedule(id, now.raw_ns);
+        self.timers.set(id, now.raw_ns, now.raw_ns);
         id
     }
 
     /// Sends a round trip now if it can, and otherwise holds it for a while or refuses it.
     pub fn offer(&mut self, client: ClientId, offer: Offer) {
-        self.order(client, |core, now, shared| core.offer(offer, now, shared));
+        if self.seats[client.0 as usize].core.offer(offer, clock::now(), &mut self.shared) {
+            self.turn(client);
+        } else {
+            self.carry_out(client);
+        }
     }
 
     pub fn set_policy(&mut self, client: ClientId, policy: Policy) {
@@ -155,30 +157,23 @@ impl Driver {
 
     /// Waits at most `max_wait` for packets or timers, handles them, and tells the events since the last call.
     pub fn poll(&mut self, max_wait: Duration, mut tell: impl FnMut(ClientId, Stamp, Event)) -> io::Result<()> {
-        let next_timer_ns = self.timers.peek().map_or(u64::MAX, |Reverse((due_ns, _))| *due_ns);
-        let wait = Duration::from_nanos(next_timer_ns.saturating_sub(clock::raw_ns())).min(max_wait);
+        let wait = Duration::from_nanos(self.timers.next_ns().saturating_sub(clock::raw_ns())).min(max_wait);
         self.receive(if self.events.is_empty() { wait } else { Duration::ZERO })?;
 
         self.shared.store_failing = self.store.is_failing();
         let durable = self.store.durable();
         while let Some((_, client, number)) = self.storing.pop_front_if(|(ticket, ..)| *ticket <= durable) {
             self.seats[client.0 as usize].core.snapshot_stored(number);
-            self.schedule(client, 0);
+            self.timers.set(client, 0, 0);
         }
         while let Some(client) = self.stirred.pop() {
             self.turn(client);
         }
         let start_ns = clock::raw_ns();
-        while let Some(&Reverse((due_ns, client))) = self.timers.peek()
-            && due_ns <= start_ns
-            && clock::raw_ns() < start_ns + LONGEST_STINT_NS
+        while clock::raw_ns() < start_ns + LONGEST_STINT_NS
+            && let Some(client) = self.timers.pop_due(start_ns)
         {
-            self.timers.pop();
-            let seat = &mut self.seats[client.0 as usize];
-            if seat.due_ns == due_ns {
-                seat.due_ns = u64::MAX;
-                self.turn(client);
-            }
+            self.turn(client);
         }
         self.events.drain(..).for_each(|(client, at, event)| tell(client, at, event));
         Ok(())
@@ -231,15 +226,7 @@ impl Driver {
             self.socket.send(&mut self.outbox);
         }
         self.carry_out(client);
-        self.schedule(client, due.raw_ns);
-    }
-
-    fn schedule(&mut self, client: ClientId, due_ns: u64) {
-        let seat = &mut self.seats[client.0 as usize];
-        if due_ns < seat.due_ns {
-            seat.due_ns = due_ns;
-            self.timers.push(Reverse((due_ns, client)));
-        }
+        self.timers.set(client, due.raw_ns, now.raw_ns);
     }
 
     fn carry_out(&mut self, client: ClientId) {

@@ -15,6 +15,7 @@ mod profile;
 mod refusal;
 mod reporter;
 mod store;
+mod timers;
 
 pub use driver::{ClientId, Driver};
 pub use event::{Event, Offer, Outlook};

@@ -361,7 +361,7 @@ impl Core {
         if let Some(timings) = timings {
             lane.probes.least_rtt_us = lane.probes.least_rtt_us.min(timings.rtt_us);
             // Until the snapshot vouches for the landmarks, the fault may be the plan's and not the position's.
-            if timings.rtt_us < lane.terms.least_rtt_us() && self.leases.vouch_for(&lane.anchors) == Some(true) {
+            if timings.rtt_us < lane.terms.least_rtt_us() && lane.vouched(&self.leases) == Some(true) {
                 return self.expire_position(Expiry::Contradicted, turn);
             }
         }

@@ -1,5 +1,6 @@
 //! One circuit, as the client sees it: its role, its round trips, and whether it is still alive.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use alibi_protocol::{Hello, Up};
 use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
 
-use super::lease::Freshness;
+use super::lease::{Freshness, Leases};
 use super::outbox::{Mark, Sealed};
 use super::turn::{Action, Turn};
 use crate::{Offer, Outlook};
@@ -54,6 +55,8 @@ pub struct Lane {
     pub terms: Terms,
     /// The landmarks and the endpoint, which the snapshot in use must list just so.
     pub anchors: Vec<Entry>,
+    /// What the lease of this edition says of them.
+    vouched: Cell<(u64, Option<bool>)>,
     pub flights: HashMap<Trip, Flight>,
     pub proved: u32,
     cells_per_s: u32,
@@ -98,7 +101,24 @@ impl Lane {
         let capacity = nodes[..RELAYS].iter().fold(u32::MAX, |least, relay| least.min(relay.capacity));
         let cells_per_s = capacity / if context.context.policy.never_twice { TIMED_PACKETS } else { 1 };
         let probes = Probes { ping, left: 1, next_at: Stamp::default(), least_rtt_us: u32::MAX };
-        Box::new(Self { context, terms, anchors, flights: HashMap::default(), proved: 0, cells_per_s, probes })
+        Box::new(Self {
+            context,
+            terms,
+            anchors,
+            vouched: Cell::default(),
+            flights: HashMap::default(),
+            proved: 0,
+            cells_per_s,
+            probes,
+        })
+    }
+
+    /// Whether the snapshot in use lists its anchors, or `None` if that is yet to be asked.
+    pub fn vouched(&self, leases: &Leases) -> Option<bool> {
+        if self.vouched.get().0 != leases.edition {
+            self.vouched.set((leases.edition, leases.vouch_for(&self.anchors)));
+        }
+        self.vouched.get().1
     }
 
     pub fn outlook(&self) -> Outlook {

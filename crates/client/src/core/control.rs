@@ -152,14 +152,15 @@ impl Core {
             }
         }
         let lane = self.chosen().and_then(|circuit| circuit.lane.as_ref());
-        if lane.is_some_and(|lane| self.leases.vouch_for(&lane.anchors) == Some(false)) {
+        if lane.is_some_and(|lane| lane.vouched(&self.leases) == Some(false)) {
             // Either the plan or the lease is behind the other.
             self.leases.doubt();
             self.leave(Left::Broken { hop: None }, turn);
         }
     }
 
-    pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) {
+    /// Signs and sends the claims that are due. Returns whether any was sent.
+    pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
         let rtt = control.map_or(Duration::ZERO, |control| self.circuits[control].rtt());
         let identity = &self.profile.identity;
@@ -169,30 +170,36 @@ impl Core {
         {
             self.outbox.close_session(identity, context, count, turn);
         }
-        if let Some(circuit) = control.map(|control| &mut self.circuits[control]) {
+        let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
             if self.outbox.expire(turn) {
                 circuit.suspect(turn.after(Duration::ZERO));
             }
-            self.outbox.send(circuit, turn);
-        }
+            self.outbox.send(circuit, turn)
+        });
         if closing && self.is_idle() {
             self.circuits.iter_mut().for_each(Circuit::close);
             self.phase = Phase::Closed;
             turn.tell(Event::Closed);
         }
+        sent
     }
 
     pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
         let Some(control) = self.control() else { return };
         let chosen = self.circuits.iter().find(|circuit| circuit.is_chosen());
-        let entries =
-            chosen.and_then(|circuit| circuit.lane.as_ref()).map_or(self.choosing.drawn(), |lane| &lane.anchors);
+        let lane = chosen.and_then(|circuit| circuit.lane.as_ref());
+        let for_payload = self.choosing.goal().is_some() && self.choosing.refusal.is_none();
+        let due = self.leases.is_due(for_payload, riding, turn);
+        if !due && lane.is_some_and(|lane| lane.vouched(&self.leases).is_some()) {
+            return self.leases.suffices();
+        }
+        let entries = lane.map_or(self.choosing.drawn(), |lane| &lane.anchors);
         let landmarks = entries.iter().filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.choosing.goal().map(|goal| goal.endpoint);
         let needs = Needs {
             anchors: &landmarks.map(|entry| entry.key).chain(endpoint).collect::<Vec<_>>(),
             relays: chosen.map_or(&[], |circuit| &circuit.relays),
-            for_payload: endpoint.is_some() && self.choosing.refusal.is_none(),
+            due,
             riding,
             rtt: self.circuits[control].rtt(),
         };

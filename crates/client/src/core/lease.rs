@@ -72,7 +72,8 @@ struct Ask {
 pub struct Needs<'a> {
     pub anchors: &'a [PublicKey],
     pub relays: &'a [PublicKey],
-    pub for_payload: bool,
+    /// From [`Leases::is_due`].
+    pub due: bool,
     /// A data cell is about to leave.
     pub riding: bool,
     pub rtt: Duration,
@@ -82,6 +83,8 @@ pub struct Leases {
     /// The newest number used or about to be, in this run or an earlier one.
     newest: u64,
     current: Option<Grant>,
+    /// Counts the grants that have been current.
+    pub edition: u64,
     /// Waiting for its number to reach the disk.
     next: Option<Grant>,
     asks: Vec<Ask>,
@@ -106,6 +109,7 @@ impl Leases {
         Self {
             newest,
             current: None,
+            edition: 0,
             next: None,
             asks: Vec::new(),
             quiet_until: Stamp::default(),
@@ -182,15 +186,25 @@ impl Leases {
         }
     }
 
-    /// The request to send now, if one is due.
-    pub fn request(&mut self, needs: &Needs, turn: &mut Turn) -> Option<LeaseRequest> {
-        let all_known = needs.anchors.iter().all(|key| !matches!(self.listing(key), Listing::NotAsked));
-        let renew_at = if needs.for_payload { self.renew_at[usize::from(!needs.riding)] } else { IDLE_RENEWAL };
+    /// Whether the lease is old or in doubt. `riding` says that a cell is about to leave anyway.
+    pub fn is_due(&mut self, for_payload: bool, riding: bool, turn: &mut Turn) -> bool {
+        let renew_at = if for_payload { self.renew_at[usize::from(!riding)] } else { IDLE_RENEWAL };
         let left =
             self.current().map_or(Duration::ZERO, |grant| renew_at.saturating_sub(grant.freshness.age(turn.now)));
+        self.doubted || turn.reached(turn.now + left)
+    }
+
+    /// Takes word that the lease serves as it is.
+    pub fn suffices(&mut self) {
+        self.fruitless = 0;
+    }
+
+    /// The request to send now, if one is called for.
+    pub fn request(&mut self, needs: &Needs, turn: &mut Turn) -> Option<LeaseRequest> {
+        let all_known = needs.anchors.iter().all(|key| !matches!(self.listing(key), Listing::NotAsked));
         let urgent = self.doubted || !all_known;
-        if !urgent && !turn.reached(turn.now + left) {
-            self.fruitless = 0;
+        if !urgent && !needs.due {
+            self.suffices();
             return None;
         }
         // A new circuit's landmarks need not sit out the pause that follows every answer.
@@ -281,6 +295,7 @@ impl Leases {
 
     fn adopt(&mut self, grant: Grant) {
         self.current = Some(grant);
+        self.edition += 1;
         self.doubted = false;
     }
 }

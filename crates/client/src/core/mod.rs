@@ -203,6 +203,7 @@ impl Core {
     fn start_over(&mut self, turn: &mut Turn) {
         self.leave(alibi_plan::Ending::Closed, turn);
         self.choosing.restart();
+        self.status = Status::Waiting(turn.now + payload::PATIENCE);
     }
 
     pub fn snapshot_stored(&mut self, number: u64) {
@@ -230,7 +231,7 @@ impl Core {
             self.check_circuits(turn);
             self.choose(turn);
             riding |= self.dispatch(turn);
-            self.settle_claims(riding, turn);
+            riding |= self.settle_claims(riding, turn);
             self.renew_lease(riding, turn);
             self.keep_control(turn);
             if !self.drain(turn) {

@@ -215,7 +215,9 @@ impl Outbox {
         self.flying.extract_if(.., |flying| flying.via == via).for_each(|flying| self.queued.push_front(flying.signed));
     }
 
-    pub fn send(&mut self, circuit: &mut Circuit, turn: &mut Turn) {
+    /// Returns whether any run was sent.
+    pub fn send(&mut self, circuit: &mut Circuit, turn: &mut Turn) -> bool {
+        let before = self.flying.len();
         let window = if self.stalls > 1 { 1 } else { WINDOW };
         while self.flying.len() < window
             && let Some(signed) = self.queued.pop_front()
@@ -235,6 +237,7 @@ impl Outbox {
                 until: turn.after(answer_within + 2 * rtt + patience),
             });
         }
+        self.flying.len() > before
     }
 
     fn take(&mut self, id: RunId) -> Option<Signed> {

@@ -35,13 +35,19 @@ fn reason(flaw: Flaw) -> Reason {
 }
 
 impl Core {
-    pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut Shared) {
-        let cause = match self.phase {
-            Phase::Open if self.waiting.len() < MOST_WAITING => return self.waiting.push_back((offer, now + PATIENCE)),
-            Phase::Open => Refusal::Congested,
-            Phase::Closing | Phase::Closed => Refusal::Closed,
+    /// Returns whether the offer was taken in, and so calls for a turn.
+    pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut Shared) -> bool {
+        let cause = match &self.status {
+            _ if self.phase != Phase::Open => Refusal::Closed,
+            _ if self.waiting.len() >= MOST_WAITING => Refusal::Congested,
+            Status::Blocked { cause, barred: true } => cause.clone(),
+            _ => {
+                self.waiting.push_back((offer, now + PATIENCE));
+                return true;
+            }
         };
         shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
+        false
     }
 
     /// What makes waiting pointless.
@@ -59,7 +65,7 @@ impl Core {
         }
         let circuit = &self.circuits[index];
         let usable = circuit.lane.as_ref().filter(|_| circuit.role == Role::Active && !circuit.is_suspect());
-        if self.leases.vouch_for(&usable.ok_or(Refusal::NoCircuit)?.anchors) != Some(true) {
+        if usable.ok_or(Refusal::NoCircuit)?.vouched(&self.leases) != Some(true) {
             return Err(no_lease());
         }
         self.outbox.full().map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
