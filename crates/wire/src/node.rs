@@ -1,10 +1,10 @@
 //! The truth about one node: where it is, what its uplink serves, and whom it is cut off from.
 
 use std::net::Ipv4Addr;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// A node's index in the list that the wire was started with.
 pub type NodeId = u32;
@@ -25,6 +25,8 @@ pub struct Node {
     /// Packets a second, for a relay.
     capacity: Option<f64>,
     state: RwLock<State>,
+    /// Whether anything has ever changed `state`. Most nodes' packets never need its lock.
+    eventful: AtomicBool,
     /// When the uplink will have served all that waits, on the raw clock.
     free_at_ns: AtomicU64,
 }
@@ -46,7 +48,7 @@ impl Node {
     /// A node on the host with the given index. Only a relay has a `capacity`.
     pub fn new(host: usize, addresses: Vec<Ipv4Addr>, place: Place, capacity: Option<f64>) -> Self {
         let state = RwLock::new(State { places: vec![place], ..State::default() });
-        Self { host, addresses, capacity, state, free_at_ns: AtomicU64::new(0) }
+        Self { host, addresses, capacity, state, eventful: AtomicBool::new(false), free_at_ns: AtomicU64::new(0) }
     }
 
     pub fn address(&self) -> Ipv4Addr {
@@ -55,35 +57,35 @@ impl Node {
 
     /// It is at a new place at once. Packets on their way still arrive at the old one.
     pub fn go(&self, place: Place) {
-        let mut state = self.state.write();
+        let mut state = self.change();
         state.site = state.add(place);
     }
 
     /// It is at a new place with its next address. Packets to the old address are lost.
     pub fn travel(&self, place: Place) {
-        let mut state = self.state.write();
+        let mut state = self.change();
         state.site = state.add(place);
         state.travels += 1;
     }
 
     /// It also answers from a second place, or no longer does.
     pub fn set_twin(&self, place: Option<Place>) {
-        let mut state = self.state.write();
+        let mut state = self.change();
         state.twin = place.map(|place| state.add(place));
     }
 
     pub fn set_added_delay(&self, delay: Duration) {
-        self.state.write().added_delay_ns = delay.as_nanos() as u64;
+        self.change().added_delay_ns = delay.as_nanos() as u64;
     }
 
     /// Other traffic takes this much more of its capacity, or less if the share is negative.
     pub fn congest(&self, share: f64) {
-        self.state.write().congestion += share;
+        self.change().congestion += share;
     }
 
     /// Cuts it off from one node, or from everyone. After a one-way cut it still hears.
     pub fn cut(&self, from: Option<NodeId>, one_way: bool) {
-        let mut state = self.state.write();
+        let mut state = self.change();
         state.mute_to.push(from);
         if !one_way {
             state.deaf_to.push(from);
@@ -92,9 +94,19 @@ impl Node {
 
     /// Ends its cut from one node, or all its cuts.
     pub fn heal(&self, from: Option<NodeId>) {
-        let mut state = self.state.write();
+        let mut state = self.change();
         state.mute_to.retain(|cut| from.is_some() && *cut != from);
         state.deaf_to.retain(|cut| from.is_some() && *cut != from);
+    }
+
+    fn change(&self) -> RwLockWriteGuard<'_, State> {
+        self.eventful.store(true, Ordering::SeqCst);
+        self.state.write()
+    }
+
+    /// `None` while it is as it started.
+    fn changed(&self) -> Option<RwLockReadGuard<'_, State>> {
+        self.eventful.load(Ordering::Acquire).then(|| self.state.read())
     }
 
     pub(crate) fn addresses(&self) -> &[Ipv4Addr] {
@@ -106,19 +118,16 @@ impl Node {
     }
 
     pub(crate) fn can_send(&self, address: Ipv4Addr, to: NodeId) -> bool {
-        let state = self.state.read();
-        self.addresses[state.travels] == address && !covers(&state.mute_to, to)
+        self.changed().is_none_or(|state| self.addresses[state.travels] == address && !covers(&state.mute_to, to))
     }
 
     pub(crate) fn can_hear(&self, address: Ipv4Addr, from: NodeId) -> bool {
-        let state = self.state.read();
-        self.addresses[state.travels] == address && !covers(&state.deaf_to, from)
+        self.changed().is_none_or(|state| self.addresses[state.travels] == address && !covers(&state.deaf_to, from))
     }
 
     /// Where it is now, and where its twin is.
     pub(crate) fn sites(&self) -> (Site, Option<Site>) {
-        let state = self.state.read();
-        (state.site, state.twin)
+        self.changed().map_or((0, None), |state| (state.site, state.twin))
     }
 
     /// `None` if another host has already seen it go somewhere that this one has not.
@@ -129,13 +138,14 @@ impl Node {
     /// When a packet that it sent at `sent_ns` gets out, or `None` if the uplink's queue is full.
     pub(crate) fn departure(&self, sent_ns: u64) -> Option<u64> {
         let Some(capacity) = self.capacity else { return Some(sent_ns) };
-        let state = self.state.read();
-        let spare = Some(capacity * (1.0 - state.congestion)).filter(|&spare| spare >= 1.0)?;
+        let (congestion, added_delay_ns) =
+            self.changed().map_or((0.0, 0), |state| (state.congestion, state.added_delay_ns));
+        let spare = Some(capacity * (1.0 - congestion)).filter(|&spare| spare >= 1.0)?;
         let serve = |free_at_ns: u64| {
             (free_at_ns <= sent_ns + LONGEST_QUEUE_NS).then(|| free_at_ns.max(sent_ns) + (1e9 / spare) as u64)
         };
         let free_at_ns = self.free_at_ns.fetch_update(Ordering::Relaxed, Ordering::Relaxed, serve).ok()?;
-        Some(free_at_ns.max(sent_ns) + state.added_delay_ns)
+        Some(free_at_ns.max(sent_ns) + added_delay_ns)
     }
 }
 

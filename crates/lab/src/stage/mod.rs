@@ -34,7 +34,9 @@ use serde::Deserialize;
 pub use split::Split;
 
 /// What one of the wire's lanes carries with time to spare.
-const ROUND_TRIPS_A_LANE: f64 = 500.0;
+const ROUND_TRIPS_A_LANE: f64 = 800.0;
+/// Past this, more lanes cost more in wake-ups than they carry.
+const CORES_A_LANE: usize = 4;
 const ASK_REPLICA: Duration = Duration::from_millis(500);
 
 /// Where a run keeps things.
@@ -211,7 +213,7 @@ fn cores() -> usize {
 
 fn lanes(world: &World, hosts: usize) -> u16 {
     let per_second = world.clients.iter().map(|client| client.per_minute).sum::<f64>() / 60.0 / hosts as f64;
-    (1 + (per_second / ROUND_TRIPS_A_LANE) as usize).min(cores().div_ceil(2)) as u16
+    (1 + (per_second / ROUND_TRIPS_A_LANE) as usize).min(cores().div_ceil(CORES_A_LANE)) as u16
 }
 
 fn wire_nodes(world: &World, cast: &Cast) -> Vec<alibi_wire::Node> {
@@ -219,7 +221,9 @@ fn wire_nodes(world: &World, cast: &Cast) -> Vec<alibi_wire::Node> {
         let relay = if let Part::Relay(index) = member.part { Some(&world.relays[index]) } else { None };
         let (place, capacity) = (physics::degrees(member.place), relay.map(|relay| f64::from(relay.capacity)));
         let node = alibi_wire::Node::new(member.host, member.addresses.clone(), place, capacity);
-        node.set_added_delay(Duration::from_secs_f64(relay.map_or(0.0, |relay| relay.added_delay_ms) / 1e3));
+        if let Some(relay) = relay.filter(|relay| relay.added_delay_ms > 0.0) {
+            node.set_added_delay(Duration::from_secs_f64(relay.added_delay_ms / 1e3));
+        }
         node
     };
     cast.members.iter().map(node).collect()
