@@ -25,6 +25,10 @@ const NS_A_TAG: u64 = 10_000;
 struct Crew {
     driver: Driver,
     reporters: Vec<(ClientId, Reporter)>,
+    unstarted: std::vec::IntoIter<Reporter>,
+    contacts: Vec<Arc<Contacts>>,
+    start_gap_ns: u64,
+    next_start_ns: u64,
     arrivals: Arrivals,
     /// The time of load, once it is known.
     load_ns: Option<(u64, u64)>,
@@ -51,8 +55,9 @@ pub fn run() -> anyhow::Result<()> {
     loop {
         orders.try_iter().for_each(|order| crew.obey(order));
         let now_ns = clock::raw_ns();
+        crew.start_clients(now_ns);
         crew.offer(now_ns);
-        let done = crew.closed == crew.reporters.len();
+        let done = crew.closing && crew.closed == crew.reporters.len();
         if !crew.news.is_empty() && (done || now_ns >= told_ns + news_every_ns) {
             talk::write(&output, &crew.news)?;
             crew.news.clear();
@@ -67,7 +72,7 @@ pub fn run() -> anyhow::Result<()> {
 }
 
 /// A client as the product sees it.
-pub fn profile(reporter: &Reporter, contacts: Arc<Contacts>) -> Profile {
+fn profile(reporter: &Reporter, contacts: Arc<Contacts>) -> Profile {
     Profile {
         identity: Identity::from_seed(reporter.key_seed),
         position: position(reporter),
@@ -104,18 +109,16 @@ fn name(refusal: &Refusal) -> String {
 
 impl Crew {
     fn new(setup: Setup, socket: Socket) -> anyhow::Result<Self> {
-        let mut driver = Driver::open(setup.network, &setup.data, socket)?;
-        let contacts: Vec<_> = setup.contacts.into_iter().map(Arc::new).collect();
         let asks = |reporter: &Reporter| News { client: reporter.client, at_ns: 0, what: What::Asks(reporter.policy) };
         let news = setup.reporters.iter().map(asks).collect();
-        let add = |(reporter, contacts): (Reporter, &Arc<Contacts>)| {
-            (driver.add(profile(&reporter, contacts.clone())), reporter)
-        };
-        let reporters: Vec<_> = setup.reporters.into_iter().zip(contacts.iter().cycle()).map(add).collect();
         Ok(Self {
-            driver,
-            arrivals: Arrivals::new(reporters.len(), setup.seed),
-            reporters,
+            driver: Driver::open(setup.network, &setup.data, socket)?,
+            arrivals: Arrivals::new(setup.reporters.len(), setup.seed),
+            reporters: Vec::new(),
+            unstarted: setup.reporters.into_iter(),
+            contacts: setup.contacts.into_iter().map(Arc::new).collect(),
+            start_gap_ns: setup.start_gap_ns,
+            next_start_ns: clock::raw_ns(),
             load_ns: None,
             tag_base: (u64::from(setup.number) + 1) << u32::BITS,
             offers: (clock::raw_ns() / NS_A_TAG) as u32,
@@ -125,7 +128,19 @@ impl Crew {
         })
     }
 
+    /// Starts the clients whose turn has come by `now_ns`.
+    fn start_clients(&mut self, now_ns: u64) {
+        while self.next_start_ns <= now_ns
+            && let Some(reporter) = self.unstarted.next()
+        {
+            let contacts = self.contacts[self.reporters.len() % self.contacts.len()].clone();
+            self.reporters.push((self.driver.add(profile(&reporter, contacts)), reporter));
+            self.next_start_ns += self.start_gap_ns;
+        }
+    }
+
     fn obey(&mut self, order: Order) {
+        self.start_clients(u64::MAX);
         match order {
             Order::Load { from_ns, until_ns } => {
                 self.load_ns = Some((from_ns, until_ns));

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::io::BufReader;
 use std::process::{ChildStdin, Stdio};
 use std::sync::mpsc::Sender;
+use std::time::Duration;
 
 use alibi_protocol::Contacts;
 use alibi_wire::NodeId;
@@ -17,11 +18,13 @@ use rayon::prelude::*;
 use talk::{Change, Order, Reporter, Setup};
 
 use crate::run::recorder::Input;
-use crate::stage::{Stage, point};
+use crate::stage::{Stage, cores, point};
 
 /// What one crew's thread carries with time to spare, so that a reply seldom waits behind another client's.
 const ROUND_TRIPS_A_CREW: f64 = 3_000.0;
 const CLIENTS_A_CREW: usize = 4_000;
+/// Real clients don't all start in one instant. At this pace 30,000 take 19 s on 32 cores.
+const STARTS_A_CORE_SECOND: f64 = 50.0;
 /// How many different invitations a crew's clients start from.
 const CONTACT_LISTS: usize = 32;
 
@@ -68,8 +71,14 @@ impl<'a> Crews<'a> {
         self.by_client.len()
     }
 
+    /// The time over which the clients start.
+    pub fn ramp(&self) -> Duration {
+        Duration::from_secs_f64(self.clients() as f64 / STARTS_A_CORE_SECOND / cores() as f64)
+    }
+
     /// Starts a crew's process, on whatever its data folder holds.
     pub fn launch(&mut self, id: NodeId) -> anyhow::Result<()> {
+        let ramp = self.ramp();
         let (stage, crew) = (self.stage, self.crews.get_mut(&id).context("no such crew")?);
         let mut child =
             stage.command(id)?.args(["lab", "crew"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
@@ -84,6 +93,7 @@ impl<'a> Crews<'a> {
             number: crew.number,
             seed: stage.world.settings.seed ^ u64::from(crew.number) << 32 ^ crew.starts << 48,
             mortal: crew.mortal,
+            start_gap_ns: ramp.as_nanos() as u64 / crew.reporters.len() as u64,
             contacts: crew.contacts.clone(),
             reporters: crew.reporters.clone(),
         };

@@ -23,6 +23,8 @@ pub struct Setup {
     pub seed: u64,
     /// Whether an event may kill it, so that it must pass on all news at once.
     pub mortal: bool,
+    /// The time between one client's start and the next one's.
+    pub start_gap_ns: u64,
     pub contacts: Vec<Contacts>,
     pub reporters: Vec<Reporter>,
 }

@@ -71,7 +71,7 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     let (mut recorder, (sender, inputs)) = (Recorder::new(&stage, history, &kept), mpsc::channel());
     let mut crews = Crews::start(&stage, sender.clone())?;
     let until_begin_s = || split.map(|split| split.begin_at_s as f64 - clock::wall().as_secs_f64());
-    let patience = until_begin_s().map_or(SETTLING, |seconds| Duration::from_secs_f64(seconds.max(0.0)));
+    let patience = until_begin_s().map_or(crews.ramp() + SETTLING, |seconds| Duration::from_secs_f64(seconds.max(0.0)));
     settle(&mut recorder, &inputs, crews.clients(), patience)?;
     let ready_s = since_start_s(clock::raw_ns());
     tracing::info!(settled = recorder.settled.len(), clients = crews.clients(), "ready after {ready_s:.1} s");

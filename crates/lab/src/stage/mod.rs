@@ -207,7 +207,7 @@ pub fn point(place: Place) -> Point {
     Point::from_degrees(place.lat, place.lon).expect("a world's places are checked")
 }
 
-fn cores() -> usize {
+pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
