@@ -67,7 +67,7 @@ Object.assign(byId("cut"), {
 });
 stories.forEach((story, index) => filters.story.add(new Option(story ?? "(no story)", String(index))));
 filters.oninput = filter;
-filters.onsubmit = (event) => event.preventDefault();
+filters.addEventListener("submit", (event) => event.preventDefault());
 byId("earlier").onclick = () => turn(-1);
 byId("later").onclick = () => turn(1);
 filter();
