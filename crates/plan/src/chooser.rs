@@ -24,7 +24,7 @@ const QUIET_FAILURES: u32 = 6;
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const FIRST_REFUSAL_WAIT: Duration = Duration::from_millis(1500);
-const LONGEST_REFUSAL_WAIT: Duration = Duration::from_secs(60);
+const LONGEST_REFUSAL_WAIT: Duration = Duration::from_secs(90);
 const LASTING_REFUSAL_WAIT: Duration = Duration::from_secs(600);
 const PLAN_LIFE: Duration = Duration::from_secs(900);
 const SHUN_FULL: Duration = Duration::from_secs(3);
@@ -351,8 +351,12 @@ impl Chooser {
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
         let wait = match refusal.cause {
             ref cause if cause.is_lasting() => LASTING_REFUSAL_WAIT,
-            Cause::Busy | Cause::NoPlanner => doubled(FIRST_REFUSAL_WAIT, self.refusals.min(1)),
-            _ => doubled(FIRST_REFUSAL_WAIT, self.refusals).min(LONGEST_REFUSAL_WAIT),
+            Cause::Busy | Cause::NoPlanner | Cause::UnknownEndpoint => {
+                doubled(FIRST_REFUSAL_WAIT, self.refusals.min(1))
+            }
+            // Only a new landmark could help.
+            Cause::NoWayAround => doubled(FIRST_REFUSAL_WAIT, 4 + self.refusals).min(LONGEST_REFUSAL_WAIT),
+            _ => doubled(FIRST_REFUSAL_WAIT, self.refusals * 3 / 2).min(LONGEST_REFUSAL_WAIT),
         };
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
         self.refusals += 1;

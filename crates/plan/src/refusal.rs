@@ -79,7 +79,10 @@ impl fmt::Display for Cause {
             }
             Self::SameCountry => write!(out, "never-twice needs you and the bureau in different countries"),
             Self::NoWayAround => {
-                write!(out, "a forbidden region lies on the way to the bureau, and no landmark leads around it")
+                write!(
+                    out,
+                    "a forbidden region lies on or beside the way to the bureau, and no landmark leads around it"
+                )
             }
             Self::TooSlow { by_us } => {
                 write!(

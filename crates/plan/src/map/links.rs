@@ -11,6 +11,8 @@ const RADIAN_US: f32 = 63_755.0;
 const OVERHEAD_US: f32 = 500.0;
 /// How far a link's mean time lies above the low sample that stands for it.
 const JITTER_US: f32 = 125.0;
+/// No prediction is under this share of the floor, since no fibre is that much faster than 2/3 c.
+pub(crate) const LEAST_PACE: f32 = 0.97;
 /// Links are grouped by length, each band twice as long as the last.
 const BANDS: usize = 9;
 const FEWEST_TO_FIT: usize = 8;
@@ -102,7 +104,12 @@ impl Default for Links {
 impl Links {
     /// The predicted mean RTT under each outlook.
     pub fn rtts_us(&self, from: &Spot, to: &Spot) -> [f32; 3] {
-        let span_us = from.floor_us(to) + OVERHEAD_US;
+        self.rtts_over_us(from, to, from.floor_us(to))
+    }
+
+    /// The same, for a caller who has the floor already.
+    pub fn rtts_over_us(&self, from: &Spot, to: &Spot, floor_us: f32) -> [f32; 3] {
+        let span_us = floor_us + OVERHEAD_US;
         let paces = match self.measured.get(&pair(from, to)) {
             Some(Measured { paces, .. }) => [paces.least(), paces.least(), paces.steady()],
             None => self.usual_paces[band(span_us)],
@@ -123,7 +130,7 @@ impl Links {
     /// Notes a sample, unless it is faster than light in fibre or a surveyor's word outranks it.
     pub fn measure(&mut self, from: &Spot, to: &Spot, rtt_us: f32, source: Source, at_s: u32) {
         let span_us = from.floor_us(to) + OVERHEAD_US;
-        if rtt_us < 0.97 * span_us - 2.0 * OVERHEAD_US {
+        if rtt_us < LEAST_PACE * span_us - 2.0 * OVERHEAD_US {
             return;
         }
         let unmeasured = || Measured { paces: Recent::default(), band: band(span_us) as u8, source, at_s };
@@ -133,7 +140,7 @@ impl Links {
             (Source::Clients, Source::Surveyor) => *link = unmeasured(),
             _ => link.at_s = at_s,
         }
-        link.paces.push(rtt_us.max(0.0) / span_us);
+        link.paces.push((rtt_us / span_us).max(LEAST_PACE * (1.0 - OVERHEAD_US / span_us)));
     }
 
     /// Forgets old links and fits the usual paces again. Returns whether any prediction changed.

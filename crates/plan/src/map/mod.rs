@@ -12,8 +12,8 @@ use alibi_records::snapshot::{Entry, Kind};
 use foldhash::HashMap;
 
 pub use self::links::Area;
+pub(crate) use self::links::{LEAST_PACE, Outlook, Spot};
 use self::links::{Links, Source};
-pub(crate) use self::links::{Outlook, Spot};
 pub(crate) use self::node::Node;
 use self::places::Places;
 pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};

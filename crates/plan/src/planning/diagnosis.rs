@@ -23,7 +23,7 @@ fn lasting_cause(ladder: &Ladder) -> Cause {
     }
     let adds_us = setting.last_mile_us();
     if adds_us > NOTABLE_LAST_MILE_US {
-        let first = setting.links_from(setting.request.goal.client.centre.into(), scene.outlook, 0.0);
+        let first = setting.unpinged_links(scene.outlook, 0.0);
         let wired = Scene { first, last: scene.last.clone(), ..*scene };
         if Ladder::new(&wired).all_shapes().any(|shape| fits(&shape, LEAST_SLACK)) {
             return Cause::SlowLastMile { adds_us: adds_us as u32 };

@@ -51,8 +51,9 @@ pub(super) struct Lane<'f, 'a> {
 }
 
 impl<'a> Field<'a> {
-    /// `None` if no place is near enough to one of the ends.
-    pub fn new(scene: &'a Scene<'a>, leg_limits: [Ticks; 2]) -> Option<Self> {
+    /// Leaves out the places through which no circuit is under `most`. It is `None` if no place is near enough to one
+    /// of the ends.
+    pub fn new(scene: &'a Scene<'a>, leg_limits: [Ticks; 2], most: i32) -> Option<Self> {
         let crossings = scene.setting.crossings() as Ticks;
         let leg = |links: &[Ticks], limit: Ticks| {
             let costs = || links.iter().map(|link| link.saturating_mul(crossings)).collect();
@@ -62,7 +63,12 @@ impl<'a> Field<'a> {
         let (stops, after_middle, after_entry, before_middle) = Default::default();
         let field = Self { scene, leg_limits, first, last, stops, after_middle, after_entry, before_middle };
         let stops = std::array::from_fn(|hop| {
-            let delays = scene.setting.least_delays().iter().enumerate();
+            let delays = scene
+                .setting
+                .least_delays()
+                .iter()
+                .enumerate()
+                .filter(|&(place, _)| scene.setting.floor_through(place) < most);
             delays.filter_map(|(place, &delay)| Some((place, field.toll(hop, place, delay?)?))).collect()
         });
         Some(Self { stops, ..field })
@@ -73,7 +79,7 @@ impl<'a> Field<'a> {
         let shape = |landmark, limit, least: Ticks| Shape { field: self, landmark, limit, least: least.into() };
         if class == Class::Direct {
             let direct = |limit| shape(None, limit, self.least_sum(0, &self.first, self.after_entry()));
-            return setting.bounds.direct.map(direct).into_iter().collect();
+            return setting.limit_by(None).map(direct).into_iter().collect();
         }
         let hops: &[usize] = if class == Class::Middle { &[1] } else { &[0, 2] };
         let through = |(node, limit): (&'a Node, i32)| {

@@ -34,8 +34,8 @@ const REPEAT_FAVOUR: f32 = 0.05;
 /// The fields of a scene, each made when first wanted.
 pub(super) struct Ladder<'a> {
     pub scene: &'a Scene<'a>,
-    /// For each way of meeting never-twice, one for each level.
-    fields: Vec<[OnceCell<Option<Field<'a>>>; LEVELS_US.len()]>,
+    /// For each way of meeting never-twice, two for each level: with no landmark, and with one.
+    fields: Vec<[[OnceCell<Option<Field<'a>>>; 2]; LEVELS_US.len()]>,
 }
 
 impl<'a> Ladder<'a> {
@@ -50,7 +50,15 @@ impl<'a> Ladder<'a> {
         // With no limits on the legs, every level has the same field.
         let slot = if setting.request.goal.policy.never_twice { level } else { 0 };
         let fields = self.fields.iter().zip(&setting.bounds.ways).filter_map(move |(fields, way)| {
-            fields[slot].get_or_init(|| Field::new(self.scene, way.map(|limit| capped(limit - spare)))).as_ref()
+            let make = || {
+                let most = if class == Direct {
+                    setting.limit_by(None)
+                } else {
+                    setting.landmarks().map(|(_, limit)| limit).max()
+                };
+                Field::new(self.scene, way.map(|limit| capped(limit - spare)), most?)
+            };
+            fields[slot][usize::from(class != Direct)].get_or_init(make).as_ref()
         });
         fields.flat_map(move |field| field.shapes(class))
     }

@@ -73,7 +73,7 @@ impl Planning {
             return Err(Cause::BadPolicy(Reason::PastLimits));
         }
         let setting = &Setting::new(self, self.settings, map, request)?;
-        if setting.bounds.direct.is_none() && setting.landmarks().next().is_none() {
+        if setting.limit_by(None).is_none() && setting.landmarks().next().is_none() {
             return Err(if setting.met_full.get() { Cause::Busy } else { Cause::NoWayAround });
         }
         let sure = Scene::new(setting, Outlook::Sure);

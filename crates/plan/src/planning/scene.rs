@@ -7,7 +7,7 @@ use alibi_proof::{Borders, Disc, Regions};
 
 use super::bounds::Bounds;
 use super::{Planning, Settings};
-use crate::map::{Map, Node, Outlook, Spot, Ticks, ticks};
+use crate::map::{LEAST_PACE, Map, Node, Outlook, Spot, Ticks, ticks};
 use crate::trial::LEG_WORTH;
 use crate::{Cause, RelayId, Request};
 
@@ -18,6 +18,7 @@ pub(super) struct Setting<'a> {
     pub map: &'a Map,
     pub settings: Settings,
     pub request: &'a Request,
+    pub client: Spot,
     endpoint: &'a Node,
     endpoint_disc: Disc,
     pub bounds: Arc<Bounds>,
@@ -26,6 +27,13 @@ pub(super) struct Setting<'a> {
     pub met_full: Cell<bool>,
     landmarks: OnceCell<Vec<(RelayId, i32)>>,
     least_delays: OnceCell<Vec<Option<i32>>>,
+    outer_links: OnceCell<[Vec<OuterLink>; 2]>,
+}
+
+struct OuterLink {
+    floor_us: f32,
+    /// Under each outlook.
+    rtts_us: [f32; 3],
 }
 
 /// Times are in ticks.
@@ -54,11 +62,13 @@ impl<'a> Setting<'a> {
         let bounds = planning.bounds(&request.goal, endpoint_disc).map_err(Cause::BadPolicy)?;
         bounds.hopeless.clone().map_or(Ok(()), Err)?;
         let forbidden = Borders::current().regions(&request.goal.policy).map_err(Cause::BadPolicy)?;
-        let (met_full, landmarks, least_delays) = Default::default();
+        let (client, (met_full, landmarks, least_delays, outer_links)) =
+            (request.goal.client.centre.into(), Default::default());
         Ok(Self {
             map,
             settings,
             request,
+            client,
             endpoint,
             endpoint_disc,
             bounds,
@@ -66,21 +76,29 @@ impl<'a> Setting<'a> {
             met_full,
             landmarks,
             least_delays,
+            outer_links,
         })
     }
 
-    /// The usable landmarks through which light could be fast enough, each with its limit.
+    /// The usable landmarks through which fibre could be fast enough, each with its limit.
     pub fn landmarks(&self) -> impl Iterator<Item = (&'a Node, i32)> {
         let limits = self.landmarks.get_or_init(|| {
             let landmarks = self.map.landmarks().filter(|node| self.settings.landmarks && self.allows(node));
-            landmarks.filter_map(|node| Some((node.id(), self.limit_through(node)?))).collect()
+            landmarks.filter_map(|node| Some((node.id(), self.limit_by(Some(node))?))).collect()
         });
         limits.iter().filter_map(|&(id, limit)| Some((self.map.node(id)?, limit)))
     }
 
-    fn limit_through(&self, landmark: &Node) -> Option<i32> {
+    /// The limit on circuits through this landmark or none, unless even straight fibre would be over it.
+    pub fn limit_by(&self, landmark: Option<&Node>) -> Option<i32> {
         let goal = &self.request.goal;
-        self.bounds.through(landmark.entry.surveyed()?, &goal.policy, goal.client, self.endpoint_disc)
+        let (limit, turn) = match landmark {
+            Some(node) => {
+                (self.bounds.through(node.entry.surveyed()?, &goal.policy, goal.client, self.endpoint_disc), node.spot)
+            }
+            None => (self.bounds.direct, self.client),
+        };
+        limit.filter(|&limit| floor_ticks(self.client.floor_us(&turn) + turn.floor_us(&self.endpoint.spot)) < limit)
     }
 
     /// Whether a relay may be in any circuit for this request.
@@ -133,23 +151,40 @@ impl<'a> Setting<'a> {
 
     /// What the client's own connection seems to add to every link.
     pub fn last_mile_us(&self) -> f32 {
-        let client = Spot::from(self.request.goal.client.centre);
+        let client = self.client;
         let excess = |(node, rtt_us): (&Node, f32)| rtt_us - self.map.links.rtts_us(&client, &node.spot)[2];
         self.pings_us().map(excess).reduce(f32::min).unwrap_or(0.0).max(0.0)
     }
 
-    /// The RTT from a spot to each place.
-    pub fn links_from(&self, spot: Spot, outlook: Outlook, extra_us: f32) -> Vec<Ticks> {
-        let link = |place: &Spot| ticks(self.map.links.rtts_us(&spot, place)[outlook as usize] + extra_us);
-        self.map.places.all().iter().map(|place| link(&place.spot)).collect()
+    /// The predictions from the client to each place, and then from the endpoint.
+    fn outer_links(&self) -> &[Vec<OuterLink>; 2] {
+        let from = |end: Spot| {
+            let link = |to: &Spot| {
+                let floor_us = end.floor_us(to);
+                OuterLink { floor_us, rtts_us: self.map.links.rtts_over_us(&end, to, floor_us) }
+            };
+            self.map.places.all().iter().map(|place| link(&place.spot)).collect()
+        };
+        self.outer_links.get_or_init(|| [self.client, self.endpoint.spot].map(from))
+    }
+
+    /// No circuit through this place is faster than this.
+    pub fn floor_through(&self, place: usize) -> i32 {
+        let [first, last] = self.outer_links();
+        floor_ticks(first[place].floor_us + last[place].floor_us)
+    }
+
+    /// The RTT from the client to each place, for a connection that adds this much.
+    pub fn unpinged_links(&self, outlook: Outlook, adds_us: f32) -> Vec<Ticks> {
+        self.outer_links()[0].iter().map(|link| ticks(link.rtts_us[outlook as usize] + adds_us)).collect()
     }
 
     /// The RTT from the client to each place, going by its own pings wherever it has any.
     pub fn first_links(&self, outlook: Outlook) -> Vec<Ticks> {
         /// A ping is the least of a few, and the mean is this much more.
         const JITTER_US: f32 = 125.0;
-        let (client, places) = (Spot::from(self.request.goal.client.centre), &self.map.places);
-        let mut first = self.links_from(client, outlook, self.last_mile_us());
+        let (client, places) = (self.client, &self.map.places);
+        let mut first = self.unpinged_links(outlook, self.last_mile_us());
         let usual_us = |to: &Spot| self.map.links.usual_us(&client, to, Outlook::Hopeful);
         // A relay can only add delay, so the fastest ping into an area is written last.
         let mut pings: Vec<_> = self.pings_us().map(|(node, rtt_us)| (node, rtt_us - usual_us(&node.spot))).collect();
@@ -165,7 +200,7 @@ impl<'a> Setting<'a> {
 
 impl<'a> Scene<'a> {
     pub fn new(setting: &'a Setting<'a>, outlook: Outlook) -> Self {
-        let last = setting.links_from(setting.endpoint.spot, outlook, 0.0);
+        let last = setting.outer_links()[1].iter().map(|link| ticks(link.rtts_us[outlook as usize])).collect();
         Self { setting, outlook, first: setting.first_links(outlook), last }
     }
 
@@ -179,10 +214,7 @@ impl<'a> Scene<'a> {
         if !apart(entry, middle) || !apart(middle, exit) || !apart(exit, entry) {
             return None;
         }
-        let limit = match hops.iter().find(|node| node.entry.is_anchor()) {
-            Some(landmark) => setting.limit_through(landmark)?,
-            None => setting.bounds.direct?,
-        };
+        let limit = setting.limit_by(hops.into_iter().find(|node| node.entry.is_anchor()))?;
         let (first, last) = (i32::from(self.first[entry.place]), i32::from(self.last[exit.place]));
         let inner: i32 = [entry, exit].iter().map(|end| i32::from(self.row(middle.place)[end.place])).sum();
         let tolls: i32 = hops.iter().enumerate().map(|(hop, node)| setting.toll(setting.delay(node), hop)).sum();
@@ -202,4 +234,8 @@ impl Forecast<'_> {
     pub fn ids(&self) -> [RelayId; 3] {
         self.hops.map(Node::id)
     }
+}
+
+fn floor_ticks(floor_us: f32) -> i32 {
+    ticks(LEAST_PACE * floor_us).into()
 }

@@ -7,7 +7,7 @@ use super::field::Shape;
 use super::ladder::{Ladder, fits};
 use super::scene::Scene;
 use super::search;
-use crate::map::{Area, Outlook, Spot};
+use crate::map::{Area, Outlook};
 
 const MOST_SCOUTS: usize = 24;
 /// The most promising few landmarks already name more places than a client will ping.
@@ -33,11 +33,10 @@ pub(super) fn scouts(sure: &Scene, slack: i32) -> Vec<Peer> {
     let mut places: Vec<(i32, usize)> = promise.into_iter().map(|(place, room)| (-room, place)).collect();
     places.sort_unstable();
 
-    let client = Spot::from(setting.request.goal.client.centre);
     let mut covered: HashSet<Area> = setting.pings_us().map(|(node, _)| node.spot.area).collect();
     let scout = |(_, place): (i32, usize)| {
         let spot = map.places.all()[place].spot;
-        let unknown = !map.links.is_measured(&client, &spot) && covered.insert(spot.area);
+        let unknown = !map.links.is_measured(&setting.client, &spot) && covered.insert(spot.area);
         unknown.then(|| search::shortlist(setting, place).first().map(|node| node.entry.peer()))?
     };
     places.into_iter().filter_map(scout).take(MOST_SCOUTS).collect()

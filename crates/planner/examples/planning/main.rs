@@ -21,6 +21,9 @@ struct Arguments {
     scale: f64,
     #[arg(long, default_value_t = 7)]
     seed: u64,
+    /// Keep only this many of the clients.
+    #[arg(long)]
+    clients: Option<usize>,
     /// A folder of measured pings.
     #[arg(long)]
     pings: Option<PathBuf>,
@@ -38,8 +41,9 @@ enum Task {
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { task, world, scale, seed, pings, no_landmarks } = Arguments::parse();
-    let world = alibi_world::generate(&world, &Options { scale, seed, pings, ..Options::default() })?;
+    let Arguments { task, world, scale, seed, clients, pings, no_landmarks } = Arguments::parse();
+    let mut world = alibi_world::generate(&world, &Options { scale, seed, pings, ..Options::default() })?;
+    world.clients.truncate(clients.unwrap_or(usize::MAX));
     let settings = Settings { landmarks: !no_landmarks, ..Settings::default() };
     match task {
         Task::Costs => costs::measure(&world, settings),

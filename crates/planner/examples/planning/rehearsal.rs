@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_judge::{Costs, Judge, Outcome, Report, Trip};
-use alibi_plan::{Answer, Chooser, Ending, Memory, Planning, Probing, Request, Settings, Step};
+use alibi_plan::{Answer, Cause, Chooser, Ending, Memory, Planning, Probing, Request, Settings, Step};
 use alibi_proof::{Borders, Disc, Terms, Timings};
 use alibi_records::snapshot::Entry;
 use alibi_world::{Client, World};
@@ -137,7 +137,10 @@ impl Rehearsal<'_> {
             Step::Build { hops, ping } => self.build(player, &hops, ping),
             Step::Wait(until) => player.due = until,
             Step::Refuse { refusal, until } => {
-                let cause = format!("{:?}", refusal.cause).chars().take_while(char::is_ascii_alphabetic).collect();
+                let cause = match refusal.cause {
+                    Cause::TooSlow { by_us } => format!("TooSlow by under {:6} us", by_us.max(256).next_power_of_two()),
+                    cause => format!("{cause:?}").chars().take_while(char::is_ascii_alphabetic).collect(),
+                };
                 (player.state, player.due) = (State::Refusing(cause), until);
             }
         }
