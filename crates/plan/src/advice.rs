@@ -97,18 +97,26 @@ pub struct Route {
 }
 
 impl Plan {
-    /// A route's relays, unless it names one that the plan lacks or two of one operator.
+    /// A route's relays, unless it names one that the plan lacks or they may not share a circuit.
     pub fn hops(&self, route: &Route) -> Option<[&Entry; 3]> {
         let [entry, middle, exit] = route.hops.map(|index| self.relays.get(usize::from(index)));
-        let [entry, middle, exit] = [entry?, middle?, exit?];
-        let apart = entry.operator != middle.operator && middle.operator != exit.operator;
-        (apart && exit.operator != entry.operator).then_some([entry, middle, exit])
+        Some([entry?, middle?, exit?]).filter(|hops| may_share_circuit(hops))
     }
 
     /// The landmarks among its relays, for which the client will need proofs of listing.
     pub fn landmarks(&self) -> impl Iterator<Item = &Entry> {
         self.relays.iter().filter(|relay| relay.is_anchor())
     }
+}
+
+/// No volunteer may run two relays of a circuit. The cooperative may, since it runs the endpoint and learns nothing more
+/// from a second landmark; but never all three.
+pub(crate) fn may_share_circuit(relays: &[&Entry]) -> bool {
+    let apart = |one: &Entry, other: &Entry| {
+        one.key != other.key && (one.operator != other.operator || one.is_anchor() && other.is_anchor())
+    };
+    let all_apart = relays.iter().enumerate().all(|(index, one)| relays[..index].iter().all(|other| apart(one, other)));
+    all_apart && relays.iter().filter(|relay| relay.is_anchor()).count() < 3
 }
 
 /// What a client learned of one circuit. It says nothing of the client.

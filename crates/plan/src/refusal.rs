@@ -23,7 +23,7 @@ pub enum Cause {
     EndpointInside(Vec<Country>),
     /// Never-twice, with both ends in or beside one country or alliance.
     SameCountry,
-    /// Even a signal at full speed would take long enough to touch a forbidden region.
+    /// Even straight fibre through the relays would take long enough to touch a forbidden region.
     NoWayAround,
     /// The fastest circuit is too slow, by about this much.
     TooSlow {

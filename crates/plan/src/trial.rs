@@ -7,13 +7,15 @@ pub(crate) const AMPLE_US: i32 = 4_000;
 /// Slack at which about one round trip in a hundred fails.
 pub(crate) const GOOD_US: i32 = 2_000;
 /// With less slack than this, so many round trips fail that a refusal serves the reporter better.
-pub(crate) const LEAST_US: i32 = 600;
+pub(crate) const LEAST_US: i32 = 300;
 /// Each failed circuit lowers the slack that the next must show by this much.
 const CONCESSION_US: i32 = 300;
 /// One leg has a quarter of a round trip's links, hence half its jitter, so its slack counts double.
 pub(crate) const LEG_WORTH: i32 = 2;
 /// Slack past this makes no difference to anything.
 pub(crate) const ENDLESS_US: i32 = 100_000_000;
+/// How far the median of a few probes may be from the truth.
+const DOUBT_US: i32 = 600;
 const FEW_PROBES: usize = 3;
 const MOST_PROBES: usize = 8;
 
@@ -51,7 +53,7 @@ impl Trial {
         let (median, best) = (self.slacks_us[(count - 1) / 2], self.slacks_us[count - 1]);
         let enough = match count {
             ..FEW_PROBES => AMPLE_US,
-            FEW_PROBES..MOST_PROBES => self.wanted_us + LEAST_US,
+            FEW_PROBES..MOST_PROBES => self.wanted_us + DOUBT_US,
             _ => self.wanted_us,
         };
         if median >= enough {

@@ -3,9 +3,10 @@
 use rand::Rng;
 
 use super::ladder::{LEAST_SLACK, Ladder, SAFE_SLACK, fits};
-use super::scene::{Scene, Setting};
+use super::scene::Scene;
+use super::setting::Setting;
 use super::{Planning, Settings};
-use crate::map::{Map, NEVER, Node, Outlook, Spot, TICK_US, ticks};
+use crate::map::{Map, Node, Outlook, Spot, TICK_US, ticks};
 use crate::trial::LEG_WORTH;
 use crate::{Cause, Goal, Herding, Request};
 
@@ -18,22 +19,25 @@ const BUREAUS_NAMED: usize = 3;
 fn lasting_cause(ladder: &Ladder) -> Cause {
     let (scene, setting) = (ladder.scene, ladder.scene.setting);
 
-    if setting.map.operator_count() < 3 {
+    if setting.map.operator_count() < 2 {
         return Cause::TooFewRelays;
+    }
+    if !ladder.has_a_way() {
+        return Cause::NoWayAround;
     }
     let adds_us = setting.last_mile_us();
     if adds_us > NOTABLE_LAST_MILE_US {
-        let first = setting.unpinged_links(scene.outlook, 0.0);
+        let first = setting.links_from(0, scene.outlook, 0.0);
         let wired = Scene { first, last: scene.last.clone(), ..*scene };
         if Ladder::new(&wired).all_shapes().any(|shape| fits(&shape, LEAST_SLACK)) {
             return Cause::SlowLastMile { adds_us: adds_us as u32 };
         }
     }
-    let shapes = ladder.all_shapes().filter(|shape| shape.least < NEVER.into());
-    match shapes.map(|shape| shape.least - shape.budget(LEAST_SLACK)).min() {
+    match ladder.all_shapes().map(|shape| shape.least - shape.budget(LEAST_SLACK)).min() {
         Some(over @ 1..) => Cause::TooSlow { by_us: (over * TICK_US) as u32 },
         None if setting.request.goal.policy.never_twice => Cause::NoNearRelay,
-        _ => Cause::TooFewRelays,
+        None => Cause::NoWayAround,
+        Some(_) => Cause::TooFewRelays,
     }
 }
 
@@ -44,7 +48,7 @@ impl Planning {
         let idle = Settings { herding: Herding::Fastest, ..self.settings };
         let forgiving = Request { shunned: Vec::new(), ..setting.request.clone() };
         let busy = (setting.met_full.get() || forgiving != *setting.request)
-            && Setting::new(self, idle, setting.map, &forgiving)
+            && Setting::new(&self.geometry, idle, setting.map, &forgiving)
                 .is_ok_and(|idle| !Ladder::new(&Scene::new(&idle, ladder.scene.outlook)).descend(random).is_empty());
         if busy { Cause::Busy } else { lasting_cause(ladder) }
     }
@@ -64,8 +68,8 @@ impl Planning {
             places.min_by_key(|place| end.nearness(&place.spot)).map(|place| link(end, &place.spot))
         };
         let works = |endpoint: &Node| -> Option<bool> {
-            let bounds = self.bounds(goal, endpoint.entry.surveyed()?).ok()?;
-            let (limit, direct) = (bounds.direct.filter(|_| bounds.hopeless.is_none())?, link(&client, &endpoint.spot));
+            let bounds = self.geometry.bounds(goal, endpoint.entry.surveyed()?).ok()?;
+            let (limit, direct) = (bounds.hopeless.is_none().then_some(bounds.direct)?, link(&client, &endpoint.spot));
             let exit = nearest_relay(&endpoint.spot)?;
             let entry = if goal.policy.never_twice { nearest_relay(&client)? } else { 0 };
             let legs_fit = |way: &[i32; 2]| LEG_WORTH * (way[0] - entry).min(way[1] - exit) >= SAFE_SLACK;

@@ -8,17 +8,9 @@ use std::cell::OnceCell;
 
 use super::bounds::capped;
 use super::scene::{Scene, apart};
+use super::setting::floor;
+use super::shapes::{Chain, Class};
 use crate::map::{NEVER, Node, Ticks};
-
-/// Which circuits to consider.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Class {
-    Direct,
-    /// A landmark as the middle relay, where it sees neither end.
-    Middle,
-    /// A landmark as the entry or the exit.
-    Outer,
-}
 
 /// The tables for one pair of limits on the outer legs.
 pub(super) struct Field<'a> {
@@ -34,15 +26,18 @@ pub(super) struct Field<'a> {
     before_middle: OnceCell<Vec<Ticks>>,
 }
 
-/// The circuits of a field that have the same landmark at the same hop, or none.
+/// The circuits of a field that have the same landmarks at the same hops.
 #[derive(Clone, Copy)]
 pub(super) struct Shape<'f, 'a> {
     field: &'f Field<'a>,
-    landmark: Option<(usize, &'a Node)>,
+    landmarks: Landmarks<'a>,
     pub limit: i32,
     /// None of them is faster than this.
     pub least: i32,
 }
+
+/// By hop. Any other hop is a volunteer's.
+type Landmarks<'a> = [Option<&'a Node>; 3];
 
 /// A shape, with the least time from each hop's place onward.
 pub(super) struct Lane<'f, 'a> {
@@ -74,18 +69,26 @@ impl<'a> Field<'a> {
         Some(Self { stops, ..field })
     }
 
-    pub fn shapes(&self, class: Class) -> Vec<Shape<'_, 'a>> {
+    /// The shapes of a class's chains, less those that are surely far too slow.
+    pub fn shapes(&self, class: Class, chains: &[Chain]) -> Vec<Shape<'_, 'a>> {
         let setting = self.scene.setting;
-        let shape = |landmark, limit, least: Ticks| Shape { field: self, landmark, limit, least: least.into() };
-        if class == Class::Direct {
-            let direct = |limit| shape(None, limit, self.least_sum(0, &self.first, self.after_entry()));
-            return setting.limit_by(None).map(direct).into_iter().collect();
-        }
-        let hops: &[usize] = if class == Class::Middle { &[1] } else { &[0, 2] };
-        let through = |(node, limit): (&'a Node, i32)| {
-            hops.iter().filter_map(move |&hop| Some(shape(Some((hop, node)), limit, self.least_through(hop, node)?)))
+        let shape = |chain: &Chain, hops: &[usize]| {
+            let mut landmarks = [None; 3];
+            for (&hop, id) in hops.iter().zip(chain.landmarks) {
+                landmarks[hop] = setting.map.node(id?);
+            }
+            let least = self.least_through(landmarks, chain).filter(|&least| least < NEVER)?.into();
+            let discs = landmarks.iter().flatten().filter_map(|node| node.entry.surveyed());
+            let limit = if class != Class::Pair {
+                chain.most
+            } else if least < chain.most {
+                setting.limit_by(discs)
+            } else {
+                return None;
+            };
+            Some(Shape { field: self, landmarks, limit, least })
         };
-        setting.landmarks().flat_map(through).collect()
+        chains.iter().flat_map(|chain| class.seatings().iter().filter_map(|hops| shape(chain, hops))).collect()
     }
 
     /// What a relay with this delay adds at a hop, unless it puts an outer leg over its limit.
@@ -103,15 +106,26 @@ impl<'a> Field<'a> {
         self.toll(hop, node.place, self.scene.setting.delay(node))
     }
 
-    fn least_through(&self, hop: usize, landmark: &Node) -> Option<Ticks> {
-        let (toll, place) = (self.toll_of(hop, landmark)?, landmark.place);
-        let before_middle = || self.before_middle.get_or_init(|| self.extend(0, &self.first));
-        let (before, after) = match hop {
-            0 => (self.first[place], self.after_entry()[place]),
-            1 => (before_middle()[place], self.after_middle()[place]),
-            _ => (self.least_sum(1, before_middle(), self.scene.row(place)), self.last[place]),
+    fn least_through(&self, landmarks: Landmarks, chain: &Chain) -> Option<Ticks> {
+        let mut seated = landmarks.iter().enumerate().filter_map(|(hop, node)| Some((hop, (*node)?)));
+        let tolls = seated.try_fold(0, |sum: Ticks, (hop, node)| Some(sum.saturating_add(self.toll_of(hop, node)?)))?;
+        let (row, first, last) = (|place| self.scene.row(place), &self.first, &self.last);
+        let before_middle = || self.before_middle.get_or_init(|| self.extend(0, first));
+        let parts = match landmarks.map(|node| node.map(|node| node.place)) {
+            [None, None, None] => [self.least_sum(0, first, self.after_entry()), 0, 0],
+            [Some(entry), None, None] => [first[entry], self.after_entry()[entry], 0],
+            [None, Some(middle), None] => [before_middle()[middle], self.after_middle()[middle], 0],
+            [None, None, Some(exit)] => [self.least_sum(1, before_middle(), row(exit)), last[exit], 0],
+            [Some(entry), Some(middle), _] => [first[entry], row(entry)[middle], self.after_middle()[middle]],
+            [None, Some(middle), Some(exit)] => [before_middle()[middle], row(middle)[exit], last[exit]],
+            [Some(entry), None, Some(exit)] => {
+                // There are thousands of pairs, and the search for a middle is worth making for few.
+                let between = floor(&landmarks[0]?.spot, &landmarks[2]?.spot);
+                let hopeful = i32::from(first[entry]) + between + i32::from(last[exit]) < chain.most;
+                [first[entry], hopeful.then(|| self.least_sum(1, row(entry), row(exit)))?, last[exit]]
+            }
         };
-        Some(before.saturating_add(toll).saturating_add(after))
+        Some(parts.into_iter().fold(tolls, Ticks::saturating_add))
     }
 
     fn after_middle(&self) -> &[Ticks] {
@@ -148,10 +162,7 @@ impl<'f, 'a> Shape<'f, 'a> {
 
     /// Whether this relay is of the kind that its entry must be.
     pub fn may_start_at(&self, entry: &Node) -> bool {
-        match self.landmark {
-            Some((0, landmark)) => landmark.id() == entry.id(),
-            _ => !entry.entry.is_anchor(),
-        }
+        self.landmarks[0].map_or(!entry.entry.is_anchor(), |landmark| landmark.id() == entry.id())
     }
 
     pub fn lane(self) -> Lane<'f, 'a> {
@@ -160,13 +171,14 @@ impl<'f, 'a> Shape<'f, 'a> {
             let rest = field.toll_of(hop, landmark).unwrap_or(NEVER).saturating_add(after[landmark.place]);
             field.scene.row(landmark.place).iter().map(|link| link.saturating_add(rest)).collect()
         };
-        let (entry, middle) = match self.landmark {
-            Some((1, node)) => (by_way_of(1, node, field.after_middle()).into(), field.after_middle().into()),
-            Some((2, node)) => {
-                let middle = by_way_of(2, node, &field.last);
-                (field.extend(1, &middle).into(), middle.into())
-            }
-            _ => (field.after_entry().into(), field.after_middle().into()),
+        let middle: Cow<[Ticks]> = match self.landmarks[2] {
+            Some(exit) => by_way_of(2, exit, &field.last).into(),
+            None => field.after_middle().into(),
+        };
+        let entry = match self.landmarks {
+            [_, Some(landmark), _] => by_way_of(1, landmark, &middle).into(),
+            [_, None, Some(_)] => field.extend(1, &middle).into(),
+            [_, None, None] => field.after_entry().into(),
         };
         Lane { shape: self, onward: [entry, middle, field.last.as_slice().into()] }
     }
@@ -179,7 +191,7 @@ impl<'a> Lane<'_, 'a> {
 
     /// The landmark that must take this hop. Any other hop is a volunteer's.
     pub fn landmark_at(&self, hop: usize) -> Option<&'a Node> {
-        self.shape.landmark.filter(|&(at, _)| at == hop).map(|(_, node)| node)
+        self.shape.landmarks[hop]
     }
 
     /// The places where the hop after these could be within a budget. Each comes with the least RTT by way of it, not

@@ -6,23 +6,24 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::bounds::capped;
-use super::field::Class::{Direct, Middle, Outer};
-use super::field::{Class, Field, Shape};
+
+use super::field::{Field, Shape};
 use super::scene::{Forecast, Scene};
 use super::search;
+use super::shapes::{Chain, Class};
 use crate::Herding;
 use crate::map::{Node, TICK_US};
 use crate::trial::{LEAST_US, LEG_WORTH};
 
 /// The slack of each level, in microseconds.
-const LEVELS_US: [i32; 8] = [10_000, 6_000, 4_000, 3_000, 2_200, 1_600, 1_100, LEAST_US];
+const LEVELS_US: [i32; 9] = [10_000, 6_000, 4_000, 3_000, 2_200, 1_600, 1_100, 700, LEAST_US];
 /// The last level whose circuits almost always prove. Down to it, a circuit with no landmark is preferred.
 const SAFE: usize = 3;
 pub(super) const SAFE_SLACK: i32 = LEVELS_US[SAFE] / TICK_US;
 pub(super) const LEAST_SLACK: i32 = LEAST_US / TICK_US;
 /// Above this level, a plan's circuits share no relay. Below it, few relays may fit at all.
 const SHARING: usize = 2;
-const CLASSES: [Class; 3] = [Direct, Middle, Outer];
+
 const WANTED_ROUTES: usize = 5;
 /// With this many, it is not worth taking a landmark or giving up safety for more.
 const ENOUGH_ROUTES: usize = 2;
@@ -34,53 +35,67 @@ const REPEAT_FAVOUR: f32 = 0.05;
 /// The fields of a scene, each made when first wanted.
 pub(super) struct Ladder<'a> {
     pub scene: &'a Scene<'a>,
-    /// For each way of meeting never-twice, two for each level: with no landmark, and with one.
+    chains: [OnceCell<Vec<Chain>>; Class::ALL.len()],
+    /// For each way of meeting never-twice, for each level: without landmarks, and with them.
     fields: Vec<[[OnceCell<Option<Field<'a>>>; 2]; LEVELS_US.len()]>,
 }
 
 impl<'a> Ladder<'a> {
     pub fn new(scene: &'a Scene<'a>) -> Self {
-        Self { scene, fields: scene.setting.bounds.ways.iter().map(|_| Default::default()).collect() }
+        let fields = scene.setting.bounds.ways.iter().map(|_| Default::default()).collect();
+        Self { scene, chains: Default::default(), fields }
+    }
+
+    fn chains(&self, class: Class) -> &[Chain] {
+        self.chains[class as usize].get_or_init(|| self.scene.setting.chains(class))
+    }
+
+    /// Whether straight fibre would prove on any way at all.
+    pub fn has_a_way(&self) -> bool {
+        Class::ALL.into_iter().any(|class| !self.chains(class).is_empty())
     }
 
     /// The shapes that might have a level's slack, and some that fall short of it.
-    fn shapes(&self, level: usize, class: Class) -> impl Iterator<Item = Shape<'_, 'a>> {
-        let setting = self.scene.setting;
-        let spare = slack(level) / LEG_WORTH;
-        // With no limits on the legs, every level has the same field.
+    fn shapes(&self, level: usize, class: Class) -> Vec<Shape<'_, 'a>> {
+        let (setting, chains) = (self.scene.setting, self.chains(class));
+        if chains.iter().all(|chain| chain.floor + slack(level) > chain.most) {
+            return Vec::new();
+        }
+        let field = |way: &[i32; 2]| {
+            let sharing: &[Class] =
+                if class == Class::Direct { &[Class::Direct] } else { &[Class::Middle, Class::Pair] };
+            let most = sharing.iter().flat_map(|&class| self.chains(class)).map(|chain| chain.most).max()?;
+            Field::new(self.scene, way.map(|limit| capped(limit - slack(level) / LEG_WORTH)), most)
+        };
+        // With no limits on the legs, every level has the same fields.
         let slot = if setting.request.goal.policy.never_twice { level } else { 0 };
-        let fields = self.fields.iter().zip(&setting.bounds.ways).filter_map(move |(fields, way)| {
-            let make = || {
-                let most = if class == Direct {
-                    setting.limit_by(None)
-                } else {
-                    setting.landmarks().map(|(_, limit)| limit).max()
-                };
-                Field::new(self.scene, way.map(|limit| capped(limit - spare)), most?)
-            };
-            fields[slot][usize::from(class != Direct)].get_or_init(make).as_ref()
+        let ways = self.fields.iter().zip(&setting.bounds.ways);
+        let fields = ways.filter_map(|(fields, way)| {
+            fields[slot][usize::from(class != Class::Direct)].get_or_init(|| field(way)).as_ref()
         });
-        fields.flat_map(move |field| field.shapes(class))
+        fields.flat_map(|field| field.shapes(class, chains)).collect()
     }
 
     /// Every shape whose outer legs could be fast enough.
     pub fn all_shapes(&self) -> impl Iterator<Item = Shape<'_, 'a>> {
-        CLASSES.into_iter().flat_map(|class| self.shapes(LEVELS_US.len() - 1, class))
+        Class::ALL.into_iter().flat_map(|class| self.shapes(LEVELS_US.len() - 1, class))
     }
 
     /// Circuits for the request, the better first.
     pub fn descend(&self, random: &mut impl Rng) -> Vec<Forecast<'a>> {
-        let safe = CLASSES.into_iter().flat_map(|class| (0..=SAFE).map(move |level| (level, class)));
-        let tight = (SAFE + 1..LEVELS_US.len()).flat_map(|level| CLASSES.map(|class| (level, class)));
+        let safe = Class::ALL.into_iter().flat_map(|class| (0..=SAFE).map(move |level| (level, class)));
+        let tight = (SAFE + 1..LEVELS_US.len()).flat_map(|level| Class::ALL.map(|class| (level, class)));
         let setting = self.scene.setting;
         let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
         guards.retain(|guard| guard.entry.endpoint_name().is_none() && setting.allows(guard));
-        let mut routes = Vec::new();
+        let (mut routes, mut lowest) = (Vec::new(), Class::ALL.map(|_| None));
         for (level, class) in safe.chain(tight) {
-            if routes.is_empty() && (level, class) == (0, Middle) && !self.all_shapes().any(|s| fits(&s, LEAST_SLACK)) {
-                break;
+            // The lowest level has the loosest limits on the legs, so its shapes rule most rungs out.
+            let lowest = lowest[class as usize].get_or_insert_with(|| self.shapes(LEVELS_US.len() - 1, class));
+            let mut shapes: Vec<Shape> = lowest.iter().copied().filter(|shape| fits(shape, slack(level))).collect();
+            if setting.request.goal.policy.never_twice && !shapes.is_empty() {
+                shapes = self.shapes(level, class).into_iter().filter(|shape| fits(shape, slack(level))).collect();
             }
-            let shapes: Vec<Shape> = self.shapes(level, class).filter(|shape| fits(shape, slack(level))).collect();
             if setting.settings.herding != Herding::Fastest && !shapes.is_empty() {
                 draw_rung(&shapes, level, &mut guards, &mut routes, random);
             }

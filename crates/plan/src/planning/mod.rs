@@ -12,23 +12,20 @@ mod ladder;
 mod scene;
 mod scouting;
 mod search;
+mod setting;
+mod shapes;
 
-use std::sync::Arc;
-
-use alibi_base::Hash;
-use alibi_proof::{Disc, Reason};
-use quick_cache::sync::Cache;
+use alibi_proof::Reason;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use self::bounds::Bounds;
+use self::bounds::Geometry;
 use self::ladder::{LEAST_SLACK, Ladder, SAFE_SLACK};
-use self::scene::{Forecast, Scene, Setting};
+use self::scene::{Forecast, Scene};
+use self::setting::Setting;
 use crate::map::{Map, Node, Outlook, TICK_US};
-use crate::{Answer, Cause, Goal, Herding, Plan, Refusal, Request, Route};
+use crate::{Answer, Cause, Herding, Plan, Refusal, Request, Route};
 
-/// Each takes at most a few KB, however long its policy is.
-const KEPT_GOALS: usize = 50_000;
 /// These two keep a plan under 3 KB.
 const MOST_RELAYS: usize = 18;
 const MOST_ROUTES: usize = 32;
@@ -51,12 +48,12 @@ impl Default for Settings {
 /// Makes plans, on any number of threads, and remembers the geometry of the goals most in use.
 pub struct Planning {
     settings: Settings,
-    bounds: Cache<Hash, Arc<Bounds>>,
+    geometry: Geometry,
 }
 
 impl Planning {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, bounds: Cache::new(KEPT_GOALS) }
+        Self { settings, geometry: Geometry::new() }
     }
 
     pub fn answer(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Answer {
@@ -72,12 +69,13 @@ impl Planning {
         if !request.is_within_limits() {
             return Err(Cause::BadPolicy(Reason::PastLimits));
         }
-        let setting = &Setting::new(self, self.settings, map, request)?;
-        if setting.limit_by(None).is_none() && setting.landmarks().next().is_none() {
-            return Err(if setting.met_full.get() { Cause::Busy } else { Cause::NoWayAround });
-        }
+        let setting = &Setting::new(&self.geometry, self.settings, map, request)?;
         let sure = Scene::new(setting, Outlook::Sure);
-        let routes = Ladder::new(&sure).descend(random);
+        let ladder = Ladder::new(&sure);
+        if !ladder.has_a_way() {
+            return Err(self.cause(&ladder, random));
+        }
+        let routes = ladder.descend(random);
         let best = routes.iter().map(|route| route.slack).max().unwrap_or(0);
         if best < SAFE_SLACK && setting.request.may_scout {
             let scouts = scouting::scouts(&sure, best + LEAST_SLACK);
@@ -92,11 +90,6 @@ impl Planning {
         let ladder = Ladder::new(&hopeful);
         let routes = ladder.descend(random);
         if routes.is_empty() { Err(self.cause(&ladder, random)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
-    }
-
-    fn bounds(&self, goal: &Goal, endpoint: Disc) -> Result<Arc<Bounds>, Reason> {
-        let key = Hash::of("alibi plan bounds", &(&goal.policy, goal.client, endpoint));
-        self.bounds.get_or_insert_with(&key, || Bounds::new(&goal.policy, goal.client, endpoint).map(Arc::new))
     }
 }
 

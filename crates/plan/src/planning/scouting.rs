@@ -36,7 +36,7 @@ pub(super) fn scouts(sure: &Scene, slack: i32) -> Vec<Peer> {
     let mut covered: HashSet<Area> = setting.pings_us().map(|(node, _)| node.spot.area).collect();
     let scout = |(_, place): (i32, usize)| {
         let spot = map.places.all()[place].spot;
-        let unknown = !map.links.is_measured(&setting.client, &spot) && covered.insert(spot.area);
+        let unknown = !map.links.is_measured(&setting.ends[0], &spot) && covered.insert(spot.area);
         unknown.then(|| search::shortlist(setting, place).first().map(|node| node.entry.peer()))?
     };
     places.into_iter().filter_map(scout).take(MOST_SCOUTS).collect()

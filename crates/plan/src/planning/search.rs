@@ -3,7 +3,8 @@
 use foldhash::HashMap;
 
 use super::field::{Lane, Shape};
-use super::scene::{Forecast, Setting, apart};
+use super::scene::{Forecast, apart};
+use super::setting::Setting;
 use crate::map::Node;
 
 /// Three operators at a place are enough for any circuit; a fourth gives the next fastest.

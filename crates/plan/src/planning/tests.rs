@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_proof::{Borders, Terms, Timings};
+use alibi_proof::{Borders, Disc, Terms, Timings};
 use alibi_records::snapshot::Entry;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -68,7 +68,7 @@ fn any_request(random: &mut SmallRng) -> Request {
 fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlook) -> Circuits {
     let listed = map.entries().filter(|entry| entry.endpoint_name().is_none());
     let relays: Vec<RelayId> = listed.map(|entry| RelayId::from(&entry.key)).collect();
-    let all = Setting::new(planning, planning.settings, map, request).map(|setting| {
+    let all = Setting::new(&planning.geometry, planning.settings, map, request).map(|setting| {
         let scene = Scene::new(&setting, outlook);
         let nodes: Vec<&Node> = relays.iter().filter_map(|&id| map.node(id)).filter(|it| setting.allows(it)).collect();
         let nodes = || nodes.iter().copied();
@@ -88,7 +88,10 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut Small
         let landmarks: Vec<Disc> = hops.iter().filter_map(|hop| hop.surveyed()).collect();
         let terms = Terms::new(Borders::current(), &goal.policy, goal.client, &landmarks, endpoint).unwrap();
         let timings = Timings { rtt_us: route.rtt_us, entry_rtt_us: Some(0), exit_rtt_us: Some(0) };
-        assert!(landmarks.len() <= 1 && terms.judge(&timings, 0).is_proved());
+        assert!(landmarks.len() <= 2 && terms.judge(&timings, 0).is_proved());
+        if !goal.policy.never_twice {
+            assert!(terms.max_rtt_us().unwrap().abs_diff(route.rtt_us + route.slack_us) <= 2 * TICK_US as u32);
+        }
         (hops.map(|hop| RelayId::from(&hop.key)), (route.rtt_us as i32 / TICK_US, route.slack_us as i32 / TICK_US))
     };
     plan.routes.iter().map(circuit).collect()
