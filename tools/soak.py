@@ -24,8 +24,8 @@ FIELDS = ("sent_in_whole_run", "detoured", "proved_saved", "false_proofs", "lost
 def run_once(options: argparse.Namespace, name: str, seed: int) -> None:
     folder = options.out / f"{name}-{seed}"
     world, run = folder / "world", folder / "run"
-    sizes = [f"--scale={options.scale}", f"--seed={seed}", f"--duration-s={options.duration_s}"]
-    subprocess.run([options.alibi, "lab", "world", name, "--out", world, *sizes], check=True)
+    sizes = [f"--scale={options.scale}", f"--load={options.load}", f"--duration-s={options.duration_s}"]
+    subprocess.run([options.alibi, "lab", "world", name, "--out", world, f"--seed={seed}", *sizes], check=True)
     with open(folder / "output.txt", "w") as output:
         command = [options.alibi, "lab", "run", world, "--out", run, "--keep-clients=0"]
         status = subprocess.run(command, stdout=output, stderr=output, check=False).returncode
@@ -64,6 +64,7 @@ def main() -> int:
     run.add_argument("--alibi", default="target/release/alibi")
     run.add_argument("--minutes", type=float, default=60, help="start no run after this long")
     run.add_argument("--scale", type=float, default=0.1)
+    run.add_argument("--load", type=float, default=1)
     run.add_argument("--duration-s", type=float, default=120)
     run.add_argument("--first-seed", type=int, default=1)
     options = parser.parse_args()

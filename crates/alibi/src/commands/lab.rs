@@ -32,6 +32,9 @@ pub enum Lab {
         /// Multiplies its relays, clients and load
         #[arg(long, value_name = "F", default_value_t = 1.0)]
         scale: f64,
+        /// Multiplies each client's rate and each relay's capacity, for more round trips from as few processes
+        #[arg(long, value_name = "F", default_value_t = 1.0)]
+        load: f64,
         #[arg(long, value_name = "N", default_value_t = 7)]
         seed: u64,
         /// A version of a few seconds, for tests
@@ -111,9 +114,10 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn lab(command: Lab) -> anyhow::Result<ExitCode> {
     match command {
-        Lab::World { name, out, scale, seed, short, duration_s, pings, herding } => {
+        Lab::World { name, out, scale, load, seed, short, duration_s, pings, herding } => {
             let pings = pings.map(std::path::absolute).transpose()?;
-            let world = alibi_world::generate(&name, &alibi_world::Options { scale, seed, short, duration_s, pings });
+            let world =
+                alibi_world::generate(&name, &alibi_world::Options { scale, load, seed, short, duration_s, pings });
             let mut world = world.map_err(BadInput::new)?;
             world.settings.infrastructure.herding = herding;
             alibi_lab::herding(&world)?;

@@ -20,7 +20,9 @@ use super::bypass::Bypass;
 /// The share of a victim's cells that meet a destructive trick. The rest pass, so that the client stays a while.
 const STRIKE_CHANCE: f64 = 0.4;
 const HOLD_MS: Range<u64> = 2..40;
-const REPLAY_AFTER_MS: Range<u64> = 0..300;
+/// An extra copy carries no tag. So it must come too late to stand in for an original that was slower or lost, or a
+/// round trip would be Proved by a way that nobody wrote down.
+const REPLAY_AFTER_MS: Range<u64> = 3_000..6_000;
 
 pub struct Mischief {
     behaviours: Vec<Behaviour>,
@@ -29,9 +31,9 @@ pub struct Mischief {
     rng: StdRng,
     agenda: Agenda,
     bypass: Bypass,
-    /// The circuits that it picks on, from their first payload: it lets probes pass, to be chosen. Each has the last
-    /// layers that came back on it.
-    victims: HashMap<LinkId, Vec<u8>>,
+    /// The circuits that it picks on, from their first payload: it lets probes pass, to be chosen. Each has the first
+    /// layers that came back on it, and the time from which they may be replayed.
+    victims: HashMap<LinkId, Option<(Stamp, Vec<u8>)>>,
     /// The relay's depth on a victim's circuit, while it sends what that circuit's cell has caused.
     in_hand: Option<usize>,
 }
@@ -62,16 +64,17 @@ impl Mischief {
         now + Duration::from_millis(self.rng.random_range(ms))
     }
 
-    /// Answers a cell on its way out with the last one that came back, or at first with the cell itself.
+    /// Answers a cell on its way out with an old one that came back, or at first with the cell itself.
     fn answer_early(&mut self, now: Stamp, cell: &Passing<'_>) {
-        let last = self.victims.entry(cell.circuit).or_default();
-        if cell.direction == Direction::Backward || last.is_empty() {
-            *last = cell.layers.to_vec();
+        let ripe_at = self.later(now, REPLAY_AFTER_MS);
+        let kept = self.victims.entry(cell.circuit).or_default();
+        if cell.direction == Direction::Backward {
+            kept.get_or_insert_with(|| (ripe_at, cell.layers.to_vec()));
+            return;
         }
-        if cell.direction == Direction::Forward {
-            self.agenda
-                .inject(now, Cell { direction: Direction::Backward, layers: last.clone(), ..Cell::copied(cell) });
-        }
+        let layers =
+            kept.as_ref().filter(|(ripe_at, _)| *ripe_at <= now).map_or(&*cell.layers, |(_, old)| old).to_vec();
+        self.agenda.inject(now, Cell { direction: Direction::Backward, layers, ..Cell::copied(cell) });
     }
 }
 
@@ -96,6 +99,10 @@ impl Hook for Mischief {
             let at = self.later(now, REPLAY_AFTER_MS);
             self.agenda.inject(at, Cell::copied(&cell));
         }
+        if self.strikes(Behaviour::Replay) {
+            // This one races the original down the same link in the same batch, so either may count.
+            self.agenda.inject(now, Cell::taken(&cell));
+        }
         if self.strikes(Behaviour::Tamper) {
             cell.layers[self.rng.random_range(0..cell.layers.len())] ^= 1 << self.rng.random_range(0..8);
         }
@@ -116,6 +123,9 @@ impl Hook for Mischief {
         if self.does(Behaviour::Replay) {
             let at = self.later(now, REPLAY_AFTER_MS);
             self.agenda.send(at, Outgoing { tag: packet.tag & !TRIP_MASK, ..packet });
+        }
+        if self.strikes(Behaviour::Replay) {
+            send(packet);
         }
         let to_relay = packet.purpose == if depth == RELAYS - 1 { Purpose::Backward } else { Purpose::Forward };
         let shuns = to_relay && self.does(Behaviour::SelectiveDelay) && !self.friends.contains(&packet.to);

@@ -41,7 +41,12 @@ impl Builder {
         Ok(Self { rng: ChaCha8Rng::seed_from_u64(options.seed), scale: options.scale, world })
     }
 
-    pub fn finish(mut self) -> World {
+    pub fn finish(mut self, load: f64) -> World {
+        self.world.clients.iter_mut().for_each(|client| client.per_minute *= load);
+        for relay in self.world.relays.iter_mut().filter(|relay| !relay.landmark) {
+            let scaled = |capacity| (f64::from(capacity) * load).ceil() as u32;
+            (relay.capacity, relay.claimed_capacity) = (scaled(relay.capacity), scaled(relay.claimed_capacity));
+        }
         if self.world.landmarks().next().is_none() {
             self.add_landmarks();
         }

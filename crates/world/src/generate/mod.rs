@@ -17,11 +17,14 @@ use crate::{World, WorldError};
 use builder::Builder;
 
 const SCALES: RangeInclusive<f64> = 0.001..=20.0;
+const LOADS: RangeInclusive<f64> = 0.01..=1_000.0;
 
 #[derive(Debug, Clone, PartialEq)]
 pub struct Options {
     /// Of the load. At 1 there are 30,000 clients and 2 million round trips a minute.
     pub scale: f64,
+    /// A further factor on each client's rate and each volunteer's capacity: more round trips from as few processes.
+    pub load: f64,
     pub seed: u64,
     /// A brief warm-up, the least time that shows the world's point, and fewer landmarks.
     pub short: bool,
@@ -33,7 +36,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { scale: 1.0, seed: 7, short: false, duration_s: None, pings: None }
+        Self { scale: 1.0, load: 1.0, seed: 7, short: false, duration_s: None, pings: None }
     }
 }
 
@@ -76,9 +79,11 @@ pub fn generate(name: &str, options: &Options) -> Result<World, WorldError> {
         let names: Vec<_> = BUILT_IN.iter().map(|recipe| recipe.name).collect();
         WorldError(format!("there is no built-in world `{name}`; there are {}", names.join(", ")))
     })?;
-    if !SCALES.contains(&options.scale) {
-        let (least, most) = SCALES.into_inner();
-        return Err(WorldError(format!("the scale is {}, and must be from {least} to {most}", options.scale)));
+    for (what, value, limits) in [("scale", options.scale, SCALES), ("load", options.load, LOADS)] {
+        if !limits.contains(&value) {
+            let (least, most) = limits.into_inner();
+            return Err(WorldError(format!("the {what} is {value}, and must be from {least} to {most}")));
+        }
     }
     if name == "fenwater-pings" && options.pings.is_none() {
         return Err(WorldError("fenwater-pings needs a folder of pings, with hosts.csv and rtt.csv".into()));
@@ -86,5 +91,5 @@ pub fn generate(name: &str, options: &Options) -> Result<World, WorldError> {
     let duration_s = options.duration_s.unwrap_or(recipe.durations_s[usize::from(options.short)]);
     let mut builder = Builder::new(options, duration_s)?;
     (recipe.build)(&mut builder);
-    Ok(builder.finish())
+    Ok(builder.finish(options.load))
 }
