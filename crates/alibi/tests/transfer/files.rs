@@ -1,0 +1,123 @@
+//! `alibi send-file` and `alibi inbox`.
+
+use std::fs::{self, File};
+
+use crate::common::{Network, Ran, echo_service, eventually};
+use crate::{REPORTER, Running, agrees_with_the_log, audit, noise};
+
+const PIECE_BYTES: usize = 32_640;
+
+struct Bureau {
+    network: Network,
+    inbox_address: String,
+}
+
+impl Bureau {
+    fn start() -> Self {
+        let [a, b] = [(); 2].map(|()| rand::random_range(1..255));
+        let inbox_address = format!("127.255.{a}.{b}:7800");
+        let services =
+            format!("services.inbox.address = \"{inbox_address}\"\nservices.echo.address = \"{}\"", echo_service());
+        let mut bureau = Self { network: Network::with_services(&services), inbox_address };
+        bureau.start_inbox();
+        bureau.network.join(REPORTER);
+        bureau
+    }
+
+    fn start_inbox(&mut self) {
+        self.network.spawn("inbox", &["inbox", "--folder", "inbox", "--listen", &self.inbox_address]);
+    }
+
+    fn send(&self, file: &str, story: &str) -> Running {
+        Running::start(&self.network, &["send-file", file, "--home", REPORTER, "--story", story])
+    }
+
+    /// The bytes at the path that a command says were stored.
+    #[track_caller]
+    fn stored(&self, ran: &Ran) -> Vec<u8> {
+        let (_, rest) = ran.out.split_once("Stored as ").unwrap_or_else(|| panic!("{ran:?}"));
+        fs::read(self.network.path("inbox").join(rest.split([',', '\n']).next().unwrap())).unwrap()
+    }
+
+    /// Waits until the one upload under way has this many more pieces in the inbox.
+    #[track_caller]
+    fn await_pieces(&self, more: usize) {
+        let held = || {
+            let upload = fs::read_dir(self.network.path("inbox/partial")).ok()?.next()?.ok()?;
+            Some(fs::read(upload.path().join("pieces")).ok()?.iter().filter(|mark| **mark != 0).count())
+        };
+        let wanted = held().unwrap_or(0) + more;
+        eventually("more pieces", || held().filter(|held| *held >= wanted).ok_or(wanted));
+    }
+}
+
+/// The number that stands before these words.
+fn number_before(ran: &Ran, words: &str) -> Option<usize> {
+    ran.out.split_once(words)?.0.rsplit(' ').next()?.replace(',', "").parse().ok()
+}
+
+#[test]
+fn messages_and_files_arrive_whole_and_bad_input_sends_nothing() {
+    let bureau = Bureau::start();
+    let (network, send_file) = (&bureau.network, ["send-file", "--home", REPORTER]);
+    let run = |arguments: &[&str]| network.run(&[&send_file, arguments].concat());
+    File::create(network.path("huge")).unwrap().set_len(8_000_000_001).unwrap();
+    fs::write(network.path("small"), "small").unwrap();
+    run(&["huge"]).fails(2, "at most 8000000000 bytes");
+    run(&["missing"]).fails(2, "missing");
+    run(&["."]).fails(2, "not a plain file");
+    run(&["small", "--bureau", "atlantis"]).fails(2, "no bureau of that name");
+    run(&["small", "--never", "FR"]).fails(1, "nothing was sent");
+    run(&["small", "--forecast"]).fails(0, "Forecast: 1 second");
+    run(&["small", "--service", "other"]).fails(1, "it has: echo, inbox");
+    run(&["small", "--service", "echo"]).fails(1, "not answer like an inbox");
+    assert!(!network.path("inbox/partial").exists());
+
+    assert_eq!(bureau.stored(&network.run(&["send", "--home", REPORTER, "a tip"])), b"a tip");
+    for length in [0, PIECE_BYTES, 3_000_001] {
+        let (bytes, story) = (noise(length as u64, length), format!("story-{length}"));
+        fs::write(network.path("the <notes>.pdf"), &bytes).unwrap();
+        let ran = bureau.send("the <notes>.pdf", &story).wait();
+        assert!(bureau.stored(&ran) == bytes && ran.out.contains("/file-the__notes_.pdf"), "{ran:?}");
+        let [proved, unproved] = agrees_with_the_log(network, &story, &ran);
+        assert!(proved + unproved > length / PIECE_BYTES);
+        assert_eq!(number_before(&ran, " bytes went Unproved") == Some(0), unproved == 0);
+    }
+}
+
+#[test]
+fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
+    let (mut bureau, bytes) = (Bureau::start(), noise(3, 40_000_000));
+    fs::write(bureau.network.path("film"), &bytes).unwrap();
+
+    let sending = bureau.send("film", "leak");
+    bureau.await_pieces(20);
+    bureau.send("film", "leak").wait().fails(1, "another command is sending this file");
+    let interrupted = sending.interrupt();
+    assert_eq!(number_before(&interrupted, " more have no known verdict"), None, "{interrupted:?}");
+    interrupted.fails(1, "the same command resumes it");
+
+    let sending = bureau.send("film", "leak");
+    sending.says("Resuming");
+    bureau.await_pieces(20);
+    drop(sending);
+
+    let sending = bureau.send("film", "leak");
+    sending.says("Resuming");
+    bureau.await_pieces(20);
+    bureau.network.kill("inbox");
+    sending.says("Waiting: ");
+    bureau.start_inbox();
+    bureau.await_pieces(20);
+    bureau.network.kill("endpoint-7400");
+    bureau.network.start_node("endpoint-7400");
+    let ran = sending.wait();
+    assert!(bureau.stored(&ran) == bytes);
+
+    let (verdicts, _) = audit(&bureau.network, "leak");
+    assert!(verdicts.len() < bytes.len() / PIECE_BYTES * 5 / 4, "it did not resume: {} receipts", verdicts.len());
+    assert!(number_before(&ran, " bytes went Unproved").unwrap() > 0, "{ran:?}");
+    assert!(number_before(&ran, " more have no known verdict").unwrap() > 0, "{ran:?}");
+    ran.fails(1, "delivered, but not all of it is Proved and saved");
+    bureau.send("film", "leak").wait().fails(1, "delivered, but not all of it is Proved and saved");
+}

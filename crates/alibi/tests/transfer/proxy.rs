@@ -1,0 +1,122 @@
+//! `alibi proxy`, driven by a bare SOCKS client.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use crate::common::{Network, echo_service, eventually};
+use crate::{REPORTER, Running, agrees_with_the_log, noise};
+
+const SUCCEEDED: u8 = 0;
+const NOT_ALLOWED: u8 = 2;
+const CONNECTION_REFUSED: u8 = 5;
+const ADDRESS_NOT_SUPPORTED: u8 = 8;
+
+/// Starts a proxy for a new reporter, and gives its address.
+pub fn start(network: &Network, story: &str) -> (Running, String) {
+    network.join(REPORTER);
+    let proxy = Running::start(network, &["proxy", "--home", REPORTER, "--listen", "127.0.0.1:0", "--story", story]);
+    let address = proxy.says("socks5h://").split(';').next().unwrap().to_owned();
+    (proxy, address)
+}
+
+fn request(proxy: &str, target: &[u8], port: u16) -> (TcpStream, u8) {
+    let (mut connection, mut answers) = (TcpStream::connect(proxy).unwrap(), [0; 12]);
+    connection.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
+    connection.write_all(&[&[5, 1, 0, 5, 1, 0], target, &port.to_be_bytes()].concat()).unwrap();
+    connection.read_exact(&mut answers).unwrap();
+    (connection, answers[3])
+}
+
+fn by_name(proxy: &str, name: &str) -> (TcpStream, u8) {
+    request(proxy, &[&[3, name.len() as u8], name.as_bytes()].concat(), 80)
+}
+
+#[track_caller]
+fn connect(proxy: &str, name: &str) -> TcpStream {
+    let (connection, code) = by_name(proxy, name);
+    assert_eq!(code, SUCCEEDED);
+    connection
+}
+
+/// Whether `bytes` come back whole. `midway` runs once a tenth of them have.
+fn echoes(connection: &TcpStream, bytes: &[u8], midway: impl FnOnce()) -> bool {
+    let (mut reader, mut writer, mut heard) = (connection, connection, vec![0; bytes.len() / 10]);
+    thread::scope(|threads| {
+        threads.spawn(move || writer.write_all(bytes).and_then(|()| writer.shutdown(Shutdown::Write)).unwrap());
+        reader.read_exact(&mut heard).unwrap();
+        midway();
+        reader.read_to_end(&mut heard).unwrap();
+    });
+    heard == bytes
+}
+
+fn listen() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").unwrap()
+}
+
+#[test]
+fn listed_services_are_reached_and_all_else_is_refused_with_its_cause() {
+    let (unlisted, dead) = (listen(), "127.0.0.1:1");
+    let services = format!("services.echo.address = \"{}\"\nservices.dead.address = \"{dead}\"", echo_service());
+    let network = Network::with_services(&services);
+    let (proxy, address) = start(&network, "walk");
+    thread::scope(|threads| {
+        for (seed, length) in [0, 1, 1_000, 32_000, 100_000, 3_000_000].into_iter().enumerate() {
+            let connection = connect(&address, "echo");
+            threads.spawn(move || assert!(echoes(&connection, &noise(seed as u64, length), || ())));
+        }
+    });
+
+    assert_eq!(by_name(&address, "elsewhere.example").1, NOT_ALLOWED);
+    assert!(proxy.says("refused elsewhere.example:80").contains("it has: dead, echo"));
+    assert_eq!(by_name(&address, "dead").1, CONNECTION_REFUSED);
+    assert!(proxy.says("refused dead:80").contains("could not connect"));
+    assert_eq!(request(&address, &[1, 127, 0, 0, 1], unlisted.local_addr().unwrap().port()).1, ADDRESS_NOT_SUPPORTED);
+    assert!(proxy.says("which is an address").contains("socks5h://"));
+    unlisted.set_nonblocking(true).unwrap();
+    assert_eq!(unlisted.accept().unwrap_err().kind(), ErrorKind::WouldBlock, "something connected to it");
+    TcpStream::connect(&address).unwrap().write_all(b"CONNECT echo:80 HTTP/1.1\r\n\r\n").unwrap();
+    proxy.says("did not speak SOCKS5");
+    network.run(&["proxy", "--home", REPORTER, "--listen", "0.0.0.0:0"]).fails(2, "not a loopback address");
+
+    let mut open = connect(&address, "echo");
+    agrees_with_the_log(&network, "walk", &proxy.interrupt());
+    assert_eq!(open.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn streams_outlive_every_relay_and_are_reset_when_the_endpoint_dies() {
+    let service = listen();
+    let (echo, quiet) = (echo_service(), service.local_addr().unwrap());
+    let mut network =
+        Network::with_services(&format!("services.echo.address = \"{echo}\"\nservices.quiet.address = \"{quiet}\""));
+    let (proxy, address) = start(&network, "faults");
+    let (mut idle, mut server) = (connect(&address, "quiet"), service.accept().unwrap().0);
+
+    let restart_relays = || {
+        for name in network.names().into_iter().filter(|name| name.starts_with("volunteer")) {
+            network.kill(&name);
+            network.spawn(&name, &["relay", "--home", &name]);
+        }
+    };
+    assert!(echoes(&connect(&address, "echo"), &noise(7, 8_000_000), restart_relays));
+    assert!(proxy.said().matches("Circuit: ").count() > 1, "the circuit never changed");
+    let mut word = [0; 4];
+    server.write_all(b"news").unwrap();
+    idle.read_exact(&mut word).unwrap();
+    assert_eq!(&word, b"news");
+
+    network.kill("endpoint-7400");
+    network.start_node("endpoint-7400");
+    assert_eq!(idle.read(&mut word).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    proxy.says("no longer has this connection");
+    let connection = eventually("a new stream", || match by_name(&address, "echo") {
+        (connection, SUCCEEDED) => Ok(connection),
+        (_, code) => Err(code),
+    });
+    assert!(echoes(&connection, b"again", || ()));
+    let [_, unproved] = agrees_with_the_log(&network, "faults", &proxy.interrupt());
+    assert!(unproved > 0, "the round trips that died with their relays are Unproved");
+}
