@@ -7,7 +7,11 @@ use crate::node::Site;
 use crate::{NodeId, Place};
 
 /// A round trip's tag must fit in this many bits. The wire uses the rest.
-pub const TAG_BITS: u32 = 48;
+pub const TAG_BITS: u32 = 47;
+/// Marks a hostile relay's extra copy of a cell. Its way over the one link is not written down. But it may overtake
+/// the original and be the one that the next relay passes on, so it arrives with the round trip's tag.
+pub const EXTRA_COPY: u64 = 1 << TAG_BITS;
+const SITE_SHIFT: u32 = TAG_BITS + 1;
 const SHARDS: usize = 256;
 /// A round trip of one cell each way crosses eight links.
 const USUAL_HOPS: usize = 8;
@@ -21,11 +25,11 @@ pub(crate) struct Mark {
 
 impl Mark {
     pub fn read(tag: u64) -> Self {
-        Self { trip: tag & ((1 << TAG_BITS) - 1), entered: ((tag >> TAG_BITS) as Site).checked_sub(1) }
+        Self { trip: tag & ((1 << TAG_BITS) - 1), entered: ((tag >> SITE_SHIFT) as Site).checked_sub(1) }
     }
 
     pub fn tag(&self) -> u64 {
-        self.trip | self.entered.map_or(0, |site| u64::from(site) + 1) << TAG_BITS
+        self.trip | self.entered.map_or(0, |site| u64::from(site) + 1) << SITE_SHIFT
     }
 }
 

@@ -24,7 +24,7 @@ use alibi_net::udp::Waker;
 use lane::Lane;
 pub use lane::Traffic;
 use ledger::Ledger;
-pub use ledger::TAG_BITS;
+pub use ledger::{EXTRA_COPY, TAG_BITS};
 pub use node::{Node, NodeId, Place};
 use parking_lot::Mutex;
 pub use trail::{Crossing, Trail};

@@ -6,7 +6,7 @@ use alibi_net::seam::{Frame, Kind};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::ledger::{Hop, Mark};
+use crate::ledger::{EXTRA_COPY, Hop, Mark};
 use crate::node::Site;
 use crate::{NodeId, Shared, Way};
 
@@ -58,7 +58,7 @@ impl Links {
             due_ns = due_ns.max(link.last_quic_ns);
             link.last_quic_ns = due_ns;
         }
-        if mark.trip != 0 {
+        if mark.trip != 0 && frame.tag & EXTRA_COPY == 0 {
             let delay_us = ((due_ns - frame.sent_ns) / 1_000) as u32;
             let floor_us = (link.way.delay_ns / 1_000) as u32;
             let hop = Hop { from, to, entered, via: link.way.via, delay_us, floor_us };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_net::udp::{Inbox, Outbox, Socket};
-use alibi_wire::{Node, NodeId, Physics, Place, Settings, Way, Wire};
+use alibi_wire::{EXTRA_COPY, Node, NodeId, Physics, Place, Settings, Way, Wire};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const NODES: u8 = 5;
@@ -99,6 +99,14 @@ fn a_twin_answers_from_the_nearer_place_but_pays_for_the_way_between() {
     assert!(lab.round_trip(0) >= Duration::from_millis(48), "even with no payload");
     lab.round_trip(1);
     assert_eq!(lab.longitudes(1)[..2], [vec![vec![-20.0, -19.0]], vec![vec![-19.0, 1.0, 2.0]]]);
+}
+
+#[test]
+fn an_extra_copy_leaves_no_trail_but_what_it_causes_does() {
+    let lab = Lab::start(1);
+    let tag = lab.hop(1, 2, 5 | EXTRA_COPY, PATIENCE).unwrap();
+    lab.hop(2, 3, tag, PATIENCE).unwrap();
+    assert_eq!(lab.longitudes(5), [vec![], vec![], vec![vec![2.0, 3.0]], vec![]]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use alibi_base::Stamp;
 use alibi_onion::relay::Passing;
 use alibi_onion::{Direction, LinkId, Outgoing, Purpose};
 use alibi_relay::Controls;
-use alibi_wire::TAG_BITS;
+use alibi_wire::{EXTRA_COPY, TAG_BITS};
 
 /// The part of a tag that names a round trip. The rest says where the packet entered the relay.
 pub const TRIP_MASK: u64 = (1 << TAG_BITS) - 1;
@@ -31,7 +31,7 @@ impl Cell {
 
     /// An extra copy, whose way does not.
     pub fn copied(cell: &Passing<'_>) -> Self {
-        Self { tag: cell.tag & !TRIP_MASK, ..Self::taken(cell) }
+        Self { tag: cell.tag | EXTRA_COPY, ..Self::taken(cell) }
     }
 }
 

@@ -8,6 +8,7 @@ use alibi_base::Stamp;
 use alibi_onion::relay::Passing;
 use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose, RELAYS};
 use alibi_relay::{Controls, Hook};
+use alibi_wire::EXTRA_COPY;
 use alibi_world::{Behaviour, draw};
 use foldhash::{HashMap, HashSet};
 use rand::rngs::StdRng;
@@ -122,7 +123,7 @@ impl Hook for Mischief {
         let Some(depth) = self.in_hand else { return send(packet) };
         if self.does(Behaviour::Replay) {
             let at = self.later(now, REPLAY_AFTER_MS);
-            self.agenda.send(at, Outgoing { tag: packet.tag & !TRIP_MASK, ..packet });
+            self.agenda.send(at, Outgoing { tag: packet.tag | EXTRA_COPY, ..packet });
         }
         if self.strikes(Behaviour::Replay) {
             send(packet);
