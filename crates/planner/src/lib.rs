@@ -4,6 +4,7 @@
 //! callers split the goals among planners only so that each works out the geometry of its own share.
 
 mod calls;
+mod desk;
 mod node;
 mod planners;
 

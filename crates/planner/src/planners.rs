@@ -50,14 +50,15 @@ impl Planners {
         Self(shared)
     }
 
-    /// `None` if no planner answers.
+    /// `None` if no planner answers, or the goal's is too busy.
     pub async fn plan(&self, request: &Request) -> Option<Answer> {
         let mut planners = ranked(&request.goal, self.0.directory.view().roster.planners());
         planners.retain(|planner| !self.0.is_avoided(planner));
         let ask = Ask(request.clone());
         for planner in planners {
-            if let Some(Some(answer)) = self.0.call(planner, &ask).await {
-                return Some(answer);
+            // A busy planner's goals are not passed on: the others would have to work out their geometry anew.
+            if let Some(answer) = self.0.call(planner, &ask).await {
+                return answer;
             }
         }
         None
