@@ -1,0 +1,71 @@
+//! Where in a circuit its landmarks go.
+
+use super::bounds::Leg;
+use super::setting::{Setting, floor};
+use crate::RelayId;
+use crate::map::Node;
+
+/// The kinds of circuit, the most preferred first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    Direct,
+    /// A landmark as the middle relay, where it sees neither end.
+    Middle,
+    /// A landmark as the entry or the exit.
+    Outer,
+    /// Two landmarks, for a way around with two corners, or for ends with no volunteer near them.
+    Pair,
+}
+
+impl Class {
+    pub const ALL: [Self; 4] = [Self::Direct, Self::Middle, Self::Outer, Self::Pair];
+
+    /// The hops that its landmarks can take.
+    pub fn seatings(self) -> &'static [&'static [usize]] {
+        match self {
+            Self::Direct => &[&[]],
+            Self::Middle => &[&[1]],
+            Self::Outer => &[&[0], &[2]],
+            Self::Pair => &[&[1, 2], &[0, 1], &[0, 2]],
+        }
+    }
+}
+
+/// Landmarks in order, through which straight fibre might prove.
+pub(super) struct Chain {
+    pub landmarks: [Option<RelayId>; 2],
+    /// The limit on its RTT is no more than this.
+    pub most: i32,
+    /// Its RTT is no less than this.
+    pub floor: i32,
+}
+
+impl Setting<'_> {
+    /// The chains with as many landmarks as a class has.
+    pub fn chains(&self, class: Class) -> Vec<Chain> {
+        let [client, endpoint] = &self.ends;
+        if class == Class::Direct {
+            let chain = |most| Chain { landmarks: [None; 2], most, floor: floor(client, endpoint) };
+            return Vec::from_iter(self.direct_limit().map(chain));
+        }
+        let with_leg = |end: usize| -> Vec<(&Node, Leg, i32)> {
+            let usable = self.approaches().iter().filter_map(|it| Some((self.map.node(it.landmark)?, it.legs[end]?)));
+            usable.map(|(node, leg)| (node, leg, floor(&self.ends[end], &node.spot))).collect()
+        };
+        let (starts, finishes, mut chains) = (with_leg(0), with_leg(1), Vec::new());
+        for &(first, start, to_first) in &starts {
+            for &(last, finish, from_last) in &finishes {
+                let two = first.id() != last.id();
+                if two == (class == Class::Pair) {
+                    // The leg between two landmarks is costly to work out, and can earn no more than its floor.
+                    let between = floor(&first.spot, &last.spot);
+                    let most = start.then(finish).limit() + between;
+                    let landmarks = [Some(first.id()), two.then(|| last.id())];
+                    chains.push(Chain { landmarks, most, floor: to_first + between + from_last });
+                }
+            }
+        }
+        chains.retain(|chain| chain.floor < chain.most);
+        chains
+    }
+}
