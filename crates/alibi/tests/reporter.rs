@@ -39,6 +39,7 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     ana(&network, &["join", &invitation[..invitation.len() - 9]]).fails(2, "cut short");
     ana(&network, &["join", &invitation, "--at", "Atlantis, XX"]).fails(2, "not a known city");
     ana(&network, &["join", &invitation, "--never", "Narnia"]).fails(2, "Narnia");
+    ana(&network, &["join", &invitation, "--bureau", "rome"]).fails(2, "there are: paris");
     let folded = format!("\u{feff}{}\r\n{}\r\n", &invitation[..70], &invitation[70..]);
     assert!(fed(&network, &["join", "-", "--home", "ana"], folded.as_bytes()).ok().contains(BUREAU));
     network.run(&["join", &invitation, "--home", "thief"]).fails(1, "already used");

@@ -92,7 +92,9 @@ impl Driver {
         let toward = profile.contacts.relays.first().map(|(relay, _)| relay.address);
         let (source, link) = match profile.local_ip {
             Some(address) => (Source::Given(address), address.into()),
-            None => (Source::Machine { toward, looked: now }, toward.map(machine::link).unwrap_or_default()),
+            None => {
+                (Source::Machine { toward, looked: Stamp::default() }, toward.map(machine::link).unwrap_or_default())
+            }
         };
         let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
         let core = Core::new(profile, &kept, link, now, &mut self.shared);
@@ -211,8 +213,12 @@ impl Driver {
             Source::Given(address) => Some(*address),
             Source::Machine { toward, looked } => {
                 if let Some(toward) = toward.filter(|_| now.at_most_since(*looked) >= LINK_LOOK_EVERY) {
-                    *looked = now;
-                    core.see_link(machine::link(toward), now, &mut self.shared);
+                    let link = machine::link(toward);
+                    // A new network's router shows only once a packet has passed it, so look again after each.
+                    if !core.misses_router(&link) {
+                        *looked = now;
+                    }
+                    core.see_link(link, now, &mut self.shared);
                 }
                 None
             }

@@ -1,11 +1,12 @@
 //! All that a client is told when it starts.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use alibi_base::Identity;
 use alibi_proof::Policy;
-use alibi_protocol::Contacts;
+use alibi_protocol::{Bureau, Contacts};
 
 use crate::Position;
 
@@ -35,4 +36,9 @@ pub enum Flush {
     AtOnce,
     /// In runs that ride on data cells, for as long as that still saves each receipt within 2.5 s.
     Batched,
+}
+
+/// The names that these instances go by, in order and each once.
+pub fn bureau_names<'a>(instances: impl IntoIterator<Item = &'a Bureau>) -> Vec<String> {
+    instances.into_iter().map(|bureau| bureau.name.clone()).collect::<BTreeSet<_>>().into_iter().collect()
 }

@@ -1,6 +1,5 @@
 //! A reporter's home folder: her key, her network, her settings and her position.
 
-use std::collections::BTreeSet;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::machine::{self, Uptime};
 use crate::position::{LIFETIME, LONG_SUSPEND};
-use crate::{DEFAULT_MAX_UNPROVED, Expiry, Flush, Link, Position, Profile};
+use crate::{DEFAULT_MAX_UNPROVED, Expiry, Flush, Link, Position, Profile, bureau_names};
 
 const FORMAT: u32 = 1;
 
@@ -76,8 +75,8 @@ impl Reporter {
     }
 
     /// The bureaus that her invitation names.
-    pub fn bureaus(&self) -> Vec<&str> {
-        self.contacts.bureaus.iter().map(|bureau| &*bureau.name).collect::<BTreeSet<_>>().into_iter().collect()
+    pub fn bureaus(&self) -> Vec<String> {
+        bureau_names(&self.contacts.bureaus)
     }
 
     /// Records her word that she is in this disc now. `name` is only for showing back to her.
@@ -117,7 +116,7 @@ impl Reporter {
         policy.check().map_err(BadInput::new)?;
         let endpoint = match (chosen.bureau.or_else(|| self.settings.bureau.clone()), &self.bureaus()[..]) {
             (Some(bureau), _) => bureau,
-            (None, [only]) => (*only).to_owned(),
+            (None, [only]) => only.clone(),
             (None, several) => return Err(BadInput(format!("choose a --bureau: {}", several.join(", ")))),
         };
         if story.as_ref().is_some_and(|story| story.is_empty() || story.len() > alibi_receipts::MAX_LABEL_BYTES) {

@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use alibi_base::{Hash, Peer, Stamp};
+use alibi_onion::LinkId;
 use alibi_onion::client::{Hop, Route};
-use alibi_onion::survey::{Answer, Challenge};
-use alibi_onion::{LinkId, Outgoing, Purpose};
-use alibi_plan::{Cause, Chooser, Ending, Goal, Memory, Probing, Request, Step};
+use alibi_plan::{Cause, Ending, Goal, Probing, Step};
 use alibi_proof::{Borders, Terms, Timings};
 use alibi_protocol::Up;
 use alibi_receipts::{Anchor, Context};
@@ -14,13 +12,13 @@ use alibi_records::snapshot::Entry;
 use rand::Rng;
 
 use super::Core;
+use super::choosing::{Scouted, Stage};
 use super::circuit::{Circuit, Lane, Role};
 use super::lease::Listing;
 use super::outbox::Sealed;
 use super::session::Session;
 use super::turn::{Action, Turn};
-use crate::store::Slot;
-use crate::{Expiry, Refusal};
+use crate::{Expiry, Refusal, bureau_names};
 
 /// The time that an endpoint may need to try more than one planner.
 const PLANNER_WAIT: Duration = Duration::from_millis(1_500);
@@ -32,152 +30,15 @@ const UNLISTED_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_UNLISTED_WAIT: Duration = Duration::from_secs(15);
 /// Feedback waits this long for a cell to ride on.
 const FEEDBACK_WAIT: Duration = Duration::from_secs(5);
-/// The goals whose guards and plans are kept on disk.
-const GOALS_REMEMBERED: usize = 4;
 /// A generous RTT for a circuit through these places: a fixed part, and a part for each kilometre of the way.
 const RTT_BASE: Duration = Duration::from_millis(60);
 const RTT_PER_KM: Duration = Duration::from_micros(30);
-
-#[derive(Default)]
-enum Stage {
-    /// The chooser's next step is due.
-    #[default]
-    Free,
-    Until(Stamp),
-    Asking {
-        request: Box<Request>,
-        nonce: u32,
-        asks: u8,
-        until: Stamp,
-    },
-    Scouting {
-        challenges: Vec<Scouted>,
-        until: Stamp,
-    },
-    /// Waiting for the endpoint's entry.
-    Drawn {
-        hops: Box<[Entry; 3]>,
-        ping: bool,
-    },
-    /// A circuit is `Trying` or `Active`.
-    Built,
-}
-
-struct Scouted {
-    relay: Peer,
-    nonce: u64,
-    sent: Option<Stamp>,
-    answered: bool,
-}
-
-#[derive(Default)]
-pub struct Choosing {
-    chooser: Option<Box<Chooser>>,
-    stage: Stage,
-    /// By the hash of each one's goal, the latest first.
-    memories: Vec<(Hash, Memory)>,
-    /// How often the client has moved on to the bureau's next instance.
-    moves: usize,
-    /// The nonce of a request made while a circuit works.
-    refreshing: Option<u32>,
-    /// Holds until a circuit is drawn.
-    pub refusal: Option<Refusal>,
-    /// Challenges whose answers the driver need no longer pass on.
-    spent: Vec<u64>,
-}
-
-impl Choosing {
-    pub fn new(memories: Vec<(Hash, Memory)>) -> Self {
-        Self { memories, ..Self::default() }
-    }
-
-    /// Drops the goal. The caller has stopped its circuit.
-    pub fn restart(&mut self) {
-        self.enter(Stage::Free);
-        if let Some(chooser) = self.chooser.take() {
-            self.memories.insert(0, (name(chooser.goal()), chooser.memory().clone()));
-            self.memories.truncate(GOALS_REMEMBERED);
-        }
-        (self.refreshing, self.refusal) = (None, None);
-    }
-
-    fn enter(&mut self, stage: Stage) {
-        if let Stage::Scouting { challenges, .. } = std::mem::replace(&mut self.stage, stage) {
-            self.spent.extend(challenges.iter().map(|challenge| challenge.nonce));
-        }
-    }
-
-    pub fn chooser(&mut self) -> Option<&mut Chooser> {
-        self.chooser.as_deref_mut()
-    }
-
-    pub fn goal(&self) -> Option<&Goal> {
-        self.chooser.as_deref().map(Chooser::goal)
-    }
-
-    /// The relays of a circuit that waits to be built.
-    pub fn drawn(&self) -> &[Entry] {
-        if let Stage::Drawn { hops, .. } = &self.stage { &hops[..] } else { &[] }
-    }
-
-    /// Lets a request whose circuit is gone be made again at once.
-    pub fn rerouted(&mut self) {
-        if let Stage::Asking { asks, until, .. } = &mut self.stage {
-            (*asks, *until) = (0, Stamp::default());
-        }
-    }
-
-    pub fn answered(&mut self, nonce: u32, answer: Option<alibi_plan::Answer>, now: Stamp) {
-        let asked = matches!(self.stage, Stage::Asking { nonce: ours, .. } if ours == nonce);
-        let refreshed = self.refreshing.take_if(|ours| *ours == nonce).is_some() && matches!(self.stage, Stage::Built);
-        if let Some(chooser) = self.chooser().filter(|_| asked || refreshed) {
-            chooser.answered(now, answer);
-        }
-        if asked {
-            self.enter(Stage::Free);
-        }
-    }
-
-    pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let Stage::Scouting { challenges, .. } = &mut self.stage else { return };
-        for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
-            let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
-            out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
-            *sent = Some(now);
-        }
-    }
-
-    pub fn scout_answered(&mut self, datagram: &[u8], now: Stamp) {
-        if let (Stage::Scouting { challenges, .. }, Some(chooser)) = (&mut self.stage, &mut self.chooser)
-            && let Some(answer) = Answer::decode(datagram)
-            && let Some(challenge) = challenges.iter_mut().find(|challenge| challenge.nonce == answer.nonce)
-            && let Some(sent) = challenge.sent
-        {
-            challenge.answered = true;
-            chooser.scouted(challenge.relay.address, micros(now.at_most_since(sent)));
-        }
-    }
-
-    fn keep(&self, turn: &mut Turn) {
-        let ours = self.chooser.iter().map(|chooser| (name(chooser.goal()), chooser.memory()));
-        let all: Vec<_> = ours.chain(self.memories.iter().map(|(goal, memory)| (*goal, memory))).collect();
-        turn.keep(Slot::Choices, &all);
-    }
-}
-
-fn name(goal: &Goal) -> Hash {
-    Hash::of("alibi goal 1", goal)
-}
-
-pub fn micros(time: Duration) -> u32 {
-    time.as_micros().try_into().unwrap_or(u32::MAX)
-}
 
 impl Core {
     /// Takes steps toward a circuit until one has to be waited for.
     pub(super) fn choose(&mut self, turn: &mut Turn) {
         while self.wants_circuit(turn) && self.take_step(turn) {}
-        std::mem::take(&mut self.choosing.spent).into_iter().for_each(|nonce| turn.act(Action::Forget(LinkId(nonce))));
+        self.choosing.release_challenges(turn);
     }
 
     fn wants_circuit(&mut self, turn: &mut Turn) -> bool {
@@ -205,7 +66,8 @@ impl Core {
 
     fn next_step(&mut self, turn: &mut Turn) -> Option<Stage> {
         if self.choosing.chooser.is_none() {
-            self.choosing.chooser = Some(Box::new(self.new_chooser(turn)?));
+            let goal = self.goal()?;
+            self.choosing.pursue(goal, turn.shared.random.random());
         }
         let endpoint = self.choosing.goal()?.endpoint;
         if matches!(self.leases.listing(&endpoint), Listing::Absent) && !self.leases.is_doubted() {
@@ -236,7 +98,8 @@ impl Core {
         })
     }
 
-    fn new_chooser(&mut self, turn: &mut Turn) -> Option<Chooser> {
+    /// What to plan for. If there is nothing, it notes why.
+    fn goal(&mut self) -> Option<Goal> {
         let policy = &self.profile.policy;
         if let Err(reason) = policy.check().and_then(|_| Borders::current().regions(policy)) {
             self.choosing.refusal = Some(Cause::BadPolicy(reason).into());
@@ -245,17 +108,12 @@ impl Core {
         let instances = self.dialer.instances(&self.profile.endpoint, &self.key);
         let Some(instance) = self.choosing.moves.checked_rem(instances.len()).map(|index| instances[index]) else {
             // The bureau may be newer than our contacts, so it is unknown only if new ones lack it too.
-            let mut known: Vec<_> = self.dialer.bureaus().map(|bureau| bureau.name.clone()).collect();
-            known.sort();
-            known.dedup();
+            let known = bureau_names(self.dialer.bureaus());
             self.dialer.stale |= !self.dialer.is_current;
             self.choosing.refusal = self.dialer.is_current.then_some(Refusal::UnknownBureau { known });
             return None;
         };
-        let goal = Goal { client: self.watch.position().disc, endpoint: instance.peer.key, policy: policy.clone() };
-        let (memories, goal_name) = (&mut self.choosing.memories, name(&goal));
-        let known = memories.iter().position(|(name, _)| *name == goal_name).map(|index| memories.remove(index).1);
-        Some(Chooser::new(goal, known.unwrap_or_default(), turn.shared.random.random()))
+        Some(Goal { client: self.watch.position().disc, endpoint: instance.peer.key, policy: policy.clone() })
     }
 
     /// Moves on to the bureau's next instance, and waits once all have been tried.
@@ -281,7 +139,7 @@ impl Core {
         }
         let circuit = &mut self.circuits[control];
         if *asks > 0 {
-            circuit.suspect(turn.after(Duration::ZERO));
+            circuit.answer_overdue(turn);
         }
         if *asks == ASKS {
             self.choosing.chooser()?.answered(turn.now, None);

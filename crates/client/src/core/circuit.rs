@@ -19,6 +19,7 @@ use crate::{Offer, Outlook};
 
 /// Checks in a row that a suspect circuit may leave unanswered.
 const CHECKS: u8 = 3;
+const JUST_HEARD: Duration = Duration::from_secs(1);
 const CHECK_GRACE: Duration = Duration::from_millis(60);
 /// After a first probe that settles nothing, probes go in bursts, far enough apart not to queue behind each other.
 const BURST: u8 = 3;
@@ -46,6 +47,7 @@ pub struct Circuit {
     pub lane: Option<Box<Lane>>,
     /// The context that the endpoint is known to hold for this circuit.
     pub carried: Option<Hash>,
+    last_heard: Stamp,
     suspicion: Option<Suspicion>,
 }
 
@@ -141,7 +143,7 @@ impl Circuit {
         turn.act(Action::Listen(wire.id()));
         let role = if lane.is_some() { Role::Trying } else { Role::Spare };
         let relays = std::array::from_fn(|hop| route.hops[hop].key);
-        Some(Self { wire, role, relays, lane, carried: None, suspicion: None })
+        Some(Self { wire, role, relays, lane, carried: None, last_heard: turn.now, suspicion: None })
     }
 
     pub fn id(&self) -> LinkId {
@@ -205,12 +207,20 @@ impl Circuit {
         self.suspicion.get_or_insert(Suspicion { checks: 0, next_at: now, answered: [false; RELAYS] });
     }
 
+    /// Takes word that a control message's answer is late. If the endpoint has just been heard, the delay is behind
+    /// it, and a slow log or planner must not hold payload up.
+    pub fn answer_overdue(&mut self, turn: &mut Turn) {
+        if turn.now.at_most_since(self.last_heard) > JUST_HEARD {
+            self.suspect(turn.after(Duration::ZERO));
+        }
+    }
+
     pub fn is_suspect(&self) -> bool {
         self.suspicion.is_some()
     }
 
-    pub fn heard_endpoint(&mut self) {
-        self.suspicion = None;
+    pub fn heard_endpoint(&mut self, now: Stamp) {
+        (self.last_heard, self.suspicion) = (now, None);
     }
 
     pub fn heard_relay(&mut self, hop: usize) {

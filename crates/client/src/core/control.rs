@@ -9,13 +9,12 @@ use alibi_plan::Ending as Left;
 use alibi_protocol::{Dismissal, Down, Up};
 use alibi_receipts::NotSaved;
 
-use super::choose::micros;
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call, RACERS};
 use super::lease::Needs;
 use super::outbox::Chance;
 use super::payload::timings;
-use super::turn::Turn;
+use super::turn::{Turn, micros};
 use super::{Core, Phase};
 use crate::Event;
 use crate::store::Slot;
@@ -51,13 +50,13 @@ impl Core {
             WireEvent::Unanswered => circuit.suspect(turn.now),
             WireEvent::Spoiled { trip, flaw } => self.spoiled(index, trip, flaw, turn),
             WireEvent::Replied { trip, reply } => {
-                circuit.heard_endpoint();
+                circuit.heard_endpoint(turn.now);
                 self.replied(index, trip, &reply, turn);
             }
             WireEvent::Finished { trip, outcome } => self.finished(index, trip, outcome, turn),
             WireEvent::Probed { outcome, .. } => {
                 if !matches!(outcome, Err(Flaw::TimedOut | Flaw::Closed)) {
-                    circuit.heard_endpoint();
+                    circuit.heard_endpoint(turn.now);
                 }
                 // The close that follows says more than the probe that it cut short.
                 if outcome != Err(Flaw::Closed) {
@@ -71,7 +70,7 @@ impl Core {
                 }
             }
             WireEvent::Control(bytes) => {
-                circuit.heard_endpoint();
+                circuit.heard_endpoint(turn.now);
                 codec::decode(&bytes).into_iter().for_each(|message| self.hear(index, message, turn));
             }
             WireEvent::Closed(ending) => self.closed(index, &ending, turn),
@@ -172,7 +171,7 @@ impl Core {
         }
         let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
             if self.outbox.expire(turn) {
-                circuit.suspect(turn.after(Duration::ZERO));
+                circuit.answer_overdue(turn);
             }
             self.outbox.send(circuit, turn)
         });
@@ -207,7 +206,7 @@ impl Core {
         if let Some(request) = self.leases.request(&needs, turn) {
             self.circuits[control].say(&Up::Lease(request), turn.now);
             if overdue {
-                self.circuits[control].suspect(turn.after(Duration::ZERO));
+                self.circuits[control].answer_overdue(turn);
             }
         }
     }

@@ -74,7 +74,7 @@ pub struct Needs<'a> {
     pub relays: &'a [PublicKey],
     /// From [`Leases::is_due`].
     pub due: bool,
-    /// A data cell is about to leave.
+    /// A cell is about to leave.
     pub riding: bool,
     pub rtt: Duration,
 }
@@ -94,7 +94,8 @@ pub struct Leases {
     fruitless: u32,
     /// A node has shown that an entry is out of date.
     doubted: bool,
-    rewound_to: Option<u64>,
+    /// What was wrong with the last answer.
+    fault: Option<Refusal>,
     /// The ages from which a renewal rides on a data cell, and gets a cell of its own.
     renew_at: [Duration; 2],
 }
@@ -115,7 +116,7 @@ impl Leases {
             quiet_until: Stamp::default(),
             fruitless: 0,
             doubted: false,
-            rewound_to: None,
+            fault: None,
             renew_at: renew_at.map(Duration::from_secs),
         }
     }
@@ -179,8 +180,8 @@ impl Leases {
 
     /// Why there is no lease for payload.
     pub fn trouble(&self, store_failing: bool) -> Refusal {
-        match self.rewound_to {
-            Some(offered) => Refusal::Rewound { used: self.newest, offered },
+        match &self.fault {
+            Some(fault) => fault.clone(),
             None if self.next.is_some() && store_failing => Refusal::Storage,
             None => Refusal::NoLease,
         }
@@ -244,15 +245,16 @@ impl Leases {
 
     /// Takes an answer, and returns whether it was good.
     pub fn answered(&mut self, lease: &Lease, turn: &mut Turn) -> bool {
-        let Some(grant) = self.settle(lease.nonce, turn).and_then(|ask| self.check(ask, lease, turn)) else {
+        let Some(ask) = self.settle(lease.nonce, turn) else { return false };
+        let Some(head) = turn.shared.verify(&lease.head) else {
+            self.fault = Some(Refusal::UnknownSigner);
             return false;
         };
-        let number = grant.head.number;
-        let forked = self.current().is_some_and(|ours| ours.head.number == number && ours.head != grant.head);
-        self.rewound_to = ((number < self.newest || forked) && !planted(Fault::OlderSnapshot)).then_some(number);
-        if self.rewound_to.is_some() {
-            return false;
-        }
+        let number = head.number;
+        let forked = self.current().is_some_and(|ours| ours.head.number == number && *ours.head != *head);
+        let rewound = (number < self.newest || forked) && !planted(Fault::OlderSnapshot);
+        self.fault = rewound.then_some(Refusal::Rewound { used: self.newest, offered: number });
+        let Some(grant) = self.check(ask, lease, head).filter(|_| !rewound) else { return false };
         if number <= self.newest {
             self.adopt(grant);
         } else {
@@ -263,8 +265,7 @@ impl Leases {
         true
     }
 
-    fn check(&self, ask: Ask, lease: &Lease, turn: &mut Turn) -> Option<Grant> {
-        let head = turn.shared.verify(&lease.head)?;
+    fn check(&self, ask: Ask, lease: &Lease, head: VerifiedHead) -> Option<Grant> {
         let same_root = self.current().filter(|ours| ours.head.anchors_root == head.anchors_root);
         let mut anchors = same_root.map_or(Vec::new(), |ours| ours.anchors.clone());
         match &lease.anchors {

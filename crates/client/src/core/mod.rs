@@ -4,6 +4,7 @@
 //! carry out its actions; sleep until the time that `transmit` returned.
 
 mod choose;
+mod choosing;
 mod circuit;
 mod control;
 mod dial;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
-use choose::Choosing;
+use choosing::Choosing;
 use circuit::{Circuit, Role};
 use dial::Dialer;
 pub use knock::Knock;
@@ -124,6 +125,11 @@ impl Core {
         self.key
     }
 
+    /// Whether this look at the network missed the router that the position was confirmed behind.
+    pub fn misses_router(&self, link: &Link) -> bool {
+        link.router.is_none() && self.watch.position().link.router.is_some()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.phase == Phase::Closed
     }
@@ -170,6 +176,9 @@ impl Core {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().filter(|circuit| circuit.has_flights()).for_each(Circuit::close);
         self.start_over(turn);
+        if position.disc != self.watch.position().disc {
+            self.outbox.disown_position();
+        }
         let expired = position.expired;
         self.watch = Watch::new(position, now);
         expired.into_iter().for_each(|cause| self.expire_position(cause, turn));

@@ -110,3 +110,7 @@ impl<'a> Turn<'a> {
 pub fn short_ms(wait: Duration) -> u16 {
     wait.as_millis().try_into().unwrap_or(u16::MAX)
 }
+
+pub fn micros(time: Duration) -> u32 {
+    time.as_micros().try_into().unwrap_or(u32::MAX)
+}

@@ -52,6 +52,10 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         std::io::stdin().take(LONGEST_INVITATION).read_to_string(&mut text).map_err(BadInput::new)?;
     }
     let invitation: Invitation = text.trim_start_matches('\u{feff}').parse()?;
+    let known = alibi_client::bureau_names(&invitation.contacts.bureaus);
+    if settings.bureau.as_ref().is_some_and(|bureau| !known.contains(bureau)) {
+        return Err(BadInput::new(Refusal::UnknownBureau { known }).into());
+    }
     let mut reporter = alibi_client::join(asked.defaults.home.home()?, &invitation)?;
     reporter.settings = settings;
     reporter.save_settings()?;

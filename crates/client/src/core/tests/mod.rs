@@ -92,7 +92,7 @@ fn a_client_on_an_old_disk_starts_from_a_new_read() {
 fn a_snapshot_is_not_used_unless_it_is_signed_and_its_number_is_on_disk() {
     let mut sim = Sim::new(5, |_| {});
     sim.bureau.forges_heads = true;
-    assert_eq!(sim.try_one().refused, Some(Refusal::NoLease));
+    assert_eq!(sim.try_one().refused, Some(Refusal::UnknownSigner));
     (sim.bureau.forges_heads, sim.disk_works) = (false, false);
     assert_eq!(sim.try_one().refused, Some(Refusal::Storage));
 }
