@@ -51,7 +51,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Operator {
     /// The operator's folder, with identity.key and network.toml
-    #[arg(long, env = "ALIBI_HOME")]
+    #[arg(long, env = "ALIBI_OPERATOR", default_value = "alibi-network")]
     home: PathBuf,
 }
 

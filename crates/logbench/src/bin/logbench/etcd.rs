@@ -16,6 +16,7 @@ use crate::drive::{Load, Measured, drive};
 /// About one claim with its context and signature.
 const VALUE_BYTES: usize = 300;
 const CONNECTIONS: usize = 8;
+const WINDOW_BYTES: u32 = 16 << 20;
 const CLIENT_PORT: u16 = 2379;
 const PEER_PORT: u16 = 2380;
 
@@ -51,7 +52,7 @@ pub async fn measure(
     for _ in 0..CONNECTIONS {
         let stream = TcpStream::connect(leader).await?;
         stream.set_nodelay(true)?;
-        let (connection, running) = h2::client::handshake(stream).await?;
+        let (connection, running) = h2::client::Builder::new().initial_connection_window_size(WINDOW_BYTES).handshake(stream).await?;
         tokio::spawn(running);
         connections.push(connection);
     }
