@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 /// Signatures are checked this many at a time. Larger batches gain little more.
-const SIGNATURES: usize = 2048;
+const SIGNATURES: usize = 4096;
 
 /// Snapshots by number, each with the anchors that its head commits to.
 pub type Snapshots = HashMap<u64, (VerifiedHead, Arc<Anchors>)>;
@@ -46,20 +46,22 @@ pub struct Batch {
 
 impl Unchecked {
     pub fn check(self) -> anyhow::Result<Batch> {
-        let leaves: Vec<_> = self.entries.par_iter().map(|entry| (entry.index, entry.record.leaf())).collect();
+        let blame = |index: u64| format!("record {index} of the log");
+        let read = |entry @ Entry { index, circuit, record }: &Entry| {
+            self.rejudge(entry).with_context(|| blame(*index))?;
+            let client = circuit.context().session.client.0.first_chunk().copied().map(u32::from_le_bytes);
+            anyhow::Ok(((*index, record.leaf()), (client, *index, circuit.signature(&record.run))))
+        };
+        let (leaves, mut signatures): (Vec<_>, Vec<_>) = self.entries.par_iter().map(read).collect::<Result<_, _>>()?;
         if !leaves.is_empty() && !self.tree.includes(&leaves, &self.proof) {
             return Err(Flaw::NotIncluded).context("a page of the log");
         }
-        // Signatures under one key cost half as much when they are checked together.
-        let client = |entry: &Entry| entry.circuit.context().session.client;
-        let mut by_client: Vec<_> = self.entries.iter().map(|entry| (client(entry), entry)).collect();
-        by_client.par_sort_unstable_by_key(|(client, _)| client.0.first_chunk().copied().map(u64::from_le_bytes));
-        by_client.par_chunks(SIGNATURES).try_for_each(|some| {
-            let signed = check_signatures(some.iter().map(|(client, entry)| (client, &entry.record.run)));
-            some.iter().zip(signed).try_for_each(|((_, entry), signed)| {
-                let checked = if signed { self.rejudge(entry) } else { Err(Flaw::Signature) };
-                checked.with_context(|| format!("record {} of the log", entry.index))
-            })
+        // Sorting brings each client's signatures into one batch.
+        signatures.par_sort_by_cached_key(|(client, ..)| *client);
+        signatures.par_chunks(SIGNATURES).try_for_each(|some| {
+            let signed = check_signatures(some.iter().map(|(.., signature)| signature.clone()));
+            let forged = some.iter().zip(signed).find(|(_, signed)| !signed);
+            forged.map_or(Ok(()), |((_, index, _), _)| Err(Flaw::Signature).context(blame(*index)))
         })?;
         Ok(Batch { page: self, leaves, paths: OnceLock::new() })
     }

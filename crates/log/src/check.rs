@@ -60,7 +60,7 @@ impl Checker {
         let judged: Vec<_> =
             circuits.into_iter().zip(runs).map(|(circuit, run)| self.judge(circuit?, run, &mut snapshots)).collect();
 
-        let passed = judged.iter().flatten().map(|judged| (&judged.circuit.context().session.client, &judged.run));
+        let passed = judged.iter().flatten().map(|judged| judged.circuit.signature(&judged.run));
         let mut signed = check_signatures(passed).into_iter();
         let mut if_signed = |judged| if signed.next() == Some(true) { Ok(judged) } else { Err(NotSaved::BadSignature) };
         judged.into_iter().map(|judged| judged.and_then(&mut if_signed)).collect()

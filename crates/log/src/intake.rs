@@ -9,24 +9,24 @@ use alibi_receipts::{NotSaved, Saved};
 use alibi_replica::{Replica, Unavailable};
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::batch::{self, Pace};
+use crate::batch::{Batcher, Pace};
 use crate::calls::Submit;
 use crate::check::{Checker, Judged};
 use crate::machine::{Append, Command, Log, Outcome};
 
 /// The most runs between arrival and answer: about a second of one core's signature checks.
 const MOST_WAITING: usize = 65_536;
-const STEP: Duration = Duration::from_millis(2);
 /// With the call that overfills it, a batch of the largest runs and contexts still fits in one command.
 const FULL: usize = 2 * Submit::MOST;
+const PACE: Pace = Pace { gather: Duration::from_millis(50), step: Duration::from_millis(2), full: FULL };
 
 type Answers = Vec<Result<Saved, NotSaved>>;
 
 #[derive(Clone)]
 pub struct Intake {
-    calls: mpsc::UnboundedSender<Waiting>,
+    calls: Arc<Batcher<Waiting>>,
     room: Arc<Semaphore>,
     replica: Replica<Log>,
     not_saved: Arc<Mutex<BTreeMap<NotSaved, u64>>>,
@@ -48,21 +48,20 @@ impl Intake {
     pub fn start(checker: Checker, replica: Replica<Log>) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
         let worker = Arc::new(Worker { checker, replica: replica.clone(), cores });
-        let (calls, queue) = mpsc::unbounded_channel();
-        let pace = Pace { step: STEP, full: FULL, weight: |waiting: &Waiting| weight(&waiting.call) };
-        tokio::spawn(batch::run(queue, pace, move |batch| worker.clone().handle(batch)));
+        let calls = Arc::new(Batcher::start(PACE, move |batch| worker.clone().handle(batch)));
         Self { calls, room: Arc::new(Semaphore::new(MOST_WAITING)), replica, not_saved: Arc::default() }
     }
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
         self.replica.leading()?;
-        if weight(&call) > Submit::MOST {
+        let (weight, urgent) = (call.runs.len().max(call.contexts.len()).max(1), call.urgent);
+        if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
         }
-        let answers = match self.room.clone().try_acquire_many_owned(weight(&call) as u32) {
+        let answers = match self.room.clone().try_acquire_many_owned(weight as u32) {
             Ok(room) => {
                 let (answer, answered) = oneshot::channel();
-                let _ = self.calls.send(Waiting { call, answer, room });
+                self.calls.push(Waiting { call, answer, room }, weight, urgent);
                 answered.await.unwrap_or(Err(Unavailable::NoQuorum))?
             }
             Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],
@@ -78,13 +77,9 @@ impl Intake {
     }
 }
 
-fn weight(call: &Submit) -> usize {
-    call.runs.len().max(call.contexts.len()).max(1)
-}
-
 impl Worker {
     async fn handle(self: Arc<Self>, batch: Vec<Waiting>) {
-        let (mut all, mut callers) = (Submit { contexts: Vec::new(), runs: Vec::new() }, Vec::new());
+        let (mut all, mut callers) = (Submit::default(), Vec::new());
         for Waiting { call, answer, room } in batch.into_iter().filter(|waiting| !waiting.answer.is_closed()) {
             callers.push((call.runs.len(), answer, room));
             all.contexts.extend(call.contexts);

@@ -28,8 +28,9 @@ impl Shards {
     /// Needs a tokio runtime, and a key that is an editor's, a client's or the operator's.
     pub async fn find(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
         let node = caller(network, identity)?;
-        let listed =
-            alibi_directory::log_shards(&node, network).await.context("cannot find the log (is this key enrolled, and the directory up?)")?;
+        let listed = alibi_directory::log_shards(&node, network)
+            .await
+            .context("cannot find the log (is this key enrolled, and the directory up?)")?;
         let shards = listed.into_iter().map(|members| (members.clone(), Group::new(&node, &members))).collect();
         Ok(Self { node, shards })
     }

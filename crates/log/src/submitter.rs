@@ -12,16 +12,16 @@ use alibi_rpc::Node;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 
-use crate::batch::{self, Pace};
+use crate::batch::{Batcher, Pace};
 use crate::calls::Submit;
 
 /// The most runs that may wait on one shard. Past it they stay in their clients' outboxes.
 const MOST_WAITING: usize = 65_536;
 const REMEMBERED_CONTEXTS: usize = 65_536;
 const CALL_TIME: Duration = Duration::from_secs(8);
-const STEP: Duration = Duration::from_millis(4);
+const PACE: Pace = Pace { gather: Duration::from_millis(60), step: Duration::from_millis(4), full: Submit::MOST };
 /// The waits before each new try while the log lags the directory.
 const LAG_WAITS_MS: [u64; 6] = [10, 30, 100, 300, 600, 1000];
 
@@ -34,13 +34,14 @@ pub struct Submitter {
 }
 
 struct Queue {
-    runs: mpsc::UnboundedSender<Waiting>,
+    runs: Batcher<Waiting>,
     room: Semaphore,
 }
 
 struct Waiting {
     context: Arc<Context>,
     run: Run,
+    urgent: bool,
     answer: oneshot::Sender<Result<Saved, NotSaved>>,
 }
 
@@ -61,7 +62,9 @@ impl Submitter {
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
     /// again is always safe.
-    pub async fn submit(&self, context: Arc<Context>, run: Run) -> Result<Saved, NotSaved> {
+    ///
+    /// A run that is not `urgent` may wait about a tenth of a second in all, to share a call and a commit.
+    pub async fn submit(&self, context: Arc<Context>, run: Run, urgent: bool) -> Result<Saved, NotSaved> {
         // One oversized run would have its whole batch refused.
         if !run.is_well_formed() {
             return Err(NotSaved::Malformed);
@@ -71,7 +74,7 @@ impl Submitter {
         let mut lag_waits = LAG_WAITS_MS.into_iter();
         loop {
             let (answer, answered) = oneshot::channel();
-            let _ = queue.runs.send(Waiting { context: context.clone(), run: run.clone(), answer });
+            queue.runs.push(Waiting { context: context.clone(), run: run.clone(), urgent, answer }, 1, urgent);
             match (answered.await.unwrap_or(Err(NotSaved::Unreachable)), lag_waits.next()) {
                 (Err(NotSaved::Lagging), Some(wait)) => tokio::time::sleep(Duration::from_millis(wait)).await,
                 (Err(NotSaved::NeedContext), Some(_)) => {}
@@ -93,18 +96,17 @@ impl Submitter {
         let group = Group::new(&self.node, &members);
         let (node, directory, sent) = (self.node.clone(), self.directory.clone(), Cache::new(REMEMBERED_CONTEXTS));
         let shard = Arc::new(Shard { number, node, directory, group: Mutex::new((members, group)), sent });
-        let (runs, waiting) = mpsc::unbounded_channel();
-        let pace = Pace { step: STEP, full: Submit::MOST, weight: |_| 1 };
-        tokio::spawn(batch::run(waiting, pace, move |batch| shard.clone().send(batch)));
+        let runs = Batcher::start(PACE, move |batch| shard.clone().send(batch));
         Ok(place.insert(Arc::new(Queue { runs, room: Semaphore::new(MOST_WAITING) })).clone())
     }
 }
 
 impl Shard {
     async fn send(self: Arc<Self>, batch: Vec<Waiting>) {
-        let mut call = Submit { contexts: Vec::new(), runs: Vec::with_capacity(batch.len()) };
+        let mut call = Submit::default();
         let (mut attached, mut answers) = (HashSet::default(), Vec::with_capacity(batch.len()));
-        for Waiting { context, run, answer } in batch {
+        for Waiting { context, run, urgent, answer } in batch {
+            call.urgent |= urgent;
             if self.sent.get(&run.context).is_none() && !attached.contains(&run.context) {
                 if !context.fits() || context.hash() != run.context {
                     let _ = answer.send(Err(NotSaved::Malformed));

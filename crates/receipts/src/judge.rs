@@ -8,7 +8,7 @@ use alibi_proof::{Borders, Disc, Reason, Terms, Verdict};
 use alibi_records::snapshot::{Entry, Kind};
 use quick_cache::sync::Cache;
 
-use crate::{Anchor, Claim, Context, Flaw, NotSaved, SessionId};
+use crate::{Anchor, Claim, Context, Flaw, NotSaved, Run, SessionId, Unconfirmed};
 
 /// About 60 MB of contexts, and several times the circuits that one shard has open at full load.
 const CACHED: usize = 100_000;
@@ -74,6 +74,11 @@ impl Circuit {
 
     pub fn session(&self) -> SessionId {
         self.session
+    }
+
+    /// The check that this circuit's client signed the run.
+    pub fn signature(&self, run: &Run) -> Unconfirmed {
+        Unconfirmed::new(&self.context.session.client, run)
     }
 
     /// `None` if the policy is one under which nothing can be Proved.

@@ -12,6 +12,7 @@ mod export;
 mod judge;
 mod record;
 mod run;
+mod signatures;
 pub mod tree;
 mod verify;
 
@@ -22,10 +23,22 @@ pub use day::Day;
 pub use export::{Closing, Evidence, Line, Listing, Logged, Place, Receipt};
 pub use judge::{Circuit, Circuits};
 pub use record::Record;
-pub use run::{Body, Claim, ClaimId, MAX_CLAIMS, Run, RunId, check_signatures};
+pub use run::{Body, Claim, ClaimId, MAX_CLAIMS, Run, RunId};
+pub use signatures::{Unconfirmed, check_signatures};
 pub use verify::{Flaw, Verified, Verifier};
 
 /// The first half of a value's hash, which is enough for a name.
 fn short_hash(domain: &str, value: &impl serde::Serialize) -> [u8; 16] {
-    *alibi_base::Hash::of(domain, value).0.first_chunk().expect("a hash has 32 bytes")
+    let hash = with_encoding(value, |bytes| alibi_base::Hash::of_parts(&[domain.as_bytes(), &[0], bytes]));
+    *hash.0.first_chunk().expect("a hash has 32 bytes")
+}
+
+/// Lends a value's encoding. Every run is encoded several times on every replica, so the buffer is used again.
+pub fn with_encoding<T>(value: &impl serde::Serialize, read: impl FnOnce(&[u8]) -> T) -> T {
+    thread_local!(static BUFFER: std::cell::Cell<Vec<u8>> = Default::default());
+    let mut bytes = postcard::to_io(value, BUFFER.take()).expect("our types encode infallibly");
+    let result = read(&bytes);
+    bytes.clear();
+    BUFFER.set(bytes);
+    result
 }

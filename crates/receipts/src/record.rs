@@ -1,6 +1,6 @@
 //! One leaf of the log.
 
-use alibi_base::{Hash, codec};
+use alibi_base::Hash;
 use alibi_proof::Verdict;
 use alibi_records::merkle;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ pub struct Record {
 
 impl Record {
     pub fn leaf(&self) -> Hash {
-        merkle::leaf_hash(&codec::encode(&(FORMAT, self)))
+        crate::with_encoding(&(FORMAT, self), merkle::leaf_hash)
     }
 
     pub fn is_well_formed(&self) -> bool {

@@ -1,11 +1,10 @@
 //! What a client signs: a run of claims, or the count that closes a session.
 
-use alibi_base::{Hash, Identity, PublicKey, Signature, codec};
+use alibi_base::{Hash, Identity, Signature};
 use alibi_proof::{Reason, Timings};
-use ed25519_zebra::batch;
 use serde::{Deserialize, Serialize};
 
-use crate::SessionId;
+use crate::{SessionId, with_encoding};
 
 /// The most claims under one signature.
 pub const MAX_CLAIMS: usize = 64;
@@ -74,7 +73,7 @@ impl Run {
     }
 
     fn with_body(client: &Identity, context: Hash, body: Body) -> Self {
-        let signature = client.sign(PURPOSE, &codec::encode(&(context, &body)));
+        let signature = client.sign_bare(&message(&context, &body));
         Self { context, body, signature }
     }
 
@@ -94,11 +93,11 @@ impl Run {
             Body::Close { .. } => true,
         }
     }
+}
 
-    fn signed_by(&self, client: &PublicKey) -> batch::Item {
-        let message = Signature::message(PURPOSE, &codec::encode(&(self.context, &self.body)));
-        (client.0.into(), ed25519_zebra::Signature::from_bytes(&self.signature.0), &message).into()
-    }
+/// The bytes that a client signs.
+pub(crate) fn message(context: &Hash, body: &Body) -> Vec<u8> {
+    with_encoding(&(context, body), |bytes| Signature::message(PURPOSE, bytes))
 }
 
 impl Body {
@@ -109,20 +108,4 @@ impl Body {
             Self::Close { .. } => &[],
         }
     }
-}
-
-/// Says of each run whether that client signed it.
-///
-/// The rules are ZIP 215's, under which a batch and a single check always agree. With others, a client could craft
-/// a signature that the log takes and an auditor rejects. A batch costs least when keys repeat in it.
-pub fn check_signatures<'a>(runs: impl IntoIterator<Item = (&'a PublicKey, &'a Run)>) -> Vec<bool> {
-    let items: Vec<batch::Item> = runs.into_iter().map(|(client, run)| run.signed_by(client)).collect();
-    if items.len() > 1 {
-        let mut all = batch::Verifier::new();
-        items.iter().for_each(|item| all.queue(item.clone()));
-        if all.verify(rand::rng()).is_ok() {
-            return vec![true; items.len()];
-        }
-    }
-    items.into_iter().map(|item| item.verify_single().is_ok()).collect()
 }

@@ -66,7 +66,7 @@ impl Verifier {
     /// Checks each line's signatures, its place in the log, its snapshot and its inequality. Many at once cost less.
     pub fn verify(&self, lines: &[Line]) -> Vec<Result<Verified, Flaw>> {
         let results: Vec<_> = lines.iter().map(|line| self.all_but_signature(line)).collect();
-        let runs = results.iter().flatten().map(|line| (&line.circuit.context().session.client, &line.record.run));
+        let runs = results.iter().flatten().map(|line| line.circuit.signature(&line.record.run));
         let mut signed = check_signatures(runs).into_iter();
         let mut if_signed = |line| if signed.next() == Some(true) { Ok(line) } else { Err(Flaw::Signature) };
         results.into_iter().map(|result| result.and_then(&mut if_signed)).collect()

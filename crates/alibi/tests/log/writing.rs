@@ -83,7 +83,7 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     let (contexts, runs) = cases.iter().map(|(signed, _)| (signed.context.clone(), signed.run.clone())).unzip();
     let leader = room.rig.log_peer(0, room.rig.leader(0).await.unwrap()).unwrap();
     let node = Node::caller(&room.endpoint.0, leader.address).unwrap();
-    let answers = node.call(leader, &Submit { contexts, runs }, Duration::from_secs(30)).await.unwrap().unwrap();
+    let answers = node.call(leader, &Submit { urgent: true, contexts, runs }, Duration::from_secs(30)).await.unwrap().unwrap();
     let answers: Vec<_> = answers.into_iter().map(|answer| answer.map(drop)).collect();
     assert_eq!(answers, cases.each_ref().map(|(_, answer)| *answer));
 
@@ -91,7 +91,7 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     let totals = operator.call(leader, &GetStatus, Duration::from_secs(30)).await.unwrap().unwrap().totals;
     assert_eq!((totals.runs, totals.proved, totals.retries), (2, 2, 1));
 
-    let crowd = Submit { contexts: Vec::new(), runs: vec![cases[9].0.run.clone(); Submit::MOST + 1] };
+    let crowd = Submit { runs: vec![cases[9].0.run.clone(); Submit::MOST + 1], ..Submit::default() };
     assert!(node.call(leader, &crowd, Duration::from_secs(30)).await.unwrap().is_err());
     room.rig.admin().remove(vec![reporter.identity.public()]).await.unwrap();
     let revoked = async || room.submit(&reporter.run(room.snapshot, [true])).await.err();
@@ -129,7 +129,7 @@ async fn each_key_may_do_its_own_job_and_no_other() {
         let node = Node::caller(key, replica.address).unwrap();
         let read = Read { filter: Default::default(), size: 1, cursor: Cursor::default() };
         let answered = [
-            node.call(replica, &Submit { contexts: Vec::new(), runs: Vec::new() }, wait).await.is_ok(),
+            node.call(replica, &Submit::default(), wait).await.is_ok(),
             node.call(replica, &Latest, wait).await.is_ok(),
             node.call(replica, &read, wait).await.is_ok(),
             node.call(replica, &Retain::Look, wait).await.is_ok(),

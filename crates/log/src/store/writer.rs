@@ -2,8 +2,8 @@
 
 use std::io;
 
-use alibi_base::{Hash, codec};
-use alibi_receipts::{Context, Record};
+use alibi_base::Hash;
+use alibi_receipts::{Context, Record, with_encoding};
 use alibi_replica::Files;
 
 use super::parts::Numbering;
@@ -37,7 +37,7 @@ impl Writer {
     pub fn push(&mut self, segment: &mut Segment, record: Record, context: u32) {
         segment.receipts += record.verdicts.len() as u64;
         segment.leaves.end += 1;
-        self.runs.extend(codec::encode(&Stored::new(record, context)));
+        with_encoding(&Stored::new(record, context), |bytes| self.runs.extend_from_slice(bytes));
         if segment.leaves.end.is_multiple_of(TILE_LEAVES) {
             let end = u32::try_from(segment.runs_bytes + self.runs.len() as u64).expect("a segment is far under 4 GiB");
             self.tiles.extend(end.to_le_bytes());

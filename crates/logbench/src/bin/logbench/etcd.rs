@@ -52,7 +52,8 @@ pub async fn measure(
     for _ in 0..CONNECTIONS {
         let stream = TcpStream::connect(leader).await?;
         stream.set_nodelay(true)?;
-        let (connection, running) = h2::client::Builder::new().initial_connection_window_size(WINDOW_BYTES).handshake(stream).await?;
+        let (connection, running) =
+            h2::client::Builder::new().initial_connection_window_size(WINDOW_BYTES).handshake(stream).await?;
         tokio::spawn(running);
         connections.push(connection);
     }

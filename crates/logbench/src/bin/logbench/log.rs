@@ -13,7 +13,7 @@ use crate::drive::{Load, Measured, drive};
 use crate::workload::{self, Listed, Mix, point};
 
 /// Runs under way in a flat-out load.
-pub const WRITERS: usize = 8000;
+pub const WRITERS: usize = 24_000;
 const SNAPSHOTS: u64 = 8;
 
 pub struct Kept {
@@ -57,10 +57,11 @@ pub async fn measure(
 
     let verdicts = || runs.iter().flat_map(|(_, signed)| &signed.verdicts);
     let (all, proved) = (verdicts().count() as u64, verdicts().filter(|verdict| verdict.is_proved()).count() as u64);
+    let urgent = matches!(load, Load::Writers(1));
     let write = |(endpoint, Signed { context, run, verdicts }): (usize, Signed)| {
         let submitter = submitters[endpoint].clone();
         (verdicts.len(), async move {
-            let saved = submitter.submit(context, run).await?;
+            let saved = submitter.submit(context, run, urgent).await?;
             ensure!(saved.verdicts() == verdicts, "expected {verdicts:?}, and the log said {:?}", saved.verdicts());
             Ok(())
         })
