@@ -10,6 +10,9 @@ use alibi_receipts::{Hop, NotSaved};
 use crate::backend::Backend;
 use crate::caller::Caller;
 
+/// A client that wants its saved notice sooner than this has no time for the log to gather runs.
+const URGENT_MS: u16 = 100;
+
 /// The most keys that a lease request may ask about, in either list.
 const MAX_LEASE_KEYS: usize = 32;
 
@@ -67,9 +70,10 @@ fn save(backend: &Backend, caller: &mut Caller, Claims { context, run, answer_wi
         caller.remember(*context);
     }
     let Some(context) = caller.context(&run.context) else { return refuse(NotSaved::NeedContext) };
-    let log = backend.log.clone();
-    let saving =
-        async move { Some(log.submit(context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)) };
+    let (log, urgent) = (backend.log.clone(), answer_within_ms < URGENT_MS);
+    let saving = async move {
+        Some(log.submit(context, run, urgent).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved))
+    };
     later(caller, answer_within_ms, saving).or_else(|| refuse(NotSaved::Busy))
 }
 

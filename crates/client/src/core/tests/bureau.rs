@@ -106,7 +106,10 @@ impl Bureau {
         let Some(context) = self.contexts.get(&(circuit, run.context)) else {
             return Down::NotSaved(run.id(), NotSaved::NeedContext);
         };
-        assert_eq!(alibi_receipts::check_signatures([alibi_receipts::Unconfirmed::new(&context.session.client, run)]), [true]);
+        assert_eq!(
+            alibi_receipts::check_signatures([alibi_receipts::Unconfirmed::new(&context.session.client, run)]),
+            [true]
+        );
         let session = context.session.id();
         if let Body::Close { count } = run.body {
             self.counts.insert(session, count);
