@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 /// When batches leave. An item that comes after a quiet spell leaves at once.
+#[derive(Clone, Copy)]
 pub struct Pace {
     /// The least time between batches that nobody is waiting for.
     pub gather: Duration,

@@ -46,6 +46,10 @@ pub enum Refusal {
     NotYours,
     #[error("the request is past a limit, or names what the log does not have")]
     OutOfRange,
+    #[error("the log has all the holds that it can keep")]
+    TooManyHolds,
+    #[error("that day has not come: by the log's clock it is {today}")]
+    InTheFuture { today: Day },
     #[error("that part of the log was pruned")]
     Pruned(Box<SignedPruned>),
 }

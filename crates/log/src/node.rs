@@ -14,7 +14,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::Status;
-use crate::calls::{Consistency, GetStatus, Latest, Read, Refusal, Reply, Retain, Retained, Snapshots, Submit};
+use crate::calls::{Consistency, GetStatus, Latest, Read, Reply, Retain, Retained, Snapshots, Submit};
 use crate::check::Checker;
 use crate::intake::Intake;
 use crate::machine::{Command, Log, Outcome};
@@ -163,10 +163,10 @@ async fn publish_metrics(log: Arc<Reading>, intake: Intake) {
 async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
     let mut pruned = None;
     if !matches!(order, Retain::Look) {
-        let Outcome::Retained(segment) =
-            log.replica.propose_to_free(&Command::Retain { order, operator, today: today() }).await?
-        else {
-            return Ok(Err(Refusal::OutOfRange));
+        let segment = match log.replica.propose_to_free(&Command::Retain { order, operator, today: today() }).await? {
+            Outcome::Retained(segment) => segment,
+            Outcome::Refused(why) => return Ok(Err(why)),
+            Outcome::Appended(_) => unreachable!("nothing was appended"),
         };
         pruned = segment.and_then(|segment| segment.pruning(log.shard)).map(|record| record.sign(&log.signing_key));
     }

@@ -72,6 +72,7 @@ impl Reading {
         if numbers.len() > Snapshots::MOST {
             return Ok(Err(Refusal::OutOfRange));
         }
+        let _turn = self.turns.acquire().await;
         let (mut listed, mut roots, mut fetched) = (Listed::default(), BTreeSet::new(), BTreeMap::new());
         for number in numbers {
             let known = self.directory.known_snapshot(number).map(|(head, _)| head);

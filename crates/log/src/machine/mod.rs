@@ -12,7 +12,7 @@ use alibi_replica::{Files, Machine};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::calls::Retain;
+use crate::calls::{Refusal, Retain};
 use crate::store::{Dictionaries, Limits, Recent, Segment, StoredTree, View, Writer};
 use crate::{Filter, Totals};
 
@@ -40,7 +40,7 @@ pub enum Outcome {
     Appended(Vec<Result<Saved, NotSaved>>),
     /// With the segment that was deleted, if one was.
     Retained(Option<Segment>),
-    TooManyHolds,
+    Refused(Refusal),
 }
 
 /// All that is not in the files.
@@ -84,10 +84,13 @@ impl Machine for Log {
         match order {
             Retain::Look => {}
             Retain::Hold { name, .. } if holds.len() >= MOST_HOLDS && !holds.contains_key(&name) => {
-                return Ok(Outcome::TooManyHolds);
+                return Ok(Outcome::Refused(Refusal::TooManyHolds));
             }
             Retain::Hold { name, filter } => drop(holds.insert(name, filter)),
             Retain::Release { name } => drop(holds.remove(&name)),
+            Retain::PruneOne { before } if before.0.saturating_sub(1) > today.0 => {
+                return Ok(Outcome::Refused(Refusal::InTheFuture { today }));
+            }
             Retain::PruneOne { before } => return self.prune_one(before, operator, today).map(Outcome::Retained),
         }
         Ok(Outcome::Retained(None))
@@ -161,9 +164,13 @@ impl Log {
     }
 
     fn prune_one(&mut self, before: Day, operator: PublicKey, today: Day) -> io::Result<Option<Segment>> {
+        // A leader whose clock was set back gave new receipts an old day. No segment is older than one before it,
+        // unless that one's day has not even come.
+        let mut newest = Day(0);
         for number in 0..self.state.segments.len() {
             let segment = &self.state.segments[number];
-            if segment.pruned.is_some() || segment.day >= before || self.is_held(segment)? {
+            newest = if segment.day <= today { newest.max(segment.day) } else { newest };
+            if segment.pruned.is_some() || segment.day.max(newest) >= before || self.is_held(segment)? {
                 continue;
             }
             if number + 1 == self.state.segments.len() {

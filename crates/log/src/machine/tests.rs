@@ -143,7 +143,7 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
                     sent.extend(batch);
                 }
                 Outcome::Retained(segment) => pruned_days.extend(segment.map(|segment| segment.day)),
-                Outcome::TooManyHolds => unreachable!(),
+                Outcome::Refused(why) => panic!("{why}"),
             }
             if rng.random_bool(0.3) {
                 restarting = Log::open(&SMALL, Some(&restarting.save()), restarting.files.clone()).unwrap();
@@ -177,16 +177,18 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
 #[tokio::test]
 async fn pruning_takes_only_segments_that_are_old_enough_and_not_held() {
     let (mut log, mut rng) = (new_log(SMALL).await, StdRng::seed_from_u64(0));
-    for day in 1..=4 {
-        let context = context(day, 0);
-        log.apply(append(&log, Day(day.into()), &[(context.clone(), run(&context, &mut rng))])).unwrap();
+    // The first and the last were saved under a wrong clock.
+    for (client, day) in [(0, 5000), (1, 1), (2, 2), (3, 3), (4, 4), (5, 0)] {
+        let context = context(client, 0);
+        log.apply(append(&log, Day(day), &[(context.clone(), run(&context, &mut rng))])).unwrap();
     }
     let mut order = |order| log.apply(Command::Retain { order, operator: PublicKey([7; 32]), today: Day(9) }).unwrap();
     order(Retain::Hold { name: "case".into(), filter: story(2) });
     order(Retain::Hold { name: "later".into(), filter: Filter { from: Some(Day(2)), ..story(1) } });
+    assert!(matches!(order(Retain::PruneOne { before: Day(11) }), Outcome::Refused(_)));
     while let Outcome::Retained(Some(_)) = order(Retain::PruneOne { before: Day(4) }) {}
     let kept = read(&log, &Filter::default(), log.head());
-    assert_eq!(kept.iter().map(|(.., record)| record.day.0).collect::<Vec<_>>(), [2, 4]);
+    assert_eq!(kept.iter().map(|(.., record)| record.day.0).collect::<Vec<_>>(), [5000, 2, 4, 0]);
 }
 
 #[tokio::test]
