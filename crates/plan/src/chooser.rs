@@ -351,9 +351,8 @@ impl Chooser {
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
         let wait = match refusal.cause {
             ref cause if cause.is_lasting() => LASTING_REFUSAL_WAIT,
-            Cause::Busy | Cause::NoPlanner | Cause::UnknownEndpoint => {
-                doubled(FIRST_REFUSAL_WAIT, self.refusals.min(1))
-            }
+            Cause::Busy | Cause::UnknownEndpoint => doubled(FIRST_REFUSAL_WAIT, self.refusals.min(1)),
+            Cause::NoPlanner => doubled(FIRST_REFUSAL_WAIT, self.refusals.min(2)),
             // Only a new landmark could help.
             Cause::NoWayAround => doubled(FIRST_REFUSAL_WAIT, 4 + self.refusals).min(LONGEST_REFUSAL_WAIT),
             _ => doubled(FIRST_REFUSAL_WAIT, self.refusals * 3 / 2).min(LONGEST_REFUSAL_WAIT),

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// How a network keeps clients from piling onto the same relays. Planners and relays are given the same one, and
 /// clients learn it from their plans.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Herding {
     /// The fastest provable circuit, and the next fastest when it fails. Kept for comparison.

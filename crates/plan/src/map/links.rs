@@ -63,7 +63,7 @@ impl Spot {
 }
 
 /// What to assume of a link that nobody has measured.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Outlook {
     /// As fast as the best of a few dozen: worth a ping.
     Lucky,
@@ -84,6 +84,7 @@ pub(crate) enum Source {
 #[derive(Debug)]
 pub(crate) struct Links {
     measured: HashMap<(Area, Area), Measured>,
+    neighbours: HashMap<Area, Vec<Area>>,
     usual_paces: [[f32; 3]; BANDS],
 }
 
@@ -97,30 +98,27 @@ struct Measured {
 
 impl Default for Links {
     fn default() -> Self {
-        Self { measured: HashMap::default(), usual_paces: [FIRST_PACES; BANDS] }
+        Self { measured: HashMap::default(), neighbours: HashMap::default(), usual_paces: [FIRST_PACES; BANDS] }
     }
 }
 
 impl Links {
     /// The predicted mean RTT under each outlook.
     pub fn rtts_us(&self, from: &Spot, to: &Spot) -> [f32; 3] {
-        self.rtts_over_us(from, to, from.floor_us(to))
-    }
-
-    /// The same, for a caller who has the floor already.
-    pub fn rtts_over_us(&self, from: &Spot, to: &Spot, floor_us: f32) -> [f32; 3] {
-        let span_us = floor_us + OVERHEAD_US;
-        let paces = match self.measured.get(&pair(from, to)) {
-            Some(Measured { paces, .. }) => [paces.least(), paces.least(), paces.steady()],
-            None => self.usual_paces[band(span_us)],
-        };
-        paces.map(|pace| pace * span_us + JITTER_US)
+        let Some(Measured { paces, .. }) = self.measured.get(&pair(from, to)) else { return self.usual_us(from, to) };
+        let (least, span_us) = (paces.least(), from.floor_us(to) + OVERHEAD_US);
+        [least, least, paces.steady()].map(|pace| pace * span_us + JITTER_US)
     }
 
     /// The same, going by length alone.
-    pub fn usual_us(&self, from: &Spot, to: &Spot, outlook: Outlook) -> f32 {
+    pub fn usual_us(&self, from: &Spot, to: &Spot) -> [f32; 3] {
         let span_us = from.floor_us(to) + OVERHEAD_US;
-        self.usual_paces[band(span_us)][outlook as usize] * span_us + JITTER_US
+        self.usual_paces[band(span_us)].map(|pace| pace * span_us + JITTER_US)
+    }
+
+    /// The areas to which an area's link has been measured.
+    pub fn measured_from(&self, area: Area) -> impl Iterator<Item = Area> {
+        self.neighbours.get(&area).into_iter().flatten().copied()
     }
 
     pub fn is_measured(&self, from: &Spot, to: &Spot) -> bool {
@@ -134,7 +132,10 @@ impl Links {
             return;
         }
         let unmeasured = || Measured { paces: Recent::default(), band: band(span_us) as u8, source, at_s };
-        let link = self.measured.entry(pair(from, to)).or_insert_with(unmeasured);
+        let link = self.measured.entry(pair(from, to)).or_insert_with(|| {
+            introduce(&mut self.neighbours, pair(from, to));
+            unmeasured()
+        });
         match (link.source, source) {
             (Source::Surveyor, Source::Clients) => return,
             (Source::Clients, Source::Surveyor) => *link = unmeasured(),
@@ -147,6 +148,10 @@ impl Links {
     pub fn refit(&mut self, now_s: u32) -> bool {
         let known = self.measured.len();
         self.measured.retain(|_, link| now_s - link.at_s < FORGET_AFTER_S);
+        if self.measured.len() < known {
+            self.neighbours.clear();
+            self.measured.keys().for_each(|&pair| introduce(&mut self.neighbours, pair));
+        }
         let mut by_band: [Vec<f32>; BANDS] = Default::default();
         // Clients measure only links that looked promising, which would bias the fit.
         for link in self.measured.values().filter(|link| link.source == Source::Surveyor) {
@@ -164,6 +169,11 @@ impl Links {
         }
         changed
     }
+}
+
+fn introduce(neighbours: &mut HashMap<Area, Vec<Area>>, (one, other): (Area, Area)) {
+    neighbours.entry(one).or_default().push(other);
+    neighbours.entry(other).or_default().push(one);
 }
 
 fn quantiles(paces: &mut [f32]) -> [f32; 3] {

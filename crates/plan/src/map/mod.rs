@@ -4,6 +4,7 @@ mod links;
 mod node;
 mod places;
 mod recent;
+mod tables;
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,8 @@ use self::links::{Links, Source};
 pub(crate) use self::node::Node;
 use self::places::Places;
 pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
+use self::tables::Tables;
+pub(crate) use self::tables::{Onward, Supply, Toward};
 use crate::{Feedback, Heard, Herding, Outcome, RelayId, Timing};
 
 /// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.
@@ -33,7 +36,8 @@ const OPERATOR_SHARE: f32 = 0.02;
 const OPERATOR_RELAYS: f32 = 4.0;
 const REFIT_EVERY_S: u32 = 3;
 
-/// Every change costs the same however many relays there are, and no plan has to be thrown away for it.
+/// A change costs the same however many relays there are. Requests between two changes share some work, so it pays to
+/// make changes in batches.
 #[derive(Debug, Default)]
 pub struct Map {
     nodes: HashMap<RelayId, Node>,
@@ -43,12 +47,14 @@ pub struct Map {
     operators: HashMap<PublicKey, u32>,
     pub(crate) places: Places,
     pub(crate) links: Links,
+    tables: Tables,
     now_s: u32,
 }
 
 impl Map {
     /// Adds a directory entry, or replaces the one with the same key.
     pub fn list(&mut self, entry: &Entry) {
+        self.tables = Tables::default();
         let id = RelayId::from(&entry.key);
         let mut suspicion = 0.0;
         if let Some(old) = self.nodes.get(&id) {
@@ -79,6 +85,7 @@ impl Map {
     }
 
     pub fn unlist(&mut self, key: &PublicKey) {
+        self.tables = Tables::default();
         let Some(id) = self.find(key).map(Node::id) else { return };
         let Some(Node { entry, place, seat, .. }) = self.nodes.remove(&id) else { return };
         if self.endpoints.remove(&id) {
@@ -100,6 +107,7 @@ impl Map {
 
     /// Takes what a landmark or endpoint measured.
     pub fn surveyed(&mut self, surveyor: &PublicKey, timings: &[Timing]) {
+        self.tables = Tables::default();
         let surveyor = self.find(surveyor).filter(|node| node.entry.is_anchor());
         let Some((witness, from)) = surveyor.map(|node| (node.id(), node.spot)) else { return };
         for timing in timings {
@@ -115,7 +123,7 @@ impl Map {
                 Heard::Far { rtt_us } => (rtt_us as f32, node.delay_us(Herding::Combined) < CLEAN_DELAY_US),
                 Heard::Near { rtt_us, load } => {
                     // A relay that is alone in its area sets that link's time, so it is also held to the usual one.
-                    let usual_us = self.links.usual_us(&from, &to, Outlook::Sure);
+                    let [.., usual_us] = self.links.usual_us(&from, &to);
                     let [.., link_us] = self.links.rtts_us(&from, &to);
                     node.answered(rtt_us as f32 - link_us.min(usual_us), load);
                     (rtt_us as f32, true)
@@ -130,6 +138,7 @@ impl Map {
 
     /// Takes what a client learned of a circuit.
     pub fn heard(&mut self, feedback: &Feedback) {
+        self.tables = Tables::default();
         if let Some(pings_us) = feedback.pings_us {
             (0..2).for_each(|hop| self.pinged(feedback.relays[hop], feedback.relays[hop + 1], &pings_us[hop..]));
         }
@@ -148,6 +157,7 @@ impl Map {
 
     /// Call this once a second. It returns the nodes that the directory should drop for their silence.
     pub fn tick(&mut self) -> Vec<Entry> {
+        self.tables = Tables::default();
         self.now_s += 1;
         if self.now_s.is_multiple_of(REFIT_EVERY_S) && self.links.refit(self.now_s) {
             self.places.rewrite_all(&self.links);

@@ -4,6 +4,7 @@ use alibi_base::planted::{Fault, planted};
 use alibi_records::snapshot::Entry;
 
 use super::links::Spot;
+use super::places::{Ticks, ticks};
 use super::recent::Recent;
 use crate::admission::ADMIT_SHARE;
 use crate::{Herding, RelayId};
@@ -87,6 +88,14 @@ impl Node {
     /// What it adds to each packet that it sends: by design, by not being where it says, or by queueing.
     pub fn delay_us(&self, herding: Herding) -> f32 {
         self.delay_us + if herding.counts_queues() { self.queue_us } else { 0.0 }
+    }
+
+    pub fn delay(&self, herding: Herding) -> Ticks {
+        ticks(self.delay_us(herding))
+    }
+
+    pub fn is_available(&self, herding: Herding) -> bool {
+        self.missed_by.is_empty() && self.room(herding) > 0.0
     }
 
     /// From 0, when it is full, to 1.

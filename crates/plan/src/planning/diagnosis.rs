@@ -5,6 +5,7 @@ use rand::Rng;
 use super::ladder::{LEAST_SLACK, Ladder, SAFE_SLACK, fits};
 use super::scene::Scene;
 use super::setting::Setting;
+use super::shapes::Class;
 use super::{Planning, Settings};
 use crate::map::{Map, Node, Outlook, Spot, TICK_US, ticks};
 use crate::trial::LEG_WORTH;
@@ -12,6 +13,8 @@ use crate::{Cause, Goal, Herding, Request};
 
 /// A last mile shorter than this may be only noise.
 const NOTABLE_LAST_MILE_US: f32 = 1_000.0;
+/// A cause need only be about right, and these take no pass over the table of places.
+const CHEAP_CLASSES: &[Class] = &[Class::Direct, Class::Middle];
 const BUREAUS_TRIED: usize = 5;
 const BUREAUS_NAMED: usize = 3;
 
@@ -27,13 +30,12 @@ fn lasting_cause(ladder: &Ladder) -> Cause {
     }
     let adds_us = setting.last_mile_us();
     if adds_us > NOTABLE_LAST_MILE_US {
-        let first = setting.links_from(0, scene.outlook, 0.0);
-        let wired = Scene { first, last: scene.last.clone(), ..*scene };
-        if Ladder::new(&wired).all_shapes().any(|shape| fits(&shape, LEAST_SLACK)) {
+        let wired = scene.with_first(setting.unpinged_links(scene.toward.outlook, 0.0));
+        if Ladder::new(&wired).all_shapes(CHEAP_CLASSES).any(|shape| fits(&shape, LEAST_SLACK)) {
             return Cause::SlowLastMile { adds_us: adds_us as u32 };
         }
     }
-    match ladder.all_shapes().map(|shape| shape.least - shape.budget(LEAST_SLACK)).min() {
+    match ladder.all_shapes(CHEAP_CLASSES).map(|shape| shape.least - shape.budget(LEAST_SLACK)).min() {
         Some(over @ 1..) => Cause::TooSlow { by_us: (over * TICK_US) as u32 },
         None if setting.request.goal.policy.never_twice => Cause::NoNearRelay,
         None => Cause::NoWayAround,
@@ -47,9 +49,10 @@ impl Planning {
         let setting = ladder.scene.setting;
         let idle = Settings { herding: Herding::Fastest, ..self.settings };
         let forgiving = Request { shunned: Vec::new(), ..setting.request.clone() };
-        let busy = (setting.met_full.get() || forgiving != *setting.request)
-            && Setting::new(&self.geometry, idle, setting.map, &forgiving)
-                .is_ok_and(|idle| !Ladder::new(&Scene::new(&idle, ladder.scene.outlook)).descend(random).is_empty());
+        let busy = (setting.supply.some_full || forgiving != *setting.request)
+            && Setting::new(&self.geometry, idle, setting.map, &forgiving).is_ok_and(|idle| {
+                !Ladder::new(&Scene::new(&idle, ladder.scene.toward.outlook)).descend(random).is_empty()
+            });
         if busy { Cause::Busy } else { lasting_cause(ladder) }
     }
 
@@ -67,11 +70,12 @@ impl Planning {
             let places = map.places.all().iter().filter(|place| !place.volunteers.is_empty());
             places.min_by_key(|place| end.nearness(&place.spot)).map(|place| link(end, &place.spot))
         };
+        let entry = if goal.policy.never_twice { nearest_relay(&client) } else { Some(0) };
         let works = |endpoint: &Node| -> Option<bool> {
             let bounds = self.geometry.bounds(goal, endpoint.entry.surveyed()?).ok()?;
             let (limit, direct) = (bounds.hopeless.is_none().then_some(bounds.direct)?, link(&client, &endpoint.spot));
-            let exit = nearest_relay(&endpoint.spot)?;
-            let entry = if goal.policy.never_twice { nearest_relay(&client)? } else { 0 };
+            (direct < limit).then_some(())?;
+            let (entry, exit) = (entry?, nearest_relay(&endpoint.spot)?);
             let legs_fit = |way: &[i32; 2]| LEG_WORTH * (way[0] - entry).min(way[1] - exit) >= SAFE_SLACK;
             Some(direct + 3 * (entry + exit) + SAFE_SLACK <= limit && bounds.ways.iter().any(legs_fit))
         };

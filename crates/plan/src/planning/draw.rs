@@ -48,10 +48,11 @@ impl<'a> Lane<'_, 'a> {
             Some(landmark) => vec![(places.first()?.0, landmark)],
             None => {
                 let volunteers = |index: usize| &map.places.all()[places[index].1].volunteers;
-                let by_size = WeightedIndex::new((0..places.len()).map(|index| volunteers(index).len())).ok()?;
+                let by_size = WeightedIndex::new(places.iter().map(|&(_, place)| setting.supply.counts[place])).ok()?;
                 let mut propose = || {
                     let index = by_size.sample(random);
-                    Some((places[index].0, map.node(*volunteers(index).choose(random)?)?))
+                    let any = std::iter::repeat_with(|| map.node(*volunteers(index).choose(random)?));
+                    Some((places[index].0, any.take(PROPOSALS).flatten().find(|node| node.is_available(herding))?))
                 };
                 (0..PROPOSALS).filter_map(|_| propose()).collect()
             }

@@ -35,9 +35,9 @@ const REPEAT_FAVOUR: f32 = 0.05;
 /// The fields of a scene, each made when first wanted.
 pub(super) struct Ladder<'a> {
     pub scene: &'a Scene<'a>,
-    chains: [OnceCell<Vec<Chain>>; Class::ALL.len()],
-    /// For each way of meeting never-twice, for each level: without landmarks, and with them.
-    fields: Vec<[[OnceCell<Option<Field<'a>>>; 2]; LEVELS_US.len()]>,
+    chains: [OnceCell<Vec<Chain<'a>>>; Class::ALL.len()],
+    /// For each way of meeting never-twice, one for each level.
+    fields: Vec<[OnceCell<Option<Field<'a>>>; LEVELS_US.len()]>,
 }
 
 impl<'a> Ladder<'a> {
@@ -46,7 +46,7 @@ impl<'a> Ladder<'a> {
         Self { scene, chains: Default::default(), fields }
     }
 
-    fn chains(&self, class: Class) -> &[Chain] {
+    fn chains(&self, class: Class) -> &[Chain<'a>] {
         self.chains[class as usize].get_or_init(|| self.scene.setting.chains(class))
     }
 
@@ -58,27 +58,20 @@ impl<'a> Ladder<'a> {
     /// The shapes that might have a level's slack, and some that fall short of it.
     fn shapes(&self, level: usize, class: Class) -> Vec<Shape<'_, 'a>> {
         let (setting, chains) = (self.scene.setting, self.chains(class));
-        if chains.iter().all(|chain| chain.floor + slack(level) > chain.most) {
+        if !chains.iter().any(|chain| chain.might_leave(slack(level))) {
             return Vec::new();
         }
-        let field = |way: &[i32; 2]| {
-            let sharing: &[Class] =
-                if class == Class::Direct { &[Class::Direct] } else { &[Class::Middle, Class::Pair] };
-            let most = sharing.iter().flat_map(|&class| self.chains(class)).map(|chain| chain.most).max()?;
-            Field::new(self.scene, way.map(|limit| capped(limit - slack(level) / LEG_WORTH)), most)
-        };
+        let field = |way: &[i32; 2]| Field::new(self.scene, way.map(|limit| capped(limit - slack(level) / LEG_WORTH)));
         // With no limits on the legs, every level has the same fields.
         let slot = if setting.request.goal.policy.never_twice { level } else { 0 };
         let ways = self.fields.iter().zip(&setting.bounds.ways);
-        let fields = ways.filter_map(|(fields, way)| {
-            fields[slot][usize::from(class != Class::Direct)].get_or_init(|| field(way)).as_ref()
-        });
+        let fields = ways.filter_map(|(fields, way)| fields[slot].get_or_init(|| field(way)).as_ref());
         fields.flat_map(|field| field.shapes(class, chains)).collect()
     }
 
-    /// Every shape whose outer legs could be fast enough.
-    pub fn all_shapes(&self) -> impl Iterator<Item = Shape<'_, 'a>> {
-        Class::ALL.into_iter().flat_map(|class| self.shapes(LEVELS_US.len() - 1, class))
+    /// Every shape of these classes whose outer legs could be fast enough.
+    pub fn all_shapes(&self, classes: &'static [Class]) -> impl Iterator<Item = Shape<'_, 'a>> {
+        classes.iter().flat_map(|&class| self.shapes(LEVELS_US.len() - 1, class))
     }
 
     /// Circuits for the request, the better first.

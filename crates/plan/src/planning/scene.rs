@@ -1,19 +1,20 @@
 //! A request under one outlook, and the forecast for any three relays.
 
+use std::sync::Arc;
+
 use super::setting::Setting;
 use crate::RelayId;
 use crate::advice::may_share_circuit;
-use crate::map::{Node, Outlook, Ticks};
+use crate::map::{Node, Onward, Outlook, Ticks, Toward};
 use crate::trial::LEG_WORTH;
 
 /// Times are in ticks.
 pub(super) struct Scene<'a> {
     pub setting: &'a Setting<'a>,
-    pub outlook: Outlook,
+    pub toward: Toward,
     /// The RTT from the client to each place.
     pub first: Vec<Ticks>,
-    /// The RTT from each place to the endpoint.
-    pub last: Vec<Ticks>,
+    pub onward: Arc<Onward>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -25,11 +26,21 @@ pub(super) struct Forecast<'a> {
 
 impl<'a> Scene<'a> {
     pub fn new(setting: &'a Setting<'a>, outlook: Outlook) -> Self {
-        Self { setting, outlook, first: setting.first_links(outlook), last: setting.links_from(1, outlook, 0.0) }
+        let goal = &setting.request.goal;
+        // Never-twice adds a doorbell and its token to each outer leg.
+        let crossings = 1 + Ticks::from(goal.policy.never_twice);
+        let toward =
+            Toward { endpoint: (&goal.endpoint).into(), herding: setting.settings.herding, outlook, crossings };
+        Self { setting, toward, first: setting.first_links(outlook), onward: setting.map.onward(toward) }
+    }
+
+    /// The same scene, were the client's links these.
+    pub fn with_first(&self, first: Vec<Ticks>) -> Self {
+        Self { first, onward: self.onward.clone(), ..*self }
     }
 
     pub fn row(&self, place: usize) -> &'a [Ticks] {
-        self.setting.map.places.row(place, self.outlook)
+        self.setting.map.places.row(place, self.toward.outlook)
     }
 
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
@@ -39,11 +50,12 @@ impl<'a> Scene<'a> {
             return None;
         }
         let limit = setting.limit_by(hops.iter().filter_map(|node| node.entry.surveyed()));
-        let (first, last) = (i32::from(self.first[entry.place]), i32::from(self.last[exit.place]));
+        let (first, last) = (i32::from(self.first[entry.place]), i32::from(self.onward.last[exit.place]));
         let inner: i32 = [entry, exit].iter().map(|end| i32::from(self.row(middle.place)[end.place])).sum();
-        let tolls: i32 = hops.iter().enumerate().map(|(hop, node)| setting.toll(setting.delay(node), hop)).sum();
-        let rtt = setting.crossings() * (first + last) + inner + tolls;
-        let legs = [first + setting.delay(entry), last + setting.delay(exit)];
+        let delays = hops.map(|node| node.delay(self.toward.herding));
+        let tolls: i32 = (0..3).map(|hop| i32::from(self.toward.toll(delays[hop], hop))).sum();
+        let rtt = i32::from(self.toward.crossings) * (first + last) + inner + tolls;
+        let legs = [first + i32::from(delays[0]), last + i32::from(delays[2])];
         let leg_slack = setting.bounds.ways.iter().map(|way| (way[0] - legs[0]).min(way[1] - legs[1])).max()?;
         Some(Forecast { hops, rtt, slack: (limit - rtt).min(LEG_WORTH * leg_slack) })
     }

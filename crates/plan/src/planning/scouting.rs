@@ -7,6 +7,7 @@ use super::field::Shape;
 use super::ladder::{Ladder, fits};
 use super::scene::Scene;
 use super::search;
+use super::shapes::Class;
 use crate::map::{Area, Outlook};
 
 const MOST_SCOUTS: usize = 24;
@@ -16,9 +17,10 @@ const MOST_SHAPES: usize = 12;
 /// One relay in each of the most promising areas where a fast first link would give this much slack.
 pub(super) fn scouts(sure: &Scene, slack: i32) -> Vec<Peer> {
     let (setting, map) = (sure.setting, sure.setting.map);
-    let lucky = Scene { first: setting.first_links(Outlook::Lucky), last: sure.last.clone(), ..*sure };
+    let lucky = sure.with_first(setting.first_links(Outlook::Lucky));
     let ladder = Ladder::new(&lucky);
-    let mut shapes: Vec<Shape> = ladder.all_shapes().filter(|shape| fits(shape, slack)).collect();
+    let mut shapes: Vec<Shape> =
+        ladder.all_shapes(&[Class::Direct, Class::Middle]).filter(|shape| fits(shape, slack)).collect();
     shapes.sort_by_key(|shape| shape.least - shape.limit);
 
     let mut promise: HashMap<usize, i32> = HashMap::default();

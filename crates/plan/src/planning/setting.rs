@@ -1,13 +1,13 @@
 //! What holds for one request, whatever is assumed of the links that nobody has measured.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use alibi_proof::{Borders, Disc, Regions};
 
 use super::Settings;
 use super::bounds::{Bounds, Geometry, Leg, UNLIMITED};
-use crate::map::{LEAST_PACE, Map, Node, Outlook, Spot, Ticks, ticks};
+use crate::map::{LEAST_PACE, Map, Node, Outlook, Spot, Supply, Ticks, ticks};
 use crate::{Cause, RelayId, Request};
 
 /// A ping is the least of a few, and the mean is this much more.
@@ -21,31 +21,18 @@ pub(super) struct Setting<'a> {
     pub bounds: Arc<Bounds>,
     /// The client, then the endpoint.
     pub ends: [Spot; 2],
-    /// Set when a relay was passed over for being full.
-    pub met_full: Cell<bool>,
+    pub supply: &'a Supply,
     discs: [Disc; 2],
     geometry: &'a Geometry,
     forbidden: Regions<'a>,
-    worked_out: WorkedOut,
-}
-
-#[derive(Default)]
-struct WorkedOut {
     approaches: OnceCell<Vec<Approach>>,
-    least_delays: OnceCell<Vec<Option<i32>>>,
-    outer_links: OnceCell<[Vec<OuterLink>; 2]>,
+    client_links_us: OnceCell<Vec<[f32; 3]>>,
 }
 
 /// A usable landmark, with its legs from the client and to the endpoint, where straight fibre could prove them.
 pub(super) struct Approach {
     pub landmark: RelayId,
     pub legs: [Option<Leg>; 2],
-}
-
-struct OuterLink {
-    floor_us: f32,
-    /// Under each outlook.
-    rtts_us: [f32; 3],
 }
 
 impl<'a> Setting<'a> {
@@ -57,8 +44,21 @@ impl<'a> Setting<'a> {
         let bounds = geometry.bounds(goal, discs[1]).map_err(Cause::BadPolicy)?;
         bounds.hopeless.clone().map_or(Ok(()), Err)?;
         let forbidden = Borders::current().regions(&goal.policy).map_err(Cause::BadPolicy)?;
-        let (ends, (met_full, worked_out)) = (discs.map(|disc| disc.centre.into()), Default::default());
-        Ok(Self { map, settings, request, bounds, ends, met_full, discs, geometry, forbidden, worked_out })
+        let (ends, supply) = (discs.map(|disc| disc.centre.into()), map.supply(settings.herding));
+        let (approaches, client_links_us) = Default::default();
+        Ok(Self {
+            map,
+            settings,
+            request,
+            bounds,
+            ends,
+            supply,
+            discs,
+            geometry,
+            forbidden,
+            approaches,
+            client_links_us,
+        })
     }
 
     /// The limit on the RTT of a circuit through these landmarks.
@@ -84,7 +84,7 @@ impl<'a> Setting<'a> {
             Approach { landmark: node.id(), legs: [0, 1].map(leg) }
         };
         let usable = self.map.landmarks().filter(|node| self.settings.landmarks && self.allows(node));
-        self.worked_out.approaches.get_or_init(|| usable.map(approach).collect())
+        self.approaches.get_or_init(|| usable.map(approach).collect())
     }
 
     fn leg(&self, from: Disc, to: Disc) -> Leg {
@@ -96,42 +96,9 @@ impl<'a> Setting<'a> {
 
     /// Whether a relay may be in any circuit for this request.
     pub fn allows(&self, node: &Node) -> bool {
-        self.is_available(node) && !self.forbidden.touches(node.entry.place().into())
-    }
-
-    fn is_available(&self, node: &Node) -> bool {
-        let full = node.room(self.settings.herding) <= 0.0;
-        self.met_full.set(self.met_full.get() || full);
-        !full && node.missed_by.is_empty() && !self.request.shunned.contains(&node.id())
-    }
-
-    /// For each place, the least delay of a volunteer that is available there.
-    pub fn least_delays(&self) -> &[Option<i32>] {
-        let least_at = |place| {
-            let mut least = None;
-            for node in self.map.volunteers(place).filter(|node| self.is_available(node)) {
-                least = Some(self.delay(node).min(least.unwrap_or(i32::MAX)));
-                if least == Some(0) {
-                    break;
-                }
-            }
-            least
-        };
-        self.worked_out.least_delays.get_or_init(|| (0..self.map.places.all().len()).map(least_at).collect())
-    }
-
-    /// How many times a round trip crosses each outer leg. Never-twice adds a doorbell and its token.
-    pub fn crossings(&self) -> i32 {
-        1 + i32::from(self.request.goal.policy.never_twice)
-    }
-
-    pub fn delay(&self, node: &Node) -> i32 {
-        ticks(node.delay_us(self.settings.herding)).into()
-    }
-
-    /// What a relay adds to a round trip: its delay, for each packet that it sends.
-    pub fn toll(&self, delay: i32, hop: usize) -> i32 {
-        delay * if hop == 1 { 2 } else { 1 + self.crossings() }
+        node.is_available(self.settings.herding)
+            && !self.request.shunned.contains(&node.id())
+            && !self.forbidden.touches(node.entry.place().into())
     }
 
     /// The relays that the client pinged, each with the time of the link to it.
@@ -148,32 +115,16 @@ impl<'a> Setting<'a> {
         self.pings_us().map(excess).reduce(f32::min).unwrap_or(0.0).max(0.0)
     }
 
-    fn outer_links(&self) -> &[Vec<OuterLink>; 2] {
-        let from = |end: Spot| {
-            let link = |to: &Spot| {
-                let floor_us = end.floor_us(to);
-                OuterLink { floor_us, rtts_us: self.map.links.rtts_over_us(&end, to, floor_us) }
-            };
-            self.map.places.all().iter().map(|place| link(&place.spot)).collect()
-        };
-        self.worked_out.outer_links.get_or_init(|| self.ends.map(from))
-    }
-
-    /// No circuit through this place is faster than this.
-    pub fn floor_through(&self, place: usize) -> i32 {
-        let [first, last] = self.outer_links();
-        ticks(LEAST_PACE * (first[place].floor_us + last[place].floor_us)).into()
-    }
-
-    /// The RTT from one of the ends to each place, if its own connection adds this much.
-    pub fn links_from(&self, end: usize, outlook: Outlook, adds_us: f32) -> Vec<Ticks> {
-        self.outer_links()[end].iter().map(|link| ticks(link.rtts_us[outlook as usize] + adds_us)).collect()
+    /// The RTT from the client to each place, if its own connection adds this much.
+    pub fn unpinged_links(&self, outlook: Outlook, adds_us: f32) -> Vec<Ticks> {
+        let links = self.client_links_us.get_or_init(|| self.map.links_from(&self.ends[0]));
+        links.iter().map(|rtts_us| ticks(rtts_us[outlook as usize] + adds_us)).collect()
     }
 
     /// The RTT from the client to each place, going by its own pings wherever it has any.
     pub fn first_links(&self, outlook: Outlook) -> Vec<Ticks> {
-        let (places, mut first) = (&self.map.places, self.links_from(0, outlook, self.last_mile_us()));
-        let usual_us = |to: &Spot| self.map.links.usual_us(&self.ends[0], to, Outlook::Hopeful);
+        let (places, mut first) = (&self.map.places, self.unpinged_links(outlook, self.last_mile_us()));
+        let usual_us = |to: &Spot| self.map.links.usual_us(&self.ends[0], to)[Outlook::Hopeful as usize];
         // A relay can only add delay, so the fastest ping into an area is written last.
         let mut pings: Vec<_> = self.pings_us().map(|(node, rtt_us)| (node, rtt_us - usual_us(&node.spot))).collect();
         pings.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));

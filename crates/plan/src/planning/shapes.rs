@@ -2,7 +2,7 @@
 
 use super::bounds::Leg;
 use super::setting::{Setting, floor};
-use crate::RelayId;
+
 use crate::map::Node;
 
 /// The kinds of circuit, the most preferred first.
@@ -32,23 +32,30 @@ impl Class {
 }
 
 /// Landmarks in order, through which straight fibre might prove.
-pub(super) struct Chain {
-    pub landmarks: [Option<RelayId>; 2],
+pub(super) struct Chain<'a> {
+    pub landmarks: [Option<&'a Node>; 2],
     /// The limit on its RTT is no more than this.
     pub most: i32,
-    /// Its RTT is no less than this.
-    pub floor: i32,
+    /// The least RTTs from the client to the first landmark, from that to the last, and from there to the endpoint.
+    pub floors: [i32; 3],
 }
 
-impl Setting<'_> {
+impl Chain<'_> {
+    /// Whether straight fibre might leave this much slack.
+    pub fn might_leave(&self, slack: i32) -> bool {
+        self.floors.iter().sum::<i32>() + slack <= self.most
+    }
+}
+
+impl<'a> Setting<'a> {
     /// The chains with as many landmarks as a class has.
-    pub fn chains(&self, class: Class) -> Vec<Chain> {
+    pub fn chains(&self, class: Class) -> Vec<Chain<'a>> {
         let [client, endpoint] = &self.ends;
         if class == Class::Direct {
-            let chain = |most| Chain { landmarks: [None; 2], most, floor: floor(client, endpoint) };
+            let chain = |most| Chain { landmarks: [None; 2], most, floors: [0, floor(client, endpoint), 0] };
             return Vec::from_iter(self.direct_limit().map(chain));
         }
-        let with_leg = |end: usize| -> Vec<(&Node, Leg, i32)> {
+        let with_leg = |end: usize| -> Vec<(&'a Node, Leg, i32)> {
             let usable = self.approaches().iter().filter_map(|it| Some((self.map.node(it.landmark)?, it.legs[end]?)));
             usable.map(|(node, leg)| (node, leg, floor(&self.ends[end], &node.spot))).collect()
         };
@@ -60,12 +67,12 @@ impl Setting<'_> {
                     // The leg between two landmarks is costly to work out, and can earn no more than its floor.
                     let between = floor(&first.spot, &last.spot);
                     let most = start.then(finish).limit() + between;
-                    let landmarks = [Some(first.id()), two.then(|| last.id())];
-                    chains.push(Chain { landmarks, most, floor: to_first + between + from_last });
+                    let landmarks = [Some(first), two.then_some(last)];
+                    chains.push(Chain { landmarks, most, floors: [to_first, between, from_last] });
                 }
             }
         }
-        chains.retain(|chain| chain.floor < chain.most);
+        chains.retain(|chain| chain.might_leave(0));
         chains
     }
 }

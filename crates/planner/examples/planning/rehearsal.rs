@@ -175,7 +175,7 @@ impl Rehearsal<'_> {
                 self.ask(chooser, &request);
             }
         }
-        chooser.take_feedback().iter().for_each(|feedback| self.stage.map.heard(feedback));
+        self.stage.feedback.extend(chooser.take_feedback());
     }
 
     fn circuit(&mut self, player: &Player, hops: &[Entry; 3]) -> Circuit {

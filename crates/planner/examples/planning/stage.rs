@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_onion::survey::{Answer, Load};
-use alibi_plan::{Goal, Map};
+use alibi_plan::{Feedback, Goal, Map};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use alibi_survey::Surveyor;
@@ -15,6 +15,8 @@ use rand::{Rng, SeedableRng};
 
 pub const STEP: Duration = Duration::from_millis(20);
 const STEPS_PER_SECOND: u64 = 50;
+/// Timings and feedback reach the map in batches, as in a planner.
+const STEPS_PER_BATCH: u64 = 25;
 const ANCHOR_RADIUS_M: u32 = 1000;
 
 /// Nodes are numbered as the world's relays, and then its endpoints.
@@ -25,6 +27,7 @@ pub struct Stage<'a> {
     pub now: Stamp,
     pub random: SmallRng,
     pub challenges: u64,
+    pub feedback: Vec<Feedback>,
     links: Links,
     surveyors: Vec<(usize, Surveyor)>,
     steps: u64,
@@ -75,7 +78,7 @@ impl<'a> Stage<'a> {
         };
         let surveyors = entries.iter().filter(|entry| entry.is_anchor()).map(surveyor).collect();
         let (links, random) = (Links::new(&world.settings)?, SmallRng::seed_from_u64(world.settings.seed));
-        Ok(Self { world, entries, map, now, random, challenges: 0, links, surveyors, steps: 0 })
+        Ok(Self { world, entries, map, now, random, challenges: 0, feedback: Vec::new(), links, surveyors, steps: 0 })
     }
 
     pub fn endpoint_of(&self, client: &Client) -> usize {
@@ -115,7 +118,10 @@ impl<'a> Stage<'a> {
     pub fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
         let mut surveyors = std::mem::take(&mut self.surveyors);
-        let mut dropped = Vec::new();
+        let (mut dropped, batch) = (Vec::new(), self.steps.is_multiple_of(STEPS_PER_BATCH));
+        if batch {
+            self.feedback.drain(..).for_each(|feedback| self.map.heard(&feedback));
+        }
         for (from, surveyor) in &mut surveyors {
             for (address, challenge) in surveyor.poll(self.now) {
                 let to = number(address);
@@ -124,7 +130,9 @@ impl<'a> Stage<'a> {
                 surveyor.answered(self.now + Duration::from_micros(rtt_us as u64), &answer);
                 self.challenges += 1;
             }
-            self.map.surveyed(&self.entries[*from].key, &surveyor.take_timings());
+            if batch {
+                self.map.surveyed(&self.entries[*from].key, &surveyor.take_timings());
+            }
             dropped.extend(surveyor.findings(self.now).iter().map(|finding| finding.key));
         }
         if self.steps.is_multiple_of(STEPS_PER_SECOND) {

@@ -1,0 +1,111 @@
+//! What many requests have in common: the least time from each place onward to an endpoint.
+//!
+//! These are made when first wanted, and dropped when the map changes. They ignore operators and limits on the outer
+//! legs, so they never overestimate.
+
+use std::sync::{Arc, OnceLock};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+
+use super::{Map, NEVER, Node, Outlook, Ticks, ticks};
+use crate::{Herding, RelayId};
+
+#[derive(Debug, Default)]
+pub(super) struct Tables {
+    supplies: [OnceLock<Supply>; Herding::ALL.len()],
+    onward: Mutex<HashMap<Toward, Arc<OnceLock<Arc<Onward>>>>>,
+}
+
+/// The volunteers that can take circuits, by place.
+#[derive(Debug)]
+pub(crate) struct Supply {
+    pub counts: Vec<u32>,
+    /// [`NEVER`] where there is none.
+    pub least_delays: Vec<Ticks>,
+    /// Whether any relay is left out for being full.
+    pub some_full: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Toward {
+    pub endpoint: RelayId,
+    pub herding: Herding,
+    pub outlook: Outlook,
+    /// How many times a round trip crosses each outer leg.
+    pub crossings: Ticks,
+}
+
+/// By place.
+#[derive(Debug)]
+pub(crate) struct Onward {
+    /// The RTT of the link to the endpoint.
+    pub last: Vec<Ticks>,
+    /// For each hop, the least that the rest of a round trip takes, through volunteers.
+    pub after: [Vec<Ticks>; 3],
+}
+
+impl Toward {
+    /// What a relay adds to a round trip: its delay, for each packet that it sends.
+    pub fn toll(&self, delay: Ticks, hop: usize) -> Ticks {
+        delay.saturating_mul(if hop == 1 { 2 } else { 1 + self.crossings })
+    }
+}
+
+impl Map {
+    pub(crate) fn supply(&self, herding: Herding) -> &Supply {
+        self.tables.supplies[herding as usize].get_or_init(|| {
+            let places = self.places.all().len();
+            let (mut counts, mut least_delays, mut some_full) = (vec![0; places], vec![NEVER; places], false);
+            for node in self.nodes.values().filter(|node| node.entry.endpoint_name().is_none()) {
+                some_full |= node.room(herding) <= 0.0;
+                if !node.entry.is_anchor() && node.is_available(herding) {
+                    counts[node.place] += 1;
+                    least_delays[node.place] = least_delays[node.place].min(node.delay(herding));
+                }
+            }
+            Supply { counts, least_delays, some_full }
+        })
+    }
+
+    pub(crate) fn onward(&self, toward: Toward) -> Arc<Onward> {
+        let slot = self.tables.onward.lock().entry(toward).or_default().clone();
+        let make = || {
+            let endpoint: &Node = &self.nodes[&toward.endpoint];
+            let link = |rtts_us: [f32; 3]| ticks(rtts_us[toward.outlook as usize]);
+            let last: Vec<Ticks> = self.links_from(&endpoint.spot).into_iter().map(link).collect();
+            let through = |hop: usize, after: &[Ticks]| {
+                let delays = self.supply(toward.herding).least_delays.iter();
+                self.extend(
+                    toward.outlook,
+                    delays.zip(after).map(|(&delay, after)| toward.toll(delay, hop).saturating_add(*after)),
+                )
+            };
+            let exit: Vec<Ticks> = last.iter().map(|link| link.saturating_mul(toward.crossings)).collect();
+            let middle = through(2, &exit);
+            Arc::new(Onward { last, after: [through(1, &middle), middle, exit] })
+        };
+        slot.get_or_init(make).clone()
+    }
+
+    /// Takes the time from each place to somewhere, and gives the least from each place by way of one more link.
+    pub(crate) fn extend(&self, outlook: Outlook, times: impl Iterator<Item = Ticks>) -> Vec<Ticks> {
+        let mut least = vec![NEVER; self.places.all().len()];
+        for (place, time) in times.enumerate().filter(|&(_, time)| time < NEVER) {
+            for (least, link) in least.iter_mut().zip(self.places.row(place, outlook)) {
+                *least = (*least).min(link.saturating_add(time));
+            }
+        }
+        least
+    }
+
+    /// The predicted RTT from a spot to each place, under each outlook.
+    pub(crate) fn links_from(&self, from: &super::Spot) -> Vec<[f32; 3]> {
+        let places = self.places.all();
+        let mut links: Vec<[f32; 3]> = places.iter().map(|place| self.links.usual_us(from, &place.spot)).collect();
+        for &place in self.links.measured_from(from.area).flat_map(|area| self.places.in_area(area)) {
+            links[place] = self.links.rtts_us(from, &places[place].spot);
+        }
+        links
+    }
+}
