@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::group::Watch;
 use crate::member::Member;
-use crate::raft::{Types, Vote};
+use crate::raft::{self, Types, Vote};
 use crate::recovery::Ask;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::store::wal::BATCH_BYTES;
@@ -30,6 +30,7 @@ use crate::{MAX_COMMAND, Unavailable, state};
 const SHORT_TIMEOUT: Duration = Duration::from_millis(600);
 /// For calls that wait for the disk.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+const SLOWEST_LINK_BYTES_PER_S: u64 = 256 << 10;
 /// A dead peer fails a call long before this. A live one may have terabytes to copy.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -196,7 +197,10 @@ impl RaftNetworkV2<Types> for Link {
             let answer = self.call(Append(request), Duration::from_millis(50)).await;
             return Ok(answer.unwrap_or(Ok(sent)).map_err(Into::into));
         }
-        let timeout = if request.entries.is_empty() { SHORT_TIMEOUT } else { SYNC_TIMEOUT };
+        let timeout = match request.entries.iter().map(raft::weight).sum::<u64>() {
+            0 => SHORT_TIMEOUT,
+            bytes => SYNC_TIMEOUT + Duration::from_secs(bytes / SLOWEST_LINK_BYTES_PER_S),
+        };
         Ok(self.call(Append(request), timeout).await?.map_err(Into::into))
     }
 

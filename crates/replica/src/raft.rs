@@ -56,11 +56,11 @@ impl fmt::Debug for Command {
 
 pub(crate) fn config() -> Config {
     Config {
-        // A follower stands after the leader's lease (the longest timeout) plus a drawn timeout: 1.05 to 1.3 s of
-        // silence, or ten missed heartbeats. That leaves time for one split vote within 2 s.
+        // A follower stands after the leader's lease (the longest timeout) plus a drawn timeout: 0.85 to 1.1 s of
+        // silence, or eight missed heartbeats. That leaves time for one split vote within 2 s.
         heartbeat_interval: 100,
-        election_timeout_min: 400,
-        election_timeout_max: 650,
+        election_timeout_min: 300,
+        election_timeout_max: 550,
         // A replica that comes back, or was merely slow, cannot depose a leader that the others still hear.
         enable_pre_vote: Some(true),
         // A leader that the others hear but that cannot hear them falls silent, so that they can replace it.

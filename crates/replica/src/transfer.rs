@@ -19,7 +19,8 @@ use crate::store::files::Donor;
 use crate::store::manifest::Manifest;
 use crate::{Files, blocking};
 
-const CHUNKS_IN_FLIGHT: usize = 8;
+/// Few enough that the heartbeats on the same link are not held up.
+const CHUNKS_IN_FLIGHT: usize = 4;
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -18,8 +18,12 @@ const KEEP_ALIVE: Duration = Duration::from_secs(1);
 const INITIAL_RTT: Duration = Duration::from_millis(60);
 const INITIAL_WINDOW: u64 = 128 << 10;
 const CALLS_PER_CONNECTION: u32 = 1024;
-/// The bytes that one call, and one connection, may have sent and unread: 50 MB/s at an RTT of 300 ms.
-const RECEIVE_WINDOW: u32 = 16 << 20;
+/// The bytes that one call may have on its way. Priorities end at the socket, so on a link with deep buffers this is
+/// also what a heartbeat can be stuck behind. It allows 140 MB/s at an RTT of 15 ms, and 7 MB/s at 300 ms.
+const CALL_WINDOW: u32 = 2 << 20;
+const CONNECTION_WINDOW: u32 = 8 << 20;
+/// More than the largest batch, so that a short call never waits for room behind one.
+const SEND_BUFFER: u64 = 32 << 20;
 const CONNECTION_ID_BYTES: usize = 8;
 /// Bounds on connection attempts that are not yet looked at.
 const WAITING_HANDSHAKES: usize = 1024;
@@ -37,9 +41,9 @@ pub(crate) fn settings(keep_alive: bool) -> Arc<TransportConfig> {
         .max_concurrent_bidi_streams(CALLS_PER_CONNECTION.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
-        .stream_receive_window(RECEIVE_WINDOW.into())
-        .receive_window((2 * RECEIVE_WINDOW).into())
-        .send_window((2 * RECEIVE_WINDOW).into());
+        .stream_receive_window(CALL_WINDOW.into())
+        .receive_window(CONNECTION_WINDOW.into())
+        .send_window(SEND_BUFFER);
     Arc::new(config)
 }
 

@@ -16,8 +16,9 @@ use super::segments::{Done, Job, Segments};
 use super::suffix::{Record, Suffix};
 use crate::raft::{self, Entry, LogId, Types, Vote};
 
-/// One message to a follower carries this many bytes of entries, and one entry more.
-pub const BATCH_BYTES: u64 = 2 << 20;
+/// One message to a follower carries this many bytes of entries, and one entry more. Only one is in flight, so this
+/// sets how fast a follower catches up.
+pub const BATCH_BYTES: u64 = 8 << 20;
 
 /// An election takes four syncs, one after another. The spread keeps slow replicas from standing in step.
 const SYNCS_PER_ELECTION: Range<f64> = 4.0..8.0;

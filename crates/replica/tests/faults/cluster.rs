@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::ledger::{self, Setup};
-use crate::network::Cuts;
+use crate::network::Links;
 
 /// Only a hang takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -27,25 +27,29 @@ pub struct Cluster {
     eager: bool,
     listens: Vec<SocketAddr>,
     processes: Vec<Option<Child>>,
-    cuts: Cuts,
+    links: Links,
     folder: TempDir,
 }
 
 impl Cluster {
     /// A running group of `size`, with spare hosts. Its replicas save eagerly, and its links can be cut.
     pub async fn new(size: usize) -> Self {
-        Self::with(size, true).await
+        Self::with(size, true, Some(Duration::ZERO)).await
     }
 
-    /// Without `eager`, replicas have the default tuning and direct links, as for a measurement.
-    pub async fn with(size: usize, eager: bool) -> Self {
-        let (cuts, mut peers, mut listens) = (Cuts::default(), Vec::new(), Vec::new());
+    /// A group with the default tuning. Its links have this one-way delay, or else are direct.
+    pub async fn plain(size: usize, delay: Option<Duration>) -> Self {
+        Self::with(size, false, delay).await
+    }
+
+    async fn with(size: usize, eager: bool, delay: Option<Duration>) -> Self {
+        let (links, mut peers, mut listens) = (Links::new(delay.unwrap_or_default()), Vec::new(), Vec::new());
         // An address of its own keeps others from taking a replica's port while it is down.
         let subnet: [u8; 2] = [rand::random_range(200..250), rand::random()];
         for host in 0..size as u8 + 3 {
             let listen = UdpSocket::bind(SocketAddr::from(([127, subnet[0], subnet[1], host + 1], 0)));
             let listen = listen.unwrap().local_addr().unwrap();
-            let address = if eager { cuts.forward(listen).await } else { listen };
+            let address = if delay.is_some() { links.forward(listen).await } else { listen };
             peers.push(Peer { key: Identity::from_seed([host; 32]).public(), address });
             listens.push(listen);
         }
@@ -57,7 +61,7 @@ impl Cluster {
             peers,
             eager,
             listens,
-            cuts,
+            links,
         };
         for host in 0..size {
             alibi_replica::create(&cluster.data(host), &cluster.hints).unwrap();
@@ -111,11 +115,11 @@ impl Cluster {
     }
 
     pub fn cut(&self, host: usize, one_way: bool) {
-        self.cuts.cut(self.listens[host], one_way);
+        self.links.cut(self.listens[host], one_way);
     }
 
     pub fn heal(&self, host: usize) {
-        self.cuts.heal(self.listens[host]);
+        self.links.heal(self.listens[host]);
     }
 
     pub fn disk_fault(&self, host: usize, fault: &str) {

@@ -99,7 +99,7 @@ async fn a_replica_that_needs_a_damaged_file_which_the_others_dropped_starts_afr
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_group_whose_disks_are_all_slow_commits_and_elects() {
-    let (mut cluster, history) = (Cluster::with(3, false).await, History::default());
+    let (mut cluster, history) = (Cluster::plain(3, None).await, History::default());
     let (group, leader) = (cluster.group(), cluster.settle(0..3).await);
     (0..3).for_each(|host| cluster.disk_fault(host, "slow 800"));
     history.fill(&group, 4, 1).await;
@@ -146,7 +146,7 @@ async fn a_dropped_file_leaves_every_disk_even_one_that_was_down() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_largest_command_commits_and_a_larger_one_is_refused() {
-    let group = &Cluster::with(3, false).await;
+    let group = &Cluster::plain(3, None).await;
     let write = async |len| group.group().call(&Write::Append(vec![0; len].into()), PATIENCE).await;
     assert_eq!(write(MAX_COMMAND).await, Err(Unavailable::TooLarge.into()));
     assert!(write(MAX_COMMAND - 16).await.is_ok());

@@ -1,5 +1,7 @@
 //! Figures for a group of three on loopback, with every write checked:
 //! `cargo test --release -p alibi-replica --test faults measure -- --ignored --nocapture`
+//!
+//! `LINK_DELAY_MS` delays every packet, each way.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,10 +21,11 @@ const BATCH_GAP: Duration = Duration::from_millis(5);
 /// When each write was offered, and when it was confirmed.
 type Times = Arc<Mutex<Vec<(Instant, Instant)>>>;
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
 #[ignore = "a benchmark"]
 async fn idle_lone_loaded_failover_and_refill() {
-    let (mut cluster, history, times) = (Cluster::with(3, false).await, History::default(), Times::default());
+    let delay = std::env::var("LINK_DELAY_MS").ok().map(|ms| Duration::from_millis(ms.parse().unwrap()));
+    let (mut cluster, history, times) = (Cluster::plain(3, delay).await, History::default(), Times::default());
     let group = cluster.group();
     println!("idle: {:.3} cores for the group", cores(&cluster, Duration::from_secs(5)).await);
     for _ in 0..500 {

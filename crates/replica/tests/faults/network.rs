@@ -1,27 +1,40 @@
-//! A stand-in for the links between replicas, which can be cut: each replica is reached through a forwarder.
+//! Links that have a delay and can be cut: each replica is reached through a forwarder.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+/// A packet on its way: when it is due, the socket that it leaves by, and where it goes.
+type Flight = (Instant, Arc<UdpSocket>, SocketAddr, Vec<u8>);
+
+#[derive(Clone)]
+pub struct Links {
+    one_way: Duration,
+    lost: Arc<Mutex<Lost>>,
+}
 
 /// The real addresses whose packets are lost.
-#[derive(Clone, Default)]
-pub struct Cuts(Arc<Mutex<Lost>>);
-
 #[derive(Default)]
 struct Lost {
     from: HashSet<SocketAddr>,
     to: HashSet<SocketAddr>,
 }
 
-impl Cuts {
+impl Links {
+    pub fn new(one_way: Duration) -> Self {
+        Self { one_way, lost: Arc::default() }
+    }
+
     /// With `one_way`, the node can still send.
     pub fn cut(&self, node: SocketAddr, one_way: bool) {
-        let mut lost = self.0.lock();
+        let mut lost = self.lost.lock();
         lost.to.insert(node);
         if !one_way {
             lost.from.insert(node);
@@ -29,30 +42,24 @@ impl Cuts {
     }
 
     pub fn heal(&self, node: SocketAddr) {
-        let mut lost = self.0.lock();
+        let mut lost = self.lost.lock();
         lost.to.remove(&node);
         lost.from.remove(&node);
     }
 
-    fn passes(&self, from: SocketAddr, to: SocketAddr) -> bool {
-        let lost = self.0.lock();
-        !lost.from.contains(&from) && !lost.to.contains(&to)
-    }
-
     /// Returns an address that leads to `real`.
     pub async fn forward(&self, real: SocketAddr) -> SocketAddr {
-        let (front, cuts) = (bind().await, self.clone());
+        let (front, links, flights) = (bind().await, self.clone(), deliver());
         let address = front.local_addr().unwrap();
         tokio::spawn(async move {
             let (mut backs, mut packet) = (HashMap::new(), [0; 2048]);
             while let Ok((len, caller)) = front.recv_from(&mut packet).await {
                 if let Entry::Vacant(slot) = backs.entry(caller) {
-                    let back = bind().await;
-                    tokio::spawn(cuts.clone().carry_replies(back.clone(), front.clone(), caller));
-                    slot.insert(back);
+                    let back = slot.insert(bind().await).clone();
+                    tokio::spawn(links.clone().carry_replies(back, front.clone(), caller));
                 }
-                if cuts.passes(caller, real) {
-                    let _ = backs[&caller].send_to(&packet[..len], real).await;
+                if let Some(due) = links.due(caller, real) {
+                    let _ = flights.send((due, backs[&caller].clone(), real, packet[..len].into()));
                 }
             }
         });
@@ -60,15 +67,35 @@ impl Cuts {
     }
 
     async fn carry_replies(self, back: Arc<UdpSocket>, front: Arc<UdpSocket>, caller: SocketAddr) {
-        let mut packet = [0; 2048];
+        let (flights, mut packet) = (deliver(), [0; 2048]);
         while let Ok((len, real)) = back.recv_from(&mut packet).await {
-            if self.passes(real, caller) {
-                let _ = front.send_to(&packet[..len], caller).await;
+            if let Some(due) = self.due(real, caller) {
+                let _ = flights.send((due, front.clone(), caller, packet[..len].into()));
             }
         }
     }
+
+    fn due(&self, from: SocketAddr, to: SocketAddr) -> Option<Instant> {
+        let lost = self.lost.lock();
+        (!lost.from.contains(&from) && !lost.to.contains(&to)).then(|| Instant::now() + self.one_way)
+    }
+}
+
+fn deliver() -> mpsc::UnboundedSender<Flight> {
+    let (sender, mut flights) = mpsc::unbounded_channel::<Flight>();
+    tokio::spawn(async move {
+        while let Some((due, socket, to, packet)) = flights.recv().await {
+            if due > Instant::now() {
+                tokio::time::sleep_until(due).await;
+            }
+            let _ = socket.send_to(&packet, to).await;
+        }
+    });
+    sender
 }
 
 async fn bind() -> Arc<UdpSocket> {
-    Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap())
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4 << 20).unwrap();
+    Arc::new(socket)
 }

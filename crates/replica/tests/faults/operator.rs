@@ -92,7 +92,7 @@ async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lone_survivor_founds_a_new_group_with_its_unsaved_entries() {
-    let (mut cluster, history) = (Cluster::with(3, false).await, History::default());
+    let (mut cluster, history) = (Cluster::plain(3, None).await, History::default());
     history.fill(&cluster.group(), 20, 7).await;
     let survivor = cluster.data(cluster.settle(0..3).await);
     (0..3).for_each(|host| cluster.kill(host));

@@ -7,7 +7,7 @@ mod model;
 use std::collections::BTreeSet;
 
 use model::{COMES_BACK, Group, KEEPS_COMMITTED, ONE_LEADER};
-use stateright::{Checker, HasDiscoveries, Model};
+use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
 
 const THREE: Group = Group {
     size: 3,
@@ -54,6 +54,11 @@ fn asking_nobody_is_unsafe() {
 fn asking_only_a_majority_is_unsafe() {
     assert_breaks(Group { asks: 1, ..THREE }, KEEPS_COMMITTED);
     assert_breaks(Group { asks: 1, ..THREE }, ONE_LEADER);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_asking_three_of_four_others_is_unsafe() {
     assert_breaks(Group { asks: 3, ..FIVE }, KEEPS_COMMITTED);
 }
 
@@ -80,8 +85,12 @@ fn deep_late_messages_and_rollbacks() {
     assert_holds(Group { held_messages: 1, backups: true, ..THREE });
 }
 
+/// Too many states for an exhaustive search, so this one walks at random.
 #[test]
 #[ignore = "takes minutes"]
 fn deep_two_of_five_disks_lost() {
-    assert_holds(Group { restarts: 2, ..FIVE });
+    let group = Group { candidates: 5, terms: 6, entries: 3, restarts: 5, held_messages: 2, backups: true, ..FIVE };
+    let checker = group.checker().target_state_count(20_000_000).spawn_simulation(1, UniformChooser).join();
+    println!("{} steps", checker.state_count());
+    checker.assert_properties();
 }
