@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use alibi_base::{Hash, Home, Identity, Peer, Stamp, codec, files};
+use alibi_base::{Hash, Home, Identity, Peer, Stamp, codec};
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::client::{Event, Hop, Route};
@@ -37,57 +37,63 @@ const CREATE_GAP: Duration = Duration::from_millis(1);
 pub enum Style {
     /// Never-once, with each client's circuits on one socket, as each Tor client's share one connection.
     Plain,
-    NeverTwice,
     /// Every circuit comes from its own address, so the entry can join no packets to or from clients.
     Scattered,
+    NeverTwice,
 }
 
 impl Style {
     pub const ALL: [Self; 3] = [Self::Plain, Self::Scattered, Self::NeverTwice];
 }
 
+/// What to run.
+pub struct Setup<'a> {
+    pub name: String,
+    pub program: &'a Path,
+    pub style: Style,
+    /// How many sets of three relays share the circuits.
+    pub triples: u16,
+    pub circuits_each: usize,
+}
+
 pub struct Network {
     name: String,
     style: Style,
-    route: Route,
     circuits_each: usize,
+    routes: Vec<Route>,
     relays: Vec<Process>,
     clients: Vec<Box<dyn Circuits>>,
 }
 
 impl Network {
-    pub fn start(
-        program: &Path,
-        folder: &Path,
-        number: usize,
-        label: String,
-        style: Style,
-        circuits_each: usize,
-    ) -> anyhow::Result<Self> {
-        let address = |hop: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, PORTS + (10 * number + hop) as u16));
-        let (operator_keys, snapshot_keys, log_keys, directory) = Default::default();
-        let network = alibi_records::Network {
-            format: 1,
-            name: "bench".into(),
-            operator_keys,
-            snapshot_keys,
-            log_keys,
-            directory,
+    /// `number` keeps its ports and homes apart from other networks'.
+    pub fn start(setup: Setup<'_>, folder: &Path, number: u16) -> anyhow::Result<Self> {
+        let Setup { name, program, style, triples, circuits_each } = setup;
+        let address = |triple: u16, hop: u16| {
+            SocketAddr::from((
+                Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(triple)),
+                PORTS + 10 * number + hop,
+            ))
         };
-        files::write_toml(&folder.join("network.toml"), &network)?;
-        let (mut relays, mut hops) = (Vec::new(), [start_endpoint(address(3))?; 4]);
-        for (hop, slot) in hops.iter_mut().enumerate().take(3) {
-            let home = Home::new(folder.join(format!("relay-{number}-{hop}")));
-            let options = format!("--network network.toml --place 0,0 --rate-mbit 100000 --listen {}", address(hop));
-            let mut command = Command::new(program.canonicalize()?);
-            command.args(["relay", "--log-level", "error", "--home"]).arg(home.path()).args(options.split(' '));
-            relays.push(Process::start(command.current_dir(folder))?);
-            *slot =
-                wait_for("a relay", || survey(Peer { key: home.identity().ok()?.public(), address: address(hop) }))?;
+        let no_directory =
+            "format = 1\nname = 'bench'\noperator_keys = []\nsnapshot_keys = []\nlog_keys = []\ndirectory = []";
+        std::fs::write(folder.join("network.toml"), no_directory)?;
+        let (endpoint, mut relays, mut routes) = (start_endpoint(address(0, 3))?, Vec::new(), Vec::new());
+        for triple in 0..triples {
+            let mut hops = [endpoint; 4];
+            for (hop, slot) in (0..3).zip(&mut hops) {
+                let (home, address) =
+                    (Home::new(folder.join(format!("relay-{number}-{triple}-{hop}"))), address(triple, hop));
+                let options = format!("--network network.toml --place 0,0 --rate-mbit 100000 --listen {address}");
+                let mut command = Command::new(program.canonicalize()?);
+                command.args(["relay", "--log-level", "error", "--home"]).arg(home.path()).args(options.split(' '));
+                relays.push(Process::start(command.current_dir(folder))?);
+                *slot = wait_for("a relay", || survey(Peer { key: home.identity().ok()?.public(), address }))?;
+            }
+            routes.push(Route { time_legs: style == Style::NeverTwice, ..Route::new(hops) });
         }
-        let route = Route { time_legs: style == Style::NeverTwice, ..Route::new(hops) };
-        let name = label + ["", ", never-twice", ", an address a circuit"][style as usize];
-        Ok(Self { name, style, route, circuits_each, relays, clients: Vec::new() })
+        let name = name + ["", ", an address a circuit", ", never-twice"][style as usize];
+        Ok(Self { name, style, circuits_each, routes, relays, clients: Vec::new() })
     }
 }
 
@@ -99,7 +105,7 @@ impl Contender for Network {
             return Ok(None);
         }
         for client in 0..CLIENTS {
-            self.clients.push(Box::new(Client::connect(&self.route, self.style, client, self.circuits_each)?));
+            self.clients.push(Box::new(Client::connect(&self.routes, self.style, client, self.circuits_each)?));
         }
         Ok(Some(self.name.clone()))
     }
@@ -115,7 +121,7 @@ fn survey(relay: Peer) -> Option<Hop> {
         (Socket::bind((Ipv4Addr::LOCALHOST, 0).into()).ok()?, Inbox::default(), Outbox::default());
     outbox.push(relay.address, None, 0, &Challenge { node: relay.key, nonce: 0 }.encode());
     socket.send(&mut outbox);
-    socket.receive(&mut inbox, Some(Duration::from_millis(100))).ok()?;
+    socket.receive(&mut inbox, Some(Duration::from_millis(10))).ok()?;
     let answer = Answer::decode(inbox.datagrams().next()?.bytes)?;
     Some(Hop { circuit_key: Some(answer.circuit_key), ..relay.into() })
 }
@@ -179,11 +185,12 @@ struct Slot {
 }
 
 impl Client {
-    fn connect(route: &Route, style: Style, number: usize, count: usize) -> anyhow::Result<Self> {
+    fn connect(routes: &[Route], style: Style, number: usize, count: usize) -> anyhow::Result<Self> {
         let (socket, (claim, _)) = (Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into())?, receipt_messages());
         let (inbox, outbox, slots, by_id, timers) = Default::default();
         let mut client = Self { socket, inbox, outbox, slots, by_id, timers, claim };
         for index in 0..count {
+            let route = &routes[(number * count + index) % routes.len()];
             let (circuit, due) =
                 (ClientCircuit::new(clock::now(), &mut rand::rng(), route, |_| Vec::new())?, clock::now() + CREATE_GAP);
             let source = Ipv4Addr::new(127, 1 + number as u8, (index / 256) as u8, index as u8);

@@ -39,6 +39,9 @@ struct Options {
     /// Also run Alibi with never-twice circuits, and with an address for every circuit's client
     #[arg(long)]
     variants: bool,
+    /// Spread Alibi's circuits over this many sets of three relays, which then mostly sleep, as in a large network
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    triples: u16,
 }
 
 /// Three relays, and open circuits through them.
@@ -59,29 +62,25 @@ fn main() -> anyhow::Result<()> {
         contenders.push(Box::new(tor::Network::start(programs, folder.path(), each)?));
     }
     let styles = if options.variants { &alibi::Style::ALL[..] } else { &alibi::Style::ALL[..1] };
-    for (build, program) in options.alibi.iter().enumerate() {
+    for program in &options.alibi {
         for &style in styles {
-            let label = if options.alibi.len() > 1 { format!("Alibi {}", build + 1) } else { "Alibi".into() };
-            contenders.push(Box::new(alibi::Network::start(
-                program,
-                folder.path(),
-                contenders.len(),
-                label,
-                style,
-                each,
-            )?));
+            let name = if options.alibi.len() > 1 { program.display().to_string() } else { "Alibi".into() };
+            let setup = alibi::Setup { name, program, style, triples: options.triples, circuits_each: each };
+            contenders.push(Box::new(alibi::Network::start(setup, folder.path(), contenders.len() as u16)?));
         }
     }
 
-    println!("| Offered/s | Relays | Done/s | Per relay CPU-second | p50 ms | p99 ms | Lost | Largest relay MiB |");
-    println!("|---|---|---|---|---|---|---|---|");
+    println!(
+        "| Offered/s | Relays | Done/s | Per relay CPU-second | p50 ms | p99 ms | Lost | Resident MiB | Private MiB |"
+    );
+    println!("|---|---|---|---|---|---|---|---|---|");
     options.rates.iter().try_for_each(|&rate| compare(&mut contenders, rate, &options))
 }
 
 /// Prints a row for each contender's each setting: medians, with ranges.
 fn compare(contenders: &mut [Box<dyn Contender>], rate: u32, options: &Options) -> anyhow::Result<()> {
     let pace = if rate == 0 { Pace::Closed } else { Pace::Poisson { per_s: f64::from(rate) / CLIENTS as f64 } };
-    let mut rows: Vec<(String, Vec<[f64; 6]>)> = Vec::new();
+    let mut rows: Vec<(String, Vec<[f64; 7]>)> = Vec::new();
     for _ in 0..options.runs {
         for contender in &mut *contenders {
             for setting in 0.. {
@@ -96,7 +95,7 @@ fn compare(contenders: &mut [Box<dyn Contender>], rate: u32, options: &Options) 
     }
     let offered = if rate == 0 { "saturated".into() } else { rate.to_string() };
     for (name, runs) in rows {
-        let columns = [0, 0, 2, 2, 0, 1].into_iter().enumerate().map(|(column, places)| {
+        let columns = [0, 0, 2, 2, 0, 1, 1].into_iter().enumerate().map(|(column, places)| {
             let mut values: Vec<f64> = runs.iter().map(|run| run[column]).collect();
             values.sort_by(f64::total_cmp);
             let [least, median, most] = [0, values.len() / 2, values.len() - 1].map(|at| values[at]);
@@ -107,7 +106,7 @@ fn compare(contenders: &mut [Box<dyn Contender>], rate: u32, options: &Options) 
     Ok(())
 }
 
-fn measure(contender: &mut dyn Contender, pace: Pace, time: Duration) -> anyhow::Result<[f64; 6]> {
+fn measure(contender: &mut dyn Contender, pace: Pace, time: Duration) -> anyhow::Result<[f64; 7]> {
     let (relays, clients) = contender.parts();
     let cpu_s = || relays.iter().map(Process::cpu_s).sum::<anyhow::Result<f64>>();
     load::run(clients, pace, WARM_UP)?;
@@ -117,6 +116,8 @@ fn measure(contender: &mut dyn Contender, pace: Pace, time: Duration) -> anyhow:
     ensure!(!latencies.is_empty(), "no round trip came back");
     latencies.sort_unstable();
     let quantile_ms = |share: f64| latencies[(done * share) as usize].as_secs_f64() * 1e3;
-    let mib = relays.iter().try_fold(0.0, |most: f64, relay| relay.resident_mib().map(|mib| most.max(mib)))?;
-    Ok([done / time.as_secs_f64(), done / cpu_s, quantile_ms(0.5), quantile_ms(0.99), lost as f64, mib])
+    let largest =
+        |label| relays.iter().try_fold(0.0, |most: f64, relay| relay.memory_mib(label).map(|mib| most.max(mib)));
+    let (resident, private) = (largest("VmRSS:")?, largest("RssAnon:")?);
+    Ok([done / time.as_secs_f64(), done / cpu_s, quantile_ms(0.5), quantile_ms(0.99), lost as f64, resident, private])
 }

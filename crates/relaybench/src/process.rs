@@ -22,8 +22,9 @@ impl Process {
         threads.map(|thread| Ok(number(&fs::read_to_string(thread?.path().join("schedstat"))?, "")? / 1e9)).sum()
     }
 
-    pub fn resident_mib(&self) -> anyhow::Result<f64> {
-        Ok(number(&fs::read_to_string(format!("/proc/{}/status", self.0.id()))?, "VmRSS:")? / 1024.0)
+    /// One of the sizes in its status, such as `VmRSS:`.
+    pub fn memory_mib(&self, label: &str) -> anyhow::Result<f64> {
+        Ok(number(&fs::read_to_string(format!("/proc/{}/status", self.0.id()))?, label)? / 1024.0)
     }
 }
 
@@ -57,6 +58,6 @@ pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> anyhow::R
             return Ok(found);
         }
         ensure!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
-        std::thread::sleep(Duration::from_millis(100));
+        std::thread::sleep(Duration::from_millis(5));
     }
 }
