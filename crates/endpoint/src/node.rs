@@ -44,7 +44,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     let ended = runtime.block_on(async {
         let node = Node::caller(&identity, config.listen)?;
         let directory = Follower::start(&node, &network);
-        alibi_survey::start(identity.public(), node.clone(), directory.clone())?;
+        let registrar = Registrar::new(&network, identity.clone(), descriptor);
+        alibi_survey::start(identity.public(), node.clone(), directory.clone(), registrar.hold())?;
         let backend = Arc::new(Backend {
             key: identity.public(),
             log: Submitter::new(node.clone(), directory.clone()),
@@ -52,7 +53,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             directory,
             streams: Streams::new(Handle::current()),
             registries: network.directory.iter().map(|replica| replica.registry).collect(),
-            registrar: Mutex::new(Registrar::new(&network, identity.clone(), descriptor)),
+            registrar: Mutex::new(registrar),
             contacts: Mutex::default(),
         });
         tokio::spawn(backend.clone().keep_contacts());

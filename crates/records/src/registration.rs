@@ -4,6 +4,8 @@
 //! descriptor. Requests are padded to be longer than any answer.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use alibi_base::{Identity, PublicKey, Signature, Stamp, codec};
@@ -19,6 +21,7 @@ const REGISTER_PURPOSE: &str = "alibi registration 1";
 const ENDORSE_PURPOSE: &str = "alibi relay endorsement 1";
 
 const FIRST_RETRY: Duration = Duration::from_millis(300);
+const HOLD_POLL: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// A node that nobody has challenged for this long may have been dropped, and registers again.
 const NEGLECT: Duration = Duration::from_secs(20);
@@ -158,6 +161,19 @@ pub struct Registrar {
     standing: Option<Standing>,
     /// Whether this attempt still waits for its first ticket.
     asking: bool,
+    held: Arc<AtomicBool>,
+}
+
+/// Keeps a landmark or endpoint from registering until the place that it claims has been checked.
+pub struct Hold {
+    pub claimed: Point,
+    held: Arc<AtomicBool>,
+}
+
+impl Hold {
+    pub fn release(self) {
+        self.held.store(false, Ordering::Relaxed);
+    }
 }
 
 impl Registrar {
@@ -174,7 +190,13 @@ impl Registrar {
             settled: None,
             standing: None,
             asking: false,
+            held: Arc::default(),
         }
+    }
+
+    pub fn hold(&self) -> Hold {
+        self.held.store(true, Ordering::Relaxed);
+        Hold { claimed: self.descriptor.claimed, held: self.held.clone() }
     }
 
     /// When to call [`Self::poll`].
@@ -189,6 +211,10 @@ impl Registrar {
     /// The datagrams that are due. Every replica is asked, and the first to answer gets the registration.
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Vec<u8>)> {
         if now < self.due {
+            return Vec::new();
+        }
+        if self.held.load(Ordering::Relaxed) {
+            self.due = now + HOLD_POLL;
             return Vec::new();
         }
         (self.settled, self.asking) = (None, true);

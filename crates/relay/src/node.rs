@@ -8,7 +8,7 @@ use alibi_net::udp::{Datagram, Inbox, Socket};
 use alibi_onion::relay::{Host, Limits};
 use alibi_onion::{Incoming, NodeKeys, Relay};
 use alibi_records::Network;
-use alibi_records::registration::{Descriptor, Endorsement, Registrar};
+use alibi_records::registration::{Descriptor, Endorsement, Hold, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use anyhow::Context;
 
@@ -55,8 +55,9 @@ impl<H: Hook> Node<H> {
             capacity: config.offered_per_s(),
             endorsement: config.endorsement.unwrap_or_else(|| Endorsement::new(&identity, &identity.public())),
         };
+        let registrar = Registrar::new(&network, identity.clone(), descriptor);
         if config.landmark {
-            start_survey(identity.clone(), network.clone())?;
+            start_survey(identity.clone(), network.clone(), registrar.hold())?;
         }
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
         Ok(Self {
@@ -67,7 +68,7 @@ impl<H: Hook> Node<H> {
             month,
             key: identity.public(),
             status_query: status::query(&identity).to_vec(),
-            registrar: Registrar::new(&network, identity, descriptor),
+            registrar,
             started: clock::now(),
             challenged: None,
             registering: None,
@@ -202,9 +203,9 @@ impl<H: Hook> Node<H> {
 }
 
 /// A landmark that cannot survey stops altogether, so that whatever supervises it starts it again.
-fn start_survey(identity: Identity, network: Network) -> std::io::Result<()> {
+fn start_survey(identity: Identity, network: Network, hold: Hold) -> std::io::Result<()> {
     let survey = move || {
-        if let Err(error) = alibi_survey::run(identity, network) {
+        if let Err(error) = alibi_survey::run(identity, network, hold) {
             tracing::error!("the survey failed: {error:#}");
             std::process::exit(1);
         }

@@ -13,11 +13,13 @@ use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::survey::Answer;
 use alibi_planner::Planners;
 use alibi_records::Network;
+use alibi_records::registration::Hold;
 use alibi_rpc::Node;
 use tokio::runtime::Handle;
 use tokio::sync::broadcast::error::TryRecvError;
 
 use crate::surveyor::Surveyor;
+use crate::vetting::vet;
 
 /// Challenges that fall due within this time share one wake-up.
 const TICK: Duration = Duration::from_millis(10);
@@ -33,17 +35,19 @@ struct Driver {
 }
 
 /// Surveys for ever, as a landmark does beside its relay.
-pub fn run(identity: Identity, network: Network) -> anyhow::Result<()> {
+pub fn run(identity: Identity, network: Network, hold: Hold) -> anyhow::Result<()> {
     let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let node = Node::caller(&identity, toward.address)?;
-        start(identity.public(), node.clone(), Follower::start(&node, &network))?;
+        start(identity.public(), node.clone(), Follower::start(&node, &network), hold)?;
         std::future::pending().await
     })
 }
 
 /// Surveys on a new thread, so that no other work delays its stamps. Call this inside a tokio runtime.
-pub fn start(key: PublicKey, node: Node, directory: Follower) -> io::Result<()> {
+///
+/// It first checks this node's own place, and only then lets it register.
+pub fn start(key: PublicKey, node: Node, directory: Follower, hold: Hold) -> io::Result<()> {
     let driver = Driver {
         surveyor: Surveyor::new(key),
         socket: Socket::bind(SocketAddr::new(node.peer().address.ip(), 0))?,
@@ -52,12 +56,15 @@ pub fn start(key: PublicKey, node: Node, directory: Follower) -> io::Result<()> 
         runtime: Handle::current(),
         planner_started: Arc::default(),
     };
-    let survey = move || driver.run().unwrap_or_else(|error| tracing::error!(%error, "the survey has stopped"));
+    let survey =
+        move || driver.run(key, hold).unwrap_or_else(|error| tracing::error!(%error, "the survey has stopped"));
     std::thread::Builder::new().name("survey".into()).spawn(survey).map(drop)
 }
 
 impl Driver {
-    fn run(mut self) -> io::Result<()> {
+    fn run(mut self, key: PublicKey, hold: Hold) -> io::Result<()> {
+        vet(key, hold.claimed, &self.socket, &self.directory, &self.runtime)?;
+        hold.release();
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
         let mut updates = self.directory.subscribe();
         self.follow(Update::Reset);

@@ -9,6 +9,7 @@ mod places;
 mod schedule;
 mod surveyor;
 mod targets;
+mod vetting;
 
 pub use driver::{run, start};
 pub use surveyor::Surveyor;

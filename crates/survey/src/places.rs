@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use alibi_base::planted::{self, planted};
 use alibi_base::{PublicKey, Stamp};
-use alibi_proof::{AtMost, Margin};
+use alibi_proof::{AtLeast, AtMost, Margin};
 use foldhash::HashMap;
 
 use crate::targets::{Target, Targets};
@@ -17,6 +17,11 @@ use crate::targets::{Target, Targets};
 const CLAIM_TOLERANCE_M: u32 = 100_000;
 /// Time for a misplaced anchor to find its conflicts and withdraw, before anyone else is blamed for them.
 const PATIENCE: Duration = Duration::from_secs(8);
+
+/// Whether a signal could not go this far and back in this time.
+pub(crate) fn beats_light(apart: AtLeast, rtt_us: u32) -> bool {
+    Margin::LEAST.longest_short_of(apart + apart).is_some_and(|short_us| rtt_us <= short_us)
+}
 
 /// The nodes that answered too soon, and when each first did.
 #[derive(Debug, Default)]
@@ -27,7 +32,7 @@ impl Conflicts {
     pub fn timed(&mut self, now: Stamp, own: &Target, target: &Target, rtt_us: u32) -> bool {
         let tolerance = AtMost::new(if target.is_anchor { 0 } else { CLAIM_TOLERANCE_M });
         let apart = own.place.distance(target.place) - tolerance;
-        let too_soon = Margin::LEAST.longest_short_of(apart + apart).is_some_and(|short_us| rtt_us <= short_us);
+        let too_soon = beats_light(apart, rtt_us);
         let believed = planted(planted::Fault::ClaimedPositions) && !target.is_anchor;
         let new = too_soon && !believed && !self.0.contains_key(&target.peer.key);
         if new {

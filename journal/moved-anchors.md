@@ -1,0 +1,25 @@
+# An anchor that restarts somewhere else
+
+A new circuit key at each start keeps a *stale* entry from building a circuit through a node that has moved. It does
+nothing about the *fresh* entry: the node registers at once with its old position, the directory lists it, and the
+survey drops it only after its timings have come in.
+
+The `clients` world found it (`--scale 0.01 --load 3 --duration-s 45 --seed 33`, with 5 s of warm-up). The New York
+endpoint was restarted in the Azores. It was listed again 0.7 s later, and for 0.45 s it gave 25 Proved receipts that
+named New York. No round trip was too fast, since none of those clients had come nearer to it. An earlier run of the
+same world, at a third of the load, had shown nothing: the window is short, and a client must build a circuit inside it.
+
+Two fixes were considered:
+
+- **Probation in the directory.** A restarted anchor is listed only once others report on its new key. That needs a
+  third kind of entry, which surveyors see and clients do not, and a rule for a network whose anchors all start at once.
+- **A check by the anchor itself**, which was built. The cooperative's nodes do not lie, and the survey already relies on
+  a misplaced anchor finding its own conflicts. It challenges every listed anchor three times, and holds its
+  registration while any answers sooner than light allows.
+
+In the same world and seed the endpoint found 39 conflicts and the landmark 16, neither registered, and there was no
+false proof. The check delays an anchor's start by three volleys of at most 200 ms.
+
+What is left: a move that no anchor's timing contradicts, and a moved anchor that reaches the directory but hears from
+too few of the others for 5 s. The second goes on to register, because dead anchors that are still listed would
+otherwise keep a live one out, and the ordinary survey then has to catch it.
