@@ -1,0 +1,65 @@
+# The judge
+
+## The problem
+
+An hour at full load is 120 million round trips. The judge must see every one, beside a network that needs the machine's cores, and it must not lean on the geometry that it judges.
+
+## Its own geometry
+
+Bare Natural Earth outlines, simplified to 0.004° with no edge over 0.1°, take 924 KB. Each country has a tree of spherical caps over its edges. The tree only *finds* a vertex or a crossing; GeographicLib then
+measures the path, so a detour is always the length of a real path and errs long.
+
+Against an outside reference (shapely and pyproj on the unsimplified outlines), on 1,500 pairs of cities:
+
+| What | Result |
+|---|---|
+| Hijack routes that the reference also sees touching the country | 1,434 of 1,434 |
+| Our detour less the reference's | −9.9 km at least, −0.03 km at the median, +2.1 km at most |
+| Countries touched by a geodesic on which the two disagree | 5 in all |
+
+## What it remembers
+
+Receipts are read back after the run, so something must be kept for each round trip. Keeping the round trip would take hundreds of bytes. Its policy, routes, verdict and staleness are nearly always those of the
+one before, so they are interned, and a round trip keeps six bytes: that number, and the low bits of its snapshot. P4 and P6 are written to give the same answer in any order of arrival, so nothing is sorted or buffered.
+
+With `cargo run --release -p alibi-judge --example speed -- fenwater 1 60`, on one core of a busy machine, it judged 108,000 round trips a second, in 305 MB with the ceiling. That run gives every client three random
+relays each half minute, so most of its time goes on new intercontinental routes.
+
+## P5 from the outside
+
+A receipt's `age_ms` is the client's own word, and a client that miscounts would state a young lease. So the judge also replays the events to find when each endpoint could reach a majority of the directory, and uses every
+client's round trips as witnesses of when a snapshot existed. With the lease ignored, the stated age caught 157 receipts and the events caught 124: the events allow a whole lease from the moment of the cut, and the real one had begun earlier.
+
+## The ceiling
+
+Trying all triples is 2×10^11 for each client. Charge each leg `reach(rtt) − 2 × length`, and never-once holds when the four charges together are under the least that a detour adds to any leg. For a given middle, each outer
+relay can then be dropped if it fails beside the cheapest relay on the other side, and detours are looked up only for those that survive. Relays at one place are one site. A test compares the search with every triple.
+
+| `fenwater` at scale 1, seed 7 | Ceiling | Time on 12 threads |
+|---|---|---|
+| Stretch 1.0 to 1.15 | 77.5% | 10 s |
+| Stretch 1.4 to 2.6 | 47.1% | 5 s |
+| Real pings | 35.0% | 23 s |
+| Every policy meetable | 100.0% | 5 s |
+
+The definition leaves radii and regions open. We took zero radii and an outline with 30 km, the least that any sound product could use, so that the choice counts against us.
+
+**A wrong guess.** One sampled moment for each client seemed enough. With ten clients and relays that slowed during the run, two runs of one world got ceilings of 784 and 1,004. Small worlds now sample up to fifty moments a client.
+
+## Planted bugs
+
+Each ran in a small world beside the same world without the bug, which broke nothing.
+
+| Bug | World | What the judge found |
+|---|---|---|
+| The detour counted twice | Lisbon to Paris, never China, hijacked one way | 86 false proofs: all 86 detoured round trips. Without the bug, 5 were detoured before the client stopped, and none was Proved. |
+| Claimed positions trusted | The same, with relays in Madrid that claim the Azores and stop adding delay when the hijack starts | 86 of 86 detoured round trips Proved, and all 207 receipts naming false waypoints |
+| The bound rounded up to 5 ms | Relays that slow by degrees | 84 receipts whose inequality fails |
+| The lease ignored | The directory cut off | 157 stale proofs |
+| An older snapshot accepted | `rewind` | 1,041 round trips out of order |
+| Saved before a majority has it | `replicas` | 128 lost receipts |
+| A vote from an empty disk | `replicas` | 298 lost receipts |
+| Payload after the count | The one-way hijack | The one circuit, with 86 detoured round trips where 5 were allowed |
+
+**A wrong guess.** The first world for claimed positions had relays standing in China and claiming New York. Nothing was sent at all: a planner that goes by the two ends offers no route as slow as New York, and any claim
+that it does accept leaves too little time for a trip to China *both* ways. The lie pays only together with a one-way detour.

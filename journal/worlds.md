@@ -1,0 +1,27 @@
+# The built-in worlds
+
+## Fenwater should not be easy
+
+Clients, bureaus and policies are drawn with no look at whether they can prove, and 22% of the load cannot on any three relays. The countries' shares of relays follow Tor's in round numbers; the places are cities from GeoNames, so
+no relay list is shipped. A separate variant makes every policy meetable with a cautious rule of thumb, and the ceiling's own search agrees for all but 6 of 350,058 round trips.
+
+## Going around needs an ocean
+
+We looked for a demo route that goes around a country within Europe, and the arithmetic rules it out. For a symmetric dog-leg whose sides are each √2 × a, a detour to the midpoint adds 0.59 a, while the margin and a stretch of 1.075 cost 0.76 a.
+Going around pays when the way round is hardly longer than the direct one, which means ends near each other's antipodes. A search over 25 cities gave Sydney to Paris by Santiago, with thousands of kilometres to spare.
+
+## Getting payload detoured
+
+A client stops after four Unproved round trips, so however long a hijack lasts it detours little. Hostile worlds therefore use five policies, start a hijack through one of their countries every 1.5 s, and let half the clients tolerate 20 or 100.
+In `hostile`, 3% of what is sent is then truly detoured, against 0.05% in `fenwater`.
+
+## Faults that only two at once can show
+
+Random single faults never make a vote from an empty disk matter. `replicas` includes an ambush: cut one replica off, let the other two save receipts, then wipe one of those and pause the other as the first returns. Only one disk is lost, so the
+promise stands. An older snapshot is never on offer while a majority keeps its disks, so P4 needed a world of its own, `rewind`, which goes beyond what the directory promises.
+
+## A replay that was too good
+
+Replaying relays first sent untagged copies 0 to 300 ms after the original, since a hostile relay's extra copies are no part of a round trip's route. In 190,450 round trips the judge found 4 Proved with a leg missing. Jitter had let a copy
+overtake its original, so the payload went on untagged. With a jitter of 1 ms and every relay replaying, that happened 32 times in 12 s. The product was right and the lab's record was wrong. A quick replay now leaves in the same batch as
+the original and keeps its tag, and an untagged one waits three seconds, by when a lost cell has been resent and the round trip is Unproved.
