@@ -25,3 +25,6 @@ promise stands. An older snapshot is never on offer while a majority keeps its d
 Replaying relays first sent untagged copies 0 to 300 ms after the original, since a hostile relay's extra copies are no part of a round trip's route. In 190,450 round trips the judge found 4 Proved with a leg missing. Jitter had let a copy
 overtake its original, so the payload went on untagged. With a jitter of 1 ms and every relay replaying, that happened 32 times in 12 s. The product was right and the lab's record was wrong. A quick replay now leaves in the same batch as
 the original and keeps its tag, and an untagged one waits three seconds, by when a lost cell has been resent and the round trip is Unproved.
+
+Keeping the tag on *every* copy was tried too. But relays cannot check the inner layers of a cell on its way back, so they pass a stale copy all the way to the client. Its route would be charged to a round trip that
+it had no part in, and a hijack starting in between would look like a false proof. Only copies that die or win at the very next hop keep the tag.

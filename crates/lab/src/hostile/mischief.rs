@@ -21,7 +21,7 @@ use super::bypass::Bypass;
 /// The share of a victim's cells that meet a destructive trick. The rest pass, so that the client stays a while.
 const STRIKE_CHANCE: f64 = 0.4;
 const HOLD_MS: Range<u64> = 2..40;
-/// An extra copy carries no tag. So it must come too late to stand in for an original that was slower or lost, or a
+/// A late copy carries no tag. So it must come too late to stand in for an original that was slower or lost, or a
 /// round trip would be Proved by a way that nobody wrote down.
 const REPLAY_AFTER_MS: Range<u64> = 3_000..6_000;
 
@@ -100,9 +100,9 @@ impl Hook for Mischief {
             let at = self.later(now, REPLAY_AFTER_MS);
             self.agenda.inject(at, Cell::copied(&cell));
         }
-        if self.strikes(Behaviour::Replay) {
-            // This one races the original down the same link in the same batch, so either may count.
-            self.agenda.inject(now, Cell::taken(&cell));
+        if cell.direction == Direction::Forward && self.strikes(Behaviour::Replay) {
+            // This one races the original down the same link, and the next hop passes on only the winner.
+            self.agenda.inject(now, Cell { tag: cell.tag | EXTRA_COPY, ..Cell::taken(&cell) });
         }
         if self.strikes(Behaviour::Tamper) {
             cell.layers[self.rng.random_range(0..cell.layers.len())] ^= 1 << self.rng.random_range(0..8);
@@ -123,10 +123,10 @@ impl Hook for Mischief {
         let Some(depth) = self.in_hand else { return send(packet) };
         if self.does(Behaviour::Replay) {
             let at = self.later(now, REPLAY_AFTER_MS);
-            self.agenda.send(at, Outgoing { tag: packet.tag | EXTRA_COPY, ..packet });
+            self.agenda.send(at, Outgoing { tag: packet.tag & !TRIP_MASK, ..packet });
         }
         if self.strikes(Behaviour::Replay) {
-            send(packet);
+            send(Outgoing { tag: packet.tag | EXTRA_COPY, ..packet });
         }
         let to_relay = packet.purpose == if depth == RELAYS - 1 { Purpose::Backward } else { Purpose::Forward };
         let shuns = to_relay && self.does(Behaviour::SelectiveDelay) && !self.friends.contains(&packet.to);

@@ -6,9 +6,9 @@ use super::fenwater::{self, CHURN_PER_HOUR, HOSTILE_SHARE, LAIRS};
 use crate::{Action, Behaviour, Network, Node, Which};
 
 /// Few policies, so that most hijacks break somebody's, and mostly clients who can prove, so that much is sent.
-const TARGETED: Crowd = Crowd { policies: &["RU", "CN", "IR", "US", "RU CN IR"], tail: 0.0, meetable: 0.6, load: 1.0 };
+const TARGETED: Crowd = Crowd { policies: &["RU", "CN", "IR", "US", "RU CN IR"], tail: 0.0, meetable: 0.75, load: 1.0 };
 /// Of directed links, for each of the constant hijacks.
-const HIJACKED_SHARE: f64 = 0.02;
+const HIJACKED_SHARE: f64 = 0.04;
 /// Longer than a lease, by enough to see what is proved after it.
 const DIRECTORY_OUTAGE_S: f64 = 38.0;
 

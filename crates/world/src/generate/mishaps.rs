@@ -17,12 +17,12 @@ impl Builder {
     pub fn constant_hijacks(&mut self, through: Countries, share: f64, grazes: f64) {
         let turns = Vec::from(through).into_iter().cycle();
         for (at_s, country) in self.beats(0.0, 1.5).zip(turns) {
-            let within_km = self.chance(grazes).then(|| self.one_of(&[500.0, 1_500.0, 4_000.0, 8_000.0]));
+            let within_km = self.chance(grazes).then(|| self.one_of(&[1_000.0, 3_000.0, 8_000.0, 16_000.0]));
             // A graze leaves most of the links that it draws alone, so it draws more.
             self.hijack(
                 at_s,
                 country,
-                if within_km.is_some() { (6.0 * share).min(1.0) } else { share },
+                if within_km.is_some() { (5.0 * share).min(1.0) } else { share },
                 2.0,
                 within_km,
             );
