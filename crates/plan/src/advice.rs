@@ -136,8 +136,6 @@ pub enum Outcome {
     Tight,
     /// It broke, or was too slow although it should have had plenty of room.
     Spoiled,
-    /// The relay at this hop refused it, or shed it.
-    Full { hop: u8 },
 }
 
 /// What one surveyor's challenge showed.

@@ -242,7 +242,7 @@ impl Chooser {
         match ending {
             Ending::Full { hop } => {
                 shun(hop, SHUN_FULL);
-                self.report(Outcome::Full { hop });
+
                 self.back_off(now, Cause::Busy);
             }
             Ending::Broken { hop } => {

@@ -6,15 +6,15 @@ use alibi_records::snapshot::Entry;
 use super::links::Spot;
 use super::places::{Ticks, ticks};
 use super::recent::Recent;
-use crate::admission::ADMIT_SHARE;
+use crate::admission::{full_load, wait_us};
 use crate::{Herding, RelayId};
 
 /// Lateness up to this much is taken for jitter.
 const NOISE_US: f32 = 300.0;
 /// A relay that adds this much delay is drawn half as often, even for circuits that could afford it.
 const TOLERATED_DELAY_US: f32 = 1_500.0;
-/// Spare packets a second past this win no more circuits, so claiming a vast capacity gains nothing.
-const AMPLE_SPARE: f32 = 1_000.0;
+/// Spare packets a second past this win no more circuits, so claiming a vast capacity gains little.
+const AMPLE_SPARE: f32 = 4_000.0;
 /// How much one circuit's outcome moves a relay's suspicion.
 const OUTCOME_WEIGHT: f32 = 0.4;
 /// What is left of a suspicion a second later: half after two minutes. A shunned relay gets no good reports.
@@ -35,6 +35,8 @@ pub(crate) struct Node {
     delay_us: f32,
     queue_us: f32,
     load: f32,
+    /// The queue that its load should cause.
+    pub expected_wait_us: f32,
     /// From 0 to 1: its share of the blame for the latest circuits through it.
     pub suspicion: f32,
     /// The surveyors that cannot reach it, and since when, if nobody has reached it since.
@@ -53,6 +55,7 @@ impl Node {
             delay_us: 0.0,
             queue_us: 0.0,
             load: 0.0,
+            expected_wait_us: 0.0,
             suspicion: 0.0,
             missed_by,
         }
@@ -64,17 +67,13 @@ impl Node {
 
     pub fn answered(&mut self, late_us: f32, load: u32) {
         self.load = load as f32;
+        self.expected_wait_us = wait_us(self.load, self.entry.capacity.max(1) as f32);
         if planted(Fault::ClaimedPositions) {
             return;
         }
         self.lateness_us.push(late_us);
         self.delay_us = (self.lateness_us.steady() - NOISE_US).max(0.0);
         self.queue_us = (self.lateness_us.least_of(2) - NOISE_US - self.delay_us).max(0.0);
-    }
-
-    /// Until a surveyor next asks it.
-    pub fn turned_circuit_away(&mut self) {
-        self.load = self.load.max(ADMIT_SHARE * self.entry.capacity as f32);
     }
 
     pub fn blame(&mut self, share: f32) {
@@ -87,7 +86,8 @@ impl Node {
 
     /// What it adds to each packet that it sends: by design, by not being where it says, or by queueing.
     pub fn delay_us(&self, herding: Herding) -> f32 {
-        self.delay_us + if herding.counts_queues() { self.queue_us } else { 0.0 }
+        let measured_us = self.delay_us + if herding.counts_queues() { self.queue_us } else { 0.0 };
+        measured_us.max(if herding.counts_load() { self.expected_wait_us } else { 0.0 })
     }
 
     pub fn delay(&self, herding: Herding) -> Ticks {
@@ -101,7 +101,7 @@ impl Node {
     /// From 0, when it is full, to 1.
     pub fn room(&self, herding: Herding) -> f32 {
         let load = if herding.counts_load() { self.load } else { 0.0 };
-        ((ADMIT_SHARE * self.entry.capacity as f32 - load) / AMPLE_SPARE).clamp(0.0, 1.0)
+        ((full_load(self.entry.capacity as f32) - load) / AMPLE_SPARE).clamp(0.0, 1.0)
     }
 
     /// From 0 to 1: how well it has behaved.

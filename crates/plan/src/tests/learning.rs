@@ -12,7 +12,7 @@ fn refusal(answer: Answer) -> Refusal {
 
 #[test]
 fn a_vast_claimed_capacity_wins_no_circuits() {
-    let mut network = Iberia::new(|number, entry| entry.capacity = if number < 10 { u32::MAX } else { 3000 });
+    let mut network = Iberia::new(|number, entry| entry.capacity = if number < 10 { u32::MAX } else { 8000 });
     assert!((0.08..0.12).contains(&network.share_of(0..10)));
 }
 

@@ -24,10 +24,10 @@ fn cpu_time() -> Duration {
 }
 
 pub fn measure(world: &World, settings: Settings) -> anyhow::Result<()> {
-    let mut stage = Stage::new(world)?;
+    let mut stage = Stage::new(world, settings.herding)?;
     stage.survey_for(SURVEY_S);
     let request = |client| Request { may_scout: true, ..Request::new(stage.goal(client)) };
-    let requests: Vec<Request> = world.clients.iter().map(request).collect();
+    let requests: Vec<Request> = world.clients.iter().filter(|client| client.per_minute > 0.0).map(request).collect();
 
     let rebuild = from_cold(&stage.map, settings, &requests);
     let [few, many] = [1, 10].map(|copies| change(&stage.entries, copies));

@@ -5,12 +5,16 @@
 mod costs;
 mod rehearsal;
 mod stage;
+mod tally;
+mod uplink;
 
 use std::path::PathBuf;
 
-use alibi_plan::Settings;
+use alibi_plan::{Herding, Settings};
 use alibi_world::Options;
 use clap::{Parser, ValueEnum};
+use serde::Deserialize;
+use serde::de::value::{self, StrDeserializer};
 
 #[derive(Parser)]
 struct Arguments {
@@ -21,12 +25,15 @@ struct Arguments {
     scale: f64,
     #[arg(long, default_value_t = 7)]
     seed: u64,
-    /// Keep only this many of the clients.
+    /// Keep only this many clients, and those of a breaking story.
     #[arg(long)]
     clients: Option<usize>,
     /// A folder of measured pings.
     #[arg(long)]
     pings: Option<PathBuf>,
+    /// fastest, spare, queues or combined.
+    #[arg(long, default_value = "combined")]
+    herding: String,
     /// Keep landmarks out of circuits, but let them survey.
     #[arg(long)]
     no_landmarks: bool,
@@ -36,15 +43,18 @@ struct Arguments {
 enum Task {
     /// The CPU time of plans and of changes, and the throughput of several planners.
     Costs,
-    /// The share that would prove if no relay queued and no process ran late.
+    /// The share that would prove if no process ran late and no link were hijacked.
     Rehearse,
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { task, world, scale, seed, clients, pings, no_landmarks } = Arguments::parse();
+    let Arguments { task, world, scale, seed, clients, pings, herding, no_landmarks } = Arguments::parse();
     let mut world = alibi_world::generate(&world, &Options { scale, seed, pings, ..Options::default() })?;
-    world.clients.truncate(clients.unwrap_or(usize::MAX));
-    let settings = Settings { landmarks: !no_landmarks, ..Settings::default() };
+    for client in world.clients.iter_mut().skip(clients.unwrap_or(usize::MAX)).filter(|client| !client.story) {
+        client.per_minute = 0.0;
+    }
+    let herding = Herding::deserialize(StrDeserializer::<value::Error>::new(&herding))?;
+    let settings = Settings { herding, landmarks: !no_landmarks };
     match task {
         Task::Costs => costs::measure(&world, settings),
         Task::Rehearse => rehearsal::run(&world, settings),

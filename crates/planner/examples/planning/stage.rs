@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_onion::survey::{Answer, Load};
-use alibi_plan::{Feedback, Goal, Map};
+use alibi_plan::{Feedback, Goal, Herding, Map};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use alibi_survey::Surveyor;
 use alibi_world::{Client, Links, Place, World};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+
+use crate::uplink::Uplink;
 
 pub const STEP: Duration = Duration::from_millis(20);
 const STEPS_PER_SECOND: u64 = 50;
@@ -23,6 +25,7 @@ const ANCHOR_RADIUS_M: u32 = 1000;
 pub struct Stage<'a> {
     pub world: &'a World,
     pub entries: Vec<Entry>,
+    pub uplinks: Vec<Uplink>,
     pub map: Map,
     pub now: Stamp,
     pub random: SmallRng,
@@ -50,7 +53,7 @@ pub fn number(address: SocketAddr) -> usize {
 }
 
 impl<'a> Stage<'a> {
-    pub fn new(world: &'a World) -> anyhow::Result<Self> {
+    pub fn new(world: &'a World, herding: Herding) -> anyhow::Result<Self> {
         let surveyed = |place| Disc::new(point(place), ANCHOR_RADIUS_M);
         let relays = world.relays.iter().map(|relay| {
             let kind = match relay.landmark {
@@ -78,7 +81,20 @@ impl<'a> Stage<'a> {
         };
         let surveyors = entries.iter().filter(|entry| entry.is_anchor()).map(surveyor).collect();
         let (links, random) = (Links::new(&world.settings)?, SmallRng::seed_from_u64(world.settings.seed));
-        Ok(Self { world, entries, map, now, random, challenges: 0, feedback: Vec::new(), links, surveyors, steps: 0 })
+        let uplinks = world.relays.iter().map(|relay| Uplink::new(relay, herding)).collect();
+        Ok(Self {
+            world,
+            entries,
+            uplinks,
+            map,
+            now,
+            random,
+            challenges: 0,
+            feedback: Vec::new(),
+            links,
+            surveyors,
+            steps: 0,
+        })
     }
 
     pub fn endpoint_of(&self, client: &Client) -> usize {
@@ -99,8 +115,11 @@ impl<'a> Stage<'a> {
         }
     }
 
-    pub fn delay_us(&self, node: usize) -> f64 {
-        self.world.relays.get(node).map_or(0.0, |relay| relay.added_delay_ms * 1e3)
+    /// Has a node send a packet, and returns how long it holds it.
+    pub fn send_us(&mut self, node: usize) -> f64 {
+        let Some(uplink) = self.uplinks.get_mut(node) else { return 0.0 };
+        uplink.packets += 1;
+        self.world.relays[node].added_delay_ms * 1e3 + uplink.wait_us(&mut self.random)
     }
 
     /// There and back, without jitter.
@@ -117,6 +136,7 @@ impl<'a> Stage<'a> {
     /// Lets [`STEP`] pass, and has the surveyors do what falls due.
     pub fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+        self.uplinks.iter_mut().for_each(|uplink| uplink.step(self.now));
         let mut surveyors = std::mem::take(&mut self.surveyors);
         let (mut dropped, batch) = (Vec::new(), self.steps.is_multiple_of(STEPS_PER_BATCH));
         if batch {
@@ -125,8 +145,16 @@ impl<'a> Stage<'a> {
         for (from, surveyor) in &mut surveyors {
             for (address, challenge) in surveyor.poll(self.now) {
                 let to = number(address);
-                let rtt_us = self.link_us(self.place(*from), self.place(to)) + self.delay_us(to) + self.jitter_us(2);
-                let answer = Answer { nonce: challenge.nonce, circuit_key: [0; 32], load: Load::default() };
+                let packets_per_s = match self.uplinks.get_mut(to) {
+                    Some(uplink) if !uplink.is_up => continue,
+                    uplink => uplink.map_or(0, |uplink| uplink.admission.load(self.now)),
+                };
+                let rtt_us = self.link_us(self.place(*from), self.place(to)) + self.send_us(to) + self.jitter_us(2);
+                let answer = Answer {
+                    nonce: challenge.nonce,
+                    circuit_key: [0; 32],
+                    load: Load { packets_per_s, ..Load::default() },
+                };
                 surveyor.answered(self.now + Duration::from_micros(rtt_us as u64), &answer);
                 self.challenges += 1;
             }
