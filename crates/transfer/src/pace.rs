@@ -11,7 +11,9 @@ use tokio::time::Instant;
 pub const CELL_BYTES: usize = 1024;
 /// Rates are in cells a second.
 const FIRST_RATE: f64 = 2_000.0;
-const LEAST_RATE: f64 = 32.0;
+/// Relays keep a fifth of their capacity free, so no queue is cured by going below this share of the first rate.
+const LEAST_SHARE: f64 = 0.125;
+const LEAST_CEILING: f64 = 128.0;
 const GREATEST_RATE: f64 = 16_000.0;
 /// The share of the slowest relay that one reporter takes.
 const RELAY_SHARE: f64 = 0.5;
@@ -23,6 +25,8 @@ const USUAL_QUEUE: Duration = Duration::from_millis(1);
 /// The pace changes only on this many round trips, all begun since it last changed.
 const SAMPLES: u32 = 3;
 const RISE_LIMITS: (f64, f64) = (0.01, 0.2);
+/// Under the rate that any circuit starts at, it rises at least this fast: most falls that deep come of a stall.
+const RECOVERY: f64 = 0.1;
 const FALL_AT_QUEUE: f64 = 0.8;
 const FALL_AT_UNPROVED: f64 = 0.6;
 
@@ -92,11 +96,15 @@ impl Pace {
         }
         // Jitter comes and goes, so only the least of several times shows a queue that stands.
         let factor = if self.epoch.least - self.unqueued > self.allowance {
+            if self.rate <= self.floor() {
+                // Slowing did not help, so the delay is the path's own now.
+                self.unqueued = self.epoch.least;
+            }
             FALL_AT_QUEUE
         } else if self.epoch.held_back {
             // A rise past a relay's capacity builds a queue of that share of the two epochs that it takes to see.
             let rise = self.allowance.div_duration_f64(2 * (now - self.epoch.began));
-            1.0 + rise.max(RISE_LIMITS.0).min(RISE_LIMITS.1)
+            1.0 + rise.max(if self.rate < FIRST_RATE { RECOVERY } else { RISE_LIMITS.0 }).min(RISE_LIMITS.1)
         } else {
             1.0
         };
@@ -110,12 +118,16 @@ impl Pace {
     }
 
     fn set(&mut self, rate: f64, now: Instant) {
-        (self.rate, self.epoch) = (rate.clamp(LEAST_RATE, self.ceiling), Epoch::new(now));
+        (self.rate, self.epoch) = (rate.clamp(self.floor(), self.ceiling), Epoch::new(now));
+    }
+
+    fn floor(&self) -> f64 {
+        self.ceiling.min(FIRST_RATE) * LEAST_SHARE
     }
 }
 
 fn ceiling(outlook: &Outlook) -> f64 {
-    (f64::from(outlook.cells_per_s) * RELAY_SHARE).clamp(LEAST_RATE, GREATEST_RATE)
+    (f64::from(outlook.cells_per_s) * RELAY_SHARE).clamp(LEAST_CEILING, GREATEST_RATE)
 }
 
 /// How long these bytes take on a circuit: at the fastest that the pace can become, and at the pace that it starts at.
@@ -159,6 +171,22 @@ mod tests {
             let margin = Duration::from_millis(margin_ms);
             let (used, longest) = flow(capacity, margin);
             assert!(used > 0.7 && longest < margin, "{capacity} {margin:?}: {used} {longest:?}");
+        }
+    }
+
+    #[test]
+    fn it_recovers_from_a_long_stall_and_from_a_path_that_has_lengthened() {
+        let (mut now, ms) = (Instant::now(), Duration::from_millis);
+        let (start, mut pace) = (now, Pace::new(now));
+        pace.change_circuit(&Outlook { rtt: ms(15), max_rtt: Some(ms(22)), landmarks: 0, cells_per_s: 10_000 }, now);
+        pace.proved(now, ms(15), now);
+        (0..50).for_each(|_| pace.unproved(now, now));
+        while pace.rate < FIRST_RATE {
+            let began = now;
+            now += pace.gap() * PIECE_CELLS;
+            pace.held_back();
+            pace.proved(began, ms(19), now);
+            assert!(now - start < Duration::from_secs(10), "{pace:?}");
         }
     }
 
