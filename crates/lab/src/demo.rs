@@ -24,6 +24,8 @@ const BUREAU: &str = "paris";
 const VOLUNTEERS_A_CITY: u32 = 5;
 /// Long enough for a hijack to begin between a request and its reply. The endpoint's hold is subtracted.
 const SERVICE_MS: f64 = 300.0;
+/// Where someone who keeps the demo up may start services of her own, to try files and the proxy.
+const LOCAL_SERVICES: [(&str, u16); 2] = [("inbox", 7800), ("web", 8000)];
 const RECEIPTS: &str = "receipts.jsonl";
 
 struct Demo<'a> {
@@ -35,7 +37,8 @@ struct Demo<'a> {
 pub fn demo(keep: bool) -> anyhow::Result<()> {
     let (start, folder) = (Instant::now(), tempfile::Builder::new().prefix("alibi-demo-").tempdir()?.keep());
     let folders = Folders { logs: folder.join("logs"), data: folder.join("nodes"), scratch: Some(folder.clone()) };
-    let stage = Stage::new(world(), &folders, None)?;
+    let mut stage = Stage::new(world(), &folders, None)?;
+    stage.local_services = &LOCAL_SERVICES;
     let demo = Demo { stage: &stage, folder: &folder };
     println!("Starting a network on this machine. Each packet is delayed as it would be between the real places.");
     let shown = stage.open().and_then(|()| {

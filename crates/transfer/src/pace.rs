@@ -24,6 +24,7 @@ const LONGEST_QUEUE: Duration = Duration::from_millis(10);
 const USUAL_QUEUE: Duration = Duration::from_millis(1);
 /// The pace changes only on this many round trips, all begun since it last changed.
 const SAMPLES: u32 = 3;
+const EPOCHS_TO_SEE: u32 = 4;
 const RISE_LIMITS: (f64, f64) = (0.01, 0.2);
 /// Under the rate that any circuit starts at, it rises at least this fast: most falls that deep come of a stall.
 const RECOVERY: f64 = 0.1;
@@ -95,15 +96,16 @@ impl Pace {
             return;
         }
         // Jitter comes and goes, so only the least of several times shows a queue that stands.
-        let factor = if self.epoch.least - self.unqueued > self.allowance {
+        let queue = self.epoch.least - self.unqueued;
+        let factor = if queue > self.allowance {
             if self.rate <= self.floor() {
                 // Slowing did not help, so the delay is the path's own now.
                 self.unqueued = self.epoch.least;
             }
             FALL_AT_QUEUE
-        } else if self.epoch.held_back {
-            // A rise past a relay's capacity builds a queue of that share of the two epochs that it takes to see.
-            let rise = self.allowance.div_duration_f64(2 * (now - self.epoch.began));
+        } else if self.epoch.held_back && queue <= self.allowance / 2 {
+            // A rise past a relay's capacity builds a queue of that share of the few epochs that it takes to see.
+            let rise = self.allowance.div_duration_f64(EPOCHS_TO_SEE * (now - self.epoch.began));
             1.0 + rise.max(if self.rate < FIRST_RATE { RECOVERY } else { RISE_LIMITS.0 }).min(RISE_LIMITS.1)
         } else {
             1.0

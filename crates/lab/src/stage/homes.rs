@@ -75,7 +75,9 @@ impl Stage {
             }
             Part::Endpoint(index) => {
                 let service = Service { address: member.at(SERVICE_PORT), protocol: Protocol::Framed };
-                let services = BTreeMap::from([(echo::SERVICE.to_owned(), service)]);
+                let mut services = BTreeMap::from([(echo::SERVICE.to_owned(), service)]);
+                let local = |port| Service { address: ([127, 0, 0, 1], port).into(), protocol: Protocol::Plain };
+                services.extend(self.local_services.iter().map(|&(name, port)| (name.to_owned(), local(port))));
                 toml::to_string(&alibi_endpoint::Config { listen, position, threads: self.threads(index), services })?
             }
             Part::Planner(_) => {

@@ -64,6 +64,8 @@ pub struct Stage {
     pub runtime: tokio::runtime::Runtime,
     /// How many requests have reached this host's services.
     pub served: Arc<AtomicU64>,
+    /// Plain services that endpoints list beside the lab's own, by their ports on 127.0.0.1.
+    pub local_services: &'static [(&'static str, u16)],
     herding: Herding,
     logs: PathBuf,
     data: PathBuf,
@@ -110,6 +112,7 @@ impl Stage {
             operator,
             runtime,
             served: Arc::default(),
+            local_services: &[],
             herding,
             logs,
             data,

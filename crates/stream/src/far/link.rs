@@ -104,7 +104,11 @@ impl Link {
             buffer.clear();
             match reader.read_buf(&mut buffer).await {
                 Ok(0) => return self.change(State::end),
-                Ok(_) => self.change(|state| state.produce(&buffer)),
+                Ok(_) => {
+                    // A service that uses Nagle's algorithm keeps the rest of its answer until this is acknowledged.
+                    reader.as_ref().set_quickack(true).ok();
+                    self.change(|state| state.produce(&buffer));
+                }
                 Err(_) => {
                     return self.change(|state| {
                         state.fail();
