@@ -20,6 +20,8 @@ Two fixes were considered:
 In the same world and seed the endpoint found 39 conflicts and the landmark 16, neither registered, and there was no
 false proof. The check delays an anchor's start by three volleys of at most 200 ms.
 
-What is left: a move that no anchor's timing contradicts, and a moved anchor that reaches the directory but hears from
-too few of the others for 5 s. The second goes on to register, because dead anchors that are still listed would
-otherwise keep a live one out, and the ordinary survey then has to catch it.
+At first an anchor that heard from too few of the others for 5 s registered anyway, so that dead anchors which were still
+listed could not keep a live one out. That turned a partition into a false receipt. It now waits until they answer, or are
+dropped or revoked, which costs only time.
+
+What is left: a move that no anchor's timing contradicts, and a move without a restart, until the survey sees it.

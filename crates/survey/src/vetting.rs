@@ -22,7 +22,7 @@ use crate::places::beats_light;
 const VOLLEYS: u32 = 3;
 /// Light goes to the far side of the Earth and back in less, so no later answer can be too soon.
 const VOLLEY_WAIT: Duration = Duration::from_millis(200);
-/// Anchors that are listed but dead must not keep a live one out for ever.
+/// After this many it starts again, on a list from which dead anchors may have been dropped.
 const MOST_VOLLEYS: u32 = 25;
 const RECHECK: Duration = Duration::from_secs(2);
 
@@ -45,8 +45,7 @@ impl Vetting {
 
     /// The next challenges, which must leave after `now`, or `None` once enough has been heard.
     pub fn volley(&mut self, now: Stamp) -> Option<Vec<(Peer, Challenge)>> {
-        let heard_enough = self.volleys >= VOLLEYS && 2 * self.answered.len() >= self.others.len();
-        if heard_enough || self.volleys == MOST_VOLLEYS {
+        if self.volleys >= VOLLEYS && self.heard_enough() || self.volleys == MOST_VOLLEYS {
             return None;
         }
         self.volleys += 1;
@@ -67,11 +66,16 @@ impl Vetting {
         }
     }
 
-    pub fn conflicts(&self) -> usize {
-        self.too_soon.len()
+    fn heard_enough(&self) -> bool {
+        2 * self.answered.len() >= self.others.len()
     }
 
-    fn run(mut self, socket: &Socket) -> io::Result<usize> {
+    /// `None` if it has found none, but too few answered for that to mean anything.
+    pub fn conflicts(&self) -> Option<usize> {
+        Some(self.too_soon.len()).filter(|&conflicts| conflicts > 0 || self.heard_enough())
+    }
+
+    fn run(mut self, socket: &Socket) -> io::Result<Option<usize>> {
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
         while let Some(challenges) = self.volley(clock::now()) {
             challenges.iter().for_each(|(peer, challenge)| outbox.push(peer.address, None, 0, &challenge.encode()));
@@ -88,7 +92,7 @@ impl Vetting {
     }
 }
 
-/// Returns once no listed anchor answers too soon for this one to be at `claimed`.
+/// Returns once half of the listed anchors have answered, and none too soon for this one to be at `claimed`.
 pub(crate) fn vet(
     key: PublicKey,
     claimed: Point,
@@ -111,7 +115,10 @@ pub(crate) fn vet(
         let last_run = view.anchors.get(&key).map(|entry| entry.circuit_key);
         drop(view);
 
-        let conflicts = vetting.run(socket)?;
+        let Some(conflicts) = vetting.run(socket)? else {
+            tracing::warn!("most listed anchors are silent, so this node's place cannot be checked; revoke any dead");
+            continue;
+        };
         if conflicts == 0 {
             return Ok(());
         }
@@ -133,7 +140,7 @@ mod tests {
     use super::*;
 
     /// The volleys sent and conflicts found by an anchor that claims Paris, when the others answer after these times.
-    fn in_paris(rtts_ms: [Option<u64>; 3]) -> (u32, usize) {
+    fn in_paris(rtts_ms: [Option<u64>; 3]) -> (u32, Option<usize>) {
         let disc = |place: &str| Disc::new(place.parse().unwrap(), 1000);
         let peer = Peer { key: PublicKey([1; 32]), address: ([127, 0, 0, 1], 1).into() };
         let others = ["40.4,-3.7", "52.2,21.0", "40.7,-74.0"].map(|place| (peer, disc(place)));
@@ -148,13 +155,13 @@ mod tests {
 
     #[test]
     fn only_an_answer_that_beats_light_is_a_conflict() {
-        assert_eq!(in_paris([Some(11), Some(14), Some(59)]), (VOLLEYS, 0));
-        assert_eq!(in_paris([Some(58), Some(69), Some(1)]), (VOLLEYS, 1));
+        assert_eq!(in_paris([Some(11), Some(14), Some(59)]), (VOLLEYS, Some(0)));
+        assert_eq!(in_paris([Some(58), Some(69), Some(1)]), (VOLLEYS, Some(1)));
     }
 
     #[test]
-    fn silence_from_most_anchors_is_waited_out() {
-        assert_eq!(in_paris([Some(11), Some(14), None]), (VOLLEYS, 0));
-        assert_eq!(in_paris([Some(11), None, None]), (MOST_VOLLEYS, 0));
+    fn silence_from_most_anchors_clears_nobody() {
+        assert_eq!(in_paris([Some(11), Some(14), None]), (VOLLEYS, Some(0)));
+        assert_eq!(in_paris([Some(11), None, None]), (MOST_VOLLEYS, None));
     }
 }
