@@ -90,7 +90,7 @@ impl Call for Read {
     const NAME: &'static str = "log.read";
     /// Enough for a filter of 100,000 clients.
     const MAX_REQUEST: usize = 4 * MIB;
-    const MAX_REPLY: usize = 16 * MIB;
+    const MAX_REPLY: usize = 32 * MIB;
     type Reply = Reply<Page>;
 }
 

@@ -14,7 +14,7 @@ use crate::calls::{GetStatus, Reply, Retain, Retained};
 use crate::{Filter, SignedPruned, Status};
 
 /// Long enough for a page of receipts over a slow line.
-const CALL_TIME: Duration = Duration::from_secs(60);
+const CALL_TIME: Duration = Duration::from_secs(120);
 const STATUS_TIME: Duration = Duration::from_secs(3);
 
 /// The shards that the directory listed when it was asked.

@@ -58,3 +58,21 @@ fn note(name: &str, body: &str, key: &PublicKey, signature: &Signature) -> Strin
     let key_id = Hash::of_parts(&[name.as_bytes(), &[b'\n', ED25519], &key.0]);
     format!("{body}\n\u{2014} {name} {}\n", BASE64_STANDARD.encode([&key_id.0[..4], &signature.0].concat()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_is_written_as_in_the_specifications_example() {
+        let decode = |text| BASE64_STANDARD.decode(text).unwrap();
+        let key = PublicKey(*decode("AekyeRrm56hApGFkyQR4ZCbV54Id2LKaANYcrnKv3U2k").last_chunk().unwrap());
+        let signed = "Uw2QOkn8srV1yJGh2VYRlL1Tnagv1YEq6TfXppzi2ONncAlTgK7Ztg1ERYNZXsYjOBH3mFXmRKuwHjG1Yu72IneyaQM=";
+        let (body, signature) = ("This is an example message.\n", Signature(*decode(signed).last_chunk().unwrap()));
+        assert!(key.verifies_bare(body.as_bytes(), &signature));
+        assert_eq!(
+            note("example.com/foo", body, &key, &signature),
+            format!("{body}\n\u{2014} example.com/foo {signed}\n")
+        );
+    }
+}

@@ -74,3 +74,28 @@ async fn an_editor_remembers_the_log_and_notices_a_rewrite() {
     room.rig.home("newcomer", &room.editor).unwrap();
     room.alibi("audit --home newcomer", 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_that_passes_midnight_is_audited_whole_from_either_day() {
+    let mut room = Newsroom::start().await;
+    let mut late = room.reporter("story", never(&["RU"])).await;
+    room.save(&late.run(room.snapshot, [true, false])).await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 5).await;
+
+    // The replicas move into this process, whose clock can be stepped.
+    room.rig.logs.clear();
+    alibi_net::clock::adjust(2 * 86_400_000, 0);
+    let mut replicas = Vec::new();
+    for number in 0..alibi_logbench::REPLICAS {
+        replicas.push(alibi_log::Server::start(&room.rig.log_home(0, number)).await.unwrap());
+    }
+    room.save_session(late, 1).await;
+
+    let between = Day(Day::of(std::time::SystemTime::now()).0 + 1);
+    for (dates, found) in [("--from", "2 Proved, 1 Unproved"), ("--to", "7 Proved, 1 Unproved")] {
+        let printed = room.alibi(&format!("audit --home editor {dates} {between} --bundle days.bundle"), 1);
+        assert_says(&printed, found);
+        assert!(!printed.contains("no receipt") && !printed.contains("no closing count"), "{printed}");
+        assert_says(&room.alibi("verify days.bundle --network editor/network.toml", 1), "The bundle is whole");
+    }
+}

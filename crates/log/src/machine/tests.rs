@@ -204,14 +204,14 @@ async fn a_run_whose_context_missed_a_new_segment_is_not_called_saved() {
 #[tokio::test]
 async fn runs_of_one_claim_take_under_96_bytes_and_come_back_over_many_pages() {
     let (mut log, mut rng) = (new_log(Limits::FORMAT_1).await, StdRng::seed_from_u64(0));
-    for batch in 0..110 {
-        let contexts = (0..1000).map(|number| context((number % 250) as u8, batch / 2));
+    for batch in 0..220 {
+        let contexts = (0..1000).map(|number| context((number % 250) as u8, batch / 4));
         let runs: Vec<_> = contexts.map(|context| (context.clone(), run(&context, &mut rng))).collect();
         log.apply(append(&log, Day(1), &runs)).unwrap();
     }
-    assert!(log.stored_bytes() <= 96 * 110_000, "{} bytes", log.stored_bytes());
+    assert!(log.stored_bytes() <= 96 * 220_000, "{} bytes", log.stored_bytes());
     assert_eq!(log.stored_bytes(), files(&log).iter().map(|(bytes, _)| bytes.len() as u64).sum::<u64>());
-    assert_eq!(read(&log, &Filter::default(), log.head()).len(), 110_000);
+    assert_eq!(read(&log, &Filter::default(), log.head()).len(), 220_000);
 }
 
 #[tokio::test]

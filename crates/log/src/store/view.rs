@@ -12,11 +12,13 @@ use super::{Dictionaries, Segment, TILE_LEAVES, TILE_LEVEL, tree};
 use crate::Filter;
 use crate::calls::{Cursor, Page};
 
-/// A page ends after the tile with which it has this many claims, or this many contexts. Neither can then pass 8 MB.
-const PAGE_CLAIMS: usize = 100_000;
-const PAGE_CONTEXT_BYTES: usize = 6 << 20;
-/// With this many records, a page's proof stays under 3 MB however sparse they are.
-const PAGE_PROOF_HASHES: usize = 80_000;
+/// A page ends after the tile with which it may take this many bytes; usually it then takes half. Pages are large
+/// because an auditor checks one client's signatures together, and busy logs have tens of thousands of clients.
+const PAGE_BYTES: usize = 28 << 20;
+/// The most that a record takes on the wire: so much, and so much more for each claim.
+const RECORD_BYTES: usize = 96;
+const CLAIM_BYTES: usize = 46;
+const HASH_BYTES: usize = 33;
 /// The most tiles that one call reads, and the most segments whose contexts it searches.
 const PAGE_TILES: u64 = 16_384;
 const PAGE_SEGMENTS: usize = 8;
@@ -84,14 +86,13 @@ impl View {
             return Ok(None);
         }
         let mut page = Page { day: segment.day, next: from, ..Page::default() };
-        let (mut claims, mut context_bytes, mut hashes, mut last) = (0, 0, 0, from.leaf);
+        let (mut bytes, mut last) = (0, from.leaf);
         let end = segment.leaves.end.min(size).min(from.leaf + PAGE_TILES * TILE_LEAVES);
         'tiles: while page.next.leaf < end {
             let start = page.next.leaf;
             page.next.leaf = (start + TILES_A_READ * TILE_LEAVES).min(end.next_multiple_of(TILE_LEAVES));
             for (leaf, stored) in (start..end).zip(segment.read(&self.files, start, TILES_A_READ)?) {
-                let full = claims >= PAGE_CLAIMS || context_bytes >= PAGE_CONTEXT_BYTES || hashes >= PAGE_PROOF_HASHES;
-                if full && leaf.is_multiple_of(TILE_LEAVES) {
+                if bytes >= PAGE_BYTES && leaf.is_multiple_of(TILE_LEAVES) {
                     page.next.leaf = leaf;
                     break 'tiles;
                 }
@@ -100,13 +101,13 @@ impl View {
                 }
                 if stored.context >= page.next.contexts_from {
                     let context = dictionary.context(stored.context)?;
-                    context_bytes += alibi_base::codec::encode(&context).len();
+                    bytes += alibi_base::codec::encode(&context).len();
                     page.contexts.push((stored.context, context));
                     page.next.contexts_from = stored.context + 1;
                 }
                 // A gap between two records takes at most two hashes for each doubling of its length.
-                hashes += 2 * (leaf - last).max(1).ilog2() as usize;
-                claims += stored.verdicts.len().max(1);
+                bytes += 2 * HASH_BYTES * (leaf - last).max(1).ilog2() as usize;
+                bytes += RECORD_BYTES + CLAIM_BYTES * stored.verdicts.len();
                 last = leaf;
                 page.records.push((leaf, stored));
             }

@@ -13,6 +13,8 @@ pub enum Load {
     Writers(usize),
     /// This many records a second, whatever the answers. A write is timed from when it was due.
     Rate(f64),
+    /// The same, and the leader is killed on the way. Only the other two replicas are measured.
+    LosingLeader(f64),
 }
 
 impl fmt::Display for Load {
@@ -20,6 +22,7 @@ impl fmt::Display for Load {
         match self {
             Self::Writers(count) => write!(f, "{count} at once"),
             Self::Rate(rate) => write!(f, "{rate} a second"),
+            Self::LosingLeader(rate) => write!(f, "{rate} a second, leader killed"),
         }
     }
 }
@@ -32,6 +35,7 @@ pub struct Measured {
     pub cpu_seconds: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub worst_ms: f64,
     /// Of the largest replica, at the end.
     pub resident_mb: u64,
 }
@@ -56,7 +60,7 @@ where
                 }
                 Instant::now()
             }
-            Load::Rate(rate) => {
+            Load::Rate(rate) | Load::LosingLeader(rate) => {
                 let due = start + Duration::from_secs_f64(records as f64 / rate);
                 if due > Instant::now() {
                     tokio::time::sleep_until(due).await;
@@ -72,7 +76,8 @@ where
     }
     let (seconds, cpu_seconds) = (start.elapsed().as_secs_f64(), cpu_seconds()? - cpu_before);
     times.sort_unstable();
-    let [p50_ms, p99_ms] = [50, 99].map(|percent| times[times.len() * percent / 100].as_secs_f64() * 1e3);
+    let [p50_ms, p99_ms, worst_ms] =
+        [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100].as_secs_f64() * 1e3);
     let resident = replicas.iter().map(|replica| replica.resident_bytes()).collect::<Result<Vec<_>, _>>()?;
     let resident_mb = resident.into_iter().max().unwrap_or(0) / 1_000_000;
     Ok(Measured {
@@ -82,6 +87,7 @@ where
         cpu_seconds,
         p50_ms,
         p99_ms,
+        worst_ms,
         resident_mb,
     })
 }

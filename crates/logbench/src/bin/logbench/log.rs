@@ -1,6 +1,7 @@
 //! One load on a new shard, then an audit of all that it saved.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use alibi_base::Identity;
 use alibi_logbench::{Rig, Signed, cpu_seconds_of_ended_children};
@@ -14,6 +15,7 @@ use crate::workload::{self, Listed, Mix, point};
 
 /// Runs under way in a flat-out load.
 pub const WRITERS: usize = 24_000;
+const LEADERS_LIFE: Duration = Duration::from_secs(4);
 const SNAPSHOTS: u64 = 8;
 
 pub struct Kept {
@@ -31,7 +33,8 @@ pub async fn measure(
     receipts: usize,
 ) -> anyhow::Result<(Measured, Kept)> {
     let world = alibi_world::generate("fenwater", &Options { seed, ..Options::default() })?;
-    let rig = Rig::start(&settings.alibi.canonicalize().context("--alibi")?, &settings.folder.canonicalize()?).await?;
+    let mut rig =
+        Rig::start(&settings.alibi.canonicalize().context("--alibi")?, &settings.folder.canonicalize()?).await?;
     let named = world.endpoints.iter().map(|endpoint| (Some(endpoint.name.as_str()), point(endpoint.place)));
     let places: Vec<_> = named.chain(world.landmarks().map(|landmark| (None, point(landmark.place)))).collect();
     let (keys, anchors): (Vec<_>, Vec<_>) = rig.add_anchors(&places).await?.into_iter().unzip();
@@ -39,7 +42,7 @@ pub async fn measure(
     let first = rig.directory.view().number();
     while rig.directory.view().number() < first + SNAPSHOTS {
         rig.register(&Identity::generate(), places[0].1).await?;
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 
     let listed = Listed { endpoints, landmarks, snapshots: first..=first + SNAPSHOTS };
@@ -53,7 +56,7 @@ pub async fn measure(
         submitters.push(rig.submitter(key).await?);
     }
     // The log's replicas hear of the roster a moment after it changes.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
 
     let verdicts = || runs.iter().flat_map(|(_, signed)| &signed.verdicts);
     let (all, proved) = (verdicts().count() as u64, verdicts().filter(|verdict| verdict.is_proved()).count() as u64);
@@ -66,6 +69,14 @@ pub async fn measure(
             Ok(())
         })
     };
+    if let Load::LosingLeader(_) = load {
+        let leader = rig.leader(0).await?;
+        let leader = rig.logs.remove(&(0, leader));
+        tokio::spawn(async move {
+            tokio::time::sleep(LEADERS_LIFE).await;
+            drop(leader);
+        });
+    }
     let measured = drive(&Vec::from_iter(rig.logs.values()), load, runs.into_iter().map(write)).await?;
 
     let stored = rig.status(0, rig.leader(0).await?).await.context("the leader gave no status")?.stored_bytes;

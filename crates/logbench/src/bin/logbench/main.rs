@@ -25,7 +25,7 @@ struct Settings {
     #[arg(long, default_value = "target")]
     folder: PathBuf,
     /// Claims to a run: `fenwater` for the mix that its clients send, or a number
-    #[arg(long, value_delimiter = ',', default_value = "fenwater,1,2,8,64")]
+    #[arg(long, value_delimiter = ',', default_value = "fenwater,1,2,4,64")]
     mixes: Vec<Mix>,
     /// How many receipts each flat-out load saves
     #[arg(long, default_value_t = 2_000_000)]
@@ -46,13 +46,14 @@ const LONE_WRITES: usize = 1000;
 async fn main() -> anyhow::Result<()> {
     let settings = Settings::parse();
     println!(
-        "| System | Load | Claims a run | Saved/s | Per CPU-s | p50 ms | p99 ms | MB a replica | Bytes each | Audited per CPU-s |"
+        "| System | Load | Claims a run | Saved/s | Per CPU-s | p50 ms | p99 ms | Worst ms | MB a replica | Bytes each | Audited per CPU-s |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|---|");
     for seed in settings.seed..settings.seed + settings.repeats {
         let flat_out = settings.mixes.iter().map(|&mix| (mix, Load::Writers(log::WRITERS), settings.receipts));
-        let paced = (Mix::Fenwater, Load::Rate(FULL_RATE), (FULL_RATE * PACED_SECONDS) as usize);
-        for (mix, load, receipts) in flat_out.chain([paced, (Mix::Fixed(1), Load::Writers(1), LONE_WRITES)]) {
+        let paced = [Load::Rate(FULL_RATE), Load::LosingLeader(FULL_RATE)];
+        let paced = paced.map(|load| (Mix::Fenwater, load, (FULL_RATE * PACED_SECONDS) as usize));
+        for (mix, load, receipts) in flat_out.chain(paced).chain([(Mix::Fixed(1), Load::Writers(1), LONE_WRITES)]) {
             let (measured, kept) = log::measure(&settings, seed, mix, load, receipts).await?;
             let rest = format!("{:.1} | {:.0}", kept.bytes_a_receipt, kept.audited_per_cpu_second);
             print_row(&format!("alibi, {mix}"), load, &measured, &rest);
@@ -71,9 +72,9 @@ async fn main() -> anyhow::Result<()> {
 }
 
 fn print_row(system: &str, load: Load, measured: &Measured, rest: &str) {
-    let Measured { records, writes, seconds, cpu_seconds, p50_ms, p99_ms, resident_mb } = measured;
+    let Measured { records, writes, seconds, cpu_seconds, p50_ms, p99_ms, worst_ms, resident_mb } = measured;
     let (each, rate, per_cpu) = (records / writes, records / seconds, records / cpu_seconds);
     println!(
-        "| {system} | {load} | {each:.2} | {rate:.0} | {per_cpu:.0} | {p50_ms:.1} | {p99_ms:.1} | {resident_mb} | {rest} |"
+        "| {system} | {load} | {each:.2} | {rate:.0} | {per_cpu:.0} | {p50_ms:.1} | {p99_ms:.1} | {worst_ms:.0} | {resident_mb} | {rest} |"
     );
 }

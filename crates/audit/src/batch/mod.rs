@@ -102,3 +102,6 @@ impl Batch {
         Line::Receipt(Receipt::new(circuit, &logged, claim, verdict, &listing).into())
     }
 }
+
+#[cfg(test)]
+mod tests;
