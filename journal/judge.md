@@ -46,6 +46,13 @@ The definition leaves radii and regions open. We took zero radii and an outline 
 
 **A wrong guess.** One sampled moment for each client seemed enough. With ten clients and relays that slowed during the run, two runs of one world got ceilings of 784 and 1,004. Small worlds now sample up to fifty moments a client.
 
+## Two figures that flattered or misled
+
+The gap in saving was first the longest time in which no client heard "saved". With the log's leader killed it read 110 ms, because notices wait up to two seconds for a cell to ride on and kept trickling in. It is now the longest wait
+until a round trip answered *after* some moment is saved.
+
+What the story's relays could carry first counted any relay that any story client could use. One landmark across the Atlantic, open to a few clients by a lucky link, made it eleven times too large. A relay must now serve most of the story.
+
 ## Planted bugs
 
 Each ran in a small world beside the same world without the bug, which broke nothing.

@@ -13,7 +13,7 @@ Going around pays when the way round is hardly longer than the direct one, which
 ## Getting payload detoured
 
 A client stops after four Unproved round trips, so however long a hijack lasts it detours little. Hostile worlds therefore use five policies, start a hijack through one of their countries every 1.5 s, and let half the clients tolerate 20 or 100.
-In `hostile`, 3% of what is sent is then truly detoured, against 0.05% in `fenwater`.
+With each hijack taking 2% of links, `hostile` detoured 1.3% of what was sent and `graze` 0.3%. With 4% and longer grazes, they detour 2.1% and 1.6%.
 
 ## Faults that only two at once can show
 

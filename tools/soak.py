@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs built-in worlds over and over, each time with a new seed, and adds up what the judge found.
 
-    tools/soak.py run OUT_DIR --minutes 60 --scale 0.2 hostile graze awkward seeded
+    tools/soak.py run OUT_DIR --minutes 60 --scale 0.015 --load 20 hostile graze awkward seeded
     tools/soak.py total OUT_DIR...
 
 A run that kept its promises leaves only its report. Any other leaves its world, its output and its nodes' logs.

@@ -2,6 +2,7 @@
 
 mod lab_run;
 
+use alibi_world::{Action, Client, Event, Node, Place};
 use lab_run::{run_honestly, small};
 
 /// Runs a world, and checks that each of these counts in its report is above zero: that its danger really arose.
@@ -65,4 +66,18 @@ fn a_directory_that_goes_back_in_time() {
 #[test]
 fn a_world_drawn_from_a_seed() {
     holds("seeded", 7, &["/detoured"]);
+}
+
+/// The bureau restarts in Morocco, still surveyed at Paris. Its clients are busy enough to use even a brief listing.
+#[test]
+fn a_moved_endpoint_proves_nothing_from_its_new_place() {
+    let mut world = small("demo", 7);
+    let busy = Client { per_minute: 1_200.0, max_unproved: 1_000, ..world.clients[0].clone() };
+    let never = "CN".parse().unwrap();
+    world.clients = (0..10).map(|number| Client { name: format!("c{number}"), ..busy.clone() }).collect();
+    world.clients.iter_mut().for_each(|client| client.policy.never = never);
+    let action = Action::Displace { node: Node::Endpoint(0), to: Place::new(31.6, -8.0) };
+    world.events = vec![Event { at_s: 2.0, action }];
+    let report = run_honestly(&world);
+    assert_eq!(report["proved_saved_by_second"][7], 0);
 }

@@ -10,13 +10,14 @@ use alibi_world::{Action, Client, Country, Event, Links, Options, Place, World, 
 const REACH_M_PER_US: f64 = 206.856_796 * 1.02;
 const BUFFER_M: f64 = 30_000.0;
 
-fn ceiling(world: &World, at_us: i64) -> u64 {
+/// The report on one offer from each client.
+fn report(world: &World, at_us: i64) -> Report {
     let mut judge = Judge::new(Arc::new(world.clone()));
     for (client, row) in world.clients.iter().enumerate() {
         let outcome = Outcome::Refused;
         judge.trip(&Trip { client, policy: row.policy, outcome, reason: None, offered_us: at_us, sent: None });
     }
-    Report::new(world, &judge.finish(), Costs::default()).unwrap().provable
+    Report::new(world, &judge.finish(), Costs::default()).unwrap()
 }
 
 fn any_triple_proves(world: &World, client: &Client) -> bool {
@@ -64,7 +65,7 @@ fn the_search_agrees_with_every_triple_tried() {
         world.relays.retain(|relay| relay.starts_up);
         let provable = world.clients.iter().filter(|client| any_triple_proves(&world, client)).count();
         assert!(provable > 10 && provable < world.clients.len(), "{name}: {provable} makes a poor test");
-        assert_eq!(ceiling(&world, 0), provable as u64, "{name}");
+        assert_eq!(report(&world, 0).provable, provable as u64, "{name}");
     }
 }
 
@@ -73,5 +74,17 @@ fn only_relays_that_are_live_at_the_time_count() {
     let mut world = generate("demo", &Options::default()).unwrap();
     let santiago = world.relays.iter().position(|relay| relay.name == "lm-santiago").unwrap();
     world.events.push(Event { at_s: 5.0, action: Action::Leave { relay: santiago } });
-    assert_eq!((ceiling(&world, 4_000_000), ceiling(&world, 6_000_000)), (4, 3));
+    assert_eq!((report(&world, 4_000_000).provable, report(&world, 6_000_000).provable), (4, 3));
+}
+
+#[test]
+fn the_storys_relays_carry_what_the_surge_world_was_made_for() {
+    for seed in 1..4 {
+        let world = generate("surge", &Options { scale: 0.02, seed, ..Options::default() }).unwrap();
+        let story = world.clients.iter().filter(|client| client.story);
+        let surge_per_s = story.map(|client| client.per_minute).sum::<f64>() * 4.0 / 60.0;
+        let carry = report(&world, 0).story.unwrap().carry_by_second;
+        assert!(carry[0] > carry[119], "the largest relay dies");
+        assert!((surge_per_s / carry[119] - 0.7).abs() < 0.02, "{surge_per_s} of {}", carry[119]);
+    }
 }

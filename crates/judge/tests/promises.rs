@@ -237,7 +237,7 @@ fn two_hosts_add_up_to_one_judge() {
     assert_eq!((report.offered, report.proved_saved, report.unproved, report.provable), (5, 4, 1, 5));
     assert_eq!((report.lost_receipts, report.unproved_bytes, report.worst_10s_share), (1, 800, Some(0.0)));
     assert_eq!((report.reply_overhead_p99_ms, report.saved_p99_ms), (Some(1.0), Some(100.352)));
-    assert_eq!(report.longest_saving_gap_ms, Some(87_990.0));
+    assert_eq!(report.longest_saving_gap_ms, Some(88_098.0));
 
     let folder = tempfile::tempdir().unwrap();
     report.write(folder.path()).unwrap();

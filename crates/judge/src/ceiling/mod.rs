@@ -103,14 +103,17 @@ impl<'a> Ceiling<'a> {
         ratio(known().map(|(weight, share)| weight * share).sum(), known().map(|(weight, _)| weight).sum())
     }
 
-    /// For each second, the round trips that the live relays eligible for the story's clients have packets for.
+    /// For each second, the round trips that the live relays eligible for most of the story have packets for. A far
+    /// relay that a lucky link opens to a few clients could not carry the rest.
     pub fn story_carry_per_s(&self, seconds: usize) -> Vec<f64> {
         let found = self.survey(
             |demand| f64::from(demand.story) * demand.offered,
             ELIGIBILITY_SAMPLE,
             |search| search.eligible(),
         );
-        let fits = |site| found.iter().any(|(_, eligible): &(f64, Vec<[bool; 2]>)| eligible[site] != [false; 2]);
+        let total: f64 = found.iter().map(|(weight, _)| weight).sum();
+        let served = |site: usize| found.iter().filter(move |(_, eligible)| eligible[site] != [false; 2]);
+        let fits = |site| served(site).map(|(weight, _)| weight).sum::<f64>() > total / 2.0;
         let eligible: Vec<_> = (0..self.sites.places.len()).map(fits).collect();
         let carry = |second| self.capacity(second as f64 + 0.5, |_, site| eligible[site]) / PACKETS_PER_ROUND_TRIP;
         (0..seconds).map(carry).collect()

@@ -13,7 +13,7 @@ use alibi_world::{World, WorldError};
 use serde::Serialize;
 
 use crate::ceiling::Ceiling;
-use crate::summary::{Tally, Ticks, ratio};
+use crate::summary::{Progress, Tally, ratio};
 use crate::{Fault, Summary};
 pub use story::Story;
 
@@ -141,8 +141,8 @@ impl Report {
             reply_overhead_p99_ms: summary.overhead.quantile_ms(0.99),
             saved_p50_ms: summary.saving.quantile_ms(0.5),
             saved_p99_ms: summary.saving.quantile_ms(0.99),
-            longest_saving_gap_ms: summary.saves.iter().filter_map(Ticks::longest_gap_ms).reduce(f64::max),
-            longest_reply_stall_ms: summary.replies.longest_gap_ms(),
+            longest_saving_gap_ms: summary.saves.iter().filter_map(Progress::longest_wait_ms).reduce(f64::max),
+            longest_reply_stall_ms: summary.replies.longest_wait_ms(),
             cpu_us_per_round_trip: ratio(costs.cpu_us, sent),
             relay_processes: costs.relay_processes,
             false_proofs: totals.false_proofs,

@@ -70,30 +70,38 @@ pub(crate) fn add_counts<K: Ord>(into: &mut BTreeMap<K, u64>, from: BTreeMap<K, 
     from.into_iter().for_each(|(key, count)| *into.entry(key).or_default() += count);
 }
 
-/// In which hundredths of a second of the scored time something happened.
+/// For each hundredth of a second of the scored time, when the first of the things begun in it was done.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Ticks(Vec<bool>);
+pub(crate) struct Progress(Vec<Option<i64>>);
 
 const TICK_US: i64 = 10_000;
 
-impl Ticks {
+impl Progress {
     pub fn new(duration_s: f64) -> Self {
-        Self(vec![false; (duration_s * 1e6 / TICK_US as f64) as usize])
+        Self(vec![None; (duration_s * 1e6 / TICK_US as f64) as usize])
     }
 
-    pub fn mark(&mut self, at_us: i64) {
-        if let Some(tick) = usize::try_from(at_us.div_euclid(TICK_US)).ok().and_then(|index| self.0.get_mut(index)) {
-            *tick = true;
+    pub fn note(&mut self, begun_us: i64, done_us: i64) {
+        if let Some(first) = usize::try_from(begun_us.div_euclid(TICK_US)).ok().and_then(|tick| self.0.get_mut(tick)) {
+            *first = Some(first.map_or(done_us, |known| known.min(done_us)));
         }
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours |= theirs);
+        for (ours, theirs) in self.0.iter_mut().zip(other.0) {
+            *ours = ours.iter().copied().chain(theirs).min();
+        }
     }
 
-    /// The longest time with nothing, or none if nothing ever happened.
-    pub fn longest_gap_ms(&self) -> Option<f64> {
-        let longest = self.0.split(|&tick| tick).map(<[bool]>::len).max()?;
-        (longest < self.0.len()).then(|| (longest as i64 * TICK_US) as f64 / 1e3)
+    /// The longest wait from any moment until something begun after it was done, or else until the scored time's end.
+    /// Work that was under way and trickles in late hides no outage. None if nothing was ever done.
+    pub fn longest_wait_ms(&self) -> Option<f64> {
+        let end_us = self.0.len() as i64 * TICK_US;
+        let (mut next_us, mut longest_us) = (None, 0);
+        for (tick, first) in self.0.iter().enumerate().rev() {
+            next_us = first.iter().copied().chain(next_us).min();
+            longest_us = longest_us.max(next_us.unwrap_or(end_us) - tick as i64 * TICK_US);
+        }
+        next_us.map(|_| longest_us as f64 / 1e3)
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use alibi_world::{Policy, World, draw};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use measures::{Durations, Tally, Ticks, ratio};
+pub(crate) use measures::{Durations, Progress, Tally, ratio};
 
 use crate::clients::CircuitUse;
 use crate::faults::Faults;
@@ -35,9 +35,9 @@ pub struct Summary {
     pub(crate) unproved: BTreeMap<String, u64>,
     pub(crate) overhead: Durations,
     pub(crate) saving: Durations,
-    pub(crate) replies: Ticks,
+    pub(crate) replies: Progress,
     /// By log shard.
-    pub(crate) saves: Vec<Ticks>,
+    pub(crate) saves: Vec<Progress>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -78,8 +78,8 @@ impl Summary {
             unproved: BTreeMap::new(),
             overhead: Durations::default(),
             saving: Durations::default(),
-            replies: Ticks::new(duration_s),
-            saves: vec![Ticks::new(duration_s); shards],
+            replies: Progress::new(duration_s),
+            saves: vec![Progress::new(duration_s); shards],
         }
     }
 
@@ -91,8 +91,10 @@ impl Summary {
     pub(crate) fn count(&mut self, world: &World, trip: &Trip) {
         if let Some(sent) = &trip.sent {
             self.totals.ever_sent += 1;
-            sent.replied_us.into_iter().for_each(|at_us| self.replies.mark(at_us));
-            sent.saved_us.into_iter().for_each(|at_us| self.saves[sent.shard].mark(at_us));
+            if let Some(replied_us) = sent.replied_us {
+                self.replies.note(replied_us, replied_us);
+                sent.saved_us.into_iter().for_each(|saved_us| self.saves[sent.shard].note(replied_us, saved_us));
+            }
         }
         if !(0.0..world.settings.duration_s * 1e6).contains(&(trip.offered_us as f64)) {
             return;
