@@ -95,7 +95,7 @@ impl<T> Shared<T> {
             tokio::select! {
                 () = self.changed.notified() => {}
                 Some(_) = under_way.join_next() => {}
-                Some(()) = async { sleep_until(due?).await.into() } => {}
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
             }
         }
     }
