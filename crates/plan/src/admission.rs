@@ -9,7 +9,7 @@ const ADMIT_WAIT_US: f32 = 600.0;
 /// At this wait, circuits already admitted have sped up, and some must go for the rest to prove.
 const SHED_WAIT_US: f32 = 1_200.0;
 /// The least and most shares of its capacity at which a relay stops admitting, and starts shedding.
-const ADMIT_SHARES: (f32, f32) = (0.5, 0.85);
+const ADMIT_SHARES: (f32, f32) = (0.6, 0.85);
 const SHED_SHARES: (f32, f32) = (0.7, 0.93);
 /// The time constant of the measured rate.
 const RATE_SECONDS: f32 = 0.5;
@@ -114,7 +114,7 @@ mod tests {
 
     use super::*;
 
-    /// Offers a circuit every 10 ms to a relay of 1,000 packets a second, which is full at 545. Returns the highest and
+    /// Offers a circuit every 10 ms to a relay of 1,000 packets a second, which is full at 600. Returns the highest and
     /// last loads.
     fn crowd(herding: Herding, per_circuit: impl Fn(u64) -> f32) -> (f32, f32) {
         let mut admission = Admission::new(1000, herding);
@@ -135,13 +135,13 @@ mod tests {
     #[test]
     fn a_crowd_fills_a_relay_without_overloading_it() {
         let (peak, last) = crowd(Herding::Spare, |_| 8.0);
-        assert!(peak < 750.0 && last > 500.0, "{peak} {last}");
+        assert!(peak < 800.0 && last > 550.0, "{peak} {last}");
         assert!(crowd(Herding::Fastest, |_| 8.0).1 > 10_000.0);
     }
 
     #[test]
     fn circuits_that_speed_up_are_shed_until_the_rest_fit() {
         let (_, last) = crowd(Herding::Spare, |ms| if ms < 20_000 { 4.0 } else { 16.0 });
-        assert!((500.0..720.0).contains(&last), "{last}");
+        assert!((550.0..720.0).contains(&last), "{last}");
     }
 }

@@ -8,29 +8,25 @@ use alibi_base::{Peer, Stamp};
 use alibi_proof::{Terms, Timings};
 use alibi_records::snapshot::Entry;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::guards::Guards;
+use crate::patience::Patience;
 use crate::trial::{AMPLE_US, GOOD_US, Trial, clamp};
 use crate::{Answer, Cause, Feedback, Goal, Herding, Outcome, Ping, Plan, Probing, Refusal, RelayId, Request, Route};
 
 /// Circuits tried from one plan before a new one is asked for.
 const TRIES_PER_PLAN: u32 = 3;
-/// Failures in a row that cost no wait, and that cost a wait but no refusal.
-const FREE_FAILURES: u32 = 2;
-const QUIET_FAILURES: u32 = 6;
-const FIRST_WAIT: Duration = Duration::from_millis(50);
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
-const FIRST_REFUSAL_WAIT: Duration = Duration::from_millis(1500);
-const LONGEST_REFUSAL_WAIT: Duration = Duration::from_secs(90);
-const LASTING_REFUSAL_WAIT: Duration = Duration::from_secs(600);
+/// The chance that a route is passed over for the next.
+const PASS_OVER: f64 = 0.25;
 const PLAN_LIFE: Duration = Duration::from_secs(900);
 const SHUN_FULL: Duration = Duration::from_secs(3);
 const SHUN_DEAD: Duration = Duration::from_secs(30);
 const SCOUTING_ROUNDS: u32 = 3;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
+/// The few that came from circuits alone are forgotten after each.
 const REFUSALS_PER_SCOUTING: u32 = 4;
 /// Proved round trips after which a circuit's entry is forgiven its earlier failures.
 const GOOD_SPELL: u32 = 20;
@@ -94,8 +90,7 @@ pub struct Chooser {
     scouts: Vec<Peer>,
     scouting_rounds: u32,
     pings: Vec<Ping>,
-    failures: u32,
-    refusals: u32,
+    patience: Patience,
     feedback: Vec<Feedback>,
 }
 
@@ -125,8 +120,7 @@ impl Chooser {
             scouts: Vec::new(),
             scouting_rounds: 0,
             pings: Vec::new(),
-            failures: 0,
-            refusals: 0,
+            patience: Patience::default(),
             feedback: Vec::new(),
         }
     }
@@ -213,8 +207,8 @@ impl Chooser {
             Probing::Use => {
                 self.memory.guards.adopt(entry);
                 self.report(Outcome::Good);
-                // One failure of a circuit that worked is met from the plan in hand, at once.
-                (self.failures, self.refusals) = (self.failures.min(FREE_FAILURES - 1), 0);
+                self.patience.accepted();
+                // One failure of a circuit that worked is met from the plan in hand.
                 self.tries_left = self.tries_left.max(1);
                 if self.tried.len() >= TRIES_PER_PLAN as usize || self.refresh_at.is_none() {
                     self.refresh_at = Some(now);
@@ -231,7 +225,7 @@ impl Chooser {
         attempt.proved = attempt.proved.saturating_add(1);
         if attempt.proved == GOOD_SPELL {
             self.memory.guards.forgive(attempt.relays[0]);
-            self.failures = 0;
+            self.patience.did_well();
         }
     }
 
@@ -300,17 +294,16 @@ impl Chooser {
             };
             let best = usable.iter().map(rank).min()?;
             usable.retain(|route| rank(route) == best);
-            // The planner drew its first routes by capacity. The rest recombine their relays, and are spares.
-            let first_through = |entry| usable.iter().find(|(relays, _)| relays[0] == entry).copied();
-            let entries: BTreeSet<RelayId> = usable.iter().map(|(relays, _)| relays[0]).collect();
-            *entries.into_iter().filter_map(first_through).collect::<Vec<_>>().choose(&mut self.random)?
+            // The planner drew its first route by capacity alone, and each later one around those before it.
+            let passed = (1..usable.len()).take_while(|_| self.random.random_bool(PASS_OVER)).count();
+            usable[passed]
         };
         let hops = Box::new(plan.hops(&route)?.map(Entry::clone));
-        let trial = Trial::new(route.slack_us, self.failures);
+        let trial = Trial::new(route.slack_us, self.patience.failures());
         self.attempt = Some(Attempt { relays, route, trial, pings_us: [None; 3], proved: 0 });
         self.tried.push(relays);
         self.tries_left -= 1;
-        Some(Step::Build { hops, ping: clamp(route.slack_us) < AMPLE_US || self.failures > 0 })
+        Some(Step::Build { hops, ping: clamp(route.slack_us) < AMPLE_US || self.patience.failures() > 0 })
     }
 
     fn note_ping(&mut self, relay: RelayId, rtt_us: u32) {
@@ -340,26 +333,18 @@ impl Chooser {
     }
 
     fn back_off(&mut self, now: Stamp, cause: Cause) {
-        self.failures += 1;
-        if let Some(doublings) = self.failures.checked_sub(FREE_FAILURES + 1) {
-            let until = now + self.jittered(doubled(FIRST_WAIT, doublings).min(LONGEST_WAIT));
-            let quiet = self.failures <= QUIET_FAILURES;
-            self.pending = Some(if quiet { Step::Wait(until) } else { Step::Refuse { refusal: cause.into(), until } });
+        if let Some((wait, refuses)) = self.patience.failed() {
+            let until = now + self.jittered(wait);
+            self.pending =
+                Some(if refuses { Step::Refuse { refusal: cause.into(), until } } else { Step::Wait(until) });
         }
     }
 
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
-        let wait = match refusal.cause {
-            ref cause if cause.is_lasting() => LASTING_REFUSAL_WAIT,
-            Cause::Busy | Cause::UnknownEndpoint => doubled(FIRST_REFUSAL_WAIT, self.refusals.min(1)),
-            Cause::NoPlanner => doubled(FIRST_REFUSAL_WAIT, self.refusals.min(2)),
-            // Only a new landmark could help.
-            Cause::NoWayAround => doubled(FIRST_REFUSAL_WAIT, 4 + self.refusals).min(LONGEST_REFUSAL_WAIT),
-            _ => doubled(FIRST_REFUSAL_WAIT, self.refusals * 3 / 2).min(LONGEST_REFUSAL_WAIT),
-        };
+        let wait = self.patience.refused(&refusal.cause);
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
-        self.refusals += 1;
-        if self.refusals.is_multiple_of(REFUSALS_PER_SCOUTING) {
+
+        if self.scouting_rounds == 0 || self.patience.refusals().is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = (Vec::new(), 0);
         }
         self.tries_left = 0;
@@ -369,8 +354,4 @@ impl Chooser {
     fn jittered(&mut self, time: Duration) -> Duration {
         time.mul_f32(self.random.random_range(0.5..1.5))
     }
-}
-
-fn doubled(time: Duration, times: u32) -> Duration {
-    time * (1 << times.min(16))
 }

@@ -9,6 +9,7 @@ mod chooser;
 mod guards;
 mod herding;
 mod map;
+mod patience;
 mod planning;
 mod refusal;
 mod trial;

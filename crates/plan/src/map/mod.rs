@@ -29,8 +29,7 @@ const VOLUNTEER_GRACE_S: u32 = 5;
 const ANCHOR_GRACE_S: u32 = 45;
 /// A relay with more delay than this says nothing useful about its links.
 const CLEAN_DELAY_US: f32 = 1_000.0;
-/// A relay whose load should make packets wait this long is crowded.
-const CROWDED_US: f32 = 100.0;
+
 /// The suspicion that even a blameless relay starts with, when blame is shared out.
 const BASE_SUSPICION: f32 = 0.05;
 /// However many relays an operator runs, they are drawn as if they were at most this share of all, or this many.
@@ -122,16 +121,15 @@ impl Map {
                     }
                     continue;
                 }
-                Heard::Far { rtt_us } => (
-                    rtt_us as f32,
-                    node.delay_us(Herding::Combined) < CLEAN_DELAY_US && node.expected_wait_us < CROWDED_US,
-                ),
+                Heard::Far { rtt_us } => {
+                    (rtt_us as f32, node.delay_us(Herding::Combined) < CLEAN_DELAY_US && !node.is_crowded())
+                }
                 Heard::Near { rtt_us, load } => {
                     // A relay that is alone in its area sets that link's time, so it is also held to the usual one.
                     let [.., usual_us] = self.links.usual_us(&from, &to);
                     let [.., link_us] = self.links.rtts_us(&from, &to);
                     node.answered(rtt_us as f32 - link_us.min(usual_us), load);
-                    (rtt_us as f32, node.expected_wait_us < CROWDED_US)
+                    (rtt_us as f32, !node.is_crowded())
                 }
             };
             node.missed_by.clear();
@@ -150,8 +148,7 @@ impl Map {
         // Blame goes mostly to a relay that is already suspected, which spares the honest ones beside it.
         let priors = feedback.relays.map(|id| self.nodes.get(&id).map_or(1.0, |node| BASE_SUSPICION + node.suspicion));
         // A crowd explains a failure too. A spoiler that pleads one gives up as much of its room as it saves in blame.
-        let crowded =
-            feedback.relays.iter().filter_map(|&id| self.node(id)).filter(|node| node.expected_wait_us > CROWDED_US);
+        let crowded = feedback.relays.iter().filter_map(|&id| self.node(id)).filter(|node| node.is_crowded());
         let unexplained = crowded.map(|node| node.room(Herding::Combined)).fold(1.0, f32::min);
         for (id, prior) in feedback.relays.iter().zip(priors) {
             let Some(node) = self.nodes.get_mut(id) else { continue };

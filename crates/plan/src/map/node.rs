@@ -15,6 +15,8 @@ const NOISE_US: f32 = 300.0;
 const TOLERATED_DELAY_US: f32 = 1_500.0;
 /// Spare packets a second past this win no more circuits, so claiming a vast capacity gains little.
 const AMPLE_SPARE: f32 = 4_000.0;
+/// A relay whose load should make packets wait this long is crowded.
+const CROWDED_US: f32 = 100.0;
 /// How much one circuit's outcome moves a relay's suspicion.
 const OUTCOME_WEIGHT: f32 = 0.4;
 /// What is left of a suspicion a second later: half after two minutes. A shunned relay gets no good reports.
@@ -32,11 +34,13 @@ pub(crate) struct Node {
     pub seat: usize,
     /// How much longer it took to answer its nearest surveyors than its claimed place explains.
     lateness_us: Recent,
+    /// The same, at the times when no crowd explained it.
+    idle_lateness_us: Recent,
     delay_us: f32,
     queue_us: f32,
     load: f32,
     /// The queue that its load should cause.
-    pub expected_wait_us: f32,
+    expected_wait_us: f32,
     /// From 0 to 1: its share of the blame for the latest circuits through it.
     pub suspicion: f32,
     /// The surveyors that cannot reach it, and since when, if nobody has reached it since.
@@ -45,13 +49,14 @@ pub(crate) struct Node {
 
 impl Node {
     pub fn new(entry: Entry, spot: Spot, (place, seat): (usize, usize)) -> Self {
-        let (lateness_us, missed_by) = Default::default();
+        let (lateness_us, idle_lateness_us, missed_by) = Default::default();
         Self {
             entry,
             spot,
             place,
             seat,
             lateness_us,
+            idle_lateness_us,
             delay_us: 0.0,
             queue_us: 0.0,
             load: 0.0,
@@ -72,8 +77,15 @@ impl Node {
             return;
         }
         self.lateness_us.push(late_us);
-        self.delay_us = (self.lateness_us.steady() - NOISE_US).max(0.0);
+        if !self.is_crowded() {
+            self.idle_lateness_us.push(late_us);
+        }
+        self.delay_us = (self.idle_lateness_us.steady() - NOISE_US).max(0.0);
         self.queue_us = (self.lateness_us.least_of(2) - NOISE_US - self.delay_us).max(0.0);
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.expected_wait_us > CROWDED_US
     }
 
     pub fn blame(&mut self, share: f32) {

@@ -23,8 +23,8 @@ pub(crate) struct Supply {
     pub counts: Vec<u32>,
     /// [`NEVER`] where there is none.
     pub least_delays: Vec<Ticks>,
-    /// Whether any relay is left out for being full.
-    pub some_full: bool,
+    /// Whether load is holding any relay back.
+    pub some_crowded: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -56,15 +56,15 @@ impl Map {
     pub(crate) fn supply(&self, herding: Herding) -> &Supply {
         self.tables.supplies[herding as usize].get_or_init(|| {
             let places = self.places.all().len();
-            let (mut counts, mut least_delays, mut some_full) = (vec![0; places], vec![NEVER; places], false);
+            let (mut counts, mut least_delays, mut some_crowded) = (vec![0; places], vec![NEVER; places], false);
             for node in self.nodes.values().filter(|node| node.entry.endpoint_name().is_none()) {
-                some_full |= node.room(herding) <= 0.0;
+                some_crowded |= node.is_crowded() || node.room(herding) <= 0.0;
                 if !node.entry.is_anchor() && node.is_available(herding) {
                     counts[node.place] += 1;
                     least_delays[node.place] = least_delays[node.place].min(node.delay(herding));
                 }
             }
-            Supply { counts, least_delays, some_full }
+            Supply { counts, least_delays, some_crowded }
         })
     }
 

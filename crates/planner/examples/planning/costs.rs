@@ -9,14 +9,15 @@ use alibi_plan::{Map, Planning, Request, Settings};
 use alibi_planner::ranked;
 use alibi_records::snapshot::Entry;
 use alibi_world::World;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::stage::{Stage, key};
 
 const SURVEY_S: u64 = 30;
+const BATCHES: usize = 300;
 const CHANGES: u32 = 200_000;
 
 fn cpu_time() -> Duration {
@@ -33,6 +34,8 @@ pub fn measure(world: &World, settings: Settings) -> anyhow::Result<()> {
     let [few, many] = [1, 10].map(|copies| change(&stage.entries, copies));
     println!("one relay change: {few:.2?}, which is 1/{:.0} of all plans", rebuild.div_duration_f64(few));
     println!("  with ten times the relays: {many:.2?}, or {:.2} times as much", many.div_duration_f64(few));
+    let [few, many] = [1, 10].map(|copies| after_batch(&stage.entries, copies, settings, &requests));
+    println!("the first plan after a batch of changes costs {few:.2?} more; with ten times the relays, {many:.2?}");
     let [one, four] = [1, 4].map(|planners| throughput(&stage.map, settings, &requests, planners));
     println!(
         "answers a second from cold, a thread each: {one:.0} by one planner, {four:.0} by four ({:.2} times)",
@@ -61,13 +64,37 @@ fn from_cold(map: &Map, settings: Settings, requests: &[Request]) -> Duration {
     total
 }
 
-/// The mean cost of a join, a leave or a move, in a network with this many copies of each volunteer.
-fn change(entries: &[Entry], copies: usize) -> Duration {
+/// This many copies of each volunteer, and a map of them and the anchors.
+fn copied(entries: &[Entry], copies: usize) -> (Vec<Entry>, Map) {
     let copy = |(number, entry): (usize, &Entry)| Entry { key: key(&number.to_string()), ..entry.clone() };
     let volunteers = entries.iter().filter(|entry| !entry.is_anchor());
     let relays: Vec<Entry> = std::iter::repeat_n(volunteers, copies).flatten().enumerate().map(copy).collect();
-    let (mut map, mut random) = (Map::default(), SmallRng::seed_from_u64(0));
-    relays.iter().for_each(|entry| map.list(entry));
+    let mut map = Map::default();
+    relays.iter().chain(entries.iter().filter(|entry| entry.is_anchor())).for_each(|entry| map.list(entry));
+    (relays, map)
+}
+
+/// What it costs to make again the tables that requests share, which any number of changes drop once.
+fn after_batch(entries: &[Entry], copies: usize, settings: Settings, requests: &[Request]) -> Duration {
+    let ((relays, mut map), planning) = (copied(entries, copies), Planning::new(settings));
+    let (sample, mut extra) = (&requests[..requests.len().min(BATCHES)], Duration::ZERO);
+    let time = |map: &Map, request| {
+        let start = cpu_time();
+        black_box(planning.answer(map, request, &mut SmallRng::seed_from_u64(0)));
+        cpu_time() - start
+    };
+    for request in sample {
+        time(&map, request);
+        let shared = time(&map, request);
+        map.list(&relays[0]);
+        extra += time(&map, request).saturating_sub(shared);
+    }
+    extra / sample.len() as u32
+}
+
+/// The mean cost of a join, a leave or a move.
+fn change(entries: &[Entry], copies: usize) -> Duration {
+    let ((relays, mut map), mut random) = (copied(entries, copies), SmallRng::seed_from_u64(0));
     // Each is drawn beforehand: a relay that leaves and joins again, and a place to which it then moves.
     let mut draw = || relays.choose(&mut random).expect("there are relays").clone();
     let turns: Vec<[Entry; 2]> = (0..CHANGES / 4).map(|_| [draw(), draw()]).collect();
@@ -91,7 +118,7 @@ fn throughput(map: &Map, settings: Settings, requests: &[Request], planners: usi
     std::thread::scope(|scope| {
         for share in &shares {
             scope.spawn(move || {
-                let (planning, mut random) = (Planning::new(settings), SmallRng::seed_from_u64(rand::rng().random()));
+                let (planning, mut random) = (Planning::new(settings), SmallRng::seed_from_u64(0));
                 share.iter().for_each(|request| drop(black_box(planning.answer(map, request, &mut random))));
             });
         }

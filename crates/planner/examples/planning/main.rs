@@ -23,6 +23,9 @@ struct Arguments {
     world: String,
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
+    /// Multiplies each client's rate and each relay's capacity.
+    #[arg(long, default_value_t = 1.0)]
+    load: f64,
     #[arg(long, default_value_t = 7)]
     seed: u64,
     /// Keep only this many clients, and those of a breaking story.
@@ -48,8 +51,8 @@ enum Task {
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { task, world, scale, seed, clients, pings, herding, no_landmarks } = Arguments::parse();
-    let mut world = alibi_world::generate(&world, &Options { scale, seed, pings, ..Options::default() })?;
+    let Arguments { task, world, scale, load, seed, clients, pings, herding, no_landmarks } = Arguments::parse();
+    let mut world = alibi_world::generate(&world, &Options { scale, load, seed, pings, ..Options::default() })?;
     for client in world.clients.iter_mut().skip(clients.unwrap_or(usize::MAX)).filter(|client| !client.story) {
         client.per_minute = 0.0;
     }
