@@ -21,6 +21,7 @@ use thread_priority::{
     thread_native_id,
 };
 
+use crate::ledger::Mark;
 use crate::links::Links;
 use crate::trunk::Trunk;
 use crate::{Shared, post};
@@ -37,6 +38,8 @@ const VERY_LATE_NS: u64 = 1_000_000;
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Traffic {
     pub delivered: u64,
+    /// Those of them that were tagged as a round trip's payload.
+    pub payload: u64,
     /// Lost, cut off, or turned away by a full queue.
     pub dropped: u64,
     pub late_ns: u64,
@@ -164,6 +167,7 @@ impl Lane {
                 continue;
             };
             self.traffic.delivered += 1;
+            self.traffic.payload += u64::from(Mark::read(frame.tag).trip != 0);
             self.traffic.late_ns += now_ns - due_ns;
             self.traffic.over_a_millisecond_late += u64::from(now_ns - due_ns > VERY_LATE_NS);
             match (self.shared.node(to).host, &mut self.trunk) {
@@ -210,6 +214,7 @@ impl Lane {
 impl Traffic {
     fn add(&mut self, more: Self) {
         self.delivered += more.delivered;
+        self.payload += more.payload;
         self.dropped += more.dropped;
         self.late_ns += more.late_ns;
         self.cpu_ns += more.cpu_ns;

@@ -59,6 +59,7 @@ pub struct Role {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Wire {
     pub delivered: u64,
+    pub payload: u64,
     pub dropped: u64,
     pub mean_late_us: f64,
     pub over_a_millisecond_late: u64,
@@ -78,6 +79,7 @@ impl Measured {
         let delivered = grew(|traffic| traffic.delivered);
         let wire = Wire {
             delivered,
+            payload: grew(|traffic| traffic.payload),
             dropped: grew(|traffic| traffic.dropped),
             mean_late_us: grew(|traffic| traffic.late_ns) as f64 / 1e3 / delivered.max(1) as f64,
             over_a_millisecond_late: grew(|traffic| traffic.over_a_millisecond_late),
@@ -100,6 +102,7 @@ impl Measured {
         let delivered = self.wire.delivered + other.wire.delivered;
         self.wire = Wire {
             delivered,
+            payload: self.wire.payload + other.wire.payload,
             dropped: self.wire.dropped + other.wire.dropped,
             mean_late_us: (late_us(&self.wire) + late_us(&other.wire)) / delivered.max(1) as f64,
             over_a_millisecond_late: self.wire.over_a_millisecond_late + other.wire.over_a_millisecond_late,
@@ -126,9 +129,10 @@ impl Measured {
         let proving = self.proving_s.map_or("never".into(), |seconds| format!("after {seconds:.1} s"));
         let mut text = format!(
             "ready after {:.1} s, proving {proving}\ncores: {roles}\n\
-             wire: {:.0} packets/s, {:.0} µs late on average, {} over 1 ms late, {} dropped\n",
+             wire: {:.0} packets/s, {:.0}% of them payload, {:.0} µs late on average, {} over 1 ms late, {} dropped\n",
             self.ready_s,
             wire.delivered as f64 / duration_s,
+            100.0 * wire.payload as f64 / wire.delivered.max(1) as f64,
             wire.mean_late_us,
             wire.over_a_millisecond_late,
             wire.dropped,
