@@ -6,7 +6,7 @@ use alibi_base::{Home, Identity, PublicKey, Stamp, codec};
 use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Socket};
 use alibi_onion::relay::{Host, Limits};
-use alibi_onion::{Incoming, NodeKeys, Relay};
+use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay};
 use alibi_records::Network;
 use alibi_records::registration::{Descriptor, Endorsement, Hold, Registrar};
 use alibi_records::snapshot::CircuitKey;
@@ -22,7 +22,9 @@ use crate::{Config, Hook, Status};
 /// How often a resting relay looks at the calendar.
 const REST: Duration = Duration::from_secs(60);
 /// The least time between two updates of the log and the metrics. They wake nobody.
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// Above this many packets a second, several are often waiting, and reading them in batches pays.
+const BUSY_PER_S: u32 = 10_000;
 
 pub struct Node<H> {
     socket: Socket,
@@ -77,20 +79,21 @@ impl<H: Hook> Node<H> {
         })
     }
 
+    /// Most relays sleep between packets and wake with cold caches, so each page of code or data that this loop
+    /// touches costs about as much as a cell's cryptography. Whatever can wait for a later turn does.
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut inbox = Inbox::default();
         loop {
-            self.socket.receive(&mut inbox, Some(self.longest_sleep()))?;
-            let (now, before) = (clock::now(), self.uplink.totals);
+            self.wait(&mut inbox)?;
+            let (now, bytes_before) = (clock::now(), self.uplink.totals.bytes);
             self.uplink.now = now;
             inbox.datagrams().for_each(|datagram| self.receive(now, datagram));
             self.run_timers(now);
             if let Some(month) = &mut self.month {
-                month.count(self.uplink.totals.bytes - before.bytes, clock::wall())?;
+                month.count(self.uplink.totals.bytes - bytes_before, clock::wall())?;
             }
             self.socket.send(&mut self.uplink.outbox);
-            self.uplink.admission.sent(now, (self.uplink.totals.packets_sent - before.packets_sent) as usize);
-            if now >= self.next_report {
+            if now >= self.next_report || self.is_resting() {
                 self.report(now);
             }
         }
@@ -100,19 +103,24 @@ impl<H: Hook> Node<H> {
         self.month.as_ref().is_some_and(Month::is_spent)
     }
 
-    fn longest_sleep(&self) -> Duration {
+    fn wait(&self, inbox: &mut Inbox) -> std::io::Result<bool> {
         if self.is_resting() {
-            return REST;
+            return self.socket.receive(inbox, Some(REST));
         }
-        let deadlines = self.relay.deadline().into_iter().chain(self.hook.deadline());
-        Duration::from_nanos(
-            deadlines.fold(self.registrar.deadline(), Stamp::min).raw_ns.saturating_sub(clock::raw_ns()),
-        )
+        let until = |due: Stamp, now_ns| Duration::from_nanos(due.raw_ns.saturating_sub(now_ns));
+        let due = self.relay.deadline().into_iter().fold(self.registrar.deadline(), Stamp::min);
+        match self.hook.deadline() {
+            Some(exact) => self.socket.receive(inbox, Some(until(due.min(exact), clock::raw_ns()))),
+            None if self.uplink.packets_per_s > BUSY_PER_S => {
+                self.socket.receive(inbox, Some(until(due, self.uplink.now.raw_ns)))
+            }
+            None => self.socket.doze(inbox, until(due, self.uplink.now.raw_ns)),
+        }
     }
 
     fn receive(&mut self, now: Stamp, Datagram { peer, local, tag, bytes }: Datagram<'_>) {
         self.uplink.local = local;
-        if local.is_none_or(|own| own == peer.ip()) && *bytes == *self.status_query {
+        if *bytes == *self.status_query && local.is_none_or(|own| own == peer.ip()) {
             let status = codec::encode(&self.status(now));
             return self.uplink.outbox.push(peer, local, 0, &status);
         }
@@ -120,7 +128,7 @@ impl<H: Hook> Node<H> {
             return;
         }
         self.uplink.count(bytes);
-        if self.registrar.is_registry(peer) {
+        if bytes.len() != CELL_BYTES && self.registrar.is_registry(peer) {
             match self.registrar.handle(bytes, now) {
                 Some(registration) => self.uplink.push(peer, 0, &registration),
                 None => (self.registering, self.next_report) = (None, now),
@@ -142,19 +150,17 @@ impl<H: Hook> Node<H> {
         if self.is_resting() {
             return self.relay.clear();
         }
-        // The latest cell picks circuits in proportion to their load.
-        if let Some(circuit) = self.uplink.latest_circuit.take()
-            && self.uplink.admission.shed(now, self.relay.circuit_count())
-        {
-            self.uplink.totals.circuits_refused += 1;
+        if let Some(circuit) = self.uplink.circuit_to_shed(self.relay.circuit_count()) {
             self.relay.shed(now, circuit, &mut self.uplink);
         }
         self.uplink.local = None;
         self.relay.tick(now);
         self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
-        for (registry, request) in self.registrar.poll(now) {
-            self.registering.get_or_insert(now);
-            self.uplink.push(registry, 0, &request);
+        if now >= self.registrar.deadline() {
+            for (registry, request) in self.registrar.poll(now) {
+                self.registering.get_or_insert(now);
+                self.uplink.push(registry, 0, &request);
+            }
         }
     }
 

@@ -20,6 +20,9 @@ use crate::scope::Scope;
 const UNIT_BYTES: usize = 96;
 /// How much of the rate may leave at once. Beyond it packets are dropped, since a queue would spoil proofs.
 const BURST: Duration = Duration::from_millis(250);
+/// Packets are metered in lots of this share of a second's capacity, which moves the measured rate by 1% of it.
+const LOTS_PER_S: u32 = 200;
+const LARGEST_LOT: u32 = 64;
 
 /// Counts since the relay started.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,9 +41,12 @@ pub struct Uplink {
     pub now: Stamp,
     /// The address at which the datagram in hand arrived. What it causes leaves from there.
     pub local: Option<IpAddr>,
-    /// The circuit of this batch's last cell.
+    /// The circuit of the latest cell.
     pub latest_circuit: Option<LinkId>,
-    pub admission: Admission,
+    admission: Admission,
+    /// How many of the packets sent the admission rule has been told of, and the rate that it made of them.
+    metered: u64,
+    pub packets_per_s: u32,
     pub totals: Totals,
     pub offered_per_s: u32,
     rate: Option<Pacer>,
@@ -57,11 +63,30 @@ impl Uplink {
             local: None,
             latest_circuit: None,
             admission: Admission::new(config.offered_per_s(), config.herding),
+            metered: 0,
+            packets_per_s: 0,
             totals: Totals::default(),
             offered_per_s: config.offered_per_s(),
             rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
             scope,
         }
+    }
+
+    fn meter(&mut self) {
+        self.admission.sent(self.now, (self.totals.packets_sent - self.metered) as usize);
+        (self.metered, self.packets_per_s) = (self.totals.packets_sent, self.admission.load(self.now));
+    }
+
+    /// The circuit to close, if the relay is overloaded. The latest cell's picks them in proportion to their load.
+    pub fn circuit_to_shed(&mut self, open: usize) -> Option<LinkId> {
+        let lot = (self.offered_per_s / LOTS_PER_S).clamp(1, LARGEST_LOT);
+        if self.totals.packets_sent - self.metered < lot.into() {
+            return None;
+        }
+        self.meter();
+        let circuit = self.latest_circuit.take().filter(|_| self.admission.shed(self.now, open))?;
+        self.totals.circuits_refused += 1;
+        Some(circuit)
     }
 
     pub fn count(&mut self, datagram: &[u8]) {
@@ -91,6 +116,7 @@ impl Host for Uplink {
         if !self.scope.allows(application.next) {
             return Err(Cause::ForbiddenAddress);
         }
+        self.meter();
         if application.carries_payload && !self.admission.admit(now, application.beside) {
             self.totals.circuits_refused += 1;
             return Err(Cause::Busy);
@@ -99,8 +125,9 @@ impl Host for Uplink {
         Ok(())
     }
 
-    fn load(&mut self, now: Stamp) -> Load {
-        let packets_per_s = self.admission.load(now);
+    fn load(&mut self, _: Stamp) -> Load {
+        self.meter();
+        let packets_per_s = self.packets_per_s;
         Load { packets_per_s, spare_per_s: self.offered_per_s.saturating_sub(packets_per_s), circuits: 0 }
     }
 }

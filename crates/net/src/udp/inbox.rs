@@ -9,7 +9,7 @@ use quinn::udp::RecvMeta;
 use super::Socket;
 use crate::seam::Frame;
 
-const SLOTS: usize = 32;
+pub(super) const SLOTS: usize = 32;
 /// The kernel may join a peer's packets up to this length. Pages that it never writes take no memory.
 const SLOT_BYTES: usize = 1 << 16;
 
@@ -63,10 +63,11 @@ impl Inbox {
         self.packets.clear();
     }
 
-    pub(super) fn fill(&mut self, socket: &Socket) -> io::Result<bool> {
-        let mut metas = [RecvMeta::default(); SLOTS];
+    /// Reads up to `N` trains of packets.
+    pub(super) fn fill<const N: usize>(&mut self, socket: &Socket) -> io::Result<bool> {
+        let mut metas = [RecvMeta::default(); N];
         let mut slots = self.buffer.chunks_mut(SLOT_BYTES);
-        let mut slots: [_; SLOTS] = std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
+        let mut slots: [_; N] = std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
         let count = match socket.state.recv((&socket.socket).into(), &mut slots, &mut metas) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
             received => received?,

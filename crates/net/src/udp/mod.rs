@@ -22,6 +22,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 pub use inbox::{Datagram, Inbox};
@@ -35,8 +36,9 @@ use crate::seam::{Attachment, Seam};
 
 /// Room in the kernel for a burst. It takes memory only while packets wait, and the system's limit caps it.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+const LONGEST_DOZE: Duration = Duration::from_secs(4);
 
-/// A UDP socket behind the lab's seam. Its descriptor never blocks, so it can join any poll set.
+/// A UDP socket behind the lab's seam. Unless it dozes, its descriptor never blocks, so it can join any poll set.
 #[derive(Debug)]
 pub struct Socket {
     socket: UdpSocket,
@@ -44,6 +46,7 @@ pub struct Socket {
     address: SocketAddr,
     seam: Option<Attachment>,
     waker: OnceLock<Waker>,
+    blocks_ms: AtomicU32,
 }
 
 impl Socket {
@@ -75,7 +78,8 @@ impl Socket {
 
     fn new(socket: UdpSocket, seam: Option<Seam>) -> io::Result<Self> {
         let (state, address) = (UdpSocketState::new((&socket).into())?, socket.local_addr()?);
-        Ok(Self { socket, state, address, seam: seam.map(|seam| seam.attach(address)), waker: OnceLock::new() })
+        let seam = seam.map(|seam| seam.attach(address));
+        Ok(Self { socket, state, address, seam, waker: OnceLock::new(), blocks_ms: AtomicU32::new(0) })
     }
 
     /// Behind the seam every packet comes from the wire, so the kernel must pick by the sender in its frame.
@@ -104,10 +108,30 @@ impl Socket {
     /// with one batch. Returns whether the socket had anything: it is drained once this is false.
     pub fn receive(&self, inbox: &mut Inbox, timeout: Option<Duration>) -> io::Result<bool> {
         inbox.clear();
+        self.block_for_ms(0)?;
         if timeout != Some(Duration::ZERO) && !self.wait(timeout)? {
             return Ok(false);
         }
-        inbox.fill(self)
+        inbox.fill::<{ inbox::SLOTS }>(self)
+    }
+
+    /// Like [`Self::receive`], in one system call rather than two, for a process that mostly sleeps and whose caches
+    /// are cold at every wake. It takes one train of packets at most, heeds no waker, and returns after between
+    /// one and two times the timeout, or after a few seconds. Until the next `receive`, the descriptor blocks.
+    pub fn doze(&self, inbox: &mut Inbox, timeout: Duration) -> io::Result<bool> {
+        inbox.clear();
+        self.block_for_ms((timeout.min(LONGEST_DOZE).as_millis() as u32).next_power_of_two())?;
+        inbox.fill::<1>(self)
+    }
+
+    /// Zero means not at all.
+    fn block_for_ms(&self, ms: u32) -> io::Result<()> {
+        if self.blocks_ms.load(Ordering::Relaxed) != ms {
+            self.socket.set_nonblocking(ms == 0)?;
+            self.socket.set_read_timeout((ms > 0).then(|| Duration::from_millis(ms.into())))?;
+            self.blocks_ms.store(ms, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     fn wait(&self, timeout: Option<Duration>) -> io::Result<bool> {

@@ -166,9 +166,13 @@ impl Relay {
     }
 
     pub fn tick(&mut self, now: Stamp) {
-        if now < self.next_sweep {
-            return;
+        if now >= self.next_sweep {
+            self.sweep(now);
         }
+    }
+
+    #[cold]
+    fn sweep(&mut self, now: Stamp) {
         self.next_sweep = now + SWEEP_INTERVAL;
         self.waiting.sweep(now);
         for (_, circuit) in self.circuits.extract_if(|_, circuit| circuit.expires() <= now) {
