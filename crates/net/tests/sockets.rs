@@ -60,3 +60,16 @@ fn a_group_keeps_each_peer_on_one_socket_and_its_address_to_itself() {
     }
     assert_eq!(count, 60);
 }
+
+#[test]
+fn a_doze_ends_with_a_packet_or_its_timeout_and_the_next_receive_does_not_block() {
+    let (socket, mut inbox, mut outbox) = (loopback(), Inbox::default(), Outbox::default());
+    assert!(!socket.doze(&mut inbox, Duration::ZERO).unwrap());
+    outbox.push(socket.local_addr(), None, 0, b"cell");
+    socket.send(&mut outbox);
+    assert!(socket.doze(&mut inbox, Duration::MAX).unwrap());
+    assert_eq!(inbox.datagrams().map(|datagram| datagram.bytes.to_vec()).collect::<Vec<_>>(), [b"cell"]);
+    assert!(rustix::fs::fcntl_getfl(&socket).is_ok_and(|flags| !flags.contains(rustix::fs::OFlags::NONBLOCK)));
+    assert!(!socket.receive(&mut inbox, Some(Duration::ZERO)).unwrap());
+    assert!(rustix::fs::fcntl_getfl(&socket).is_ok_and(|flags| flags.contains(rustix::fs::OFlags::NONBLOCK)));
+}

@@ -3,7 +3,8 @@
 //! A sealed span is a 4-byte number, the ciphertext and a 16-byte tag. The nonce is the direction and the number.
 //! A sender counts for itself and never takes a number from a peer, so no input can make it use a nonce twice.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+// Not AWS-LC's AES-GCM: ring's keys lie inline and its code is smaller, which counts with a thousand keys in use.
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 use crate::Direction;
 
@@ -46,7 +47,7 @@ impl Channel {
         let (number, text, tag) = parts(span);
         let (nonce, number) = (nonce(self.sends.reversed(), *number), u32::from_be_bytes(*number));
         self.seen.is_new(number).then_some(())?;
-        let text = self.key.open_in_place_separate_tag(nonce, Aad::from(clear), tag, text).ok()?;
+        let text = self.key.open_in_place_separate_tag(nonce, Aad::from(clear), (*tag).into(), text, 0..).ok()?;
         self.seen.mark(number);
         Some(text)
     }

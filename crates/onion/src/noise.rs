@@ -1,11 +1,11 @@
-//! The Noise NK handshake between a client and one hop, on `snow` with AWS-LC's primitives.
+//! The Noise NK handshake between a client and one hop, on `snow` with the primitives that the rest of the crate uses.
 //!
 //! The first message is readable by whoever holds the hop's static key. The layer's key also mixes in both
 //! ephemeral keys, so cells have forward secrecy.
 
-use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
 use aws_lc_rs::{agreement, digest};
 use rand::prelude::*;
+use ring::aead::{Aad, LessSafeKey, Nonce};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, Error, HandshakeState};
