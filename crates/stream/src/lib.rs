@@ -9,6 +9,7 @@
 
 mod far;
 mod near;
+mod queue;
 mod reassembly;
 
 use std::time::Duration;

@@ -1,15 +1,16 @@
 //! Putting pieces back in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use crate::MAX_EXCHANGES;
+use crate::queue::Queue;
 
 /// One direction of a stream, at its receiving end.
 #[derive(Default)]
 pub struct Reassembly {
     /// How many bytes were passed on.
     taken: u64,
-    ready: VecDeque<u8>,
+    ready: Queue,
     /// Pieces that lie beyond a gap, by offset.
     early: BTreeMap<u64, Vec<u8>>,
 }
@@ -28,18 +29,18 @@ impl Reassembly {
         }
         self.early.insert(offset, bytes);
         while let Some(piece) = self.early.remove(&self.whole_to()) {
-            self.ready.extend(piece);
+            self.ready.push(piece);
         }
         true
     }
 
     /// The next bytes in order; empty if there are none yet.
     pub fn front(&self) -> &[u8] {
-        self.ready.as_slices().0
+        self.ready.front()
     }
 
     pub fn take(&mut self, count: usize) {
-        discard(&mut self.ready, count);
+        self.ready.discard(count);
         self.taken += count as u64;
     }
 
@@ -54,14 +55,6 @@ impl Reassembly {
 
     pub fn held_bytes(&self) -> usize {
         self.ready.len() + self.early.values().map(Vec::len).sum::<usize>()
-    }
-}
-
-/// Drops bytes from the front. An emptied buffer gives its memory back, since the stream may now idle for hours.
-pub fn discard(buffer: &mut VecDeque<u8>, count: usize) {
-    buffer.drain(..count);
-    if buffer.is_empty() {
-        buffer.shrink_to_fit();
     }
 }
 

@@ -107,7 +107,8 @@ impl Link {
                 Ok(_) => {
                     // A service that uses Nagle's algorithm keeps the rest of its answer until this is acknowledged.
                     reader.as_ref().set_quickack(true).ok();
-                    self.change(|state| state.produce(&buffer));
+                    let bytes = buffer.clone();
+                    self.change(|state| state.produce(bytes));
                 }
                 Err(_) => {
                     return self.change(|state| {

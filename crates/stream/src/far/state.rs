@@ -1,13 +1,14 @@
 //! What the endpoint knows of one stream; no I/O.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use alibi_protocol::service::{Exchange, Failure, Slice, Standing};
 
-use crate::reassembly::{Reassembly, discard};
+use crate::queue::Queue;
+use crate::reassembly::Reassembly;
 use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES, PIECE_BYTES, WINDOW_BYTES};
 
 /// Once an endpoint's streams hold this much, each gets only the least window.
@@ -20,7 +21,7 @@ pub struct State {
     /// The offset at which the client's bytes end, once it has said.
     up_end: Option<u64>,
     /// The service's bytes, from `consumed` on.
-    down: VecDeque<u8>,
+    down: Queue,
     consumed: u64,
     /// Every byte before this has fallen to some exchange.
     dealt_to: u64,
@@ -62,7 +63,7 @@ impl State {
             return Err(Failure::Malformed);
         }
         self.up_end = self.up_end.or(last.then_some(end));
-        discard(&mut self.down, consumed.saturating_sub(self.consumed) as usize);
+        self.down.discard(consumed.saturating_sub(self.consumed) as usize);
         self.consumed = self.consumed.max(consumed);
         self.floor = self.floor.max(floor);
         self.dealt = self.dealt.split_off(&self.floor);
@@ -101,7 +102,7 @@ impl State {
         }
         self.answered_to = self.answered_to.max(number + 1);
         let at = |offset: u64| offset.saturating_sub(self.consumed) as usize;
-        let bytes = self.down.range(at(range.start)..at(range.end)).copied().collect();
+        let bytes = self.down.copy(at(range.start)..at(range.end));
         Slice { offset: range.start, bytes, standing: self.standing() }
     }
 
@@ -148,8 +149,8 @@ impl State {
         (self.down.len() as u64) < self.window()
     }
 
-    pub fn produce(&mut self, bytes: &[u8]) {
-        self.down.extend(bytes);
+    pub fn produce(&mut self, bytes: Vec<u8>) {
+        self.down.push(bytes);
         self.account();
     }
 
@@ -207,13 +208,13 @@ mod tests {
     #[test]
     fn repeats_and_stragglers_take_no_new_bytes() {
         let mut state = State::new(Arc::default());
-        state.produce(b"one");
+        state.produce(b"one".to_vec());
         assert_eq!(ask(&mut state, 0, 0), b"one");
-        state.produce(b"two");
+        state.produce(b"two".to_vec());
         assert_eq!(ask(&mut state, 0, 0), b"one");
         assert!(state.needs_bell(), "the first reply may be the one that arrived, and it told of nothing more");
         assert_eq!(ask(&mut state, 1, 1), b"two");
-        state.produce(b"three");
+        state.produce(b"three".to_vec());
         assert_eq!(ask(&mut state, 0, 0), b"");
         assert_eq!(ask(&mut state, 2, 2), b"three");
     }
@@ -240,7 +241,7 @@ mod tests {
     fn windows_narrow_while_other_streams_hold_too_much() {
         let all_held = Arc::new(AtomicUsize::new(AMPLE_BYTES - 1));
         let (state, mut hog) = (State::new(all_held.clone()), State::new(all_held));
-        hog.produce(b"x");
+        hog.produce(b"x".to_vec());
         assert_eq!(state.standing().limit, LEAST_WINDOW_BYTES);
         drop(hog);
         assert_eq!(state.standing().limit, WINDOW_BYTES);
