@@ -10,8 +10,9 @@ use crate::ledger::{EXTRA_COPY, Hop, Mark};
 use crate::node::Site;
 use crate::{NodeId, Shared, Way};
 
-/// Past this many links a lane starts afresh, so that its memory stays flat.
-const MOST_LINKS: usize = 200_000;
+/// Past this many links a lane starts afresh. Its table has room for them from the start, since growing it would
+/// stop the lane for milliseconds.
+const MOST_LINKS: usize = 50_000;
 
 type End = (NodeId, Site);
 
@@ -34,7 +35,11 @@ pub(crate) struct Passage {
 
 impl Links {
     pub fn new(seed: u64) -> Self {
-        Self { known: foldhash::HashMap::default(), routing: 0, random: SmallRng::seed_from_u64(seed) }
+        Self {
+            known: foldhash::HashMap::with_capacity_and_hasher(MOST_LINKS, Default::default()),
+            routing: 0,
+            random: SmallRng::seed_from_u64(seed),
+        }
     }
 
     /// Sends a frame on its way, and writes the way down if it is payload. `None` if it is lost.
@@ -70,7 +75,7 @@ impl Links {
 
     fn link(&mut self, shared: &Shared, from: End, to: End) -> Option<&mut Link> {
         let routing = shared.routing.load(Ordering::Acquire);
-        if routing != self.routing || self.known.len() > MOST_LINKS {
+        if routing != self.routing || self.known.len() >= MOST_LINKS {
             self.known.clear();
             self.routing = routing;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use alibi_wire::{NodeId, Physics, Way};
-use alibi_world::{FIBRE_M_PER_US, Hijack, Links, Node, Place, World, WorldError};
+use alibi_world::{Action, FIBRE_M_PER_US, Hijack, Links, Node, Place, World, WorldError};
 use parking_lot::RwLock;
 
 use super::cast::Cast;
@@ -23,6 +23,12 @@ impl Earth {
             Some(Node::Client(index)) => (node, world.clients[index].last_mile_ms * 1e3),
             _ => (node, 0.0),
         };
+        for event in &world.events {
+            if let Action::Hijack(hijack) = &event.action {
+                // An outline is built on first use, and every lane would stand still meanwhile.
+                alibi_atlas::Outline::of(hijack.country);
+            }
+        }
         Ok(Self {
             links: Links::new(&world.settings)?,
             loss: world.settings.network.loss,
