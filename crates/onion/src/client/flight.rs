@@ -18,6 +18,8 @@ use crate::timing::pair_rtt_us;
 const GRACE: Duration = Duration::from_millis(200);
 /// How much slower than usual a service may be before the client asks what became of its request.
 const SERVICE_SLACK: Duration = Duration::from_millis(300);
+/// Each query doubles the wait for the next, this many times, so that a late network gets no flood of them.
+const MAX_DOUBLINGS: u32 = 3;
 const LONGEST_USUAL_HOLD: Duration = Duration::from_secs(1);
 
 /// What a circuit's flights share.
@@ -88,6 +90,7 @@ pub struct Flight {
     exit_rtt_us: Option<u32>,
     flaw: Option<Flaw>,
     ask: Option<Ask>,
+    doublings: u32,
     awaiting: Awaiting,
     due: Stamp,
     expires: Stamp,
@@ -109,6 +112,7 @@ impl Flight {
             exit_rtt_us: None,
             flaw: None,
             ask: None,
+            doublings: 0,
             awaiting: Awaiting::Turn,
             due: expires,
             expires,
@@ -214,7 +218,7 @@ impl Flight {
             // A status waits for no token, so it can overtake the reply.
             self.wait(Awaiting::Stragglers, now + shared.grace());
         } else if missing.is_empty() {
-            self.wait(Awaiting::Reply, now + shared.patience());
+            self.wait(Awaiting::Reply, now + shared.patience() * (1 << self.doublings));
         } else if self.may_recover(shared) {
             self.unsent = missing;
             self.wait(Awaiting::Turn, self.expires);
@@ -232,7 +236,8 @@ impl Flight {
             Awaiting::Reply | Awaiting::Status => {
                 shared.events.extend((self.awaiting == Awaiting::Status).then_some(Event::Unanswered));
                 self.ask = Some(Ask::Query);
-                self.wait(Awaiting::Status, now + shared.grace());
+                self.wait(Awaiting::Status, now + shared.grace() * (1 << self.doublings));
+                self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
             }
             Awaiting::Stragglers => {
                 self.ask = self.may_recover(shared).then_some(Ask::Resend);

@@ -35,6 +35,7 @@ fn a_very_slow_service_is_still_timed_and_nothing_is_resent() {
     net.service_time = ms(20_000);
     assert_near(net.trip(400, 400).unwrap().rtt_us, RTT_US, 100);
     assert_eq!(net.log.iter().filter(|packet| packet.tag != 0).count(), 8);
+    assert!(net.sent_by(CLIENT) <= 10, "{} cells, so the queries did not slow down", net.sent_by(CLIENT));
 }
 
 #[test]
