@@ -137,11 +137,19 @@ impl Lane {
             for datagram in self.inbox.datagrams() {
                 let mut rest = &datagram.bytes[..];
                 while let Some((frame, bytes, after)) = Frame::read(rest) {
-                    match self.links.pass(&self.shared, &frame) {
-                        Some(passage) => self.held.push(passage.due_ns, Frame { tag: passage.tag, ..frame }, bytes),
-                        None => self.traffic.dropped += 1,
-                    }
                     rest = after;
+                    let Some(passage) = self.links.pass(&self.shared, &frame) else {
+                        self.traffic.dropped += 1;
+                        continue;
+                    };
+                    let (shared, frame) = (&*self.shared, Frame { tag: passage.tag, ..frame });
+                    let host = || shared.ends(&frame).map(|(_, to)| shared.node(to).host);
+                    match self.trunk.as_mut().and_then(|trunk| Some((trunk, host()?))) {
+                        Some((trunk, host)) if host != shared.settings.host => {
+                            trunk.push(shared, host, passage.due_ns, frame, bytes);
+                        }
+                        _ => self.held.push(passage.due_ns, frame, bytes),
+                    }
                 }
             }
             if !self.inbox.is_full() {
@@ -149,11 +157,10 @@ impl Lane {
             }
             self.deliver();
         }
-        if let Some(trunk) = &self.trunk
+        if let Some(trunk) = &mut self.trunk
             && trunk.inbound.receive(&mut self.inbox, Some(Duration::ZERO))?
         {
-            let now_ns = clock::raw_ns();
-            Trunk::unpack(&self.shared, &mut self.inbox, now_ns, |frame, bytes| self.held.push(now_ns, frame, bytes));
+            trunk.unpack(&self.shared, &mut self.inbox, |due_ns, frame, bytes| self.held.push(due_ns, frame, bytes));
         }
         Ok(())
     }
@@ -162,28 +169,22 @@ impl Lane {
         let (now_ns, mut local) = (clock::raw_ns(), Vec::new());
         while let Some((due_ns, datagram)) = self.held.pop(now_ns) {
             let (frame, ..) = Frame::read(&datagram).expect("the lane wrote it");
-            let Some((_, to)) = self.shared.ends(&frame) else {
+            if self.shared.ends(&frame).is_none() {
                 self.traffic.dropped += 1;
                 continue;
-            };
+            }
             self.traffic.delivered += 1;
             self.traffic.payload += u64::from(Mark::read(frame.tag).trip != 0);
             self.traffic.late_ns += now_ns - due_ns;
             self.traffic.over_a_millisecond_late += u64::from(now_ns - due_ns > VERY_LATE_NS);
-            match (self.shared.node(to).host, &mut self.trunk) {
-                (host, Some(trunk)) if host != self.shared.settings.host => {
-                    trunk.push(&self.shared, host, frame.tag, &datagram);
-                    self.held.recycle(datagram);
-                }
-                _ => local.push((frame.to.into(), datagram)),
-            }
+            local.push((frame.to.into(), datagram));
             if local.len() == MOST_DELIVERED {
                 break;
             }
         }
         post::send_all(&self.socket, local.iter().map(|(to, datagram)| (*to, &datagram[..])));
         local.into_iter().for_each(|(_, datagram)| self.held.recycle(datagram));
-        self.trunk.iter_mut().for_each(Trunk::flush);
+        self.trunk.iter_mut().for_each(|trunk| trunk.flush(&self.shared));
         if now_ns - self.reported_ns > REPORT_EVERY_NS {
             let cpu_ns =
                 Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default().as_nanos() as u64;
@@ -194,8 +195,8 @@ impl Lane {
     }
 
     fn wait(&self) {
-        let until_due =
-            self.held.next_due_ns().map(|due_ns| Duration::from_nanos(due_ns.saturating_sub(clock::raw_ns())));
+        let due_ns = self.held.next_due_ns().into_iter().chain(self.trunk.as_ref().and_then(Trunk::next_due_ns)).min();
+        let until_due = due_ns.map(|due_ns| Duration::from_nanos(due_ns.saturating_sub(clock::raw_ns())));
         match until_due {
             Some(Duration::ZERO) => {}
             Some(soon) if soon < NAP => std::thread::sleep(NAP),

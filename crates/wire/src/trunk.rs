@@ -1,28 +1,74 @@
 //! The link between the wires of different hosts.
 //!
-//! The sender's wire holds a packet for its whole delay and only then passes it on, so no time crosses hosts, and
-//! the real network can only add to the delay. A payload cell brings along all that its host knows of its round
+//! The sender's wire works out a packet's delay, and spends a little of it waiting for others to share a datagram.
+//! The receiver's holds it for the rest. The hosts' clocks are never trusted to agree: see [`Lead`].
+//!
+//! A payload cell brings along all that its host knows of its round
 //! trip's routes: whatever reaches a client, its wire knows how it came, even if another host is gone by then.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 
 use alibi_base::codec;
+use alibi_net::clock;
 use alibi_net::seam::Frame;
 use alibi_net::udp::{self, Inbox, Socket};
 
 use crate::ledger::{Hop, Mark};
 use crate::{Settings, Shared, post};
 
-/// Packets that fall due together share a datagram up to this length. A smaller MTU fragments it.
-const BUNDLE_BYTES: usize = 8_000;
+/// Packets for one host share a datagram up to this length. A smaller MTU fragments it.
+const BUNDLE_BYTES: usize = 24_000;
+/// A packet waits for company for a third of its delay, and at most this long.
+const LONGEST_GATHER_NS: u64 = 4_000_000;
+/// How fast two hosts' raw clocks may drift apart.
+const DRIFT_PPM: u64 = 400;
 
 /// One lane's end of the link.
 pub(crate) struct Trunk {
     pub inbound: Socket,
     /// With a port of its own, so that the other host spreads this one's lanes over its lanes.
     outbound: UdpSocket,
-    bundles: Vec<(SocketAddr, Vec<u8>)>,
+    /// Names this start of this lane, and so the clock that its bundles' times are on.
+    id: u64,
+    /// By host.
+    bundles: Vec<Bundle>,
+    /// By the sender's id.
+    leads: foldhash::HashMap<u64, Lead>,
+}
+
+#[derive(Clone, Default)]
+struct Bundle {
+    /// For each packet: its frame and bytes, when it is due, and its trail.
+    packets: Vec<u8>,
+    leave_by_ns: Option<u64>,
+}
+
+/// At least how far this host's clock is ahead of a sender's.
+///
+/// A bundle arrives after it was sent, so each gives such a bound. With the least of them no packet is ever early,
+/// and the real network adds only its best transit time to a delay that is long enough to hide the rest.
+#[derive(Clone, Copy)]
+struct Lead {
+    ns: i64,
+    as_of_ns: u64,
+}
+
+impl Lead {
+    fn seen(sent_ns: u64, now_ns: u64) -> Self {
+        Self { ns: now_ns.wrapping_sub(sent_ns) as i64, as_of_ns: now_ns }
+    }
+
+    fn tighten(&mut self, newer: Self) {
+        let drift_ns = (newer.as_of_ns - self.as_of_ns).saturating_mul(DRIFT_PPM).div_ceil(1_000_000);
+        *self = Self { ns: newer.ns.min(self.ns.saturating_add_unsigned(drift_ns)), ..newer };
+    }
+
+    /// A time on this host's clock that is not before the sender's time.
+    fn translate(self, sent_ns: u64, due_ns: u64) -> u64 {
+        let drift_ns = due_ns.saturating_sub(sent_ns).saturating_mul(DRIFT_PPM).div_ceil(1_000_000);
+        due_ns.saturating_add_signed(self.ns).saturating_add(drift_ns)
+    }
 }
 
 impl Trunk {
@@ -33,41 +79,82 @@ impl Trunk {
             own.set_ip(Ipv4Addr::UNSPECIFIED.into());
         }
         let open = |inbound| {
-            Ok(Self { inbound, outbound: udp::open(SocketAddr::new(own.ip(), 0), false)?, bundles: Vec::new() })
+            let outbound = udp::open(SocketAddr::new(own.ip(), 0), false)?;
+            let bundles = vec![Bundle::default(); settings.hosts.len()];
+            Ok(Self { inbound, outbound, id: rand::random(), bundles, leads: Default::default() })
         };
         Socket::bind_group_behind(own, settings.lanes.into(), None)?.into_iter().map(open).collect()
     }
 
     /// Queues a frame with its packet for the given host.
-    pub fn push(&mut self, shared: &Shared, host: usize, tag: u64, datagram: &[u8]) {
-        let (to, trip) = (shared.settings.hosts[host], Mark::read(tag).trip);
-        let trail = codec::encode(&if trip == 0 { Vec::new() } else { shared.ledger.copy(trip) });
-        match self.bundles.iter_mut().rfind(|(address, _)| *address == to) {
-            Some((_, bundle)) if bundle.len() + datagram.len() + trail.len() <= BUNDLE_BYTES => {
-                bundle.extend_from_slice(datagram);
-                bundle.extend_from_slice(&trail);
-            }
-            _ => self.bundles.push((to, [datagram, &trail].concat())),
+    pub fn push(&mut self, shared: &Shared, host: usize, due_ns: u64, frame: Frame, bytes: &[u8]) {
+        let (now_ns, trip, bundle) = (clock::raw_ns(), Mark::read(frame.tag).trip, &mut self.bundles[host]);
+        frame.write(bytes, &mut bundle.packets);
+        bundle.packets.extend(codec::encode(&(due_ns, if trip == 0 { Vec::new() } else { shared.ledger.copy(trip) })));
+        let leave_by_ns = now_ns + (due_ns.saturating_sub(now_ns) / 3).min(LONGEST_GATHER_NS);
+        bundle.leave_by_ns = Some(bundle.leave_by_ns.map_or(leave_by_ns, |earlier| earlier.min(leave_by_ns)));
+        if bundle.packets.len() >= BUNDLE_BYTES {
+            bundle.leave_by_ns = Some(now_ns);
+            self.flush(shared);
         }
     }
 
-    pub fn flush(&mut self) {
-        post::send_all(&self.outbound, self.bundles.iter().map(|(to, bundle)| (*to, &bundle[..])));
-        self.bundles.clear();
+    pub fn next_due_ns(&self) -> Option<u64> {
+        self.bundles.iter().filter_map(|bundle| bundle.leave_by_ns).min()
     }
 
-    /// Notes the trails in what other hosts sent, and hands over each packet.
-    pub fn unpack(shared: &Shared, inbox: &mut Inbox, now_ns: u64, mut deliver: impl FnMut(Frame, &[u8])) {
+    /// Sends the bundles that have waited long enough.
+    pub fn flush(&mut self, shared: &Shared) {
+        let (now_ns, mut datagrams) = (clock::raw_ns(), Vec::new());
+        for (bundle, &to) in self.bundles.iter_mut().zip(&shared.settings.hosts) {
+            if bundle.leave_by_ns.take_if(|leave_by_ns| *leave_by_ns <= now_ns).is_some() {
+                let mut datagram = codec::encode(&(self.id, now_ns));
+                datagram.append(&mut bundle.packets);
+                datagrams.push((to, datagram));
+            }
+        }
+        post::send_all(&self.outbound, datagrams.iter().map(|(to, datagram)| (*to, &datagram[..])));
+    }
+
+    /// Notes the trails in what other hosts sent, and hands over each packet with the time at which it is due.
+    pub fn unpack(&mut self, shared: &Shared, inbox: &mut Inbox, mut hold: impl FnMut(u64, Frame, &[u8])) {
         let is_host = |peer: SocketAddr| shared.settings.hosts.iter().any(|host| host.ip() == peer.ip());
+        let now_ns = clock::raw_ns();
         for bundle in inbox.datagrams().filter(|bundle| is_host(bundle.peer)) {
-            let mut rest = &bundle.bytes[..];
+            let Ok(((sender, sent_ns), mut rest)) = codec::decode_prefix::<(u64, u64)>(bundle.bytes) else { continue };
+            let seen = Lead::seen(sent_ns, now_ns);
+            let lead = *self.leads.entry(sender).and_modify(|lead| lead.tighten(seen)).or_insert(seen);
             while let Some((frame, bytes, after)) = Frame::read(rest) {
-                let Ok((hops, after)) = codec::decode_prefix::<Vec<Hop>>(after) else { break };
+                let Ok(((due_ns, hops), after)) = codec::decode_prefix::<(u64, Vec<Hop>)>(after) else { break };
                 if !hops.is_empty() {
                     shared.ledger.record(Mark::read(frame.tag).trip, now_ns, &hops);
                 }
-                deliver(frame, bytes);
+                hold(lead.translate(sent_ns, due_ns), frame, bytes);
                 rest = after;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn no_offset_drift_or_transit_time_makes_a_packet_early() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for (offset_ns, ppm) in [(0, 390), (9_000_000_000, -390), (-9_000_000_000_i64, 0)] {
+            let ours = |theirs_ns: u64| theirs_ns.saturating_add_signed(offset_ns + theirs_ns as i64 * ppm / 1_000_000);
+            let (mut sent_ns, mut lead) = (10_000_000_000, None);
+            for _ in 0..10_000 {
+                sent_ns += rng.random_range(5_000_000..500_000_000);
+                let seen = Lead::seen(sent_ns, ours(sent_ns + rng.random_range(0..5_000_000)));
+                let lead = lead.get_or_insert(seen);
+                lead.tighten(seen);
+                let due_ns = sent_ns + rng.random_range(0..200_000_000);
+                assert!((ours(due_ns)..ours(due_ns) + 5_200_000).contains(&lead.translate(sent_ns, due_ns)));
             }
         }
     }
