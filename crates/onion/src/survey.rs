@@ -12,13 +12,11 @@ use crate::packet::{HEADER_BYTES, Kind, LinkId, parse_header, write_header};
 /// The length of a challenge, and of an answer.
 pub const SURVEY_BYTES: usize = 64;
 
-/// How busy a node says that it is.
+/// How busy a relay says that it is. An endpoint gives zeros.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// The packets a second that it has been sending lately.
     pub packets_per_s: u32,
-    /// The further packets a second that it would admit.
-    pub spare_per_s: u32,
     pub circuits: u32,
 }
 

@@ -127,7 +127,6 @@ impl Host for Uplink {
 
     fn load(&mut self, _: Stamp) -> Load {
         self.meter();
-        let packets_per_s = self.packets_per_s;
-        Load { packets_per_s, spare_per_s: self.offered_per_s.saturating_sub(packets_per_s), circuits: 0 }
+        Load { packets_per_s: self.packets_per_s, circuits: 0 }
     }
 }

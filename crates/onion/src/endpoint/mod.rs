@@ -44,7 +44,6 @@ pub struct Hello<'a> {
     /// What the client was given to make the hello from.
     pub binding: Binding,
     pub carries_payload: bool,
-    pub exit: SocketAddr,
 }
 
 /// A welcome or a reason is at most [`MAX_GREETING_BYTES`] long.
@@ -78,7 +77,6 @@ pub enum Event<T> {
 pub struct Endpoint<T> {
     gate: Gate,
     limits: Limits,
-    load: Load,
     entries: HashMap<Handle, Box<Entry<T>>>,
     handles: HashMap<LinkId, Handle>,
     next_handle: u64,
@@ -114,7 +112,6 @@ impl<T> Endpoint<T> {
         Self {
             gate: Gate::new(keys, limits.creates_per_s, rng),
             limits,
-            load: Load::default(),
             entries: HashMap::default(),
             handles: HashMap::default(),
             next_handle: 0,
@@ -141,7 +138,7 @@ impl<T> Endpoint<T> {
                 }
             }
             (Kind::Challenge, Err(_)) => {
-                let answer = survey::answer(&self.gate.keys, bytes, || self.load);
+                let answer = survey::answer(&self.gate.keys, bytes, Load::default);
                 return answer.map(|answer| self.loose.0.push((from, answer.to_vec(), Purpose::Survey))).is_some();
             }
             _ => {}
@@ -171,8 +168,7 @@ impl<T> Endpoint<T> {
         let orders: EndpointOrders<'_> = get(&payload)?;
         let carries_payload = orders.carries_payload && !create.by_identity;
         let binding = keys::binding(&self.gate.keys.identity, &orders.nonce);
-        let (data, greeting) = match decide(Hello { bytes: orders.hello, binding, carries_payload, exit: create.from })
-        {
+        let (data, greeting) = match decide(Hello { bytes: orders.hello, binding, carries_payload }) {
             Decision::Accept { data, welcome } => (Some(data), Ok(checked(welcome))),
             Decision::Refuse { reason } => (None, Err(checked(reason))),
         };
@@ -232,11 +228,6 @@ impl<T> Endpoint<T> {
     /// The bytes of requests, replies and control messages that the circuits hold.
     pub fn buffered_bytes(&self) -> usize {
         self.buffered_bytes
-    }
-
-    /// Sets what answers to challenges say.
-    pub fn set_load(&mut self, load: Load) {
-        self.load = load;
     }
 
     /// Hands out every packet that is due, which the caller sends after `now`, and closes idle circuits.

@@ -1,8 +1,7 @@
 //! Every circuit that passes through one relay.
 //!
 //! A cell costs three AES-GCM calls (the link in, the layer, the link out) and no allocation. A relay never
-//! resends, and never sends more bytes to an address that has not proved that it holds a circuit's keys than it
-//! got from there.
+//! resends, and a packet from someone who holds no circuit's keys makes it send at most one, and none longer.
 
 mod circuit;
 mod waiting;
