@@ -94,6 +94,8 @@ pub struct Route {
     pub rtt_us: u32,
     /// How far the predicted times are under their limits.
     pub slack_us: u32,
+    /// One of its relays is busy, so pings would only add to the queue that they measured.
+    pub crowded: bool,
 }
 
 impl Plan {

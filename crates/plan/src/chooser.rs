@@ -303,7 +303,8 @@ impl Chooser {
         self.attempt = Some(Attempt { relays, route, trial, pings_us: [None; 3], proved: 0 });
         self.tried.push(relays);
         self.tries_left -= 1;
-        Some(Step::Build { hops, ping: clamp(route.slack_us) < AMPLE_US || self.patience.failures() > 0 })
+        let doubtful = clamp(route.slack_us) < AMPLE_US || self.patience.failures() > 0;
+        Some(Step::Build { hops, ping: doubtful && !route.crowded && !self.patience.is_hopeful() })
     }
 
     fn note_ping(&mut self, relay: RelayId, rtt_us: u32) {

@@ -32,6 +32,11 @@ impl Patience {
         self.refusals
     }
 
+    /// Whether its circuits have lately done well.
+    pub fn is_hopeful(&self) -> bool {
+        self.hopeful_waits > 0
+    }
+
     /// A circuit passed its probes.
     pub fn accepted(&mut self) {
         (self.failures, self.refusals) = (self.failures.min(FREE_FAILURES - 1), 0);

@@ -119,6 +119,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
         hops: route.hops.map(&mut index_of),
         rtt_us: micros(route.rtt),
         slack_us: micros(route.slack),
+        crowded: route.hops.iter().any(|node| node.is_crowded()),
     };
     let routes = routes.iter().take(MOST_ROUTES).map(route).collect();
     let relays = relays.into_iter().map(|node| node.entry.clone()).collect();
