@@ -61,7 +61,7 @@ pub struct Lane {
     vouched: Cell<(u64, Option<bool>)>,
     pub flights: HashMap<Trip, Flight>,
     pub proved: u32,
-    cells_per_s: u32,
+    pub cells_per_s: u32,
     pub probes: Probes,
 }
 

@@ -3,6 +3,7 @@
 //! Drive it so: feed it datagrams and orders; [`Core::advance`]; [`Core::transmit`] on a fresh reading of the clock;
 //! carry out its actions; sleep until the time that `transmit` returned.
 
+mod backlog;
 mod choose;
 mod choosing;
 mod circuit;
@@ -53,6 +54,7 @@ pub struct Core {
     circuits: Vec<Circuit>,
     /// Offers, oldest first, each with the time at which it is refused.
     waiting: VecDeque<(Offer, Stamp)>,
+    backlog: backlog::Backlog,
     pace: Option<Duration>,
     status: Status,
     contacts_due: Stamp,
@@ -104,6 +106,7 @@ impl Core {
             choosing: Choosing::new(recall(kept, Slot::Choices).unwrap_or_default()),
             circuits: Vec::new(),
             waiting: VecDeque::new(),
+            backlog: backlog::Backlog::default(),
             pace: None,
             status: Status::Waiting(now + payload::PATIENCE),
             contacts_due: now,

@@ -43,6 +43,7 @@ impl Core {
             Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
                 self.waiting.push_back((offer, now + PATIENCE));
+                self.backlog.offered();
                 return true;
             }
         };
@@ -76,10 +77,14 @@ impl Core {
         let bar = self.bar(turn);
         let clearance = bar.clone().map_or_else(|| self.clearance(turn), Err);
         self.report(&clearance, bar.is_some(), turn);
+        if clearance.is_err() {
+            self.backlog.hold();
+        }
         let mut sent = false;
         while let Some((offer, until)) = self.waiting.pop_front() {
-            let cause = match &clearance {
-                Ok(index) => {
+            let cause = match &clearance.clone().map(|index| (index, self.cells_per_s(index))) {
+                Ok((_, cells_per_s)) if !self.backlog.may_send(*cells_per_s, turn) => Refusal::Congested,
+                Ok((index, _)) => {
                     let circuit = &mut self.circuits[*index];
                     match (
                         circuit.wire.send(turn.now, codec::encode(&offer.request), offer.tag, TIMEOUT),
@@ -87,6 +92,7 @@ impl Core {
                     ) {
                         (Ok(trip), Some(lane)) => {
                             lane.flights.insert(trip, Flight::Queued(offer, until));
+                            self.backlog.left();
                             sent = true;
                             continue;
                         }
@@ -100,9 +106,14 @@ impl Core {
                 self.waiting.push_front((offer, until));
                 break;
             }
+            self.backlog.left();
             turn.tell(Event::Refused { tag: offer.tag, cause });
         }
         sent
+    }
+
+    fn cells_per_s(&self, circuit: usize) -> u32 {
+        self.circuits[circuit].lane.as_ref().map_or(0, |lane| lane.cells_per_s)
     }
 
     fn report(&mut self, clearance: &Result<usize, Refusal>, barred: bool, turn: &mut Turn) {

@@ -96,7 +96,8 @@ impl Bureau {
     }
 
     fn plan(&self) -> Option<Answer> {
-        let routes = self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000 }).collect();
+        let routes =
+            self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: false }).collect();
         let plan = Plan { herding: Herding::default(), relays: self.planned.clone(), routes };
         (!self.planner_down).then_some(Answer::Plan(plan))
     }
