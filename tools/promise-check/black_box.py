@@ -1,0 +1,218 @@
+#!/usr/bin/env python3
+"""Runs reporters on a failing network, and checks what they were told against the service and the editor's export."""
+
+import argparse
+import hashlib
+import itertools
+import json
+import random
+import re
+import shutil
+import socketserver
+import subprocess
+import sys
+import threading
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from faults import Faults
+from findings import Findings, Json, read_lines
+from network import PLACE, Network, await_true
+from receipts import check_receipts
+
+# From Paris: easy to avoid, so near that a busy machine often fails to prove it, and impossible.
+POLICIES = ["WS"] * 7 + ["DE"] * 2 + ["FR"]
+HANG_S = 120
+
+
+@dataclass
+class Send:
+    story: str
+    """Unique, so that receipts can be matched even to a command that was told no id."""
+    reporter: str
+    never: str
+    message: str
+    began: float
+    ended: float
+    code: int
+    out: str
+    err: str
+    careless: bool
+    """Her commands get killed and her home rolled back, so unsaved claims may be lost."""
+
+
+class Service(socketserver.StreamRequestHandler):
+    received: defaultdict[str, list[tuple[float, str]]] = defaultdict(list)  # noqa: RUF012
+
+    def handle(self) -> None:
+        message = self.rfile.read().decode()
+        self.received[message.partition(" ")[0]].append((time.monotonic(), message))
+        self.wfile.write(digest(message).encode())
+
+
+def digest(message: str) -> str:
+    return hashlib.sha256(message.encode()).hexdigest()
+
+
+def report(network: Network, number: int, seed: int, stop: threading.Event) -> list[Send]:
+    """One reporter's commands, one after another."""
+    name, careless, draw = f"reporter-{number}", number % 3 == 0, random.Random(f"{seed} {number}")
+    home, old_home, sends = network.folder / name, network.folder / f"{name}-old", list[Send]()
+    shutil.copytree(home, old_home)
+    while not stop.wait(draw.uniform(0, 0.2)):
+        if careless and draw.random() < 0.1:
+            source, target = draw.sample([home, old_home], 2)
+            shutil.rmtree(target)
+            shutil.copytree(source, target)
+        story, never = f"m{number}-{len(sends)}", draw.choice(POLICIES)
+        message = f"{story} {draw.randbytes(draw.choice([10, 150, 150, 150, 2_000, 30_000])).hex()}"
+        command = [str(network.program), "send", "--home", str(home), "--story", story, "--never", never, message]
+        began, cut_short = time.monotonic(), careless and draw.random() < 0.2
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                out, err = process.communicate(timeout=draw.uniform(0.02, 0.4) if cut_short else HANG_S)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                out, err = process.communicate()
+        sends.append(Send(story, name, never, message, began, time.monotonic(), process.returncode, out, err, careless))
+    return sends
+
+
+def export(network: Network, name: str, findings: Findings) -> list[Json] | None:
+    path = network.folder / name
+    audit = network.run("audit", "--home", "editor", "--export", name)
+    findings.require("rewrit" not in audit.stdout + audit.stderr, "the log never rewrites its history", name)
+    return list(read_lines(path)) if path.exists() else None
+
+
+def edit(network: Network, stop: threading.Event, findings: Findings) -> dict[str, Json]:
+    """Audits during the faults, and returns every receipt that was ever seen."""
+    seen: dict[str, Json] = {}
+    while not stop.wait(3):
+        receipts = export(network, "interim.jsonl", findings)
+        if receipts is not None:
+            (network.folder / "interim.jsonl").unlink()
+            now = {receipt["id"]: receipt for receipt in receipts}
+            findings.require(seen.keys() <= now.keys(), "P3: a later audit has all that an earlier had", len(now))
+            findings.counts["audits during the faults"] += 1
+            seen |= now
+    return seen
+
+
+def check_send(send: Send, receipts: list[Json], outages: list[tuple[float, float]], findings: Findings) -> None:
+    def require(holds: object, promise: str) -> None:
+        findings.require(holds, promise, f"{send.story}: exit {send.code}: {send.err.strip()}")
+
+    arrivals = Service.received[send.story]
+    told = re.search(r"(Proved|Unproved) and saved: receipt (\S+)", send.err)
+    outcome = re.search("nothing was sent|not delivered|may have arrived|but Unproved|not saved yet", send.err)
+    words = "killed" if send.code < 0 else "Proved and saved" if send.code == 0 else outcome and outcome[0]
+    findings.counts[f"sends: {words}"] += 1
+    require(words and send.code <= 1, "send says what became of the message")
+    require(send.ended - send.began < HANG_S, "send ends")
+    require(len(arrivals) <= 1, "a message arrives at most once")
+    require(all(message == send.message for _, message in arrivals), "a message arrives unchanged")
+    require(send.out in ("", digest(send.message)), "a reply is the service's")
+    if words in ("nothing was sent", "not delivered"):
+        require(not arrivals, "what was not sent or not delivered never arrives")
+    if words == "nothing was sent" or send.never == "FR":
+        require(not arrivals and not receipts, "a refusal sends no payload")
+    if words in ("Proved and saved", "but Unproved", "not saved yet"):
+        require(arrivals and send.out, "what is called delivered arrived, and was answered")
+    if send.code == 0:
+        require(told and told[1] == "Proved", "exit 0 means Proved and saved")
+    if told:
+        kept = [(receipt["id"], receipt["verdict"]) for receipt in receipts]
+        require(kept == [(told[2], told[1].lower())], "P3: a saved receipt is in the log, with its verdict")
+    if arrivals and not send.careless:
+        require(receipts, "every message that arrived gets a receipt in the end")
+    for receipt in receipts:
+        require(receipt["regions"]["never"] == [send.never], "P2: a receipt names the policy that was asked for")
+        if receipt["verdict"] == "proved":
+            require(arrivals or words == "not delivered", "P1: a Proved message arrived")
+            require(receipt["rtt_us"] / 1e6 < send.ended - send.began, "P2: the RTT fits in the command's life")
+    for began, ended in outages:
+        if began < send.began < ended:
+            findings.counts["sends begun while the directory had no majority"] += 1
+            require(all(at > ended for at, _ in arrivals), "P5: no payload leaves before a fresh read")
+
+
+def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, Json], findings: Findings) -> None:
+    receipts = export(network, "receipts.jsonl", findings) or []
+    verdicts = check_receipts(receipts, findings)
+    for key, receipt in seen.items():
+        findings.require(verdicts.get(key) == receipt["verdict"], "P3: what an editor saw stays", key)
+    verify = ["verify", "--network", "alibi-network/network.toml"]
+    findings.require(network.run(*verify, "receipts.jsonl").returncode == 0, "P2: the export verifies", "")
+    for receipt in [receipt for receipt in receipts if receipt["verdict"] == "unproved"][:20]:
+        (network.folder / "forged.jsonl").write_text(json.dumps(receipt | {"verdict": "proved", "reason": None}))
+        findings.require(network.run(*verify, "forged.jsonl").returncode == 1, "a forgery fails", receipt["id"])
+    by_story: defaultdict[str, list[Json]] = defaultdict(list)
+    for receipt in receipts:
+        by_story[receipt["story"]].append(receipt)
+    stories = {send.story for send in sends}
+    findings.require(by_story.keys() | Service.received.keys() <= stories, "nothing appears that nobody sent", "")
+    newest: defaultdict[str, int] = defaultdict(int)
+    for send in sends:
+        check_send(send, by_story[send.story], faults.outages, findings)
+        for number in (receipt["snapshot"]["number"] for receipt in by_story[send.story]):
+            findings.require(number >= newest[send.reporter], "P4: snapshots never go back", send.story)
+            newest[send.reporter] = number
+    findings.require(not network.crashed, "no node ends by itself", network.crashed)
+    findings.counts.update(faults.done)
+
+
+def drive(network: Network, options: argparse.Namespace) -> Findings:
+    findings, stop = Findings(), threading.Event()
+    network.run("admin", "add-editor", "editor", "--all-stories", "--out", "editor", check=True)
+    names = [f"reporter-{number}" for number in range(options.reporters)]
+    for name in names:
+        invitation = network.run("admin", "invite", name, check=True).stdout.strip()
+        network.run("join", invitation, "--home", name, "--at", PLACE, "--never", "WS", check=True)
+    faults = Faults(network, options.seed)
+    network.recover()
+    with ThreadPoolExecutor(len(names) + 1) as pool:
+        reporters = [pool.submit(report, network, number, options.seed, stop) for number in range(len(names))]
+        editor, end = pool.submit(edit, network, stop, findings), time.monotonic() + options.seconds
+        try:
+            while time.monotonic() < end:
+                faults.round()
+        finally:
+            stop.set()
+        sends = list(itertools.chain.from_iterable(reporter.result() for reporter in reporters))
+
+        def empty_outbox(name: str) -> None:
+            await_true(f"{name} can send again", lambda: network.run("doctor", "--home", name).returncode == 0)
+
+        list(pool.map(empty_outbox, names))
+    with (network.folder / "sends.jsonl").open("w") as file:
+        file.writelines(json.dumps(asdict(send) | {"message": digest(send.message)}) + "\n" for send in sends)
+    check(network, sends, faults, editor.result(), findings)
+    return findings
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path, help="a new folder, for the homes, the logs and the record")
+    parser.add_argument("--alibi", type=Path, default=Path("target/release/alibi"))
+    parser.add_argument("--seconds", type=float, default=180)
+    parser.add_argument("--reporters", type=int, default=24)
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    options.out.mkdir(parents=True)
+    network = Network(options.alibi.resolve(), options.out.resolve())
+    socketserver.ThreadingTCPServer.request_queue_size = 256
+    service = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Service)
+    threading.Thread(target=service.serve_forever, daemon=True).start()
+    try:
+        network.found(service.server_address[1])
+        return drive(network, options).conclude()
+    finally:
+        network.kill(*network.running)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,89 @@
+"""Rounds of faults. In each, every group meets one, and no group ever has more than one bad disk."""
+
+import random
+import shutil
+import time
+from collections import Counter
+from pathlib import Path
+
+from network import DIRECTORY, GROUPS, Network
+
+KINDS = ["kill", "pause", "wipe", "roll back", "corrupt", "kill all", "pause two", "wipe the only other copy"]
+
+
+class Faults:
+    def __init__(self, network: Network, seed: int) -> None:
+        self.network, self.random = network, random.Random(seed)
+        self.done: Counter[str] = Counter()
+        self.outages: list[tuple[float, float]] = []
+        """The spans in which no majority of the directory ran."""
+        for group in GROUPS:
+            for name in group:
+                self.back_up(name)
+
+    def backup_of(self, name: str) -> Path:
+        return self.network.folder / "backups" / name
+
+    def back_up(self, name: str) -> None:
+        self.network.kill(name)
+        shutil.rmtree(self.backup_of(name), ignore_errors=True)
+        shutil.copytree(self.network.data(name), self.backup_of(name))
+        self.network.start(name)
+
+    def corrupt(self, name: str) -> None:
+        self.network.kill(name)
+        for path in sorted(self.network.data(name).rglob("*")):
+            if path.is_file() and path.stat().st_size and self.random.random() < 0.5:
+                content = bytearray(path.read_bytes())
+                content[self.random.randrange(len(content.rstrip(b"\0")) or 1)] ^= 0x10
+                path.write_bytes(content)
+        self.network.start(name)
+
+    def strike(self, kind: str, group: list[str]) -> None:
+        network = self.network
+        first, second, third = self.random.sample(group, 3)
+        match kind:
+            case "kill":
+                self.back_up(first)
+                network.kill(first)
+            case "pause":
+                network.pause(first)
+            case "wipe":
+                network.replace_disk(first, None)
+            case "roll back":
+                network.replace_disk(first, self.backup_of(first))
+            case "corrupt":
+                self.corrupt(first)
+            case "kill all":
+                network.kill(*group)
+            case "pause two":
+                network.pause(first, second)
+            case "wipe the only other copy":
+                # The first misses what the others commit, and then could form a majority with an empty disk.
+                network.kill(first)
+                time.sleep(2)
+                network.pause(second)
+                network.replace_disk(third, None)
+                network.start(first)
+        self.done[f"replica faults: {kind}"] += 1
+
+    def round(self) -> None:
+        network, began = self.network, None
+        if self.random.random() < 0.1:
+            network.kill(*network.running)
+            began = time.monotonic()
+            self.done["faults: every node killed at once"] += 1
+        else:
+            for group in GROUPS:
+                kind = self.random.choice(KINDS)
+                self.strike(kind, group)
+                if group is DIRECTORY and kind in ("kill all", "pause two", "wipe the only other copy"):
+                    began = time.monotonic()
+            other = self.random.choice([name for name in network.commands if all(name not in g for g in GROUPS)])
+            self.random.choice([network.kill, network.pause])(other)
+            self.done[f"faults: {other.rsplit('-', 1)[0]} killed or paused"] += 1
+        time.sleep(self.random.uniform(0.3, 3))
+        if began:
+            self.outages.append((began, time.monotonic()))
+        network.recover()
+        time.sleep(self.random.uniform(1, 3))

@@ -1,0 +1,134 @@
+#!/usr/bin/env python3
+"""Checks P3 to P6 on the files of a lab run, or of all the hosts of a split one, and times the log's pauses."""
+
+import argparse
+import bisect
+import csv
+import itertools
+import sys
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from findings import Findings, Json, read_lines
+from receipts import LEASE_MS, check_receipts, shard_of
+
+DEFAULT_MAX_UNPROVED = 3
+# Hosts' clocks may differ by this much.
+SKEW_US = 100_000
+
+
+class Trip(NamedTuple):
+    sent_us: int
+    snapshot: int
+    id: str
+    client: str
+    circuit: tuple[str, ...]
+    last_payload_us: int
+    replied_us: int | None
+    judged_us: int | None
+    saved_us: int | None
+
+
+class Logged(NamedTuple):
+    shard: str
+    snapshot: int
+
+
+def read_table(path: Path) -> list[dict[str, str]]:
+    with path.open(encoding="utf-8-sig", newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def read_history(runs: list[Path], verdicts: dict[str, str], findings: Findings) -> list[Trip]:
+    trips = []
+    for line in itertools.chain.from_iterable(read_lines(run / "history.jsonl") for run in runs):
+        key, outcome = line["id"], line["outcome"]
+        findings.counts[f"round trips: {outcome}"] += 1
+        if outcome == "refused":
+            findings.require(line["sent_us"] is None and not any(line["legs"] or []), "a refusal sends nothing", line)
+            continue
+        if line["saved_us"] is not None:
+            findings.counts["told saved"] += 1
+            findings.require(verdicts.get(key) == outcome, "P3: a saved receipt is in the log, with its verdict", key)
+        findings.require(outcome != "proved" or line["saved_us"] is not None, "P3: Proved means saved", key)
+        findings.require(outcome != "unproved" or line["judged_us"] is not None, "P6: Unproved is counted", key)
+        findings.require(verdicts.get(key) != "proved" or line["replied_us"] is not None, "P1: it had a reply", key)
+        line["circuit"] = (line["session"], *line["relays"])
+        trips.append(Trip(*(line[field] for field in Trip._fields)))
+    ids = {trip.id for trip in trips}
+    findings.require(len(ids) == len(trips), "no two round trips share an id", len(trips) - len(ids))
+    for key, verdict in verdicts.items():
+        findings.require(key in ids or verdict != "proved", "P1: a Proved round trip was sent", key)
+    return sorted(trips, key=lambda trip: trip[:2])
+
+
+def check_snapshots(trips: list[Trip], proved: dict[str, Logged], findings: Findings) -> None:
+    newest: defaultdict[str, int] = defaultdict(int)
+    first_use_us: list[int] = []
+    records: list[int] = []
+    for trip in trips:
+        findings.require(trip.snapshot >= newest[trip.client], "P4: snapshots never go back", trip.id)
+        newest[trip.client] = max(trip.snapshot, newest[trip.client])
+        if not records or trip.snapshot > records[-1]:
+            records.append(trip.snapshot)
+            first_use_us.append(trip.sent_us)
+        if trip.id in proved:
+            findings.require(proved[trip.id].snapshot == trip.snapshot, "P2: it names the snapshot used", trip.id)
+            newer = bisect.bisect_right(records, trip.snapshot)
+            fresh = newer == len(records) or trip.sent_us - first_use_us[newer] <= LEASE_MS * 1_000 + SKEW_US
+            findings.require(fresh, "P5: nobody used a newer snapshot over a lease earlier", trip.id)
+
+
+def check_stops(trips: list[Trip], limits: dict[str, int], findings: Findings) -> None:
+    circuits: defaultdict[tuple[str, ...], list[Trip]] = defaultdict(list)
+    for trip in trips:
+        circuits[trip.circuit].append(trip)
+    for carried in circuits.values():
+        counted = sorted(trip.judged_us for trip in carried if trip.judged_us is not None)
+        for passed_us in counted[limits[carried[0].client] :][:1]:
+            findings.counts["circuits that passed their count"] += 1
+            last = max(carried, key=lambda trip: trip.last_payload_us)
+            findings.require(last.last_payload_us <= passed_us, "P6: payload stops once the count is passed", last.id)
+
+
+def print_pauses(trips: list[Trip], proved: dict[str, Logged], events: list[dict[str, str]]) -> None:
+    """A late notice of an earlier commit would hide a pause, so only round trips sent after the death count."""
+    for event in events:
+        if (event["action"], event["target"]) == ("kill", "log:leader"):
+            at_us = float(event["at_s"]) * 1e6
+            later = [trip for trip in trips if at_us + SKEW_US < trip.sent_us < at_us + 10e6 and trip.id in proved]
+            saved = [trip.saved_us for trip in later if trip.saved_us and proved[trip.id].shard == "0"]
+            replies = sorted(trip.replied_us for trip in later if trip.replied_us)
+            if saved:
+                stall_ms = max((b - a for a, b in itertools.pairwise(replies)), default=0) / 1e3
+                print(
+                    f"leader killed at {event['at_s']} s: saving again after {(min(saved) - at_us) / 1e6:.2f} s, "
+                    f"longest time without a reply {stall_ms:.0f} ms"
+                )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("world", type=Path)
+    parser.add_argument("runs", type=Path, nargs="+")
+    options, findings, proved = parser.parse_args(), Findings(), dict[str, Logged]()
+
+    def receipts() -> Iterator[Json]:
+        for receipt in itertools.chain.from_iterable(read_lines(run / "receipts.jsonl") for run in options.runs):
+            if receipt["verdict"] == "proved":
+                proved[receipt["id"]] = Logged(shard_of(receipt), receipt["snapshot"]["number"])
+            yield receipt
+
+    trips = read_history(options.runs, check_receipts(receipts(), findings), findings)
+    findings.require(proved, "something was Proved", "")
+    check_snapshots(trips, proved, findings)
+    clients = read_table(options.world / "clients.csv")
+    check_stops(trips, {row["name"]: int(row.get("max_unproved") or DEFAULT_MAX_UNPROVED) for row in clients}, findings)
+    print_pauses(trips, proved, read_table(options.world / "events.csv"))
+    return findings.conclude()
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,111 @@
+"""A network on loopback, made and run with only the commands of an operator and volunteers."""
+
+import random
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+
+PLACE = "48.8566,2.3522"
+DIRECTORY = ["directory-7000", "directory-7002", "directory-7004"]
+SHARDS = [["log-7100", "log-7101", "log-7102"], ["log-7110", "log-7111", "log-7112"]]
+GROUPS = [DIRECTORY, *SHARDS]
+VOLUNTEERS = 8
+PATIENCE_S = 90
+
+
+def await_true(what: str, check: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not check():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"not within {PATIENCE_S} s: {what}")
+        time.sleep(0.1)
+
+
+def port_of(name: str) -> int:
+    return int(name.rsplit("-", 1)[1])
+
+
+class Network:
+    def __init__(self, program: Path, folder: Path) -> None:
+        self.program, self.folder = program, folder
+        self.ip = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{random.randrange(1, 255)}"
+        self.homes = folder / "alibi-network" / "hosts" / self.ip
+        self.commands: dict[str, list[str]] = {}
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.crashed: list[str] = []
+
+    def run(self, *arguments: str, check: bool = False) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([self.program, *arguments], cwd=self.folder, capture_output=True, text=True, check=check)
+
+    def found(self, service_port: int) -> None:
+        addresses = [[f"{self.ip}:{port_of(name)}" for name in group] for group in GROUPS]
+        (self.folder / "layout.toml").write_text(
+            f'name = "check"\ndirectory = {addresses[0]}\nlog_shards = {addresses[1:]}\n'
+            f'planners = ["{self.ip}:7200"]\n'
+            f'[[landmark]]\nname = "tower"\naddress = "{self.ip}:7300"\nplace = "{PLACE}"\n'
+            f'[[endpoint]]\nname = "paris"\naddress = "{self.ip}:7400"\nplace = "{PLACE}"\n'
+            f'services.inbox = {{ address = "127.0.0.1:{service_port}" }}\n'
+        )
+        self.run("init", "layout.toml", check=True)
+        for unit in sorted(self.homes.glob("*/*.service")):
+            line = next(line for line in unit.read_text().splitlines() if line.startswith("ExecStart="))
+            words = line.replace("127.0.0.1:", f"{self.ip}:").split()[1:]
+            self.commands[unit.parent.name] = [word.replace("/var/lib/alibi", str(self.homes)) for word in words]
+        for port in range(7500, 7500 + VOLUNTEERS):
+            self.commands[f"volunteer-{port}"] = (
+                f"relay --home volunteer-{port} --listen {self.ip}:{port} --place {PLACE} --rate-mbit 1000 "
+                "--network alibi-network/network.toml"
+            ).split()
+        self.recover()
+        await_true("all is well", lambda: f"{VOLUNTEERS} volunteer relays" in self.run("status").stdout)
+
+    def kill(self, *names: str) -> None:
+        """Freezes them all first, so that none outlives another."""
+        self.pause(*names)
+        for name in names:
+            process = self.running.pop(name)
+            process.kill()
+            if process.wait() != -signal.SIGKILL:
+                self.crashed.append(name)
+
+    def pause(self, *names: str) -> None:
+        for name in names:
+            self.running[name].send_signal(signal.SIGSTOP)
+
+    def start(self, name: str) -> None:
+        with (self.folder / f"{name}.log").open("ab") as log:
+            command = [str(self.program), *self.commands[name]]
+            self.running[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
+
+    def data(self, name: str) -> Path:
+        return self.homes / name / "data"
+
+    def replace_disk(self, name: str, copy: Path | None) -> None:
+        self.kill(name)
+        shutil.rmtree(self.data(name))
+        if copy:
+            shutil.copytree(copy, self.data(name))
+        else:
+            self.data(name).mkdir()
+        self.start(name)
+
+    def has_caught_up(self, name: str) -> bool:
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with direct.open(f"http://{self.ip}:{port_of(name)}/metrics", timeout=2) as reply:
+                return "alibi_replica_caught_up 1" in reply.read().decode()
+        except OSError:
+            return False
+
+    def recover(self) -> None:
+        """Starts and resumes every node, and waits until no replica's disk counts as lost."""
+        for name in self.commands:
+            if name in self.running:
+                self.running[name].send_signal(signal.SIGCONT)
+            else:
+                self.start(name)
+        await_true("every replica catches up", lambda: all(self.has_caught_up(n) for g in GROUPS for n in g))
