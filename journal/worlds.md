@@ -23,8 +23,10 @@ promise stands. An older snapshot is never on offer while a majority keeps its d
 ## A replay that was too good
 
 Replaying relays first sent untagged copies 0 to 300 ms after the original, since a hostile relay's extra copies are no part of a round trip's route. In 190,450 round trips the judge found 4 Proved with a leg missing. Jitter had let a copy
-overtake its original, so the payload went on untagged. With a jitter of 1 ms and every relay replaying, that happened 32 times in 12 s. The product was right and the lab's record was wrong. A quick replay now leaves in the same batch as
-the original and keeps its tag, and an untagged one waits three seconds, by when a lost cell has been resent and the round trip is Unproved.
+overtake its original, so the payload went on untagged. With a jitter of 1 ms and every relay replaying, that happened 32 times in 12 s. The product was right and the lab's record was wrong.
 
-Keeping the tag on *every* copy was tried too. But relays cannot check the inner layers of a cell on its way back, so they pass a stale copy all the way to the client. Its route would be charged to a round trip that
-it had no part in, and a hijack starting in between would look like a false proof. Only copies that die or win at the very next hop keep the tag.
+| Tried | Why it lost or won |
+|---|---|
+| Replay only at once or after three seconds | An independent check of the test change rejected it: no replay then met a round trip in flight, which is the only time one could shorten an RTT. |
+| Keep the tag on every copy | Relays cannot check the inner layers of a cell on its way back, so they pass a stale copy on to the client. A hijack starting in between would be charged to an honest round trip. |
+| **Mark copies, and let the wire decide** | A copy is written down only on links that its round trip has not crossed, where it must be standing in for the original. On the others it takes at least as long as the original, so it cannot hide that one's detour. The attacker is as strong as at first. |

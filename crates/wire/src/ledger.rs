@@ -8,8 +8,9 @@ use crate::{NodeId, Place};
 
 /// A round trip's tag must fit in this many bits. The wire uses the rest.
 pub const TAG_BITS: u32 = 47;
-/// Marks a hostile relay's extra copy of a cell. Its way over the one link is not written down. But it may overtake
-/// the original and be the one that the next relay passes on, so it arrives with the round trip's tag.
+/// Marks a hostile relay's extra copy of a cell, for as long as relays pass it on. Over a link that its round trip has
+/// crossed already, it is not written down, and takes at least as long as the original did. Anywhere else it has
+/// outlived the original, so it is the payload and its way counts.
 pub const EXTRA_COPY: u64 = 1 << TAG_BITS;
 const SITE_SHIFT: u32 = TAG_BITS + 1;
 const SHARDS: usize = 256;

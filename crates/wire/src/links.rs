@@ -57,19 +57,25 @@ impl Links {
 
         let (jitter, luck) = (-(1.0 - self.random.random::<f64>()).ln(), self.random.random::<f64>());
         let link = self.link(shared, from, to)?;
+        let copied = frame.tag & EXTRA_COPY;
+        let earlier = if copied == 0 { Vec::new() } else { shared.ledger.copy(mark.trip) };
+        let original_us =
+            earlier.iter().filter(|hop| (hop.from.0, hop.to.0) == (from.0, to.0)).map(|hop| hop.delay_us).max();
         let mut due_ns = left_ns + inside_ns + link.way.delay_ns + (jitter * link.way.jitter_ns) as u64;
+        due_ns = due_ns.max(original_us.map_or(0, |us| frame.sent_ns + u64::from(us + 1) * 1_000));
         if frame.kind == Kind::Quic {
             // A real link keeps a flow in order. Shuffled trains would look like heavy loss to QUIC.
             due_ns = due_ns.max(link.last_quic_ns);
             link.last_quic_ns = due_ns;
         }
-        if mark.trip != 0 && frame.tag & EXTRA_COPY == 0 {
+        if mark.trip != 0 && original_us.is_none() {
             let delay_us = ((due_ns - frame.sent_ns) / 1_000) as u32;
             let floor_us = (link.way.delay_ns / 1_000) as u32;
             let hop = Hop { from, to, entered, via: link.way.via, delay_us, floor_us };
             shared.ledger.record(mark.trip, frame.sent_ns, &[hop]);
         }
-        let tag = Mark { trip: mark.trip, entered: shared.node(to.0).is_relay().then_some(to.1) }.tag();
+        let relayed = shared.node(to.0).is_relay();
+        let tag = Mark { trip: mark.trip, entered: relayed.then_some(to.1) }.tag() | if relayed { copied } else { 0 };
         (luck >= link.way.loss).then_some(Passage { due_ns, tag })
     }
 

@@ -102,11 +102,15 @@ fn a_twin_answers_from_the_nearer_place_but_pays_for_the_way_between() {
 }
 
 #[test]
-fn an_extra_copy_leaves_no_trail_but_what_it_causes_does() {
+fn an_extra_copy_leaves_a_trail_only_where_the_original_has_not_been() {
     let lab = Lab::start(1);
+    lab.hop(1, 2, 5, PATIENCE).unwrap();
+    lab.wires[0].node(1).go([0.0, 1.5]);
+    lab.wires[0].reroute();
     let tag = lab.hop(1, 2, 5 | EXTRA_COPY, PATIENCE).unwrap();
+    assert_ne!(tag & EXTRA_COPY, 0);
     lab.hop(2, 3, tag, PATIENCE).unwrap();
-    assert_eq!(lab.longitudes(5), [vec![], vec![], vec![vec![2.0, 3.0]], vec![]]);
+    assert_eq!(lab.longitudes(5), [vec![], vec![vec![1.0, 2.0]], vec![vec![2.0, 3.0]], vec![]]);
 }
 
 #[test]

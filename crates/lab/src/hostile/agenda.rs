@@ -7,7 +7,7 @@ use alibi_base::Stamp;
 use alibi_onion::relay::Passing;
 use alibi_onion::{Direction, LinkId, Outgoing, Purpose};
 use alibi_relay::Controls;
-use alibi_wire::TAG_BITS;
+use alibi_wire::{EXTRA_COPY, TAG_BITS};
 
 /// The part of a tag that names a round trip. The rest says where the packet entered the relay.
 pub const TRIP_MASK: u64 = (1 << TAG_BITS) - 1;
@@ -29,9 +29,9 @@ impl Cell {
         Self { circuit, direction, timed, tag, layers: cell.layers.to_vec() }
     }
 
-    /// A late copy or a forgery, whose way does not, however far honest relays pass it on.
+    /// An extra copy, whose way counts only where it stands in for the original.
     pub fn copied(cell: &Passing<'_>) -> Self {
-        Self { tag: cell.tag & !TRIP_MASK, ..Self::taken(cell) }
+        Self { tag: cell.tag | EXTRA_COPY, ..Self::taken(cell) }
     }
 }
 

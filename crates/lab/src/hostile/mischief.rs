@@ -21,9 +21,9 @@ use super::bypass::Bypass;
 /// The share of a victim's cells that meet a destructive trick. The rest pass, so that the client stays a while.
 const STRIKE_CHANCE: f64 = 0.4;
 const HOLD_MS: Range<u64> = 2..40;
-/// A late copy carries no tag. So it must come too late to stand in for an original that was slower or lost, or a
-/// round trip would be Proved by a way that nobody wrote down.
-const REPLAY_AFTER_MS: Range<u64> = 3_000..6_000;
+/// Each packet comes again while its round trip may be under way, and some also at once or long after.
+const REPLAY_AFTER_MS: Range<u64> = 0..300;
+const ALSO_AFTER_MS: [Range<u64>; 2] = [0..1, 3_000..6_000];
 
 pub struct Mischief {
     behaviours: Vec<Behaviour>,
@@ -32,9 +32,9 @@ pub struct Mischief {
     rng: StdRng,
     agenda: Agenda,
     bypass: Bypass,
-    /// The circuits that it picks on, from their first payload: it lets probes pass, to be chosen. Each has the first
-    /// layers that came back on it, and the time from which they may be replayed.
-    victims: HashMap<LinkId, Option<(Stamp, Vec<u8>)>>,
+    /// The circuits that it picks on, from their first payload: it lets probes pass, to be chosen. Each has the last
+    /// cell that came back on it.
+    victims: HashMap<LinkId, Option<Cell>>,
     /// The relay's depth on a victim's circuit, while it sends what that circuit's cell has caused.
     in_hand: Option<usize>,
 }
@@ -65,17 +65,22 @@ impl Mischief {
         now + Duration::from_millis(self.rng.random_range(ms))
     }
 
-    /// Answers a cell on its way out with an old one that came back, or at first with the cell itself.
+    /// When to send a packet again.
+    fn replays(&mut self, now: Stamp) -> Vec<Stamp> {
+        let mut waits: Vec<_> = ALSO_AFTER_MS.into_iter().filter(|_| self.strikes(Behaviour::Replay)).collect();
+        waits.extend(self.does(Behaviour::Replay).then_some(REPLAY_AFTER_MS));
+        waits.into_iter().map(|ms| self.later(now, ms)).collect()
+    }
+
+    /// Answers a cell on its way out with the last one that came back, or at first with the cell itself.
     fn answer_early(&mut self, now: Stamp, cell: &Passing<'_>) {
-        let ripe_at = self.later(now, REPLAY_AFTER_MS);
-        let kept = self.victims.entry(cell.circuit).or_default();
+        let last = self.victims.entry(cell.circuit).or_default();
         if cell.direction == Direction::Backward {
-            kept.get_or_insert_with(|| (ripe_at, cell.layers.to_vec()));
+            *last = Some(Cell::copied(cell));
             return;
         }
-        let layers =
-            kept.as_ref().filter(|(ripe_at, _)| *ripe_at <= now).map_or(&*cell.layers, |(_, old)| old).to_vec();
-        self.agenda.inject(now, Cell { direction: Direction::Backward, layers, ..Cell::copied(cell) });
+        let forged = || Cell { direction: Direction::Backward, tag: cell.tag & !TRIP_MASK, ..Cell::taken(cell) };
+        self.agenda.inject(now, last.clone().unwrap_or_else(forged));
     }
 }
 
@@ -86,6 +91,10 @@ impl Hook for Mischief {
     }
 
     fn passing(&mut self, now: Stamp, cell: Passing<'_>) -> bool {
+        // Copies of copies would multiply along a circuit.
+        if cell.tag & EXTRA_COPY != 0 {
+            return true;
+        }
         if cell.tag & TRIP_MASK != 0 && draw([cell.circuit.0]) < self.share {
             self.victims.entry(cell.circuit).or_default();
         }
@@ -96,13 +105,8 @@ impl Hook for Mischief {
         if self.does(Behaviour::Early) {
             self.answer_early(now, &cell);
         }
-        if self.does(Behaviour::Replay) {
-            let at = self.later(now, REPLAY_AFTER_MS);
+        for at in self.replays(now) {
             self.agenda.inject(at, Cell::copied(&cell));
-        }
-        if cell.direction == Direction::Forward && self.strikes(Behaviour::Replay) {
-            // This one races the original down the same link, and the next hop passes on only the winner.
-            self.agenda.inject(now, Cell { tag: cell.tag | EXTRA_COPY, ..Cell::taken(&cell) });
         }
         if self.strikes(Behaviour::Tamper) {
             cell.layers[self.rng.random_range(0..cell.layers.len())] ^= 1 << self.rng.random_range(0..8);
@@ -121,12 +125,8 @@ impl Hook for Mischief {
 
     fn outgoing(&mut self, now: Stamp, packet: Outgoing<'_>, send: &mut impl FnMut(Outgoing<'_>)) {
         let Some(depth) = self.in_hand else { return send(packet) };
-        if self.does(Behaviour::Replay) {
-            let at = self.later(now, REPLAY_AFTER_MS);
-            self.agenda.send(at, Outgoing { tag: packet.tag & !TRIP_MASK, ..packet });
-        }
-        if self.strikes(Behaviour::Replay) {
-            send(Outgoing { tag: packet.tag | EXTRA_COPY, ..packet });
+        for at in self.replays(now) {
+            self.agenda.send(at, Outgoing { tag: packet.tag | EXTRA_COPY, ..packet });
         }
         let to_relay = packet.purpose == if depth == RELAYS - 1 { Purpose::Backward } else { Purpose::Forward };
         let shuns = to_relay && self.does(Behaviour::SelectiveDelay) && !self.friends.contains(&packet.to);

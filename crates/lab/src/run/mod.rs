@@ -90,7 +90,7 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
 
     tracing::info!("reading the log");
     let sessions = options.resume.then(|| recorder.sessions.iter().copied().collect());
-    readback::read_back(&stage, &mut recorder.judge, &kept, sessions, export).context("cannot read the log back")?;
+    let read = readback::read_back(&stage, &mut recorder.judge, &kept, sessions, export);
     (measured.ready_s, measured.proving_s) = (ready_s, recorder.first_proved_ns.map(since_start_s));
     let crashed = stage.processes.crashed().into_iter();
     measured.crashed = crashed.map(|(id, status)| format!("{} ({status})", stage.cast.member(id).name)).collect();
@@ -100,7 +100,8 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
         stage.linger(split.linger);
     }
     drop(stage);
-    findings.report(&world, &options.out)
+    let held = findings.report(&world, &options.out)?;
+    read.context("cannot read the log back, so the report counts the unread receipts as lost").map(|()| held)
 }
 
 /// Waits until each client can send, or knows that it cannot.
