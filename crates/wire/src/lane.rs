@@ -15,6 +15,7 @@ use alibi_net::clock;
 use alibi_net::seam::Frame;
 use alibi_net::udp::{Inbox, Socket, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use thread_priority::{
     RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy,
@@ -119,7 +120,12 @@ impl Lane {
         ))
     }
 
-    pub fn run(mut self) {
+    pub fn run(mut self, core: Option<usize>) {
+        if let Some(core) = core {
+            let mut only = CpuSet::new();
+            only.set(core);
+            sched_setaffinity(None, &only).expect("the core is one of this process's");
+        }
         rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
         // A real network doesn't wait for a CPU. Without the privilege the lane runs as any thread does, and its
         // lateness shows in the report.

@@ -54,7 +54,8 @@ pub struct Way {
 pub struct Settings {
     /// Where the first lane listens. The others take the ports after it.
     pub address: SocketAddrV4,
-    pub lanes: u16,
+    /// For each lane, the core that it keeps to, if any.
+    pub lanes: Vec<Option<usize>>,
     pub seed: u64,
     /// Where each host's wire hears from the others. It is empty if the run has one host.
     pub hosts: Vec<SocketAddr>,
@@ -96,17 +97,18 @@ impl Wire {
         });
         let mut wire = Self { shared, lanes: Vec::new() };
         let mut trunks = trunk::Trunk::open_all(&wire.shared.settings)?;
-        for index in 0..wire.shared.settings.lanes {
+        for index in 0..wire.shared.settings.lanes.len() as u16 {
+            let core = wire.shared.settings.lanes[usize::from(index)];
             let (lane, waker) = Lane::open(wire.shared.clone(), index, trunks.pop())?;
-            wire.lanes.push((waker, std::thread::Builder::new().name("wire".into()).spawn(|| lane.run())?));
+            wire.lanes.push((waker, std::thread::Builder::new().name("wire".into()).spawn(move || lane.run(core))?));
         }
         Ok(wire)
     }
 
     /// The seam for a process that runs the given node.
     pub fn seam(&self, node: NodeId) -> Seam {
-        let Settings { address, lanes, .. } = self.shared.settings;
-        Seam { wire: address, lanes, own: self.node(node).address() }
+        let Settings { address, lanes, .. } = &self.shared.settings;
+        Seam { wire: *address, lanes: lanes.len() as u16, own: self.node(node).address() }
     }
 
     pub fn node(&self, id: NodeId) -> &Node {

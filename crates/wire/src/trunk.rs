@@ -83,7 +83,7 @@ impl Trunk {
             let bundles = vec![Bundle::default(); settings.hosts.len()];
             Ok(Self { inbound, outbound, id: rand::random(), bundles, leads: Default::default() })
         };
-        Socket::bind_group_behind(own, settings.lanes.into(), None)?.into_iter().map(open).collect()
+        Socket::bind_group_behind(own, settings.lanes.len(), None)?.into_iter().map(open).collect()
     }
 
     /// Queues a frame with its packet for the given host.

@@ -44,7 +44,7 @@ impl Lab {
             Node::new(usize::from(n) % count, vec![address(n), address(n + NODES)], [0.0, n.into()], capacity)
         };
         let wire = |host| {
-            let settings = Settings { address: free_port(), lanes: 1, seed: 1, hosts: hosts.clone(), host };
+            let settings = Settings { address: free_port(), lanes: vec![None], seed: 1, hosts: hosts.clone(), host };
             Wire::start(settings, (0..NODES).map(node).collect(), Arc::new(Line)).unwrap()
         };
         let wires: Vec<_> = (0..count).map(wire).collect();

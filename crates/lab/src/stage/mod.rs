@@ -2,6 +2,7 @@
 
 mod addresses;
 pub mod cast;
+mod cores;
 pub mod echo;
 mod homes;
 mod opening;
@@ -28,15 +29,13 @@ use alibi_wire::{NodeId, Wire};
 use alibi_world::{Place, World};
 use anyhow::{Context, ensure};
 use cast::{Cast, Part};
+use cores::Seating;
+pub use cores::cores;
 use physics::Earth;
 use processes::Processes;
 use serde::Deserialize;
 pub use split::Split;
 
-/// What one of the wire's lanes carries with time to spare.
-const ROUND_TRIPS_A_LANE: f64 = 800.0;
-/// Past this, more lanes cost more in wake-ups than they carry.
-const CORES_A_LANE: usize = 4;
 const ASK_REPLICA: Duration = Duration::from_millis(500);
 
 /// Where a run keeps things.
@@ -67,6 +66,7 @@ pub struct Stage {
     /// Plain services that endpoints list beside the lab's own, by their ports on 127.0.0.1.
     pub local_services: &'static [(&'static str, u16)],
     herding: Herding,
+    seating: Seating,
     logs: PathBuf,
     data: PathBuf,
     _block: Block,
@@ -82,9 +82,12 @@ impl Stage {
             None => (Block::claim_any()?, Hash(rand::random())),
         };
         let (host, hosts) = split.map_or((0, Vec::new()), |split| (split.host, split.hosts.clone()));
-        let cast = Cast::new(&world, secret, &block, split.map_or(Split::ALONE, Split::spread))?;
+        let spread = split.map_or(Split::ALONE, Split::spread);
+        let per_second = world.clients.iter().map(|client| client.per_minute).sum::<f64>() / 60.0;
+        let seating = Seating::take(per_second / (spread.hosts - spread.replica_hosts) as f64)?;
+        let cast = Cast::new(&world, secret, &block, spread)?;
         let earth = Arc::new(Earth::new(&world, &cast).map_err(BadInput::new)?);
-        let lanes = lanes(&world, hosts.len().max(1));
+        let lanes = seating.lanes.clone();
         let settings = alibi_wire::Settings { address: block.wire(), lanes, seed: world.settings.seed, hosts, host };
         let wire = Wire::start(settings, wire_nodes(&world, &cast), earth.clone()).context("cannot start the wire")?;
         ensure!(wire.seam(cast.runner(host)).enter(), "a process can run only one network");
@@ -114,6 +117,7 @@ impl Stage {
             served: Arc::default(),
             local_services: &[],
             herding,
+            seating,
             logs,
             data,
             _block: block,
@@ -167,6 +171,9 @@ impl Stage {
         let member = self.cast.member(id);
         if !self.processes.is_running(id) {
             let child = self.node_command(id)?.spawn().with_context(|| format!("cannot start {}", member.name))?;
+            if matches!(member.part, Part::Relay(_)) {
+                self.seating.seat_relay(id, &child)?;
+            }
             self.processes.adopt(id, member.part.role(), child);
         }
         Ok(())
@@ -208,15 +215,6 @@ pub fn herding(world: &World) -> Result<Herding, BadInput> {
 
 pub fn point(place: Place) -> Point {
     Point::from_degrees(place.lat, place.lon).expect("a world's places are checked")
-}
-
-pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-fn lanes(world: &World, hosts: usize) -> u16 {
-    let per_second = world.clients.iter().map(|client| client.per_minute).sum::<f64>() / 60.0 / hosts as f64;
-    (1 + (per_second / ROUND_TRIPS_A_LANE) as usize).min(cores().div_ceil(CORES_A_LANE)) as u16
 }
 
 fn wire_nodes(world: &World, cast: &Cast) -> Vec<alibi_wire::Node> {
