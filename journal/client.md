@@ -70,6 +70,13 @@ Claims that are not yet signed, at most 2.3 s of them, are in memory only. A kil
 count, and is never given one later: the restarted client cannot know how many round trips left, and a guessed count
 would hide the gap from an editor.
 
+That left a hole: a `send` killed before its only claim was written had put payload on the wire and nothing in the log,
+so its story's audit passed. Three fixes were weighed. A count written ahead of use would be wrong when it came back
+from an old disk. Closing idle sessions makes more first claims, and so widens the hole. What was built is a signed
+closing with no count, made durable before a session's first payload, withdrawn by the true count, and otherwise sent
+by the next start. It is true on any disk. For `send` its fsync overlaps the probe. A machine that never runs Alibi
+again still leaves no trace.
+
 ## Wrong guesses
 
 - **The pause.** At first a session paused only after circuits that passed their count. A relay that answers probes and

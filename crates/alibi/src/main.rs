@@ -1,5 +1,8 @@
 //! The `alibi` command line.
 
+#[macro_use]
+mod output;
+
 mod commands;
 
 use std::net::SocketAddr;
@@ -10,17 +13,27 @@ use anyhow::Context;
 use clap::Parser;
 use commands::{explain, inbox, lab, nodes, operator, planner, receipts, relay, reporter};
 
+const WHERE_TO_START: &str = "\
+Where to start:
+  To see it work  alibi demo
+  A reporter      alibi join INVITATION --at CITY --never COUNTRIES, then alibi send MESSAGE
+  An editor       alibi audit --home FOLDER --story LABEL --never COUNTRIES
+  A volunteer     alibi relay --home FOLDER --network network.toml --place CITY
+  The operator    alibi init layout.toml, then alibi status
+
+Exit codes: 0 for success, 2 for bad input, and 1 for any other failure.";
+
 /// An onion relay network whose round trips prove which countries they avoided.
 #[derive(Parser)]
-#[command(name = "alibi", version)]
+#[command(name = "alibi", version, after_help = WHERE_TO_START)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
     /// How much to log: error, warn, info or debug
-    #[arg(long, global = true, env = "ALIBI_LOG", default_value = "info")]
+    #[arg(long, global = true, env = "ALIBI_LOG", default_value = "info", value_name = "LEVEL", display_order = 900)]
     log_level: tracing::Level,
     /// Serve Prometheus metrics at this address
-    #[arg(long, global = true, value_name = "IP:PORT")]
+    #[arg(long, global = true, value_name = "IP:PORT", display_order = 901)]
     metrics: Option<SocketAddr>,
 }
 
@@ -50,7 +63,8 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging(cli.log_level);
     abort_on_panic();
-    run(cli).unwrap_or_else(|error| {
+    let printed = |code| output::outcome().map(|()| code).context("cannot write to standard output");
+    run(cli).and_then(printed).unwrap_or_else(|error| {
         eprintln!("alibi: {error:#}");
         ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
     })

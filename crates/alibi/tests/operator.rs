@@ -97,6 +97,10 @@ fn nodes_and_shards_are_added_and_metrics_name_no_reporter() {
 #[test]
 fn dead_replicas_are_replaced() {
     let mut network = in_use();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let (replica, registry) = (network.address(7000), network.address(7003));
+    network.run(&["admin", "replace-replica", &replica, "--new", &registry]).fails(2, "takes registrations");
+    network.await_status(&replica);
     for (program, old, new) in [("log", 7101, 7103), ("directory", 7000, 7006)] {
         network.kill(&format!("{program}-{old}"));
         network.run(&["status"]).fails(1, &format!("replica {}: down", network.address(old)));
@@ -113,6 +117,51 @@ fn dead_replicas_are_replaced() {
     network.kill("directory-7002");
     network.send("reporter", "harbour", "second").ok();
     assert_eq!(audited(&network, "harbour"), 2);
+
+    // The backup is older than both replacements, and its roster is mended by making the log's again.
+    let nodes = network.names().into_iter().filter(|name| !name.starts_with("volunteer"));
+    let (replicas, others): (Vec<_>, Vec<_>) =
+        nodes.partition(|name| name.starts_with("log") || name.starts_with("directory"));
+    replicas.iter().chain(&others).for_each(|name| network.kill(name));
+    let told = network.run(&["admin", "restore", "backup"]).ok();
+    network.start_listed(&told);
+    others.iter().for_each(|name| network.start_node(name));
+    let (old, new) = (network.address(7101), network.address(7103));
+    network.run(&["admin", "replace-replica", &old, "--new", &new]).ok();
+    assert!(network.await_status("receipts: 1 Proved").contains(&new));
+}
+
+#[test]
+fn revoking_a_reporter_ends_her_running_proxys_circuit() {
+    let mut network = in_use();
+    network.run(&["admin", "invite", BUREAU]).fails(2, "name of a node");
+    network.run(&["admin", "stories", "editor", "--story", ""]).fails(2, "1 to 64 bytes");
+    let listen = network.address(1080);
+    network.spawn("proxy", &["proxy", "--home", "reporter", "--listen", &listen]);
+    eventually("the proxy listens", || network.log_of("proxy").find("Listening").ok_or(()));
+    let (mut stream, mut answers) = (TcpStream::connect(listen).unwrap(), [0; 13]);
+    stream.write_all(b"\x05\x01\x00\x05\x01\x00\x03\x04echo\x00\x07!").unwrap();
+    stream.read_exact(&mut answers).unwrap();
+    assert_eq!(answers.last(), Some(&b'!'));
+
+    network.run(&["admin", "revoke", "reporter"]).ok();
+    eventually("the idle proxy is dismissed", || network.log_of("proxy").find("revoked").ok_or(()));
+    stream.write_all(b"?").ok();
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
+    assert!(stream.read_exact(&mut [0]).is_err());
+}
+
+#[test]
+fn a_closed_pipe_is_a_plain_failure() {
+    let network = in_use();
+    for arguments in
+        [&["status"][..], &["admin", "members"], &["send", "--home", "reporter", "--service", "echo", "hi"]]
+    {
+        let (_, closed) = std::io::pipe().unwrap();
+        let status = network.command(arguments).stdout(closed.try_clone().unwrap()).stderr(closed).status().unwrap();
+        assert_eq!(status.code(), Some(1), "{arguments:?}");
+    }
+    network.run(&["audit", "--home", "editor"]).ok();
 }
 
 #[test]

@@ -109,3 +109,25 @@ fn the_doctor_tells_a_silent_bureau_from_blocked_udp() {
     network.names().iter().for_each(|name| network.kill(name));
     ana(&network, &["doctor"]).fails(1, "blocks UDP");
 }
+
+#[test]
+fn a_send_that_is_killed_in_flight_fails_its_storys_audit_and_its_bundle() {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (echo, mute) = (common::echo_service(), silent.local_addr().unwrap());
+    let services = format!("services.echo.address = \"{echo}\"\nservices.mute.address = \"{mute}\"");
+    let mut network = Network::with_services(&services);
+    network.join("ana");
+    network.add_editor("editor");
+    network.send("ana", "harbour", "first").ok();
+
+    network.spawn("send", &["send", "--home", "ana", "--service", "mute", "--story", "harbour", "second"]);
+    let _arrived = silent.accept().unwrap();
+    // A command that runs meanwhile does not take the other for dead.
+    ana(&network, &["doctor"]).ok();
+    network.run(&["audit", "--home", "editor", "--story", "harbour"]).ok();
+    network.kill("send");
+
+    ana(&network, &["doctor"]).ok();
+    network.run(&["audit", "--home", "editor", "--story", "harbour", "--bundle", "b"]).fails(1, "client died");
+    network.run(&["verify", "b", "--network", "editor/network.toml"]).fails(1, "client died");
+}

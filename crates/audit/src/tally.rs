@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use alibi_base::PublicKey;
 use alibi_proof::{Policy, Verdict};
-use alibi_receipts::{Circuit, Claim, ClaimId, Day, SessionId};
+use alibi_receipts::{Circuit, Claim, ClaimId, Day, SessionId, UNKNOWN_COUNT};
 use foldhash::HashMap;
 use rangemap::RangeInclusiveSet;
 
@@ -23,6 +23,8 @@ struct Session {
     failed: RangeInclusiveSet<u64>,
     /// An honest client signs one.
     counts: BTreeSet<u64>,
+    /// Whether its client said that it had died. That closes nothing, and takes nothing from a true count.
+    died: bool,
 }
 
 impl Tally {
@@ -57,7 +59,11 @@ impl Tally {
 
     /// Counts a session's closing, and says whether it is news.
     pub fn closing(&mut self, circuit: &Circuit, count: u64) -> bool {
-        self.session(circuit).counts.insert(count)
+        let session = self.session(circuit);
+        match count {
+            UNKNOWN_COUNT => !std::mem::replace(&mut session.died, true),
+            count => session.counts.insert(count),
+        }
     }
 
     pub fn fault(&mut self, fault: Fault, example: impl FnOnce() -> String) {
@@ -66,8 +72,8 @@ impl Tally {
 
     fn session(&mut self, circuit: &Circuit) -> &mut Session {
         self.sessions.entry(circuit.session()).or_insert_with(|| {
-            let (seen, failed, counts) = Default::default();
-            Session { reporter: circuit.context().session.client, seen, failed, counts }
+            let (seen, failed, counts, died) = Default::default();
+            Session { reporter: circuit.context().session.client, seen, failed, counts, died }
         })
     }
 
@@ -89,6 +95,7 @@ impl Tally {
                     .note(Fault::Gap, (last - first).saturating_add(1), || format!("{}: number {}", whose(), which()));
             }
             match session.counts.first() {
+                None if session.died => report.note(Fault::Unclosed, 1, || format!("{}, whose client died", whose())),
                 None => report.note(Fault::Unclosed, 1, whose),
                 Some(&count) if session.last() >= Some(count) => report.note(Fault::Miscounted, 1, whose),
                 Some(_) => {}

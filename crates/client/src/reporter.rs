@@ -119,9 +119,7 @@ impl Reporter {
             (None, [only]) => only.clone(),
             (None, several) => return Err(BadInput(format!("choose a --bureau: {}", several.join(", ")))),
         };
-        if story.as_ref().is_some_and(|story| story.is_empty() || story.len() > alibi_receipts::MAX_LABEL_BYTES) {
-            return Err(BadInput(format!("a story's label has 1 to {} bytes", alibi_receipts::MAX_LABEL_BYTES)));
-        }
+        story.as_deref().map(alibi_receipts::check_story).transpose()?;
         Ok(Profile {
             identity: self.identity.clone(),
             position: self.position()?.0,

@@ -98,7 +98,7 @@ impl Folder {
         self.node_homes()?.iter().try_for_each(|home| self.furnish(home))
     }
 
-    fn node_homes(&self) -> anyhow::Result<Vec<Home>> {
+    pub(crate) fn node_homes(&self) -> anyhow::Result<Vec<Home>> {
         let mut homes = Vec::new();
         fs::create_dir_all(self.hosts())?;
         for host in self.hosts().read_dir()? {
@@ -139,6 +139,9 @@ impl Folder {
     /// Refuses an address at which some node already has a home.
     pub(crate) fn check_free(&self, address: SocketAddr) -> Result<(), BadInput> {
         use Program::*;
+        if let Some(replica) = self.network.directory.iter().find(|replica| replica.registry == address) {
+            return Err(BadInput(format!("{address} is where the replica at {} takes registrations", replica.address)));
+        }
         let homes = [Directory, Log, Planner, Relay, Endpoint].map(|program| self.node_home(program, address));
         match homes.iter().find(|home| home.path().exists()) {
             Some(home) => Err(BadInput(format!("{address} is already the address of {}", home.path().display()))),

@@ -74,7 +74,7 @@ fn make(folder: &Folder, layout: &Layout, first_shard: u16) -> anyhow::Result<Ma
         let replicas = new_keys(addresses);
         let peers: Vec<Peer> = replicas.iter().map(|(_, peer)| *peer).collect();
         for (identity, peer) in &replicas {
-            let home = folder.add_node(Program::Log, peer.address, identity, &alibi_log::Config::default())?;
+            let home = folder.add_log_replica(shard, peer.address, identity)?;
             alibi_replica::create(&home.data(), &peers)?;
             made.homes.push(home);
             made.members.push(log_member(shard, *peer));

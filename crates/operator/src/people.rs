@@ -17,10 +17,22 @@ use crate::session::names_key;
 
 const RELAYS_IN_A_CIRCUIT: usize = 3;
 
+fn check_stories(stories: &Option<Vec<String>>) -> Result<(), BadInput> {
+    stories.iter().flatten().try_for_each(|story| alibi_receipts::check_story(story))
+}
+
 impl Session {
+    /// One person may have several keys under her name. A node's name would have the node revoked along with her.
+    async fn check_person(&self, name: &str) -> anyhow::Result<()> {
+        check_name(name)?;
+        let taken = self.view().await?.roster.nodes().any(|node| node.name == name);
+        ensure!(!taken, BadInput(format!("{name:?} is the name of a node; give her another")));
+        Ok(())
+    }
+
     /// Enrols a one-time invitation for a reporter.
     pub async fn invite(&self, name: &str) -> anyhow::Result<Invitation> {
-        check_name(name)?;
+        self.check_person(name).await?;
         let contacts = Contacts::sample(self.view().await?.entries.values(), rand::random());
         let (relays, endpoints) = (contacts.relays.len(), contacts.bureaus.len());
         ensure!(
@@ -34,8 +46,8 @@ impl Session {
 
     /// Enrols an editor, and writes her home. `None` gives her every story.
     pub async fn add_editor(&self, name: &str, stories: Option<Vec<String>>, out: &Path) -> anyhow::Result<()> {
-        check_name(name)?;
-        self.view().await?;
+        check_stories(&stories)?;
+        self.check_person(name).await?;
         make_private_folder(out)?;
         let (home, identity) = (Home::new(out), Identity::generate());
         identity.write(&home.identity_path())?;
@@ -46,6 +58,7 @@ impl Session {
 
     /// Replaces the stories that an editor may read.
     pub async fn set_stories(&self, who: &str, stories: Option<Vec<String>>) -> anyhow::Result<()> {
+        check_stories(&stories)?;
         let mut editors = self.find(who).await?;
         editors.retain(|member| matches!(member.role, Role::Editor { .. }));
         ensure!(!editors.is_empty(), BadInput(format!("{who:?} is not an editor")));
@@ -58,6 +71,8 @@ impl Session {
         let members = self.find(who).await?;
         let replica = members.iter().any(|member| matches!(member.role, Role::Log { .. }));
         ensure!(!replica, BadInput(format!("{who:?} is a log replica: use `remove-replica`")));
+        let mixed = members.iter().any(|member| member.role.is_node() != members[0].role.is_node());
+        ensure!(!mixed, BadInput(format!("both a person and a node are called {who:?}: give a key")));
         self.directory.remove(members.iter().map(|member| member.key).collect()).await?;
         members.iter().try_for_each(|member| self.folder.retire(&member.key))?;
         Ok(members)

@@ -3,22 +3,25 @@
 use std::fmt;
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Home, Identity, Peer, files};
+use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
 use alibi_replica::Admin;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Program;
-use crate::layout::check_address;
+use crate::layout::{check_address, registry_of};
 use crate::nodes::{directory_replica, log_member};
 use crate::{Folder, Session};
 
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
-const BACKUP_FORMAT: u32 = 1;
+/// In a log replica's home: what a restore needs to know of it while the directory is down.
+const SEAT: &str = "shard.toml";
+const FORMAT: u32 = 1;
 
 /// The directory or a log shard.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -33,7 +36,21 @@ pub struct Group {
 #[serde(deny_unknown_fields)]
 struct Contents {
     format: u32,
+    /// Whose it is. Another network's replicas would take it, and lose their own data.
+    operator: PublicKey,
     groups: Vec<Group>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Seat {
+    format: u32,
+    shard: u16,
+    replica: Peer,
+}
+
+fn check_format(path: &Path, format: u32) -> Result<(), BadInput> {
+    if format == FORMAT { Ok(()) } else { Err(files::blame(path, format!("is in format {format}, not {FORMAT}"))) }
 }
 
 impl fmt::Display for Group {
@@ -100,18 +117,17 @@ impl Session {
 
     /// Writes the home of a new replica for the group of the one at `beside`, unless an earlier try did.
     pub async fn prepare_replica(&mut self, beside: SocketAddr, address: SocketAddr) -> anyhow::Result<Home> {
-        check_address(address)?;
         let (group, _) = self.find_replica(beside).await?;
-        if group.member_at(address).is_some() {
+        if self.recall(&group, address).await? {
             return Ok(self.folder.node_home(group.program(), address));
         }
-        self.folder.check_free(address)?;
+        self.check_room(&group, address)?;
         let identity = Identity::generate();
         let new = Peer { key: identity.public(), address };
         match group.shard {
             Some(shard) => {
                 self.directory.enrol(vec![log_member(shard, new)]).await?;
-                self.folder.add_node(Program::Log, address, &identity, &alibi_log::Config::default())
+                self.folder.add_log_replica(shard, address, &identity)
             }
             None => {
                 self.folder.network.directory.push(directory_replica(new));
@@ -119,6 +135,35 @@ impl Session {
                 self.folder.add_node(Program::Directory, address, &identity, &alibi_directory::Config::default())
             }
         }
+    }
+
+    /// Refuses an address that a replica of this group could not have.
+    fn check_room(&self, group: &Group, address: SocketAddr) -> Result<(), BadInput> {
+        check_address(address)?;
+        self.folder.check_free(address)?;
+        if group.shard.is_none() { self.folder.check_free(registry_of(address)) } else { Ok(()) }
+    }
+
+    /// Whether the group already has a replica at this address. One that a restored directory forgot is enrolled again.
+    async fn recall(&self, group: &Group, address: SocketAddr) -> anyhow::Result<bool> {
+        let enrolled = group.member_at(address).is_some();
+        if let Some(shard) = group.shard.filter(|_| !enrolled)
+            && let Some(known) = self.folder.log_replicas(shard)?.into_iter().find(|peer| peer.address == address)
+        {
+            self.directory.enrol(vec![log_member(shard, known)]).await?;
+            return Ok(true);
+        }
+        Ok(enrolled)
+    }
+
+    /// Refuses a replacement that would fail only once the old replica was gone.
+    pub async fn begin_replacement(&self, old: SocketAddr, new: SocketAddr) -> anyhow::Result<()> {
+        let (group, _) = self.find_replica(old).await?;
+        ensure!(group.members.len() > 1, BadInput(format!("{old} is the only replica of {group}: add another first")));
+        if !self.recall(&group, new).await? {
+            self.check_room(&group, new)?;
+        }
+        Ok(())
     }
 
     /// Waits for a prepared replica to be started and filled, and gives it its vote.
@@ -129,6 +174,7 @@ impl Session {
 
     /// Copies every group into a folder, fetching only what an earlier backup there lacks.
     pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(out).map_err(|why| files::blame(out, why))?;
         // The directory goes last, so that it holds every snapshot that the copied receipts name.
         let mut groups = self.log_groups().await?;
         groups.push(self.directory_group());
@@ -136,24 +182,52 @@ impl Session {
             let copied = Admin::new(&self.node, &group.members).backup(&out.join(group.to_string())).await;
             copied.with_context(|| format!("cannot back up {group}"))?;
         }
-        files::write_toml(&out.join(CONTENTS), &Contents { format: BACKUP_FORMAT, groups: groups.clone() })?;
+        let operator = self.folder.home().identity()?.public();
+        files::write_toml(&out.join(CONTENTS), &Contents { format: FORMAT, operator, groups: groups.clone() })?;
         Ok(groups)
     }
 }
 
 impl Folder {
-    /// Fills the homes of a group's replicas, or of every group's, from a backup. Returns those homes.
+    pub(crate) fn add_log_replica(&self, shard: u16, address: SocketAddr, identity: &Identity) -> anyhow::Result<Home> {
+        let home = self.add_node(Program::Log, address, identity, &alibi_log::Config::default())?;
+        let seat = Seat { format: FORMAT, shard, replica: Peer { key: identity.public(), address } };
+        files::write_toml(&home.path().join(SEAT), &seat)?;
+        Ok(home)
+    }
+
+    /// The replicas of a shard that have homes here.
+    fn log_replicas(&self, of_shard: u16) -> anyhow::Result<Vec<Peer>> {
+        let mut replicas = Vec::new();
+        for path in self.node_homes()?.iter().map(|home| home.path().join(SEAT)).filter(|path| path.exists()) {
+            let Seat { format, shard, replica } = files::read_toml(&path)?;
+            check_format(&path, format)?;
+            replicas.extend((shard == of_shard).then_some(replica));
+        }
+        Ok(replicas)
+    }
+
+    /// Fills the homes of a group's present replicas, or of every group's, from a backup. Returns those homes.
     ///
     /// A `data` folder that was there is moved aside, not deleted.
     pub async fn restore(&self, backup: &Path, only: Option<&str>) -> anyhow::Result<Vec<Home>> {
-        let Contents { format, mut groups } = files::read_toml(&backup.join(CONTENTS))?;
-        ensure!(format == BACKUP_FORMAT, files::blame(backup, format!("is in format {format}, not {BACKUP_FORMAT}")));
+        let Contents { format, operator, mut groups } = files::read_toml(&backup.join(CONTENTS))?;
+        check_format(backup, format)?;
+        ensure!(self.network.operator_keys.contains(&operator), files::blame(backup, "is of another network"));
         groups.retain(|group| only.is_none_or(|name| name == group.to_string()));
         ensure!(!groups.is_empty(), files::blame(backup, "holds no such group"));
+        for group in &mut groups {
+            group.members = match group.shard {
+                Some(shard) => self.log_replicas(shard)?,
+                None => self.network.directory_peers(),
+            };
+            ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
+        }
         let mut restores = Vec::new();
         for group in &groups {
             for peer in &group.members {
-                let gone = || BadInput(format!("the replica at {} was removed after this backup", peer.address));
+                let gone =
+                    || BadInput(format!("the operator's folder has no home for the replica at {}", peer.address));
                 restores.push((group, self.find_home(&peer.key)?.ok_or_else(gone)?));
             }
         }

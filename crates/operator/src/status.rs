@@ -64,7 +64,9 @@ impl Session {
     async fn group_status(&self, group: &Group) -> Status {
         let mut status = Status { lines: vec![format!("{group}")], problems: Vec::new() };
         let mut leader = None;
-        for (peer, answer) in Admin::new(&self.node, &group.members).status().await {
+        let mut answers = Admin::new(&self.node, &group.members).status().await;
+        answers.sort_by_key(|(peer, _)| peer.address);
+        for (peer, answer) in answers {
             let (state, sound) =
                 answer.as_ref().map_or_else(|error| (format!("down ({error})"), false), |own| describe(peer, own));
             status.lines.push(format!("  {:<22} {state}", peer.address));
@@ -105,7 +107,11 @@ impl Session {
             view.roster.nodes().filter(|node| matches!(node.role, Role::Landmark { .. } | Role::Endpoint { .. }))
         {
             if view.anchors.get(&node.key).is_none() {
-                let why = standings.get(&node.key).map_or("it has not registered".to_owned(), Standing::to_string);
+                let why = match standings.get(&node.key) {
+                    None => "it has not registered".to_owned(),
+                    Some(Standing::Landmark | Standing::Endpoint) => "it waits for the next snapshot".to_owned(),
+                    Some(standing) => standing.to_string(),
+                };
                 status.problems.push(format!("{} ({:?}): {why}", node.name, node.key));
             }
         }

@@ -23,7 +23,7 @@ pub use day::Day;
 pub use export::{Closing, Evidence, Line, Listing, Logged, Place, Receipt};
 pub use judge::{Circuit, Circuits};
 pub use record::Record;
-pub use run::{Body, Claim, ClaimId, MAX_CLAIMS, Run, RunId};
+pub use run::{Body, Claim, ClaimId, MAX_CLAIMS, Run, RunId, UNKNOWN_COUNT};
 pub use signatures::{Unconfirmed, check_signatures};
 pub use verify::{Flaw, Verified, Verifier};
 
@@ -41,4 +41,10 @@ pub fn with_encoding<T>(value: &impl serde::Serialize, read: impl FnOnce(&[u8]) 
     bytes.clear();
     BUFFER.set(bytes);
     result
+}
+
+/// Refuses a label that no receipt could carry.
+pub fn check_story(label: &str) -> Result<(), alibi_base::BadInput> {
+    let fits = (1..=MAX_LABEL_BYTES).contains(&label.len());
+    fits.then_some(()).ok_or_else(|| alibi_base::BadInput(format!("a story's label has 1 to {MAX_LABEL_BYTES} bytes")))
 }

@@ -8,6 +8,8 @@ use crate::{SessionId, with_encoding};
 
 /// The most claims under one signature.
 pub const MAX_CLAIMS: usize = 64;
+/// A closing count that says only that its session exists: the client died, and cannot know how much it had sent.
+pub const UNKNOWN_COUNT: u64 = u64::MAX;
 const PURPOSE: &str = "alibi run 1";
 
 /// A signed statement under one context. Once signed it is resent unchanged: a retry is known by its bytes.
@@ -23,7 +25,7 @@ pub struct Run {
 pub enum Body {
     /// From 1 to [`MAX_CLAIMS`], by rising `seq`. They need not be consecutive.
     Claims(Vec<Claim>),
-    /// The session is over, and its claims are those numbered `0..count`.
+    /// The session is over, and its claims are those numbered `0..count`, unless that is [`UNKNOWN_COUNT`].
     Close { count: u64 },
 }
 

@@ -3,7 +3,7 @@
 //! A dead leader sends no refusal, so a caller would only learn of it from a timeout. Instead it keeps a long poll
 //! open at every replica, hears of a new leader as soon as they do, and abandons its calls to the old one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,6 +21,8 @@ const LONG_POLL: Duration = Duration::from_secs(20);
 const WATCH_AGAIN: Duration = Duration::from_millis(250);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+/// A replica that has never answered the watch is passed over once another has had this long a lead on it.
+const HEAD_START: Duration = Duration::from_millis(200);
 /// A replica that has just started may not know a caller's key yet. This many denials in a row, a second's worth, are final.
 const DENIALS: u32 = 10;
 
@@ -66,6 +68,8 @@ pub struct Group(Arc<Shared>);
 struct Shared {
     node: Node,
     view: watch::Receiver<Leadership>,
+    /// The replicas that have ever answered the watch.
+    heard: watch::Receiver<BTreeSet<Peer>>,
     /// Picks the replica to try when any will do. It moves on when that one fails.
     turn: AtomicUsize,
     watcher: AbortHandle,
@@ -81,8 +85,15 @@ impl Group {
     /// Starts from some of the group's replicas, inside a tokio runtime, and follows its changes of members.
     pub fn new(node: &Node, members: &[Peer]) -> Self {
         let (merged, view) = watch::channel(Leadership { members: members.into(), ..Leadership::default() });
-        let watcher = tokio::spawn(watch_all(node.clone(), members.into(), merged)).abort_handle();
-        Self(Arc::new(Shared { node: node.clone(), view, turn: usize::from(rand::random::<u16>()).into(), watcher }))
+        let (hearing, heard) = watch::channel(BTreeSet::new());
+        let watcher = tokio::spawn(watch_all(node.clone(), members.into(), merged, hearing)).abort_handle();
+        Self(Arc::new(Shared {
+            node: node.clone(),
+            view,
+            heard,
+            turn: usize::from(rand::random::<u16>()).into(),
+            watcher,
+        }))
     }
 
     /// The voters, as last heard.
@@ -133,6 +144,10 @@ impl Group {
                     Err(why) => why.into(),
                 },
                 true = async { view.wait_for(replaced).await.is_ok() }, if to_leader => continue,
+                () = self.falls_behind(target), if !to_leader => {
+                    let _ = self.0.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+                    continue;
+                }
             };
             let _ = self.0.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
             denials = if error == Error::Denied.into() { denials + 1 } else { 0 };
@@ -154,28 +169,46 @@ impl Group {
         }
         Err(last_error)
     }
+
+    /// Ends if this replica seems to have been down all along, which a connection would take seconds to show.
+    async fn falls_behind(&self, replica: Peer) {
+        let mut heard = self.0.heard.clone();
+        let another_answered = heard.wait_for(|heard| !heard.is_empty()).await.is_ok();
+        let answered = async { heard.wait_for(|heard| heard.contains(&replica)).await.is_ok() };
+        if !another_answered || timeout(HEAD_START, answered).await.is_ok() {
+            std::future::pending().await
+        }
+    }
 }
 
 /// Keeps one watcher for each current member, and for each replica that the caller started from.
-async fn watch_all(node: Node, first: Vec<Peer>, merged: watch::Sender<Leadership>) {
+async fn watch_all(
+    node: Node,
+    first: Vec<Peer>,
+    merged: watch::Sender<Leadership>,
+    hearing: watch::Sender<BTreeSet<Peer>>,
+) {
     let (mut tasks, mut watchers, mut view) =
         (JoinSet::new(), BTreeMap::<Peer, AbortHandle>::new(), merged.subscribe());
     loop {
         let wanted = [&first[..], &view.borrow_and_update().members].concat();
         watchers.extract_if(.., |peer, _| !wanted.contains(peer)).for_each(|(_, watcher)| watcher.abort());
         for peer in wanted {
-            watchers.entry(peer).or_insert_with(|| tasks.spawn(watch_one(node.clone(), peer, merged.clone())));
+            watchers
+                .entry(peer)
+                .or_insert_with(|| tasks.spawn(watch_one(node.clone(), peer, merged.clone(), hearing.clone())));
         }
         let _ = view.changed().await;
     }
 }
 
-async fn watch_one(node: Node, peer: Peer, merged: watch::Sender<Leadership>) {
+async fn watch_one(node: Node, peer: Peer, merged: watch::Sender<Leadership>, hearing: watch::Sender<BTreeSet<Peer>>) {
     let mut last = Watch(Leadership::default());
     loop {
         match node.call(peer, &last, 2 * LONG_POLL).await {
             Ok(heard) => {
                 merged.send_if_modified(|view| view.merge(&heard));
+                hearing.send_if_modified(|peers| peers.insert(peer));
                 last = Watch(heard);
             }
             Err(_) => sleep(WATCH_AGAIN).await,

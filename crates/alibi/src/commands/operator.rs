@@ -184,6 +184,7 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::ReplaceReplica { old, new } => {
             let mut session = session(folder)?;
+            session.begin_replacement(old.old, new.new).await?;
             let group = session.remove_replica(old.old, old.force).await?;
             add_replica(session, group.members[0].address, new).await?;
         }
@@ -198,6 +199,11 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Restore { backup, group } => {
             let homes = folder.restore(&backup, group.as_deref()).await?;
             println!("Stop all the old replicas of these groups before you start any.");
+            if group.is_none_or(|group| group == "directory") {
+                println!(
+                    "The roster is as it was at the backup: repeat each revoke, ban and change of a log replica since."
+                );
+            }
             to_start(&homes);
         }
         Action::ChangeKeys => {

@@ -164,10 +164,11 @@ impl Core {
         let rtt = control.map_or(Duration::ZERO, |control| self.circuits[control].rtt());
         let identity = &self.profile.identity;
         self.outbox.sign(identity, Chance { riding, idle, closing, rtt }, turn);
-        if let Some((context, count)) =
-            self.session.as_mut().filter(|_| closing && idle).and_then(|session| session.close())
-        {
-            self.outbox.close_session(identity, context, count, turn);
+        if let Some(session) = self.session.as_mut().filter(|_| closing && idle) {
+            if let Some((context, count)) = session.close() {
+                self.outbox.close_session(identity, context, count, turn);
+            }
+            session.withdraw_will(turn);
         }
         let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
             if self.outbox.expire(turn) {

@@ -222,6 +222,10 @@ impl Core {
         self.leases.stored(number);
     }
 
+    pub fn will_stored(&mut self) {
+        self.session.iter_mut().for_each(Session::will_stored);
+    }
+
     /// `now` must have been read after the datagram arrived.
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) {
         match self.circuits.iter_mut().find(|circuit| circuit.id() == id) {

@@ -11,9 +11,10 @@ use alibi_receipts::Claim;
 
 use super::circuit::{Flight, Role};
 use super::outbox::Mark;
+use super::session::Session;
 use super::turn::{Action, Shared, Turn};
 use super::{Core, Phase, Status};
-use crate::{Event, Expiry, Offer, Refusal};
+use crate::{Event, Expiry, Flush, Offer, Refusal};
 
 /// How long an offer waits for a circuit, a lease or room before it is refused.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -69,11 +70,28 @@ impl Core {
         if usable.ok_or(Refusal::NoCircuit)?.vouched(&self.leases) != Some(true) {
             return Err(no_lease());
         }
+        if self.session.as_ref().is_some_and(Session::awaits_will) {
+            return Err(Refusal::Storage);
+        }
         self.outbox.full().map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
+    }
+
+    /// Starts the write as soon as an offer waits on a circuit, so that it is done by the end of the probes.
+    ///
+    /// Batched clients are simulated ones, which share a disk by the thousand, and whose deaths the lab records.
+    fn prepare_to_die(&mut self, turn: &mut Turn) {
+        if self.profile.flush == Flush::AtOnce
+            && !self.waiting.is_empty()
+            && let Some(session) = &mut self.session
+            && let Some(lane) = self.circuits.iter().find_map(|circuit| circuit.lane.as_ref())
+        {
+            session.make_will(&self.profile.identity, &lane.context, turn);
+        }
     }
 
     /// Sends or refuses the offers that wait. Returns whether any was sent.
     pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
+        self.prepare_to_die(turn);
         let bar = self.bar(turn);
         let clearance = bar.clone().map_or_else(|| self.clearance(turn), Err);
         self.report(&clearance, bar.is_some(), turn);

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::{Identity, PublicKey, Stamp, codec};
 use alibi_proof::Reason;
-use alibi_receipts::{ClaimId, SessionId};
+use alibi_receipts::{ClaimId, Run, SessionId, UNKNOWN_COUNT};
 use foldhash::HashMap;
 
 use super::circuit::Lane;
 use super::outbox::Sealed;
-use super::turn::Turn;
+use super::turn::{Action, Turn};
+use crate::store::Slot;
 
 /// Circuits in a row that may fail, having proved little, before the session pauses.
 const FAILURES_BEFORE_PAUSE: u32 = 3;
@@ -32,6 +33,16 @@ pub struct Session {
     last_reason: Reason,
     failures: u32,
     pause: Option<(Stamp, Reason)>,
+    will: Option<Will>,
+}
+
+/// A closing with no count, which the next start finds on disk and sends if this one never closes the session.
+///
+/// Without it, a client that died before its first claim was written would leave no trace of payload that had left,
+/// and the story's audit would pass. It states no number, so it is true even when it comes from an old disk.
+struct Will {
+    slot: Slot,
+    durable: bool,
 }
 
 impl Session {
@@ -47,6 +58,7 @@ impl Session {
             last_reason: Reason::TimedOut,
             failures: 0,
             pause: None,
+            will: None,
         }
     }
 
@@ -55,6 +67,29 @@ impl Session {
         self.last_context = Some(context.clone());
         self.sent += 1;
         ClaimId { session: self.id, seq: self.sent - 1 }
+    }
+
+    /// Has the will written, once.
+    pub fn make_will(&mut self, identity: &Identity, context: &Sealed, turn: &mut Turn) {
+        if self.will.is_none() {
+            let run = Run::close(identity, context.hash, UNKNOWN_COUNT);
+            let slot = Slot::Run(run.id());
+            turn.act(Action::StoreWill(slot, codec::encode(&(&context.context, &run))));
+            self.will = Some(Will { slot, durable: false });
+        }
+    }
+
+    pub fn will_stored(&mut self) {
+        self.will.iter_mut().for_each(|will| will.durable = true);
+    }
+
+    pub fn awaits_will(&self) -> bool {
+        self.will.as_ref().is_some_and(|will| !will.durable)
+    }
+
+    /// Call it only after the true count, if there is one, has been handed to the store.
+    pub fn withdraw_will(&mut self, turn: &mut Turn) {
+        self.will.take().into_iter().for_each(|will| turn.act(Action::Write(will.slot, None)));
     }
 
     /// The count to sign, and its context. It is given once, and not at all if nothing was sent.

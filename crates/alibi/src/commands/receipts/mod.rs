@@ -37,8 +37,8 @@ pub struct Scope {
     /// Only this story; may be repeated
     #[arg(long, value_name = "LABEL", help_heading = "Receipts")]
     story: Vec<String>,
-    /// Only this reporter's; may be repeated
-    #[arg(long, value_name = "KEY", help_heading = "Receipts")]
+    /// Only this reporter's; may be repeated. Her `alibi settings` shows her key
+    #[arg(long, value_name = "KEY", value_parser = reporter_key, help_heading = "Receipts")]
     reporter: Vec<PublicKey>,
     /// The first day, in UTC
     #[arg(long, value_name = "YYYY-MM-DD", help_heading = "Receipts")]
@@ -48,12 +48,19 @@ pub struct Scope {
     to: Option<Day>,
 }
 
+fn reporter_key(text: &str) -> Result<PublicKey, &'static str> {
+    text.parse().map_err(|_| {
+        "the log knows no names: give all 64 digits of her key, from her `alibi settings` or the operator's `alibi admin members`"
+    })
+}
+
 impl Scope {
     fn filter(self) -> Result<Filter, BadInput> {
         let Self { story, reporter, from, to } = self;
         if let Some((from, to)) = from.zip(to).filter(|(from, to)| from > to) {
             return Err(BadInput(format!("--from {from} is after --to {to}")));
         }
+        story.iter().try_for_each(|label| alibi_receipts::check_story(label))?;
         let stories = (!story.is_empty()).then(|| story.into_iter().collect());
         let clients = (!reporter.is_empty()).then(|| reporter.into_iter().collect());
         Ok(Filter { stories, clients, sessions: None, from, to })

@@ -105,6 +105,12 @@ pub fn in_words(position: &alibi_client::Position, name: &str) -> String {
 pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     let (given, mut reporter) = (asked.settings.given()?, asked.home.reporter()?);
     if given != Settings::default() {
+        if given.bureau.as_ref().is_some_and(|bureau| !reporter.bureaus().contains(bureau)) {
+            let known = reporter.bureaus().join(", ");
+            eprintln!(
+                "alibi: your invitation lists only {known}; `alibi doctor` says whether this one has opened since"
+            );
+        }
         let Settings { bureau, max_unproved, policy } = reporter.settings;
         let (bureau, max_unproved) = (given.bureau.or(bureau), given.max_unproved.or(max_unproved));
         reporter.settings = Settings { bureau, max_unproved, policy: given.policy.or(policy) };
@@ -112,6 +118,7 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     }
     let Settings { bureau, max_unproved, policy } = &reporter.settings;
     let bureau = bureau.clone().unwrap_or_else(|| format!("none chosen of {}", reporter.bureaus().join(", ")));
+    writeln!(stdout(), "Your key, which an editor gives to --reporter: {}", reporter.identity.public())?;
     writeln!(stdout(), "Bureau: {bureau}")?;
     writeln!(stdout(), "Policy: {}", policy.as_ref().map_or("none".to_owned(), describe))?;
     writeln!(stdout(), "Unproved round trips allowed on a circuit: {}", max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED))?;

@@ -177,6 +177,25 @@ fn a_dead_relay_is_left_within_two_seconds_with_no_planner() {
 }
 
 #[test]
+fn a_client_that_dies_as_its_first_payload_leaves_says_so_at_its_next_start() {
+    let mut sim = Sim::new(13, |profile| profile.flush = crate::Flush::AtOnce);
+    sim.run_s(5);
+    sim.disk_works = false;
+    assert_eq!(sim.try_one().refused, Some(Refusal::Storage));
+
+    sim.disk_works = true;
+    sim.restart();
+    sim.offer();
+    while sim.payload_cells.is_empty() {
+        sim.run(Duration::from_micros(100));
+    }
+    sim.restart();
+    sim.run_s(5);
+    assert!(sim.bureau.receipts.is_empty());
+    assert_eq!(Vec::from_iter(sim.bureau.counts.values().copied()), [alibi_receipts::UNKNOWN_COUNT]);
+}
+
+#[test]
 fn a_full_outbox_holds_payload_back_and_survives_a_restart() {
     let mut sim = working(12);
     sim.bureau.log_down = true;

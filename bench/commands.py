@@ -1,0 +1,237 @@
+#!/usr/bin/env python3
+"""Times every command on small and large inputs, and checks that each did its job.
+
+    bench/commands.py [--alibi PROGRAM] [offline] [network] [distances]
+
+`network` starts one on loopback, with five replicas a group. `distances` uses the demo's, and TCP port 7800.
+"""
+
+import argparse
+import asyncio
+import json
+import math
+import os
+import random
+import re
+import shutil
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+PLACE = "48.8566,2.3522"
+POLICY = ("--never", "WS")
+REPEATS = 3
+STREAMS = 100
+PATIENCE_S = 120
+
+
+class Bench:
+    """Runs the program in the current folder."""
+
+    def __init__(self, program: Path, receipts: int) -> None:
+        self.program, self.receipts = program, receipts
+
+    def run(self, *arguments: str) -> str:
+        return subprocess.run([self.program, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def time(self, label: str, says: str, *arguments: str, repeats: int = REPEATS) -> None:
+        """Prints a row of the table. `{n}` in an argument is the number of the run."""
+        seconds, cpu = [], []
+        for number in range(repeats):
+            command = [str(self.program), *(argument.replace("{n}", str(number)) for argument in arguments)]
+            with Path("said").open("w") as said:
+                start = time.monotonic()
+                child = subprocess.Popen(command, stdout=said, stderr=said)
+                _, status, usage = os.wait4(child.pid, 0)
+                seconds.append(time.monotonic() - start)
+            if status != 0 or says not in Path("said").read_text():
+                raise SystemExit(f"{label} failed: {Path('said').read_text()[-2000:]}")
+            cpu.append(usage.ru_utime + usage.ru_stime)
+        row(label, seconds, f"{statistics.median(cpu):.2f} s of CPU")
+
+    @contextmanager
+    def running(self, log: str, *arguments: str) -> Iterator[None]:
+        with Path(log).open("w") as said:
+            child = subprocess.Popen([self.program, *arguments], stdout=said, stderr=said)
+        try:
+            yield
+        finally:
+            child.terminate()
+            child.wait()
+
+
+def row(label: str, seconds: list[float], note: str) -> None:
+    print(f"| {label} | {statistics.median(seconds):.3f} | {max(seconds):.3f} | {note} |", flush=True)
+
+
+def await_words(log: str, words: str) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while words not in Path(log).read_text():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"{log} never said {words!r}: {Path(log).read_text()[-2000:]}")
+        time.sleep(0.05)
+
+
+def write_layout(name: str, ip: str, shards: int, landmarks: int) -> None:
+    logs = [[f"{ip}:{10000 + 5 * shard + n}" for n in range(5)] for shard in range(shards)]
+    directory = [f"{ip}:{7000 + 2 * n}" for n in range(5)]
+    text = f'name = "bench"\ndirectory = {directory}\nlog_shards = {logs}\nplanners = ["{ip}:7200"]\n'
+    for n in range(landmarks):
+        text += f'[[landmark]]\nname = "mast-{n}"\naddress = "{ip}:{20000 + n}"\nplace = "{PLACE}"\n'
+    text += f'[[endpoint]]\nname = "paris"\naddress = "{ip}:7400"\nplace = "{PLACE}"\n'
+    Path(name).write_text(text + f'services.inbox.address = "{ip}:7800"\nservices.echo.address = "{ip}:7801"\n')
+
+
+def write_area(name: str, polygons: int, corners: int) -> None:
+    """Ragged islands, scattered over central Asia."""
+
+    def ring() -> list[list[float]]:
+        lon, lat, size = random.uniform(55, 110), random.uniform(35, 60), 8 / math.sqrt(polygons)
+        turns = ((2 * math.pi * n / corners, size * random.uniform(0.9, 1)) for n in range(corners))
+        points = [[round(lon + r * math.cos(a), 6), round(lat + r * math.sin(a), 6)] for a, r in turns]
+        return [*points, points[0]]
+
+    Path(name).write_text(json.dumps({"type": "MultiPolygon", "coordinates": [[ring()] for _ in range(polygons)]}))
+
+
+def offline(bench: Bench) -> None:
+    explain = ("explain", "--from", "Lyon, FR", "--to", "Nantes, FR")
+    bench.time("explain, 1 country", "at most", *explain, "--never", "KZ")
+    bench.time("explain, every country but one", "at most", *explain, "--only", "FR")
+    bench.time("explain, never-twice", "leg", "explain", "--from", "Lyon, FR", "--to", "Osaka", "--alliance", "NATO")
+    for polygons, corners in [(1, 8), (1, 500_000), (20_000, 25)]:
+        write_area("area.json", polygons, corners)
+        label = f"explain, GeoJSON of {polygons:,} x {corners:,} corners"
+        bench.time(label, "at most", *explain, "--never-area", "area.json")
+    for shards, landmarks in [(1, 1), (20, 400)]:
+        write_layout("layout.toml", "127.0.0.1", shards, landmarks)
+        label = f"init, {7 + 5 * shards + landmarks} nodes"
+        bench.time(label, "endpoint", "init", "layout.toml", "--home", f"{shards}-{{n}}")
+    for scale in ["1", "10"]:
+        bench.time(f"lab world, scale {scale}", "", "lab", "world", "fenwater", "--scale", scale, "--out", "world-{n}")
+        for world in Path().glob("world-*"):
+            shutil.rmtree(world)
+
+
+async def chatter(ip: str, round_trips: int) -> None:
+    """Makes about this many round trips through the proxy, to an echo service."""
+
+    async def echo(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        while data := await reader.read(100):
+            writer.write(data)
+        writer.close()
+
+    async def talk() -> None:
+        reader, writer = await asyncio.open_connection(ip, 1080)
+        writer.write(b"\x05\x01\x00\x05\x01\x00\x03\x04echo\x00\x07")
+        await reader.readexactly(12)
+        for _ in range(round_trips // STREAMS):
+            writer.write(word := random.randbytes(8))
+            if await reader.readexactly(8) != word:
+                raise SystemExit("the proxy changed a message")
+        writer.write_eof()
+        await reader.read()
+        writer.close()
+
+    async with await asyncio.start_server(echo, ip, 7801, backlog=STREAMS):
+        await asyncio.gather(*(talk() for _ in range(STREAMS)))
+
+
+def audits(bench: Bench, story: str) -> None:
+    audit = ("audit", "--home", "editor", "--story", story, *POLICY)
+    count = f"{json.loads(bench.run(*audit, '--json'))['report']['proved']:,} receipts"
+    bench.time(f"audit, {count}", "passed", *audit)
+    bench.time(f"audit --page, {count}", "passed", *audit, "--page", "out")
+    for kind in ["export", "bundle"]:
+        bench.time(f"audit --{kind}, {count}", "passed", *audit, f"--{kind}", "out")
+        label = f"verify that {kind}, {Path('out').stat().st_size / 1e6:,.2f} MB"
+        bench.time(label, "Proved", "verify", "out", "--network", "editor/network.toml")
+    Path("out").unlink()
+
+
+def network(bench: Bench) -> None:
+    ip = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
+    write_layout("layout.toml", ip, shards=1, landmarks=1)
+    bench.run("init", "layout.toml")
+    with ExitStack() as nodes:
+        for home in Path("alibi-network/hosts", ip).iterdir():
+            nodes.enter_context(bench.running(f"{home.name}.log", home.name.split("-")[0], "--home", str(home)))
+        for n in range(4):
+            options = ("--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "5000")
+            relay = ("relay", "--home", f"relay-{n}", "--listen", f"{ip}:{7500 + n}", *options)
+            nodes.enter_context(bench.running(f"relay-{n}.log", *relay))
+        nodes.enter_context(bench.running("inbox.log", "inbox", "--folder", "inbox", "--listen", f"{ip}:7800"))
+        while b"4 volunteer relays, 1 landmarks, 1 endpoints" not in (
+            status := subprocess.run([bench.program, "status"], capture_output=True, check=False)
+        ).stdout or status.returncode:
+            time.sleep(0.2)
+
+        bench.time("status", "All is well", "status")
+        bench.time("admin invite", "alibi1-", "admin", "invite", "guest-{n}")
+        invitation = bench.run("admin", "invite", "ana").strip()
+        bench.time("join", "Joined", "join", invitation, "--home", "ana", "--at", PLACE, *POLICY, repeats=1)
+        bench.time("doctor", "ready", "doctor", "--home", "ana")
+        for size in [1, 65_000]:
+            send = ("send", "--home", "ana", "--story", "small", "x" * size)
+            bench.time(f"send, {size:,} B", "Proved and saved", *send, repeats=5)
+        with bench.running("proxy.log", "proxy", "--home", "ana", "--story", "large", "--listen", f"{ip}:1080"):
+            await_words("proxy.log", "Listening")
+            asyncio.run(chatter(ip, bench.receipts))
+        bench.run("admin", "add-editor", "editor", "--all-stories", "--out", "editor")
+        audits(bench, "small")
+        audits(bench, "large")
+        bench.time("backup of all that", "Backed up", "admin", "backup", "backup-{n}")
+        bench.time("backup again", "Backed up", "admin", "backup", "backup-0")
+    bench.time("restore to ten replicas", "log-", "admin", "restore", "backup-0")
+
+
+def distances(bench: Bench) -> None:
+    """A message reaches the service half an RTT after it leaves, which dates its leaving."""
+    with socket.create_server(("127.0.0.1", 7800)) as service, bench.running("demo.log", "demo", "--keep"):
+        service.settimeout(PATIENCE_S)
+        await_words("demo.log", "stays up")
+        for city in ["madrid", "sydney"]:
+            script = next(Path().glob(f"alibi-demo-*/{city}")).resolve()
+            doctor = subprocess.check_output([script, "doctor", "--never", "RU"], text=True)
+            rtt = float(re.findall(r"takes ([\d.]+) ms", doctor)[0]) / 1000
+            cold, ready = [], []
+            for _ in range(10):
+                for ledger in script.parent.glob(f"**/*{city}*/**/*.ledger"):
+                    ledger.unlink()
+                start = time.monotonic()
+                send = subprocess.Popen([script, "send", "--never", "RU", "hello"], stderr=subprocess.DEVNULL)
+                with service.accept()[0] as connection:
+                    left = time.monotonic() - rtt / 2
+                    while connection.recv(100):
+                        pass
+                if send.wait() == 0:
+                    cold.append(time.monotonic() - start)
+                    ready.append(time.monotonic() - left)
+            note = f"RTT {rtt:.3f} s, {len(cold)} of 10 Proved"
+            row(f"send from {city}: cold start to saved", cold, note)
+            row(f"send from {city}: leaving to saved", ready, note)
+
+
+def main() -> None:
+    parts = {part.__name__: part for part in (offline, network, distances)}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--alibi", type=Path, default=Path(__file__).parent.parent / "target/release/alibi")
+    parser.add_argument("--receipts", type=int, default=300_000, help="of the large story; each exports as 3 kB")
+    parser.add_argument("parts", nargs="*", default=list(parts))
+    asked = parser.parse_args()
+    bench = Bench(asked.alibi.resolve(), asked.receipts)
+    print("| Command | Median, s | Worst, s | Note |\n|---|---|---|---|")
+    for name in asked.parts:
+        with tempfile.TemporaryDirectory() as folder:
+            os.chdir(folder)
+            os.environ["TMPDIR"] = folder
+            parts[name](bench)
+
+
+if __name__ == "__main__":
+    main()

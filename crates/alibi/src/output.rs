@@ -1,0 +1,39 @@
+//! Printing that survives a closed pipe or terminal.
+//!
+//! These macros hide the standard ones, which panic. A command whose reader has gone must still close its session
+//! and stop its children, so it carries on, and fails at its end.
+
+use std::fmt::Arguments;
+use std::io::{self, Write};
+use std::sync::OnceLock;
+
+static FAILURE: OnceLock<io::ErrorKind> = OnceLock::new();
+
+macro_rules! print {
+    ($($text:tt)*) => { $crate::output::print(format_args!($($text)*)) };
+}
+
+macro_rules! println {
+    () => { print!("\n") };
+    ($($text:tt)*) => { print!("{}\n", format_args!($($text)*)) };
+}
+
+macro_rules! eprintln {
+    ($($text:tt)*) => { $crate::output::remark(format_args!($($text)*)) };
+}
+
+pub fn print(text: Arguments) {
+    if let Err(error) = io::stdout().write_fmt(text) {
+        FAILURE.get_or_init(|| error.kind());
+    }
+}
+
+/// If standard error is gone, there is nobody left to tell.
+pub fn remark(line: Arguments) {
+    writeln!(io::stderr(), "{line}").ok();
+}
+
+/// Whether all that was printed was written.
+pub fn outcome() -> io::Result<()> {
+    FAILURE.get().map_or(Ok(()), |kind| Err((*kind).into()))
+}
