@@ -195,16 +195,16 @@ def distances(bench: Bench) -> None:
     with socket.create_server(("127.0.0.1", 7800)) as service, bench.running("demo.log", "demo", "--keep"):
         service.settimeout(PATIENCE_S)
         await_words("demo.log", "stays up")
-        for city in ["madrid", "sydney"]:
+        for city, never in [("madrid", "RU"), ("sydney", "CN")]:
             script = next(Path().glob(f"alibi-demo-*/{city}")).resolve()
-            doctor = subprocess.check_output([script, "doctor", "--never", "RU"], text=True)
+            doctor = subprocess.check_output([script, "doctor", "--never", never], text=True)
             rtt = float(re.findall(r"takes ([\d.]+) ms", doctor)[0]) / 1000
             cold, ready = [], []
             for _ in range(10):
                 for ledger in script.parent.glob(f"**/*{city}*/**/*.ledger"):
                     ledger.unlink()
                 start = time.monotonic()
-                send = subprocess.Popen([script, "send", "--never", "RU", "hello"], stderr=subprocess.DEVNULL)
+                send = subprocess.Popen([script, "send", "--never", never, "hello"], stderr=subprocess.DEVNULL)
                 with service.accept()[0] as connection:
                     left = time.monotonic() - rtt / 2
                     while connection.recv(100):

@@ -4,6 +4,7 @@
 mod output;
 
 mod commands;
+mod signals;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;

@@ -93,8 +93,10 @@ impl Session {
         let (view, mut status) = (self.view().await?, Status::default());
         let standings: BTreeMap<_, _> = self.directory.standings().await?.into_iter().collect();
         let count = |wanted| standings.values().filter(|standing| **standing == wanted).count();
-        let [volunteers, landmarks, endpoints] =
-            [Standing::Volunteer, Standing::Landmark, Standing::Endpoint].map(count);
+        // Standings run ahead of the snapshot, and only what is in the snapshot can be used.
+        let anchors = view.entries.values().filter(|entry| entry.is_anchor()).count();
+        let endpoints = view.entries.values().filter(|entry| entry.endpoint_name().is_some()).count();
+        let (volunteers, landmarks) = (view.entries.len() - anchors, anchors - endpoints);
         status.lines.push(format!(
             "snapshot {}: {volunteers} volunteer relays, {landmarks} landmarks, {endpoints} endpoints",
             view.number()

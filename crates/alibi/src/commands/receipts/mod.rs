@@ -69,13 +69,23 @@ impl Scope {
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     let passed = match command {
-        Command::Audit(asked) => block_on(asked.run())?,
+        Command::Audit(asked) => block_on(until_stopped(asked.run()))?,
         Command::Verify(asked) => asked.run()?,
         Command::Retention(order) => block_on(order.run()).map(|()| true)?,
         Command::Log { home, create: true } => alibi_log::create(&Home::new(home)).map(|()| true)?,
         Command::Log { home, create: false } => alibi_log::run(&Home::new(home)).map(|()| true)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Drops the work at Ctrl-C, and with it any half-written file of receipts.
+async fn until_stopped<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let stop = crate::signals::stop_signal()?;
+    tokio::select! {
+        biased;
+        () = stop => anyhow::bail!("interrupted; no file was written"),
+        outcome = work => outcome,
+    }
 }
 
 /// One thread moves the bytes, while this one counts and writes.

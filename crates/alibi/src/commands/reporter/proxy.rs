@@ -26,7 +26,7 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     let (reporter, profile) = asked.session.profile()?;
     let listener = proxy::listen(asked.listen).await?;
     let (line, outlook) = running::connect(&reporter, profile).await?;
-    let stop = running::stop_signal()?;
+    let stop = crate::signals::stop_signal()?;
     eprintln!("Circuit: {}", doctor::in_words(&outlook));
     eprintln!("Listening at socks5h://{}; Ctrl-C closes the session", listener.local_addr()?);
     let warning = tokio::spawn(warn_of_unproved(line.clone()));

@@ -6,7 +6,6 @@ use alibi_base::BadInput;
 use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
 use alibi_transfer::{Line, Tally};
 use indicatif::{DecimalBytes, HumanCount};
-use tokio::signal::unix::{SignalKind, signal};
 
 /// How long to wait for the last round trips and their receipts.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
@@ -21,19 +20,6 @@ pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(L
     };
     line.client().close(REFUSED_PATIENCE).await.ok();
     Err(if matches!(cause, Refusal::UnknownBureau { .. }) { BadInput::new(cause).into() } else { cause.into() })
-}
-
-/// Ends at Ctrl-C, a `kill` or the terminal's closing, none of which ends the process from now on.
-pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
-    let [interrupt, terminate, hangup] = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-    let (mut interrupt, mut terminate, mut hangup) = (signal(interrupt)?, signal(terminate)?, signal(hangup)?);
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            _ = hangup.recv() => {}
-        }
-    })
 }
 
 /// Closes the session. Returns its tally, and whether the log has saved all of it.

@@ -10,7 +10,7 @@ use alibi_proof::Verdict;
 use alibi_protocol::service::{MAX_BODY_BYTES, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 
-use super::{SessionArgs, running};
+use super::SessionArgs;
 
 /// How long to wait for the log after the reply.
 const SAVE_PATIENCE: Duration = Duration::from_secs(15);
@@ -35,7 +35,7 @@ pub async fn run(asked: Send) -> anyhow::Result<ExitCode> {
         return Err(NoReply::Refused(Refusal::Position(cause)).into());
     }
     let body = read_message(asked.message)?;
-    let stop = running::stop_signal()?;
+    let stop = crate::signals::stop_signal()?;
     let client = Client::start(&reporter, profile)?;
     let trip = client.round_trip(Request::Message { service: asked.service, body });
     client.finish();

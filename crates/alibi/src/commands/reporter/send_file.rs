@@ -40,7 +40,7 @@ pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
         running::close(&line).await;
         return Ok(ExitCode::SUCCESS);
     }
-    let (stop, mut meter) = (running::stop_signal()?, Meter::new(upload.manifest().size));
+    let (stop, mut meter) = (crate::signals::stop_signal()?, Meter::new(upload.manifest().size));
     let stored = tokio::select! {
         stored = upload.send(&line, |progress| meter.show(progress, &line)) => stored,
         () = stop => Err(anyhow!("interrupted")),
