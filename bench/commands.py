@@ -221,7 +221,7 @@ def main() -> None:
     parts = {part.__name__: part for part in (offline, network, distances)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--alibi", type=Path, default=Path(__file__).parent.parent / "target/release/alibi")
-    parser.add_argument("--receipts", type=int, default=300_000, help="of the large story; each exports as 3 kB")
+    parser.add_argument("--receipts", type=int, default=300_000, help="of the large story; each exports as 4 kB")
     parser.add_argument("parts", nargs="*", default=list(parts))
     asked = parser.parse_args()
     bench = Bench(asked.alibi.resolve(), asked.receipts)

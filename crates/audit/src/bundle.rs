@@ -94,9 +94,10 @@ impl<W: Write> Bundle<W> {
         Ok(bundle)
     }
 
-    pub fn add(&mut self, item: &Item) -> io::Result<()> {
-        self.borders.insert(item.entry().circuit.context().borders);
-        self.write(&item.line())
+    /// `lines` are these items' [`Item::lines`].
+    pub fn add(&mut self, items: &[Item], lines: &[Vec<u8>]) -> io::Result<()> {
+        self.borders.extend(items.iter().map(|item| item.entry().circuit.context().borders));
+        lines.iter().try_for_each(|line| self.write_bytes(line))
     }
 
     pub fn seal(mut self, report: &Report, editor: &Identity) -> io::Result<W> {
@@ -109,9 +110,12 @@ impl<W: Write> Bundle<W> {
     }
 
     fn write(&mut self, line: &impl Serialize) -> io::Result<()> {
-        let mut bytes = serde_json::to_vec(line)?;
-        self.chain.add(&bytes);
-        bytes.push(b'\n');
-        self.out.write_all(&bytes)
+        self.write_bytes(&serde_json::to_vec(line)?)
+    }
+
+    fn write_bytes(&mut self, line: &[u8]) -> io::Result<()> {
+        self.chain.add(line);
+        self.out.write_all(line)?;
+        self.out.write_all(b"\n")
     }
 }

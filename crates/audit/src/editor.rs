@@ -8,9 +8,10 @@ use alibi_base::Identity;
 use alibi_log::calls::Latest;
 use alibi_log::{Filter, Shards};
 use alibi_proof::{Policy, Verdict};
-use alibi_receipts::{Body, Circuit, Claim, Line, Verifier};
+use alibi_receipts::{Body, Circuit, Claim, Verifier};
 use alibi_records::Network;
 use anyhow::Context;
+use rayon::prelude::*;
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -20,6 +21,8 @@ use crate::{Batch, Entry, Fault, Report, Tally, memory};
 
 /// How many pages are fetched and checked ahead of the one in hand.
 const PAGES_AHEAD: usize = 2;
+/// Items are shown this many at a time, which bounds the memory that their lines take.
+const ITEMS_AT_ONCE: usize = 4096;
 const SESSIONS_A_READ: usize = 50_000;
 
 /// An enrolled editor's line to the log, or a client's to its own receipts.
@@ -41,9 +44,16 @@ impl Item<'_> {
         &self.batch.entries()[self.position]
     }
 
-    /// The whole export, with its evidence. It costs several times what the recheck did.
-    pub fn line(&self) -> Line {
-        self.batch.line(self.position, self.receipt)
+    /// Each item's whole export as JSON, with no line end. That costs many times the recheck, so it uses every core.
+    pub fn lines(items: &[Self]) -> io::Result<Vec<Vec<u8>>> {
+        items.par_iter().map(|item| Ok(serde_json::to_vec(&item.batch.line(item.position, item.receipt))?)).collect()
+    }
+
+    /// Writes the lines of those items that are receipts, and returns their number.
+    pub fn export(items: &[Self], lines: &[Vec<u8>], out: &mut impl Write) -> io::Result<u64> {
+        let mut receipts = items.iter().zip(lines).filter(|(item, _)| item.receipt.is_some());
+        receipts
+            .try_fold(0, |count, (_, line)| out.write_all(line).and_then(|()| out.write_all(b"\n")).map(|()| count + 1))
     }
 }
 
@@ -61,8 +71,10 @@ impl Editor {
 
     /// Shows every receipt that the filter takes, rechecked, each id once.
     pub async fn scan(&self, filter: &Filter, mut show: impl FnMut(&Circuit, &Claim, Verdict)) -> anyhow::Result<()> {
-        let mut show = |item: Item| {
-            item.receipt.into_iter().for_each(|(claim, verdict)| show(&item.entry().circuit, claim, verdict));
+        let mut show = |items: &[Item]| {
+            for item in items {
+                item.receipt.into_iter().for_each(|(claim, verdict)| show(&item.entry().circuit, claim, verdict));
+            }
             Ok(())
         };
         self.read(&self.pin().await?, filter, &mut Tally::new(None), &mut show).await
@@ -71,9 +83,9 @@ impl Editor {
     /// Writes those receipts as JSON lines, and returns their number.
     pub async fn export(&self, filter: &Filter, out: &mut impl Write) -> anyhow::Result<u64> {
         let mut count = 0;
-        let mut write = |item: Item| {
-            count += u64::from(item.receipt.is_some());
-            item.receipt.map_or(Ok(()), |_| write_line(out, &item.line()))
+        let mut write = |items: &[Item]| {
+            count += Item::export(items, &Item::lines(items)?, out)?;
+            Ok(())
         };
         self.read(&self.pin().await?, filter, &mut Tally::new(None), &mut write).await?;
         Ok(count)
@@ -87,7 +99,7 @@ impl Editor {
         filter: &Filter,
         policy: Option<Policy>,
         memory: &Path,
-        mut show: impl FnMut(Item) -> io::Result<()>,
+        mut show: impl FnMut(&[Item]) -> io::Result<()>,
     ) -> anyhow::Result<Report> {
         let (pinned, mut tally) = (self.pin().await?, Tally::new(policy));
         for why in memory::check_and_update(memory, &self.shards, self.verifier.network(), &pinned).await? {
@@ -120,7 +132,7 @@ impl Editor {
         pinned: &[Pinned],
         filter: &Filter,
         tally: &mut Tally,
-        show: &mut impl FnMut(Item) -> io::Result<()>,
+        show: &mut impl FnMut(&[Item]) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         let filter = Arc::new(filter.clone());
         for pinned in pinned {
@@ -149,18 +161,19 @@ impl Editor {
     }
 }
 
-fn count(batch: &Batch, tally: &mut Tally, show: &mut impl FnMut(Item) -> io::Result<()>) -> io::Result<()> {
+fn count(batch: &Batch, tally: &mut Tally, show: &mut impl FnMut(&[Item]) -> io::Result<()>) -> io::Result<()> {
+    let mut items = Vec::new();
     for (position, Entry { circuit, record, .. }) in batch.entries().iter().enumerate() {
         for (claim, verdict) in record.receipts() {
             if tally.receipt(circuit, record.day, claim, verdict) {
-                show(Item { batch, position, receipt: Some((claim, verdict)) })?;
+                items.push(Item { batch, position, receipt: Some((claim, verdict)) });
             }
         }
         if let Body::Close { count } = record.run.body
             && tally.closing(circuit, count)
         {
-            show(Item { batch, position, receipt: None })?;
+            items.push(Item { batch, position, receipt: None });
         }
     }
-    Ok(())
+    items.chunks(ITEMS_AT_ONCE).try_for_each(show)
 }

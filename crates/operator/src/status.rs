@@ -92,7 +92,8 @@ impl Session {
     async fn nodes_status(&self) -> anyhow::Result<Status> {
         let (view, mut status) = (self.view().await?, Status::default());
         let standings: BTreeMap<_, _> = self.directory.standings().await?.into_iter().collect();
-        let count = |wanted| standings.values().filter(|standing| **standing == wanted).count();
+        let unlisted = || standings.iter().filter(|(key, _)| !view.entries.contains_key(key));
+        let count = |wanted| unlisted().filter(|(_, standing)| **standing == wanted).count();
         // Standings run ahead of the snapshot, and only what is in the snapshot can be used.
         let anchors = view.entries.values().filter(|entry| entry.is_anchor()).count();
         let endpoints = view.entries.values().filter(|entry| entry.endpoint_name().is_some()).count();

@@ -51,12 +51,15 @@ impl Audit {
         let bundle = self.bundle.map(Output::create).transpose()?;
         let mut bundle = bundle.map(|out| Bundle::begin(out, &network, &filter, policy.as_ref())).transpose()?;
 
-        let write = |item: Item| {
-            if let Some(out) = export.as_mut().filter(|_| item.receipt.is_some()) {
-                write_line(out, &item.line())?;
+        let write = |items: &[Item]| {
+            let lines = if export.is_some() || bundle.is_some() { Item::lines(items)? } else { Vec::new() };
+            if let Some(out) = &mut export {
+                Item::export(items, &lines, out)?;
             }
-            page.iter_mut().for_each(|(page, _)| page.add(&item));
-            bundle.as_mut().map_or(Ok(()), |bundle| bundle.add(&item))
+            if let Some((page, _)) = &mut page {
+                items.iter().for_each(|item| page.add(item));
+            }
+            bundle.as_mut().map_or(Ok(()), |bundle| bundle.add(items, &lines))
         };
         let editor = Editor::connect(network.clone(), identity.clone()).await?;
         let report = editor.audit(&filter, policy, &home.data().join("checkpoints.toml"), write).await?;
