@@ -5,18 +5,22 @@ use alibi_base::Stamp;
 use crate::Herding;
 
 /// A relay admits circuits until a packet waits this long on average. Six such waits leave most proofs standing.
-const ADMIT_WAIT_US: f32 = 600.0;
+const ADMIT_WAIT_US: f32 = 400.0;
 /// At this wait, circuits already admitted have sped up, and some must go for the rest to prove.
-const SHED_WAIT_US: f32 = 1_200.0;
+const SHED_WAIT_US: f32 = 800.0;
 /// The least and most shares of its capacity at which a relay stops admitting, and starts shedding.
-const ADMIT_SHARES: (f32, f32) = (0.6, 0.85);
+const ADMIT_SHARES: (f32, f32) = (0.55, 0.85);
 const SHED_SHARES: (f32, f32) = (0.7, 0.93);
-/// The time constant of the measured rate.
+/// The time constant of the measured rate, and of the count of circuits that is behind it.
 const RATE_SECONDS: f32 = 0.5;
-/// The time constant of a reservation, which covers a new circuit until its traffic shows in the measured rate.
-const RESERVE_SECONDS: f32 = 1.0;
-/// The least packets a second reserved for a new circuit.
-const LEAST_RESERVE: f32 = 4.0;
+/// The least packets a second expected of a new circuit.
+const LEAST_SHARE: f32 = 4.0;
+/// A relay sheds once it is this far ahead of its shedding load, in packets or in seconds if that is more. Chance
+/// alone seldom gets there, and a surge does so before the queue has spoiled every circuit.
+const EXCESS_PACKETS: f32 = 32.0;
+const EXCESS_SECONDS: f32 = 0.01;
+/// The excess that closing one circuit is taken to cure, so that shedding stops as soon as the load fits.
+const RELIEF_PACKETS: f32 = 6.0;
 
 /// The mean wait of packets that come at random to a link that sends `capacity` a second (the M/D/1 queue).
 pub(crate) fn wait_us(load: f32, capacity: f32) -> f32 {
@@ -44,49 +48,51 @@ pub struct Admission {
     updated: Stamp,
     /// Packets a second, as an exponential average.
     rate: f32,
-    /// Packets a second expected from circuits just admitted, less those expected to end with circuits just shed.
-    reserved: f32,
+    /// The circuits that were open, averaged in the same way.
+    circuits: f32,
+    /// The circuits that were open at the last call.
+    open: f32,
+    /// The packets that would be waiting if the uplink sent only the shedding load.
+    excess: f32,
 }
 
 impl Admission {
     /// `capacity` is in packets a second.
     pub fn new(capacity: u32, herding: Herding) -> Self {
         let capacity = capacity.max(1) as f32;
-        Self {
-            full_load: full_load(capacity),
-            shedding_load: load_for(SHED_WAIT_US, capacity, SHED_SHARES),
-            enforced: herding.counts_load(),
-            updated: Stamp::default(),
-            rate: 0.0,
-            reserved: 0.0,
-        }
+        let (full_load, shedding_load) = (full_load(capacity), load_for(SHED_WAIT_US, capacity, SHED_SHARES));
+        let (updated, rate, circuits, open, excess) = Default::default();
+        Self { full_load, shedding_load, enforced: herding.counts_load(), updated, rate, circuits, open, excess }
     }
 
     /// Counts packets that the relay sent.
     pub fn sent(&mut self, now: Stamp, packets: usize) {
         self.age(now);
         self.rate += packets as f32 / RATE_SECONDS;
+        self.excess = (self.excess + packets as f32).min(2.0 * self.most_excess());
     }
 
     /// Whether to take a new circuit beside the `open` ones.
     pub fn admit(&mut self, now: Stamp, open: usize) -> bool {
         self.age(now);
-        let share = self.share_of_one(open);
-        let admitted = !self.enforced || open == 0 || self.rate + self.reserved + share <= self.full_load;
-        if admitted {
-            self.reserved += share;
-        }
+        // Circuits too new to show in the rate count as average ones. Those that have already gone hold no room.
+        let unseen = 1.0 + (open as f32 - self.circuits).max(0.0);
+        let expected =
+            self.rate + unseen * (self.rate / self.circuits.max(open as f32 / 2.0).max(1.0)).max(LEAST_SHARE);
+        let admitted = !self.enforced || open == 0 || expected <= self.full_load && !self.is_over(0.75);
+        self.open = (open + usize::from(admitted)) as f32;
         admitted
     }
 
-    /// Whether to close one of the `open` circuits now. It is best to close the one that the next cell belongs to,
+    /// Whether to close one of the `open` circuits now. It is best to close the one that the latest cell belongs to,
     /// which picks circuits in proportion to their load.
     pub fn shed(&mut self, now: Stamp, open: usize) -> bool {
         self.age(now);
-        let shed = self.enforced && open > 1 && self.rate + self.reserved.min(0.0) > self.shedding_load;
+        let shed = self.enforced && open > 1 && self.is_over(1.0);
         if shed {
-            self.reserved = self.reserved.min(0.0) - self.share_of_one(open);
+            self.excess -= RELIEF_PACKETS;
         }
+        self.open = (open - usize::from(shed)) as f32;
         shed
     }
 
@@ -96,15 +102,22 @@ impl Admission {
         self.rate as u32
     }
 
-    fn share_of_one(&self, open: usize) -> f32 {
-        (self.rate / open.max(1) as f32).max(LEAST_RESERVE)
+    /// Whether the excess is past a share of its limit. One burst at an otherwise quiet relay does not count.
+    fn is_over(&self, share: f32) -> bool {
+        self.excess > share * self.most_excess() && self.rate > self.full_load / 3.0
+    }
+
+    fn most_excess(&self) -> f32 {
+        EXCESS_PACKETS.max(EXCESS_SECONDS * self.shedding_load)
     }
 
     fn age(&mut self, now: Stamp) {
         let seconds = now.at_least_since(self.updated).as_secs_f32();
+        let kept = (-seconds / RATE_SECONDS).exp();
         self.updated = self.updated.max(now);
-        self.rate *= (-seconds / RATE_SECONDS).exp();
-        self.reserved *= (-seconds / RESERVE_SECONDS).exp();
+        self.rate *= kept;
+        self.circuits = self.open + (self.circuits - self.open) * kept;
+        self.excess = (self.excess - seconds * self.shedding_load).max(0.0);
     }
 }
 
@@ -114,7 +127,7 @@ mod tests {
 
     use super::*;
 
-    /// Offers a circuit every 10 ms to a relay of 1,000 packets a second, which is full at 600. Returns the highest and
+    /// Offers a circuit every 10 ms to a relay of 1,000 packets a second, which is full at 550. Returns the highest and
     /// last loads.
     fn crowd(herding: Herding, per_circuit: impl Fn(u64) -> f32) -> (f32, f32) {
         let mut admission = Admission::new(1000, herding);
@@ -135,13 +148,13 @@ mod tests {
     #[test]
     fn a_crowd_fills_a_relay_without_overloading_it() {
         let (peak, last) = crowd(Herding::Spare, |_| 8.0);
-        assert!(peak < 800.0 && last > 550.0, "{peak} {last}");
+        assert!(peak < 800.0 && last > 500.0, "{peak} {last}");
         assert!(crowd(Herding::Fastest, |_| 8.0).1 > 10_000.0);
     }
 
     #[test]
     fn circuits_that_speed_up_are_shed_until_the_rest_fit() {
         let (_, last) = crowd(Herding::Spare, |ms| if ms < 20_000 { 4.0 } else { 16.0 });
-        assert!((550.0..720.0).contains(&last), "{last}");
+        assert!((500.0..720.0).contains(&last), "{last}");
     }
 }

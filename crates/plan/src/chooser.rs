@@ -236,6 +236,8 @@ impl Chooser {
         match ending {
             Ending::Full { hop } => {
                 shun(hop, SHUN_FULL);
+                // Whatever the plan says, there is a crowd now.
+                self.memory.plan.iter_mut().flat_map(|plan| &mut plan.routes).for_each(|route| route.crowded = true);
 
                 self.back_off(now, Cause::Busy);
             }
@@ -299,7 +301,7 @@ impl Chooser {
             usable[passed]
         };
         let hops = Box::new(plan.hops(&route)?.map(Entry::clone));
-        let trial = Trial::new(route.slack_us, self.patience.failures());
+        let trial = Trial::new(&route, self.patience.failures());
         self.attempt = Some(Attempt { relays, route, trial, pings_us: [None; 3], proved: 0 });
         self.tried.push(relays);
         self.tries_left -= 1;

@@ -2,6 +2,8 @@
 
 use alibi_proof::{LegLimits, Terms, Timings};
 
+use crate::Route;
+
 /// Slack that ordinary jitter almost never uses up.
 pub(crate) const AMPLE_US: i32 = 4_000;
 /// Slack at which about one round trip in a hundred fails.
@@ -34,15 +36,17 @@ pub enum Probing {
 #[derive(Debug, Clone)]
 pub(crate) struct Trial {
     wanted_us: i32,
+    /// Probes add to a crowd, and its queues change too fast for several to say more than one.
+    crowded: bool,
     slacks_us: Vec<i32>,
 }
 
 impl Trial {
     /// A circuit should show the slack that was predicted for it, but less will do once others have failed.
-    pub fn new(predicted_slack_us: u32, failures: u32) -> Self {
-        let hoped_us = clamp(predicted_slack_us).min(GOOD_US + CONCESSION_US);
+    pub fn new(route: &Route, failures: u32) -> Self {
+        let hoped_us = clamp(route.slack_us).min(GOOD_US + CONCESSION_US);
         let wanted_us = (hoped_us - CONCESSION_US * (1 + clamp(failures).min(100))).max(LEAST_US);
-        Self { wanted_us, slacks_us: Vec::new() }
+        Self { wanted_us, crowded: route.crowded, slacks_us: Vec::new() }
     }
 
     /// Counts a probe, which has no timings if it was lost.
@@ -52,13 +56,14 @@ impl Trial {
         let count = self.slacks_us.len();
         let (median, best) = (self.slacks_us[(count - 1) / 2], self.slacks_us[count - 1]);
         let enough = match count {
+            _ if self.crowded => self.wanted_us + DOUBT_US,
             ..FEW_PROBES => AMPLE_US,
             FEW_PROBES..MOST_PROBES => self.wanted_us + DOUBT_US,
             _ => self.wanted_us,
         };
         if median >= enough {
             Probing::Use
-        } else if count >= MOST_PROBES || count >= FEW_PROBES && best < self.wanted_us {
+        } else if self.crowded || count >= MOST_PROBES || count >= FEW_PROBES && best < self.wanted_us {
             Probing::Drop
         } else {
             Probing::Again

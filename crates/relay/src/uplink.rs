@@ -47,6 +47,8 @@ pub struct Uplink {
     /// How many of the packets sent the admission rule has been told of, and the rate that it made of them.
     metered: u64,
     pub packets_per_s: u32,
+    /// While it sheds, every packet is metered at once.
+    shedding: bool,
     pub totals: Totals,
     pub offered_per_s: u32,
     rate: Option<Pacer>,
@@ -65,6 +67,7 @@ impl Uplink {
             admission: Admission::new(config.offered_per_s(), config.herding),
             metered: 0,
             packets_per_s: 0,
+            shedding: false,
             totals: Totals::default(),
             offered_per_s: config.offered_per_s(),
             rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
@@ -79,14 +82,15 @@ impl Uplink {
 
     /// The circuit to close, if the relay is overloaded. The latest cell's picks them in proportion to their load.
     pub fn circuit_to_shed(&mut self, open: usize) -> Option<LinkId> {
-        let lot = (self.offered_per_s / LOTS_PER_S).clamp(1, LARGEST_LOT);
+        let lot = if self.shedding { 1 } else { (self.offered_per_s / LOTS_PER_S).clamp(1, LARGEST_LOT) };
         if self.totals.packets_sent - self.metered < lot.into() {
             return None;
         }
         self.meter();
-        let circuit = self.latest_circuit.take().filter(|_| self.admission.shed(self.now, open))?;
-        self.totals.circuits_refused += 1;
-        Some(circuit)
+        let circuit = self.latest_circuit.take().filter(|_| self.admission.shed(self.now, open));
+        self.shedding = circuit.is_some();
+        self.totals.circuits_refused += u64::from(self.shedding);
+        circuit
     }
 
     pub fn count(&mut self, datagram: &[u8]) {

@@ -135,8 +135,9 @@ impl<'a> Stage<'a> {
 
     /// Lets [`STEP`] pass, and has the surveyors do what falls due.
     pub fn step(&mut self) {
+        self.uplinks.iter_mut().for_each(|uplink| uplink.end_step(self.now));
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
-        self.uplinks.iter_mut().for_each(|uplink| uplink.step(self.now));
+
         let mut surveyors = std::mem::take(&mut self.surveyors);
         let (mut dropped, batch) = (Vec::new(), self.steps.is_multiple_of(STEPS_PER_BATCH));
         if batch {

@@ -29,10 +29,10 @@ impl Uplink {
         Self { admission, circuits: 0, is_up: relay.starts_up, packets: 0, capacity, utilisation: 0.0, backlog_s: 0.0 }
     }
 
-    pub fn step(&mut self, now: Stamp) {
-        if self.packets > 0 {
-            self.admission.sent(now, self.packets);
-        }
+    pub fn end_step(&mut self, began: Stamp) {
+        // The admission rule watches for bursts, so a step's packets reach it spread over the step.
+        let packets = self.packets as u32;
+        (1..=packets).for_each(|packet| self.admission.sent(began + STEP * packet / packets, 1));
         let (busy_s, step_s) = (std::mem::take(&mut self.packets) as f64 / self.capacity, STEP.as_secs_f64());
         self.utilisation += SMOOTHING * (busy_s / step_s - self.utilisation);
         self.backlog_s = (self.backlog_s + busy_s - step_s).clamp(0.0, LONGEST_QUEUE_S);
