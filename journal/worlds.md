@@ -30,3 +30,8 @@ overtake its original, so the payload went on untagged. With a jitter of 1 ms an
 | Replay only at once or after three seconds | An independent check of the test change rejected it: no replay then met a round trip in flight, which is the only time one could shorten an RTT. |
 | Keep the tag on every copy | Relays cannot check the inner layers of a cell on its way back, so they pass a stale copy on to the client. A hijack starting in between would be charged to an honest round trip. |
 | **Mark copies, and let the wire decide** | A copy is written down only on links that its round trip has not crossed, where it must be standing in for the original. On the others it takes at least as long as the original, so it cannot hide that one's detour. The attacker is as strong as at first. |
+
+## Three seconds is not always enough
+
+`replicas` left three seconds between faults and assumed that a replica had caught up by then. On an overloaded host it wiped all three directory replicas within 33 s before any had, and the directory rightly stayed down. Making the lab wait
+could hang, since a recovering replica needs every peer and a later event may be what brings one back. With `keep_majority` the lab asks the replicas, skips a disk fault that would leave no good majority, and reports how many it skipped.

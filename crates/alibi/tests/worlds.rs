@@ -2,7 +2,7 @@
 
 mod lab_run;
 
-use alibi_world::{Action, Client, Event, Node, Place};
+use alibi_world::{Action, Client, Event, Node, Place, Which};
 use lab_run::{run_honestly, small};
 
 /// Runs a world, and checks that each of these counts in its report is above zero: that its danger really arose.
@@ -80,4 +80,21 @@ fn a_moved_endpoint_proves_nothing_from_its_new_place() {
     world.events = vec![Event { at_s: 2.0, action }];
     let report = run_honestly(&world);
     assert_eq!(report["proved_saved_by_second"][7], 0);
+}
+
+/// The first wiped replica cannot catch up while it is cut off, so the second keeps its disk until it has.
+#[test]
+fn disk_faults_stay_within_a_minority() {
+    let mut world = small("demo", 7);
+    (world.settings.infrastructure.keep_majority, world.settings.duration_s) = (true, 14.0);
+    let [first, second] = [0, 1].map(|number| Node::Log(Which::Number(number)));
+    let actions = [
+        (0.0, Action::Cut { node: first, from: None, one_way: false }),
+        (0.0, Action::Wipe(first)),
+        (2.0, Action::Wipe(second)),
+        (3.0, Action::Heal { node: first, from: None }),
+        (13.0, Action::Wipe(second)),
+    ];
+    world.events = actions.map(|(at_s, action)| Event { at_s, action }).into();
+    assert_eq!(run_honestly(&world)["lab"]["disk_faults_skipped"], 1);
 }

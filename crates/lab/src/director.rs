@@ -16,6 +16,7 @@ use rand::rngs::SmallRng;
 use crate::disks;
 use crate::load::Crews;
 use crate::load::talk::Change;
+use crate::minority::BadDisks;
 use crate::run::recorder::Input;
 use crate::stage::cast::Part;
 use crate::stage::physics::degrees;
@@ -51,6 +52,7 @@ pub struct Director<'a> {
     random: SmallRng,
     /// Events that found no leader to act on.
     pub missed: usize,
+    pub bad_disks: BadDisks,
 }
 
 impl<'a> Director<'a> {
@@ -68,9 +70,22 @@ impl<'a> Director<'a> {
         cues.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         cues.reverse();
         let present_s = if resumed { timeline.now_s() } else { f64::NEG_INFINITY };
-        let (deposed, lasting, travellers) = Default::default();
+        let (deposed, lasting, travellers, bad_disks) = Default::default();
         let random = SmallRng::seed_from_u64(stage.world.settings.seed);
-        Self { stage, crews, timeline, judge, cues, present_s, deposed, lasting, travellers, random, missed: 0 }
+        Self {
+            stage,
+            crews,
+            timeline,
+            judge,
+            cues,
+            present_s,
+            deposed,
+            lasting,
+            travellers,
+            random,
+            missed: 0,
+            bad_disks,
+        }
     }
 
     /// Performs every event before `end_s`, each at its time, and returns at `end_s`.
@@ -104,6 +119,17 @@ impl<'a> Director<'a> {
     fn perform(&mut self, cue: Cue, action: &Action) -> anyhow::Result<()> {
         let stage = self.stage;
         let on_wire = |relay| stage.wire.node(stage.cast.relay(relay));
+        if let Action::Kill(node)
+        | Action::Pause(node)
+        | Action::PowerLoss(node)
+        | Action::Wipe(node)
+        | Action::Rollback(node)
+        | Action::Corrupt(node)
+        | Action::Cut { node, .. } = *action
+            && matches!(node, Node::Log(_) | Node::Directory(_))
+        {
+            self.bad_disks.review(stage, cue.at_s);
+        }
         match *action {
             Action::Sneak { relay, to } => on_wire(relay).go(degrees(to)),
             Action::Twin { relay, at } => on_wire(relay).set_twin(Some(degrees(at))),
@@ -226,6 +252,12 @@ impl<'a> Director<'a> {
         };
         if !cue.ending && lasts_s(action).is_some() {
             self.lasting.insert(cue.event, ids.clone());
+        }
+        if self.stage.world.settings.infrastructure.keep_majority
+            && matches!(node, Node::Log(_) | Node::Directory(_))
+            && matches!(action, Action::Wipe(_) | Action::Rollback(_) | Action::Corrupt(_))
+        {
+            ids.retain(|&id| self.bad_disks.admit(self.stage, id, cue.at_s));
         }
         let named: Vec<_> = ids.iter().map(|&id| self.node(id)).collect();
         match action {

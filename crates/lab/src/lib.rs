@@ -8,6 +8,7 @@ mod director;
 mod disks;
 pub mod hostile;
 mod load;
+mod minority;
 mod run;
 mod stage;
 mod timeline;

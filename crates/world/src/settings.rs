@@ -50,6 +50,9 @@ pub struct Infrastructure {
     pub planners: usize,
     /// Processes for each endpoint.
     pub endpoint_instances: usize,
+    /// Skips a replica's wipe, rollback or corruption if so many others are still catching up after theirs that
+    /// the good disks would be no majority.
+    pub keep_majority: bool,
     /// The clients' herding strategy by name, if not the product's default.
     pub herding: Option<String>,
 }
@@ -75,7 +78,15 @@ impl Default for Network {
 
 impl Default for Infrastructure {
     fn default() -> Self {
-        Self { landmarks: landmarks::COUNT, replicas: 3, shards: 2, planners: 3, endpoint_instances: 1, herding: None }
+        Self {
+            landmarks: landmarks::COUNT,
+            replicas: 3,
+            shards: 2,
+            planners: 3,
+            endpoint_instances: 1,
+            keep_majority: false,
+            herding: None,
+        }
     }
 }
 

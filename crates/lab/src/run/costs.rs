@@ -43,6 +43,7 @@ pub struct Measured {
     /// Nodes that ended although no event killed them.
     pub crashed: Vec<String>,
     pub events_without_a_leader: usize,
+    pub disk_faults_skipped: usize,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -109,6 +110,7 @@ impl Measured {
         };
         self.crashed.extend(other.crashed);
         self.events_without_a_leader += other.events_without_a_leader;
+        self.disk_faults_skipped += other.disk_faults_skipped;
     }
 
     pub fn costs(&self) -> Costs {

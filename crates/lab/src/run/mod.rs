@@ -135,5 +135,9 @@ fn drive(stage: &Stage, mut director: Director, timeline: Timeline) -> anyhow::R
     }
     crews.into_iter().try_for_each(|id| stage.processes.kill(id))?;
     performed?;
-    Ok(Measured { events_without_a_leader: director.missed, ..Measured::new(&readings) })
+    Ok(Measured {
+        events_without_a_leader: director.missed,
+        disk_faults_skipped: director.bad_disks.skipped,
+        ..Measured::new(&readings)
+    })
 }

@@ -186,6 +186,11 @@ impl Stage {
 
     /// Which of these replicas leads, if one of them answers that it does.
     pub fn leader(&self, replicas: &[NodeId]) -> Option<NodeId> {
+        self.first_replica(replicas, |status| status.phase == alibi_replica::Phase::Leading && status.has_quorum)
+    }
+
+    /// The first of these replicas to answer with a status that passes the test.
+    pub fn first_replica(&self, replicas: &[NodeId], test: impl Fn(&alibi_replica::Status) -> bool) -> Option<NodeId> {
         self.runtime.block_on(async {
             let mut asking = tokio::task::JoinSet::new();
             for &id in replicas {
@@ -193,7 +198,7 @@ impl Stage {
                 asking.spawn(async move { (id, alibi_replica::status(&node, peer, ASK_REPLICA).await) });
             }
             while let Some(Ok((id, status))) = asking.join_next().await {
-                if status.is_ok_and(|status| status.phase == alibi_replica::Phase::Leading && status.has_quorum) {
+                if status.is_ok_and(|status| test(&status)) {
                     return Some(id);
                 }
             }

@@ -33,6 +33,7 @@ impl Builder {
     /// Fills the scored time with faults of one group. A short run gets those that test the most.
     pub fn outages(&mut self, group: Group) {
         use Outage::*;
+        self.world.settings.infrastructure.keep_majority = true;
         let mut deck = [
             LeaderStranded,
             Ambush,
