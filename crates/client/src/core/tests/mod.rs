@@ -65,6 +65,17 @@ fn claims_ride_on_data_cells_and_are_saved_in_time() {
 }
 
 #[test]
+fn offers_that_waited_for_a_circuit_leave_one_by_one() {
+    let mut sim = Sim::new(1, |_| {});
+    (0..20).for_each(|_| _ = sim.offer());
+    sim.run_s(5);
+    let trips = sim.history();
+    assert!(trips.len() == 20 && trips.values().all(history::Trip::is_proved));
+    let sent: Vec<_> = trips.values().map(|trip| trip.sent.unwrap().at).collect();
+    assert!(sent.windows(2).all(|pair| pair[1].at_most_since(pair[0]) >= Duration::from_millis(5)));
+}
+
+#[test]
 fn an_older_snapshot_is_never_used_even_after_a_restart() {
     let mut sim = working(3);
     sim.bureau.snapshot = 9;
