@@ -42,7 +42,7 @@ pub async fn run(asked: Send) -> anyhow::Result<ExitCode> {
     tokio::select! {
         outcome = follow(&client, trip) => outcome.map(|()| ExitCode::SUCCESS),
         () = stop => {
-            client.close(INTERRUPTED_PATIENCE).await.context("interrupted")?;
+            client.close(INTERRUPTED_PATIENCE).await.unwrap_or_else(|unfinished| eprintln!("alibi: {unfinished}"));
             bail!("interrupted; the message may have been sent")
         }
     }
