@@ -49,6 +49,21 @@ impl Cause {
     pub fn is_lasting(&self) -> bool {
         matches!(self, Self::BadPolicy(_) | Self::ClientInside(_) | Self::EndpointInside(_) | Self::SameCountry)
     }
+
+    /// What might work when no other bureau is known to. The other causes' own words say it.
+    fn remedy(&self) -> Option<&'static str> {
+        Some(match self {
+            Self::EndpointInside(_) | Self::SameCountry => "it needs a bureau elsewhere, or another policy",
+            Self::NoWayAround | Self::TooSlow { .. } => {
+                "forbid less, or ask the operator for a bureau or landmark elsewhere (`alibi explain` tries places)"
+            }
+            Self::NoNearRelay | Self::TooFewRelays => "tell the operator where more relays are needed",
+            Self::UnknownEndpoint | Self::ProbesFail | Self::NoPlanner => {
+                "try again shortly, and tell the operator if it lasts"
+            }
+            Self::BadPolicy(_) | Self::ClientInside(_) | Self::SlowLastMile { .. } | Self::Busy => return None,
+        })
+    }
 }
 
 impl From<Cause> for Refusal {
@@ -107,8 +122,8 @@ impl fmt::Display for Refusal {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{}", self.cause)?;
         if !self.bureaus.is_empty() {
-            write!(out, "; these bureaus should work: {}", self.bureaus.join(", "))?;
+            return write!(out, "; these bureaus should work: {}", self.bureaus.join(", "));
         }
-        Ok(())
+        self.cause.remedy().map_or(Ok(()), |remedy| write!(out, "; {remedy}"))
     }
 }
