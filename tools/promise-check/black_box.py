@@ -180,6 +180,8 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
         try:
             while time.monotonic() < end:
                 faults.round()
+        except TimeoutError as error:
+            findings.require(False, "every group comes back by itself", error)
         finally:
             stop.set()
         sends = list(itertools.chain.from_iterable(reporter.result() for reporter in reporters))

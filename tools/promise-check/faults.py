@@ -8,7 +8,8 @@ from pathlib import Path
 
 from network import DIRECTORY, GROUPS, Network
 
-KINDS = ["kill", "pause", "wipe", "roll back", "corrupt", "kill all", "pause two", "wipe the only other copy"]
+OUTAGES = ["kill all", "pause two", "wipe the only other copy", "wipe a stranded leader"]
+KINDS = ["kill", "pause", "wipe", "roll back", "corrupt", *OUTAGES]
 
 
 class Faults:
@@ -65,6 +66,12 @@ class Faults:
                 network.pause(second)
                 network.replace_disk(third, None)
                 network.start(first)
+            case "wipe a stranded leader":
+                # Whatever it calls saved while alone is lost with its disk.
+                leader = next((name for name in group if network.is_set("leader", name)), first)
+                network.kill(*(name for name in group if name != leader))
+                time.sleep(1)
+                network.replace_disk(leader, None)
         self.done[f"replica faults: {kind}"] += 1
 
     def round(self) -> None:
@@ -77,7 +84,7 @@ class Faults:
             for group in GROUPS:
                 kind = self.random.choice(KINDS)
                 self.strike(kind, group)
-                if group is DIRECTORY and kind in ("kill all", "pause two", "wipe the only other copy"):
+                if group is DIRECTORY and kind in OUTAGES:
                     began = time.monotonic()
             other = self.random.choice([name for name in network.commands if all(name not in g for g in GROUPS)])
             self.random.choice([network.kill, network.pause])(other)

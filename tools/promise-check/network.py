@@ -93,11 +93,11 @@ class Network:
             self.data(name).mkdir()
         self.start(name)
 
-    def has_caught_up(self, name: str) -> bool:
+    def is_set(self, gauge: str, name: str) -> bool:
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             with direct.open(f"http://{self.ip}:{port_of(name)}/metrics", timeout=2) as reply:
-                return "alibi_replica_caught_up 1" in reply.read().decode()
+                return f"alibi_replica_{gauge} 1" in reply.read().decode()
         except OSError:
             return False
 
@@ -108,4 +108,4 @@ class Network:
                 self.running[name].send_signal(signal.SIGCONT)
             else:
                 self.start(name)
-        await_true("every replica catches up", lambda: all(self.has_caught_up(n) for g in GROUPS for n in g))
+        await_true("every replica catches up", lambda: all(self.is_set("caught_up", n) for g in GROUPS for n in g))
