@@ -48,7 +48,10 @@ class Service(socketserver.StreamRequestHandler):
     received: defaultdict[str, list[tuple[float, str]]] = defaultdict(list)  # noqa: RUF012
 
     def handle(self) -> None:
-        message = self.rfile.read().decode()
+        try:
+            message = self.rfile.read().decode()
+        except ConnectionResetError:
+            return
         self.received[message.partition(" ")[0]].append((time.monotonic(), message))
         self.wfile.write(digest(message).encode())
 
@@ -153,8 +156,8 @@ def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, J
     by_story: defaultdict[str, list[Json]] = defaultdict(list)
     for receipt in receipts:
         by_story[receipt["story"]].append(receipt)
-    stories = {send.story for send in sends}
-    findings.require(by_story.keys() | Service.received.keys() <= stories, "nothing appears that nobody sent", "")
+    unsent = (by_story.keys() | Service.received.keys()) - {send.story for send in sends}
+    findings.require(not unsent, "nothing appears that nobody sent", unsent)
     newest: defaultdict[str, int] = defaultdict(int)
     for send in sends:
         check_send(send, by_story[send.story], faults.outages, findings)
