@@ -1,0 +1,65 @@
+# The independent promise check
+
+The lab's judge was written beside the product, and SIGKILL does not test `fsync`. So [tools/promise-check](../tools/promise-check/README.md)
+was written from the documents alone, and the replicas were run on machines whose power could be cut.
+
+## What is promised
+
+| Promise | How it was checked |
+|---|---|
+| P1: no Proved receipt is false | True routes against Natural Earth; a Proved message really reached the service |
+| P2: a receipt's own fields prove it | The inequality again on WGS84; `verify` passes the export and fails a forged verdict |
+| P3: saved survives a minority of lost disks, and a power loss of all | Each "saved" against the export and its Merkle path; each audit against the earlier ones |
+| P4: no older snapshot, across restarts and old disks | Each client's snapshots in order; one hash for each number |
+| P5: no proof on stale data, and a fresh read after each start | Lease ages; nothing arrives from a command begun while the directory has no majority |
+| P6: payload stops once the count is passed | Each circuit's last payload against its counts |
+| `send` exits 0 only if delivered, Proved and saved, never sends twice, and its words are true | What the TCP service received |
+| A service gets whole messages only | Its record against what was sent; an endpoint killed while it writes |
+| An unsaved receipt goes with the next command | Every message that arrived has a receipt in the end |
+| A replica catches up before it answers, and a group comes back by itself | Waited for after every fault |
+| Saving resumes within 2 s of a leader's death, and replies go on | Round trips sent after the death |
+
+Not checked here: access control, privacy of logs, retention, backups, key changes, the proxy and files, alliances and a client's own areas.
+
+## Results
+
+All ran on AMD EPYC virtual machines. None of P1 to P6 broke.
+
+| Run | Machines | Faults | Saved receipts | Lost, or an older snapshot |
+|---|---|---|---|---|
+| Split, 2,000 round trips sent a second | Three replica hosts of 2 cores, two others of 4 | 58 real power losses, 31 of them of all three hosts; 21 real partitions. For 17 of the losses, disks were held to 500 operations a second. | 1,440,134 | 0 |
+| Nine `replicas` worlds of 420 s, with groups of three and of five | Two runs on each 4 cores, which overloaded them | 1,647 | 1,198,566 | 0 |
+| `black_box.py`, seven runs | 4 or 8 cores | 609, and 22 of every node at once | 131,384 commands | 0 |
+| `hostile`, `graze`, `awkward`, `churn`, `clients`, `rewind` and three `seeded` | 4 cores | Their own | 934,239 sent | 0 |
+
+`routes.py` saw a sample of 134,236 Proved round trips and 3,565 that broke their policy. None was both.
+
+The log's leader was killed 11 times on six hosts, with 9,000 or 18,500 round trips sent a second (17,000 and 33,000 were offered, but
+the three 8-core hosts of the relays were saturated). Round trips sent after the death were being saved 0.97 to 1.43 s after it. No host went
+more than 50 ms without a reply, by the lab's count. A sample of a twentieth of one host's clients went 567 ms.
+
+## Can the check fail?
+
+| Planted | Result |
+|---|---|
+| `fsync` does nothing, and all hosts lose power once | 45,057 saved receipts are missing |
+| A vote from an empty disk | The black box finds 158 saved receipts missing |
+| "Saved" before a majority has it | The black box missed it at first. It now also wipes a leader whose followers are dead, and finds 16 missing. |
+
+## What it found
+
+**A service could take part of a message for the whole.** In one black-box run the service received something that nobody had sent, most likely an
+empty message. A plain service knows a message's end only by the end of the stream, and the kernel ends the stream cleanly when the endpoint is
+killed. `cut_short.py` shows it every time: 28,820 of 65,000 bytes. The connection must be reset unless the whole message was written.
+
+The tests had four weaknesses.
+
+1. **The `replicas` world could lose a majority of disks.** Its events ran by the clock. A tenth run (seed 9143, load average 60 on 4 cores) wiped all
+   three directory replicas in 33 s, before any had caught up. The directory stayed down, as it should, and the log could not be read. The lab
+   now skips such a fault. Skipping alone would hide a replica that never catches up, which the black box does notice.
+2. **The replaying relay had been weakened** to quiet a gap in the wire's records: no copy came between 0 ms and 3 s, when a round trip is in flight. The
+   original relay gave no false proof in 240,000 round trips, though 6 had no recorded route. It is back, and the wire was mended instead.
+3. **The report's gap in saving hid a leader's death**: 0.2 s, where round trips sent after it waited 1.3 s. It now measures that.
+4. **The model of five replicas with two restarts is a random walk**, since the full search never ended. It covers more kinds of step, and proves less.
+
+The client's test of P6 was changed to order events by turn and not by virtual time. That is as strict: a count in the same turn as a cell still counts against it.
