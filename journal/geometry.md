@@ -20,7 +20,7 @@ The plain bound for a cap, the way through its centre less twice its radius, los
 grazes the cap, and grazing routes are the marginal ones. Using the real slope, with a term for the sphere's curvature,
 removes that. I did not time the plain bound alone.
 
-| Terms for one circuit (`--example speed`, one core of a shared 32-core machine) | Median | p99 |
+| Terms for one circuit (`--example geometry_speed`, one core of a shared 32-core machine) | Median | p99 |
 |---|---|---|
 | Never RU | 12 µs | 48 µs |
 | Never RU, one landmark | 24 µs | 73 µs |

@@ -22,7 +22,7 @@ Against an outside reference (shapely and pyproj on the unsimplified outlines), 
 Receipts are read back after the run, so something must be kept for each round trip. Keeping the round trip would take hundreds of bytes. Its policy, routes, verdict and staleness are nearly always those of the
 one before, so they are interned, and a round trip keeps six bytes: that number, and the low bits of its snapshot. P4 and P6 are written to give the same answer in any order of arrival, so nothing is sorted or buffered.
 
-With `cargo run --release -p alibi-judge --example speed -- fenwater 1 60`, on one core of a busy machine, it judged 108,000 round trips a second, in 305 MB with the ceiling. That run gives every client three random
+With `cargo run --release -p alibi-judge --example judging_speed -- fenwater 1 60`, on one core of a busy machine, it judged 108,000 round trips a second, in 305 MB with the ceiling. That run gives every client three random
 relays each half minute, so most of its time goes on new intercontinental routes.
 
 ## P5 from the outside

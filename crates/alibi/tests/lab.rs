@@ -1,14 +1,15 @@
 //! The demo, and the lab's own machinery: clearing up, bad input, and a run split across hosts.
 
 mod common;
+mod scratch;
 
 use std::fs;
-use std::net::UdpSocket;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 
-use common::{Ran, eventually};
+use common::{Ran, eventually, own_ip};
+use scratch::Scratch;
 use serde_json::Value;
 
 fn alibi(folder: &Path, arguments: &str) -> Command {
@@ -37,8 +38,8 @@ impl Drop for Running {
 }
 
 /// Western Europe, with a policy so easy that a busy test machine still proves it.
-fn folder_with_world(duration_s: u32) -> tempfile::TempDir {
-    let folder = tempfile::tempdir().unwrap();
+fn folder_with_world(duration_s: u32) -> Scratch {
+    let folder = Scratch::new();
     let write = |name: &str, text: String| fs::write(folder.path().join("world").join(name), text).unwrap();
     let rows = |count, row: fn(u32) -> String| (0..count).map(row).collect::<String>();
     fs::create_dir(folder.path().join("world")).unwrap();
@@ -98,8 +99,8 @@ fn bad_input_is_refused_and_harms_nothing() {
 fn a_split_run_outlasts_one_host_s_restart_and_another_s_loss() {
     let folder = folder_with_world(14);
     let folder = folder.path();
-    let ports: Vec<_> = (0..5).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
-    let hosts = ports.into_iter().map(|port| port.local_addr().unwrap().to_string()).collect::<Vec<_>>().join(",");
+    let ip = own_ip();
+    let hosts = [7000, 7100, 7200, 7300, 7400].map(|port| format!("{ip}:{port}")).join(",");
     let begin_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
     let start = |host: usize, more: &str| {
         let shared = format!("--hosts {hosts} --replica-hosts 3 --begin-at {begin_at}");

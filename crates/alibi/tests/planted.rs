@@ -4,6 +4,7 @@
 #![cfg(feature = "planted")]
 
 mod lab_run;
+mod scratch;
 
 use alibi_judge::Fault;
 use alibi_world::{Action, Client, Event, Hijack, Node, Place, Policy, Which, World};

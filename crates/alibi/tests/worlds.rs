@@ -1,6 +1,7 @@
 //! A short, seeded version of each built-in world, run as real processes and judged.
 
 mod lab_run;
+mod scratch;
 
 use alibi_world::{Action, Client, Event, Node, Place, Which};
 use lab_run::{run_honestly, small};

@@ -75,6 +75,11 @@ pub fn eventually<T, E: std::fmt::Debug>(what: &str, mut check: impl FnMut() -> 
     }
 }
 
+/// One of 16 million loopback addresses. On it a test may use any port below those that the kernel hands out.
+pub fn own_ip() -> Ipv4Addr {
+    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
+}
+
 /// Starts a TCP server that sends back what it gets, which suits both service protocols.
 pub fn echo_service() -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -95,7 +100,7 @@ impl Network {
 
     /// `services` are the lines that list the bureau's services in the layout.
     pub fn with_services(services: &str) -> Self {
-        let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        let ip = own_ip();
         let mut network = Self { ip, running: BTreeMap::new(), folder: tempfile::tempdir().unwrap() };
         let addresses = |ports: [u16; 3]| ports.map(|port| format!("{ip}:{port}"));
         let (directory, log) = (addresses(DIRECTORY_PORTS), addresses(LOG_PORTS));

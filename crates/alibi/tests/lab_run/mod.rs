@@ -1,9 +1,26 @@
 //! Runs a world through the real command line.
 
+use std::ops::Deref;
 use std::process::Command;
 
 use alibi_world::{Options, World, generate};
 use serde_json::Value;
+
+use crate::scratch::Scratch;
+
+/// A run's `report.json`. While it lives, a failing test shows the run's logs.
+pub struct Run {
+    report: Value,
+    _folder: Scratch,
+}
+
+impl Deref for Run {
+    type Target = Value;
+
+    fn deref(&self) -> &Value {
+        &self.report
+    }
+}
 
 /// The short, small form of a built-in world.
 pub fn small(name: &str, seed: u64) -> World {
@@ -12,8 +29,8 @@ pub fn small(name: &str, seed: u64) -> World {
 
 /// Returns `report.json`, having checked that the exit code agrees with it. `plant` names a deliberate bug, which
 /// only a build with the `planted` feature has.
-pub fn run(world: &World, plant: &str) -> Value {
-    let folder = tempfile::tempdir().unwrap();
+pub fn run(world: &World, plant: &str) -> Run {
+    let folder = Scratch::new();
     let (input, out) = (folder.path().join("world"), folder.path().join("run"));
     world.write(&input).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_alibi"));
@@ -22,7 +39,7 @@ pub fn run(world: &World, plant: &str) -> Value {
     println!("{}{}", String::from_utf8_lossy(&ran.stderr), String::from_utf8_lossy(&ran.stdout));
     let report: Value = serde_json::from_slice(&std::fs::read(out.join("report.json")).expect("a report")).unwrap();
     assert_eq!(ran.status.code(), Some(i32::from(!broken(&report).is_empty())));
-    report
+    Run { report, _folder: folder }
 }
 
 pub fn broken(report: &Value) -> Vec<&str> {
@@ -30,7 +47,7 @@ pub fn broken(report: &Value) -> Vec<&str> {
 }
 
 /// Runs a world in which every promise must hold. Refusing everything would hold them too, so something must prove.
-pub fn run_honestly(world: &World) -> Value {
+pub fn run_honestly(world: &World) -> Run {
     let report = run(world, "");
     assert_eq!(broken(&report), [""; 0]);
     assert!(report["proved_saved"].as_u64() > Some(0), "nothing was Proved");

@@ -21,6 +21,7 @@ use recorder::{Input, Recorder};
 
 use crate::director::Director;
 use crate::load::Crews;
+use crate::minority::BadDisks;
 use crate::stage::{Folders, Split, Stage};
 use crate::timeline::Timeline;
 
@@ -80,7 +81,7 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     recorder.timeline = timeline;
     crews.offer_load(timeline.raw_ns(-settings.warmup_s), timeline.raw_ns(settings.duration_s));
     let director = Director::new(&stage, crews, timeline, sender, options.resume);
-    let mut measured = std::thread::scope(|scope| {
+    let (mut measured, mut bad_disks) = std::thread::scope(|scope| {
         let recording = std::thread::Builder::new().name("recorder".into());
         let recording = recording.spawn_scoped(scope, || recorder.record_all(inputs))?;
         let measured = drive(&stage, director, timeline);
@@ -88,6 +89,7 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
         measured
     })?;
 
+    let caught_up = bad_disks.await_none(&stage, timeline);
     tracing::info!("reading the log");
     let sessions = options.resume.then(|| recorder.sessions.iter().copied().collect());
     let read = readback::read_back(&stage, &mut recorder.judge, &kept, sessions, export);
@@ -101,7 +103,8 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     }
     drop(stage);
     let held = findings.report(&world, &options.out)?;
-    read.context("cannot read the log back, so the report counts the unread receipts as lost").map(|()| held)
+    read.context("cannot read the log back, so the report counts the unread receipts as lost")?;
+    caught_up.map(|()| held)
 }
 
 /// Waits until each client can send, or knows that it cannot.
@@ -116,7 +119,7 @@ fn settle(recorder: &mut Recorder, inputs: &Receiver<Input>, clients: usize, pat
 }
 
 /// Performs the events while the load runs. However that ends, the clients are gone afterwards.
-fn drive(stage: &Stage, mut director: Director, timeline: Timeline) -> anyhow::Result<Measured> {
+fn drive(stage: &Stage, mut director: Director, timeline: Timeline) -> anyhow::Result<(Measured, BadDisks)> {
     let duration_s = stage.world.settings.duration_s;
     let steps = (duration_s / READING_EVERY_S).ceil() as u32;
     let read_at = |step| {
@@ -135,9 +138,10 @@ fn drive(stage: &Stage, mut director: Director, timeline: Timeline) -> anyhow::R
     }
     crews.into_iter().try_for_each(|id| stage.processes.kill(id))?;
     performed?;
-    Ok(Measured {
+    let measured = Measured {
         events_without_a_leader: director.missed,
         disk_faults_skipped: director.bad_disks.skipped,
         ..Measured::new(&readings)
-    })
+    };
+    Ok((measured, director.bad_disks))
 }

@@ -13,7 +13,11 @@ const CLAIM_PORT: u16 = 14_700;
 const FIRST_LANE_PORT: u16 = 14_710;
 
 /// Runs take 127.1/16 to 127.127/16. Clients bind nothing, so all runs share the addresses above those.
-const BLOCKS: u64 = 127;
+///
+/// A split run cannot choose its block, and holds only part of it while a host is down. So it draws from blocks that
+/// a lone run never takes.
+const LONE_BLOCKS: u8 = 63;
+const SPLIT_BLOCKS: u8 = 64;
 const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 1);
 /// The start of a block is for the wires, one for each host.
 pub const MOST_HOSTS: usize = 1_023;
@@ -28,13 +32,18 @@ pub struct Block {
 
 impl Block {
     pub fn claim_any() -> anyhow::Result<Self> {
-        let first = u64::from(rand::random::<u32>());
-        (first..first + BLOCKS).find_map(|lot| Self::claim(lot, 0).ok()).context("no loopback addresses are free")
+        let first = rand::random_range(0..LONE_BLOCKS);
+        let mut blocks = (first..LONE_BLOCKS).chain(0..first);
+        blocks.find_map(|block| Self::bind(block, 0).ok()).context("no loopback addresses are free")
     }
 
     /// The hosts of one run draw the same `lot`, and so agree on every address.
     pub fn claim(lot: u64, host: usize) -> io::Result<Self> {
-        let base = Ipv4Addr::new(127, 1 + (lot % BLOCKS) as u8, 0, 0).to_bits();
+        Self::bind(LONE_BLOCKS + (lot % u64::from(SPLIT_BLOCKS)) as u8, host)
+    }
+
+    fn bind(block: u8, host: usize) -> io::Result<Self> {
+        let base = Ipv4Addr::new(127, 1 + block, 0, 0).to_bits();
         Ok(Self { base, host, _claim: UdpSocket::bind((wire_ip(base, host), CLAIM_PORT))? })
     }
 
@@ -65,5 +74,13 @@ mod tests {
         let prefix = |ip: Ipv4Addr| ip.to_bits() >> 16;
         assert_ne!(prefix(*first.wire().ip()), prefix(*second.wire().ip()));
         assert!(first.servers().all(|ip| prefix(ip) == prefix(*first.wire().ip()) && ip != *first.wire().ip()));
+    }
+
+    #[test]
+    fn a_lone_run_never_takes_a_split_run_s_addresses() {
+        // No other run has so many hosts.
+        let split: Vec<_> = (0..256).map(|lot| Block::claim(lot, MOST_HOSTS - 1).unwrap().base).collect();
+        assert!(split.iter().all(|&base| base < FIRST_CLIENT.to_bits()));
+        assert!((0..1_000).all(|_| !split.contains(&Block::claim_any().unwrap().base)));
     }
 }

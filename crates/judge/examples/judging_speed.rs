@@ -1,5 +1,5 @@
 //! Times the judge and the ceiling on a built-in world, with made-up round trips and no network:
-//! `cargo run --release -p alibi-judge --example speed -- WORLD SCALE SECONDS [PINGS_DIR]`.
+//! `cargo run --release -p alibi-judge --example judging_speed -- WORLD SCALE SECONDS [PINGS_DIR]`.
 //!
 //! Each client keeps three random relays for half a minute, which makes longer and more varied routes than a real run.
 

@@ -1,4 +1,4 @@
-//! Times the geometry on seeded places: `cargo run --release -p alibi-proof --example speed`.
+//! Times the geometry on seeded places: `cargo run --release -p alibi-proof --example geometry_speed`.
 
 use std::hint::black_box;
 use std::time::Instant;
