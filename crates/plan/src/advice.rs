@@ -104,11 +104,6 @@ impl Plan {
         let [entry, middle, exit] = route.hops.map(|index| self.relays.get(usize::from(index)));
         Some([entry?, middle?, exit?]).filter(|hops| may_share_circuit(hops))
     }
-
-    /// The landmarks among its relays, for which the client will need proofs of listing.
-    pub fn landmarks(&self) -> impl Iterator<Item = &Entry> {
-        self.relays.iter().filter(|relay| relay.is_anchor())
-    }
 }
 
 /// No volunteer may run two relays of a circuit. The cooperative may, since it runs the endpoint and learns nothing more

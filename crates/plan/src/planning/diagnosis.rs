@@ -21,7 +21,6 @@ const BUREAUS_NAMED: usize = 3;
 /// The cause when load is not to blame.
 fn lasting_cause(ladder: &Ladder) -> Cause {
     let (scene, setting) = (ladder.scene, ladder.scene.setting);
-
     if setting.map.operator_count() < 2 {
         return Cause::TooFewRelays;
     }

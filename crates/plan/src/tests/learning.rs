@@ -106,7 +106,7 @@ fn a_landmark_leads_around_a_country_and_is_used_only_then() {
     [landmark(200, santiago), landmark(201, singapore), volunteer(202, sydney)]
         .iter()
         .for_each(|it| network.map.list(it));
-    assert_eq!(network.plan().landmarks().count(), 0);
+    assert!(!network.plan().relays.iter().any(Entry::is_anchor));
 
     let request = Request::new(goal(sydney, &["CN"], false));
     let Answer::Plan(plan) = network.answer(&request) else { panic!("no plan") };

@@ -1,0 +1,49 @@
+# Herding
+
+In `surge`, a tenth of the clients go to four times their rate, and can prove only through a few dozen relays. The largest
+then dies, and the story asks for 70% of what the rest can send. A client in Johannesburg has about 6.5 ms of slack.
+
+## The designs
+
+Seed 11, which was not tuned on. Each cell is the story's Proved share, and then its worst ten seconds.
+
+| `herding` | Rehearsed, scale 1 | Real, scale 0.25 | Real, and three relays half congested |
+|---|---|---|---|
+| `fastest` | 7.7%, 5.6% | 22%, 11% | |
+| `queues` | 94.3%, 86.6% | 35%, 26% | |
+| `spare` | 99.3%, 96.2% | 72%, 62% | 56%, 44% |
+| `combined` | 99.2%, 95.6% | 71%, 58% | 55%, 43% |
+
+Real runs had 60 scored seconds on 8 virtual cores, and one in twenty of the other clients, so that the machine was not
+the limit. Those clients lost at most 0.6 points under `spare` or `combined`. Each figure is one run.
+
+Admission is what matters. Measured queues reach a planner a second or more late, and by then every circuit through the
+relay has stopped; without admission the retries keep it full. `spare` and `combined` are level. The guess that measured
+queues would win when capacity is not what a relay thinks was wrong, at least for congestion. `combined` is the default
+because `spare` takes a busy relay's word for its queue, so a relay could hide added delay by claiming to be busy.
+
+At scale 0.25 the story's relays send about 1,400 packets a second each, and must stop at 55% to keep queues short. With
+relays nearer their full-scale size (`--scale 0.12 --load 2.1`), `combined` proved 85%, and 75% in the worst ten seconds.
+The aim of 80% in every ten seconds is met only in rehearsal.
+
+At three times the relays' capacity, goodput over ten seconds stayed between 4,328 and 4,580 a second in rehearsal, and
+between 1,349 and 1,695 with real processes (80% of its best, with 12% of the capacity lost when the largest died). It does
+not collapse, but the real figure is only 37% of the bare packet capacity at worst. The excess is refused by circuit and
+not shared: clients that have a circuit keep all of their rate.
+
+## What failed on the way
+
+The rehearsal said 96% while real processes gave 35% to 55%, on differing small worlds. Each of these was a cause:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 19% proved in the first real run | Admission up to a fixed 80%, where a small relay queues for milliseconds; and blame for those queues made every relay a suspect | Admit by the wait that load causes; a crowd excuses a failure |
+| Every relay carried the same load, whatever its size | Weights were capped at 1,000 packets a second, and a client chose evenly among five disjoint circuits | A cap of 4,000; the client favours the first draw |
+| Refusals for a slow last mile | One ping taken in a queue was kept for ever | Such pings are forgotten at a refusal, and none is sent into a crowd |
+| 58% of offers that had waited went Unproved, against 15% of others | They left in one burst on the new circuit | They are paced |
+| The median RTT rose from 17 to 54 ms at the onset, and one circuit was shed | Shedding went by a half-second average | It goes by a modelled queue, and starts within tens of milliseconds |
+| Relays refused circuits while about 40% of packets were payload | Retries, with up to eight probes each, and room reserved for circuits that the next hop had refused | One probe in a crowd; room is held only for circuits that are still open |
+
+Pacing alone changed nothing that could be seen (47%, then 40% on a busier machine). The last two rows took the same
+world to 73%. The rehearsal holds no offers back and sends no control cells, so it flatters every design; use it to rank
+them and not to forecast.
