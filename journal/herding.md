@@ -1,7 +1,8 @@
 # Herding
 
-In `surge`, a tenth of the clients go to four times their rate, and can prove only through a few dozen relays. The largest
-then dies, and the story asks for 70% of what the rest can send. A client in Johannesburg has about 6.5 ms of slack.
+In `surge`, a tenth of the clients go to four times their rate, and can prove only through a few dozen relays. The
+largest then dies, and the story asks for 70% of what the rest can send. A client in Johannesburg has about 6.5 ms of
+slack.
 
 ## The designs
 
@@ -23,13 +24,13 @@ queues would win when capacity is not what a relay thinks was wrong, at least fo
 because `spare` takes a busy relay's word for its queue, so a relay could hide added delay by claiming to be busy.
 
 At scale 0.25 the story's relays send about 1,400 packets a second each, and must stop at 55% to keep queues short. With
-relays nearer their full-scale size (`--scale 0.12 --load 2.1`), `combined` proved 85%, and 75% in the worst ten seconds.
-The aim of 80% in every ten seconds is met only in rehearsal.
+relays nearer their full-scale size (`--scale 0.12 --load 2.1`), `combined` proved 85%, and 75% in the worst ten
+seconds. The aim of 80% in every ten seconds is met only in rehearsal.
 
 At three times the relays' capacity, goodput over ten seconds stayed between 4,328 and 4,580 a second in rehearsal, and
-between 1,349 and 1,695 with real processes (80% of its best, with 12% of the capacity lost when the largest died). It does
-not collapse, but the real figure is only 37% of the bare packet capacity at worst. The excess is refused by circuit and
-not shared: clients that have a circuit keep all of their rate.
+between 1,349 and 1,695 with real processes (80% of its best, with 12% of the capacity lost when the largest died). It
+does not collapse, but the real figure is only 37% of the bare packet capacity at worst. The excess is refused by
+circuit and not shared: clients that have a circuit keep all of their rate.
 
 ## What failed on the way
 

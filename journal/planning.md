@@ -7,8 +7,8 @@ clients, so a stored plan would seldom be used twice, and every timing and load 
 costly is geometry (15 µs for each leg's detour), and no volunteer enters that. So a planner keeps geometry, and one
 table of predicted RTTs between places, and draws every plan afresh. A relay change then touches no plan at all.
 
-Times are 16-bit, so the least time onward from each place is a vectorised min-plus pass over the table. A draw picks one
-hop at a time under those figures; branch and bound over the same figures is the fallback that misses nothing.
+Times are 16-bit, so the least time onward from each place is a vectorised min-plus pass over the table. A draw picks
+one hop at a time under those figures; branch and bound over the same figures is the fallback that misses nothing.
 
 | Version | A new goal, median | All 30,000 | Machine |
 |---|---|---|---|
@@ -16,7 +16,8 @@ hop at a time under those figures; branch and bound over the same figures is the
 | Also skipping places that straight fibre could not use | 1.35 ms | (4,000 took 7.6 s) | the same |
 | Passes toward an endpoint shared until the map next changes | 0.31 ms | 16.6 CPU-s | quiet, 8 cores |
 
-The rows come from different machines, so the profile is the better evidence: the passes fell from 34% of the time to 7%.
+The rows come from different machines, so the profile is the better evidence: the passes fell from 34% of the time to
+7%.
 
 The wrong guess was that a millisecond a request would do. With 30,000 clients starting at once, 97% of offers were
 refused for want of a planner. Timings took the map's write lock on the threads that serve calls, requests were planned
@@ -28,16 +29,16 @@ change takes 2.7 µs among 6,000 relays and 0.24 µs among 60,000, where it less
 shared passes, which any batch of changes drops once: 0.33 ms more for the next plan, and 3.5 ms at 60,000 relays. Four
 planners, as four threads with their own geometry and one map, answer 3.7 times as fast as one.
 
-The brute-force test found that tables which ignore a relay's delay and load promise circuits that do not exist, and
-the search then spends its steps on them. The tables now count the least delay of a relay that is available.
+The brute-force test found that tables which ignore a relay's delay and load promise circuits that do not exist, and the
+search then spends its steps on them. The tables now count the least delay of a relay that is available.
 
 ## Finding fast links
 
 Stretch differs for each pair of areas, so it cannot be fitted, only measured. Surveyors give every link that ends at a
-landmark or an endpoint. A circuit whose relays sit in one or two places then has one unknown link, the client's own, and
-a ping finds that for two packets where a trial circuit costs dozens. Hence the three steps: assume the slow side, have the
-client ping, and only then offer hopeful circuits. Clients' pings stay with the client; sharing them would let one
-client's last mile, or its lie, mislead its neighbours.
+landmark or an endpoint. A circuit whose relays sit in one or two places then has one unknown link, the client's own,
+and a ping finds that for two packets where a trial circuit costs dozens. Hence the three steps: assume the slow side,
+have the client ping, and only then offer hopeful circuits. Clients' pings stay with the client; sharing them would let
+one client's last mile, or its lie, mislead its neighbours.
 
 ## The share of the ceiling
 
@@ -72,21 +73,24 @@ On seeds that were not tuned on (11, and 12 where two figures stand):
 | Real pings | 37%, 83.2%, 99.6% | 31%, 87.5%, 99.1% |
 | No landmarks | 78%, 82.0%, 99.6% | 72%, 72.0%, 99.0% |
 
-The ceiling is a share of what was offered. Only the first rehearsal had all 30,000 clients; the others had 6,000. In the
-last one landmarks still surveyed, and in the real run there were none. Real runs had 40 scored seconds on 8 virtual cores.
+The ceiling is a share of what was offered. Only the first rehearsal had all 30,000 clients; the others had 6,000. In
+the last one landmarks still surveyed, and in the real run there were none. Real runs had 40 scored seconds on 8 virtual
+cores.
 
-The aim of 92% is missed. Near the limit there are about two points of offers for each millisecond, and real processes add
-1.2 to 1.6 ms to a round trip; that and the hijacks are the likely difference between the two columns.
+The aim of 92% is missed. Near the limit there are about two points of offers for each millisecond, and real processes
+add 1.2 to 1.6 ms to a round trip; that and the hijacks are the likely difference between the two columns.
 
-With one planner killed and then the other two, the same real run proved 86.9% of the ceiling, and the Proved share stayed
-at 67% through 25 s with no planner.
+With one planner killed and then the other two, the same real run proved 86.9% of the ceiling, and the Proved share
+stayed at 67% through 25 s with no planner.
 
 ## Hostile relays
 
 Weights by claimed capacity reward the lie, and equal weights overload small relays (see [herding](herding.md)); spare
-capacity counts up to 4,000 packets a second, half the median relay's capacity. Retrying through the same guard would give
-a spoiling guard a fresh draw of the exit each time, so guards are used in turn. With the planner told nothing, a test of
-10,000 clients against spoilers keeps hostile ends under 1.6 times chance. In the rehearsals above they were 0.35% to 0.71%
-of circuits where capacity predicts 0.9% to 1.9%, and in the real runs 0.04% to 0.3% against 0.4% or more.
+capacity counts up to 4,000 packets a second, half the median relay's capacity. Retrying through the same guard would
+give a spoiling guard a fresh draw of the exit each time, so guards are used in turn. With the planner told nothing, a
+test of 10,000 clients against spoilers keeps hostile ends under 1.6 times chance. In the rehearsals above they were
+0.35% to 0.71% of circuits where capacity predicts 0.9% to 1.9%, and in the real runs 0.04% to 0.3% against 0.4% or
+more.
 
-What is left: planners believe enrolled clients' feedback, so one such client can have honest relays shunned for minutes.
+What is left: planners believe enrolled clients' feedback, so one such client can have honest relays shunned for
+minutes.
