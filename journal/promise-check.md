@@ -50,7 +50,8 @@ more than 50 ms without a reply, by the lab's count. A sample of a twentieth of 
 
 **A service could take part of a message for the whole.** In one black-box run the service received something that nobody had sent, most likely an
 empty message. A plain service knows a message's end only by the end of the stream, and the kernel ends the stream cleanly when the endpoint is
-killed. `cut_short.py` shows it every time: 28,820 of 65,000 bytes. The connection must be reset unless the whole message was written.
+killed. `cut_short.py` shows it every time: 28,820 of 65,000 bytes. Connections to services now start with zero linger, so they are reset
+unless the whole message was written, and that check passes.
 
 The tests had four weaknesses.
 

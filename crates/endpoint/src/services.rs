@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, codec};
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
-use alibi_stream::{Bell, Streams};
+use alibi_stream::{Bell, Streams, end_cleanly};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -94,9 +94,12 @@ impl Services {
     }
 }
 
+/// Until [`end_cleanly`], losing the connection resets it, so a service never takes part of a message for the whole.
 pub async fn connect(address: SocketAddr) -> Result<TcpStream, Failure> {
     let connected = async {
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_zero_linger()?;
+        let stream = timeout(CONNECT_TIMEOUT, socket.connect(address)).await??;
         stream.set_nodelay(true)?;
         io::Result::Ok(stream)
     };
@@ -104,11 +107,12 @@ pub async fn connect(address: SocketAddr) -> Result<TcpStream, Failure> {
 }
 
 async fn call_plain(address: SocketAddr, body: &[u8]) -> Result<Vec<u8>, Failure> {
-    let (reader, mut writer) = connect(address).await?.into_split();
+    let mut connection = connect(address).await?;
+    let (reader, mut writer) = connection.split();
     let (mut reader, mut reply) = (reader.take(MAX_BODY_BYTES as u64 + 1), Vec::new());
     let write = async {
         writer.write_all(body).await?;
-        writer.shutdown().await
+        end_cleanly(&mut writer).await
     };
     tokio::try_join!(write, reader.read_to_end(&mut reply)).map_err(|_| Failure::NoReply)?;
     if reply.len() > MAX_BODY_BYTES { Err(Failure::ReplyTooLarge) } else { Ok(reply) }
@@ -153,6 +157,16 @@ mod tests {
         let asked = [("WIKI.", 80), ("wiki", 22), ("git.example", 443), ("git.example", 80), ("127.0.0.1", 1)];
         let found = asked.map(|(host, port)| services.find(host, port).ok());
         assert_eq!(found, [Some(at(1)), Some(at(2)), Some(at(3)), None, None]);
+    }
+
+    #[tokio::test]
+    async fn a_service_sees_a_reset_if_its_message_is_cut_short() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut connection = connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut served, _) = listener.accept().await.unwrap();
+        connection.write_all(b"half").await.unwrap();
+        drop(connection);
+        assert_eq!(served.read_to_end(&mut Vec::new()).await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     }
 
     #[tokio::test]

@@ -33,3 +33,11 @@ fn reset_on_drop(connection: &tokio::net::TcpStream) {
     // This fails only if the connection is already gone.
     connection.set_zero_linger().ok();
 }
+
+/// Tells the peer that it has been sent everything. From here on a close no longer discards what is still queued.
+///
+/// Connections start with zero linger, so that the death of this process resets them too.
+pub async fn end_cleanly(writer: &mut tokio::net::tcp::WriteHalf<'_>) -> std::io::Result<()> {
+    rustix::net::sockopt::set_socket_linger(writer.as_ref(), None)?;
+    tokio::io::AsyncWriteExt::shutdown(writer).await
+}

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Bell;
 use super::state::State;
-use crate::{EXPIRY, PIECE_BYTES, reset_on_drop};
+use crate::{EXPIRY, PIECE_BYTES, end_cleanly, reset_on_drop};
 
 /// How long a reply waits for the service's answer. Clock drift makes that cost 80 µs of the proof's margin.
 const LONGEST_HOLD: Duration = Duration::from_millis(200);
@@ -124,7 +124,7 @@ impl Link {
         loop {
             self.until(|state| !state.unwritten().is_empty() || state.is_all_written()).await;
             let piece = self.state.borrow().unwritten().chunks(PIECE_BYTES).next().map(<[u8]>::to_vec);
-            let Some(piece) = piece else { return drop(writer.shutdown().await) };
+            let Some(piece) = piece else { return drop(end_cleanly(&mut writer).await) };
             if writer.write_all(&piece).await.is_err() {
                 return self.change(State::fail);
             }

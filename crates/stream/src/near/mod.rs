@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{EXPIRY, PIECE_BYTES, reset_on_drop};
+use crate::{EXPIRY, PIECE_BYTES, end_cleanly, reset_on_drop};
 
 /// An idle stream makes one round trip this often, so that the endpoint keeps it.
 const KEEP_ALIVE: Duration = Duration::from_secs(EXPIRY.as_secs() * 2 / 5);
@@ -71,6 +71,7 @@ impl<C: Carrier> Stream<C> {
     /// The caller must `nudge` it at each of its bells and each change of circuit. If it fails or is cancelled,
     /// the program sees a reset.
     pub async fn carry(&self, connection: TcpStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
+        reset_on_drop(&connection);
         let mut program = Program { connection, finished: false };
         self.pump(&mut program.connection, nudge).await?;
         program.finished = true;
@@ -93,7 +94,7 @@ impl<C: Carrier> Stream<C> {
                     return Err(StreamError::ServiceReset);
                 }
                 if !std::mem::replace(&mut shut, true) {
-                    writer.shutdown().await?;
+                    end_cleanly(&mut writer).await?;
                 }
                 if state.is_all_sent() {
                     return Ok(());
