@@ -49,3 +49,5 @@ could have gone unseen. A copy now keeps its tag, with a flag that leaves only i
 
 `PR_SET_PDEATHSIG` needs either code in every node or a `fork` of a large process for each of 6,000 children. Instead all children share a
 process group, and a reaper outside it kills the group when its pipe from the runner closes. That covers SIGKILL and paused children too.
+
+Speed is in [lab-speed.md](lab-speed.md).
