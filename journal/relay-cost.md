@@ -50,6 +50,7 @@ With 1,000 circuits a saturated relay has under 6 MiB of its own, and Tor's larg
 ## The benchmark
 
 One load generator drives both sides, with exact Poisson times. Tor reaches about 22,000 round trips a CPU-second under
-it, more than the 12,000 to 18,000 expected, and its p99 is near 1 ms at best. Four clients share the circuits, as four
-Tor clients do, which lets the entry relay send trains of packets. `--variants` gives every circuit its own address, as
-a real entry would see: that costs 40% when saturated, and Tor was not measured so.
+it, more than the 12,000 to 18,000 expected, and its p99 is near 1 ms at best. Three sittings gave p99s at 20,000 a
+second of 0.48, 1.27 and 0.54 ms against its best setting's 1.09, 1.68 and 2.08. Four clients share the circuits, as
+four Tor clients do, which lets the entry relay send trains of packets. `--variants` gives every circuit its own
+address, as a real entry would see: that costs 40% when saturated, and Tor was not measured so.

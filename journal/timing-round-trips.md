@@ -27,6 +27,21 @@ One client cell for each reply cell (a pull) would double a download's packets. 
 pair with the request's first cell, each with its own hold, since each one's way back is inside that pair. The later
 request cells are paired by one list of holds. The cost is drift, at most 0.4 ms for each second of hold.
 
+## The burst
+
+A circuit first let 8 cells leave at once, whatever its pace. But a slow pace means a slow relay, and there the acks of
+a never-twice leg wait behind the burst. Cells may now run at most 1 ms ahead of their pace; less would starve the
+endpoint, whose timers tick by the millisecond. Measured with `send-file` of 4 MB, never-twice from Madrid to Paris on
+`alibi demo --keep`, the two builds in turn, ten tries each:
+
+| Burst | Sent | Seconds | kB Unproved |
+|---|---|---|---|
+| 8 cells | 7 | 12.5 (5.3 to 13.4) | 261 (163 to 490) |
+| 1 ms | 5 | 3.7 (3.1 to 8.1) | 65 (0 to 98) |
+
+The other tries were refused before any payload, since that route is at the edge of what can prove. Never-once sent
+8 MB in 3.2 to 3.6 s before, and in 3.3, 3.6 and 6.7 s after; the slow run had Unproved pieces, for no cause found.
+
 ## Nonces
 
 The first sketch had one cell number for all layers, which saves 12 bytes. Backward, a relay would then seal under a

@@ -8,19 +8,22 @@ use alibi_base::Stamp;
 const CELL_GAP: Duration = Duration::from_micros(250);
 /// How many cells may leave together after a pause.
 const CELL_BURST: u32 = 8;
+/// How far ahead of its pace a cell may leave. A slow pace means a slow relay, where even a few cells make a queue.
+const CELL_LEAD: Duration = Duration::from_millis(1);
 
 /// A leaky bucket.
 #[derive(Debug, Clone, Copy)]
 pub struct Pacer {
     pub(crate) gap: Duration,
     burst: u32,
+    longest_lead: Duration,
     debt: Duration,
     since: Stamp,
 }
 
 impl Pacer {
     pub(crate) fn for_cells() -> Self {
-        Self::new(CELL_GAP, CELL_BURST)
+        Self { longest_lead: CELL_LEAD, ..Self::new(CELL_GAP, CELL_BURST) }
     }
 
     /// Allows a second's worth at once.
@@ -30,11 +33,11 @@ impl Pacer {
 
     /// Allows one event for each `gap`, and `burst` of them at once after a pause.
     pub fn new(gap: Duration, burst: u32) -> Self {
-        Self { gap, burst: burst.max(1), debt: Duration::ZERO, since: Stamp::default() }
+        Self { gap, burst: burst.max(1), longest_lead: Duration::MAX, debt: Duration::ZERO, since: Stamp::default() }
     }
 
     pub fn ready_at(&self) -> Stamp {
-        self.since + self.debt.saturating_sub(self.gap * (self.burst - 1))
+        self.since + self.debt.saturating_sub(self.longest_lead.min(self.gap * (self.burst - 1)))
     }
 
     #[must_use]

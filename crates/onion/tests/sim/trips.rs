@@ -134,7 +134,7 @@ fn stopping_cuts_a_long_request_short_and_each_cell_that_left_was_announced() {
     net.client.stop_payload();
     let before = net.sent_by(CLIENT);
     net.run(TIMEOUT);
-    assert!((9..=8 + 12).contains(&before), "a burst and then one cell each gap, not {before}");
+    assert!((16..=17).contains(&before), "a burst and then one cell each gap, not {before}");
     assert_eq!(net.sent_by(CLIENT), before);
     assert_eq!(net.events.iter().filter(|event| matches!(event, Event::PayloadSent { .. })).count(), before);
     assert_eq!((net.outcome(trip), net.served.len()), (Err(Flaw::Stopped), 0));
