@@ -105,3 +105,12 @@ fn start_logging(level: tracing::Level) {
     let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
     tracing_subscriber::registry().with(lines).with(ours).init();
 }
+
+#[cfg(test)]
+mod tests {
+    /// clap checks a subcommand's definition only when it is used, and only in a debug build.
+    #[test]
+    fn every_command_is_well_defined() {
+        <super::Cli as clap::CommandFactory>::command().debug_assert();
+    }
+}

@@ -103,7 +103,7 @@ pub enum Action {
 }
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[group(id = "readable", required = true, multiple = false)]
 pub struct Stories {
     /// A story that she may read; repeat it for more
     #[arg(long)]
