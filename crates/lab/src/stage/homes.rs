@@ -45,6 +45,10 @@ impl Stage {
         fs::create_dir_all(home.data())?;
         fs::write(home.identity_path(), self.cast.identity(id).key_file())?;
         fs::write(home.network_path(), toml::to_string(&self.network)?)?;
+        if member.part.is_replica() {
+            // A host that resumes may have missed the end of a disk fault.
+            fs::write(self.disk_faults(id), "")?;
+        }
         match member.part {
             Part::Directory(_) => fs::write(home.signing_key_path(), self.cast.shared_key(SNAPSHOT_KEY).key_file())?,
             Part::Log { .. } => fs::write(home.signing_key_path(), self.cast.shared_key(LOG_KEY).key_file())?,
