@@ -40,10 +40,25 @@ pub fn create(home: &Home) -> anyhow::Result<()> {
 
 /// Runs a replica until the process ends.
 pub fn run(home: &Home) -> anyhow::Result<()> {
+    #[cfg(target_env = "gnu")]
+    std::thread::spawn(return_freed_memory);
     runtime()?.block_on(async {
         let _server = Server::start(home).await?;
         std::future::pending().await
     })
+}
+
+/// glibc keeps each thread's heap at the largest that it ever was. Batches pass through many threads, so without this
+/// a busy leader's memory keeps creeping up.
+#[cfg(target_env = "gnu")]
+#[allow(unsafe_code)]
+fn return_freed_memory() {
+    const INTERVAL: Duration = Duration::from_secs(10);
+    loop {
+        std::thread::sleep(INTERVAL);
+        // SAFETY: it takes no pointer, and locks each heap while it works on it.
+        unsafe { libc::malloc_trim(0) };
+    }
 }
 
 fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
