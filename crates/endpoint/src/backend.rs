@@ -68,14 +68,17 @@ impl Backend {
         lease().map_or(Down::NoLease { nonce: request.nonce }, |lease| Down::Lease(Box::new(lease)))
     }
 
-    /// Samples contacts afresh after each change, off the threads whose delays are timed.
+    /// Samples contacts afresh after each change, off the threads whose delays are timed. Volunteers' changes may wait
+    /// to be taken together. Anchors' may not, since a client takes a bureau that is missing here not to exist.
     pub async fn keep_contacts(self: Arc<Self>) -> ! {
-        let mut updates = self.directory.subscribe();
+        let (mut updates, anchors) = (self.directory.subscribe(), || self.directory.view().anchors.root());
         loop {
+            let sampled = anchors();
             let contacts = Contacts::sample(self.directory.view().entries.values(), rand::random());
             *self.contacts.lock() = contacts;
             drop(updates.recv().await);
-            tokio::time::sleep(CONTACTS_INTERVAL).await;
+            let due = tokio::time::Instant::now() + CONTACTS_INTERVAL;
+            while anchors() == sampled && tokio::time::timeout_at(due, updates.recv()).await.is_ok() {}
             updates = updates.resubscribe();
         }
     }
