@@ -87,9 +87,13 @@ fn nodes_and_shards_are_added_and_metrics_name_no_reporter() {
         let wanted = ["alibi_replica_quorum 1", "alibi_replica_disk_free_bytes", "alibi_receipts_total"];
         if wanted.iter().all(|name| page.contains(name)) { Ok(page) } else { Err(page) }
     });
-    let logs =
-        network.names().into_iter().filter(|name| !name.starts_with("volunteer")).map(|name| network.log_of(&name));
-    for said in logs.chain([metrics]) {
+    // A line's time, or the nodes' own address, may hold a latitude's digits by chance.
+    let undated = |line: &str| {
+        line.split_once("Z ").filter(|(time, _)| !time.contains(' ')).map_or(line, |(_, rest)| rest).to_owned()
+    };
+    let names = network.names().into_iter().filter(|name| !name.starts_with("volunteer"));
+    let logs = names.map(|name| network.log_of(&name).split_inclusive('\n').map(undated).collect::<String>());
+    for said in logs.chain([metrics]).map(|said| said.replace(&ip.to_string(), "")) {
         assert!(["48.8", "Samoa", FAR, "harbour", "127.0.0.1"].iter().all(|secret| !said.contains(secret)), "{said}");
     }
 }

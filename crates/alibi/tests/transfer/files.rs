@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 
-use crate::common::{Network, Ran, echo_service, eventually};
+use crate::common::{Network, Ran, echo_service, eventually, own_ip};
 use crate::{REPORTER, Running, agrees_with_the_log, audit, noise};
 
 const PIECE_BYTES: usize = 32_640;
@@ -14,8 +14,7 @@ struct Bureau {
 
 impl Bureau {
     fn start() -> Self {
-        let [a, b] = [(); 2].map(|()| rand::random_range(1..255));
-        let inbox_address = format!("127.255.{a}.{b}:7800");
+        let inbox_address = format!("{}:7800", own_ip());
         let services =
             format!("services.inbox.address = \"{inbox_address}\"\nservices.echo.address = \"{}\"", echo_service());
         let mut bureau = Self { network: Network::with_services(&services), inbox_address };

@@ -1,7 +1,7 @@
 //! Replica processes, and what can be done to them.
 
 use std::fs::{self, File};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -44,11 +44,11 @@ impl Cluster {
 
     async fn with(size: usize, eager: bool, delay: Option<Duration>) -> Self {
         let (links, mut peers, mut listens) = (Links::new(delay.unwrap_or_default()), Vec::new(), Vec::new());
-        // An address of its own keeps others from taking a replica's port while it is down.
-        let subnet: [u8; 2] = [rand::random_range(200..250), rand::random()];
+        // Nobody takes a replica's port while it is down: the address is its group's own, and the kernel hands out
+        // no port so low.
+        let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
         for host in 0..size as u8 + 3 {
-            let listen = UdpSocket::bind(SocketAddr::from(([127, subnet[0], subnet[1], host + 1], 0)));
-            let listen = listen.unwrap().local_addr().unwrap();
+            let listen = SocketAddr::from((ip, 7000 + u16::from(host)));
             let address = if delay.is_some() { links.forward(listen).await } else { listen };
             peers.push(Peer { key: Identity::from_seed([host; 32]).public(), address });
             listens.push(listen);
