@@ -64,9 +64,12 @@ Each ran in a small world beside the same world without the bug, which broke not
 | The bound rounded up to 5 ms | Relays that slow by degrees | 84 receipts whose inequality fails |
 | The lease ignored | The directory cut off | 157 stale proofs |
 | An older snapshot accepted | `rewind` | 1,041 round trips out of order |
-| Saved before a majority has it | `replicas` | 128 lost receipts |
-| A vote from an empty disk | `replicas` | 298 lost receipts |
+| Saved before a majority has it | The log's leader cut off from its followers | 45 lost receipts |
+| A vote from an empty disk | One log replica wiped and one paused, as a lagging third returns | 1,155 lost receipts |
 | Payload after the count | The one-way hijack | The one circuit, with 86 detoured round trips where 5 were allowed |
+
+The two replica bugs first ran in `replicas`, where the directory fails at the same time as the log. Once, on two busy cores, the wiped log replica waited for the directory through most of its 4 s chance to vote, and lost nothing.
+So each now has a world in which only the log fails.
 
 **A wrong guess.** The first world for claimed positions had relays standing in China and claiming New York. Nothing was sent at all: a planner that goes by the two ends offers no route as slow as New York, and any claim
 that it does accept leaves too little time for a trip to China *both* ways. The lie pays only together with a one-way detour.

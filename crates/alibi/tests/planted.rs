@@ -93,14 +93,34 @@ fn an_older_snapshot_accepted() {
     catches("OlderSnapshot", &small("rewind", 7), Fault::OlderSnapshot);
 }
 
-#[test]
-fn saved_before_a_majority_has_it() {
-    catches("SavedEarly", &small("replicas", 7), Fault::ReceiptLost);
+/// Only the log fails. A restarted log replica waits for the directory, whose own outage could hold back the bug.
+fn log_outage(duration_s: f64, actions: &[(f64, Action)]) -> World {
+    let mut world = lisbon_to_paris(&["CN"; 10], PATIENT, duration_s);
+    world.events = actions.iter().cloned().map(|(at_s, action)| Event { at_s, action }).collect();
+    world
 }
 
+/// The leader still hears the endpoint, and no longer its followers.
+#[test]
+fn saved_before_a_majority_has_it() {
+    let node = Node::Log(Which::Leader);
+    let cut = Action::Cut { node, from: Some(Node::Log(Which::All)), one_way: false };
+    let world = log_outage(12.0, &[(2.0, cut), (10.0, Action::Heal { node, from: None })]);
+    catches("SavedEarly", &world, Fault::ReceiptLost);
+}
+
+/// Of the two replicas that hold some receipts, one is wiped and one paused. The third, which lacks them, comes back.
 #[test]
 fn a_vote_from_an_empty_disk() {
-    catches("EmptyVote", &small("replicas", 7), Fault::ReceiptLost);
+    let [wiped, lagging, paused] = [0, 1, 2].map(|number| Node::Log(Which::Number(number)));
+    let actions = [
+        (0.0, Action::Cut { node: lagging, from: None, one_way: false }),
+        (6.0, Action::Pause(paused)),
+        (6.0, Action::Wipe(wiped)),
+        (6.0, Action::Heal { node: lagging, from: None }),
+        (18.0, Action::Resume(paused)),
+    ];
+    catches("EmptyVote", &log_outage(22.0, &actions), Fault::ReceiptLost);
 }
 
 #[test]
