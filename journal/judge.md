@@ -69,7 +69,7 @@ Each ran in a small world beside the same world without the bug, which broke not
 | Payload after the count | The one-way hijack | The one circuit, with 86 detoured round trips where 5 were allowed |
 
 The two replica bugs first ran in `replicas`, where the directory fails at the same time as the log. Once, on two busy cores, the wiped log replica waited for the directory through most of its 4 s chance to vote, and lost nothing.
-So each now has a world in which only the log fails.
+So each now has a world in which only the log fails. That one at first missed too, whenever the lagging replica happened to be the leader, and so needed no vote; it is now made a follower first.
 
 **A wrong guess.** The first world for claimed positions had relays standing in China and claiming New York. Nothing was sent at all: a planner that goes by the two ends offers no route as slow as New York, and any claim
 that it does accept leaves too little time for a trip to China *both* ways. The lie pays only together with a one-way detour.

@@ -110,17 +110,20 @@ fn saved_before_a_majority_has_it() {
 }
 
 /// Of the two replicas that hold some receipts, one is wiped and one paused. The third, which lacks them, comes back.
+/// That one is restarted first, so that it does not lead: a stranded leader would carry on with no vote at all.
 #[test]
 fn a_vote_from_an_empty_disk() {
     let [wiped, lagging, paused] = [0, 1, 2].map(|number| Node::Log(Which::Number(number)));
     let actions = [
-        (0.0, Action::Cut { node: lagging, from: None, one_way: false }),
-        (6.0, Action::Pause(paused)),
-        (6.0, Action::Wipe(wiped)),
-        (6.0, Action::Heal { node: lagging, from: None }),
-        (18.0, Action::Resume(paused)),
+        (0.0, Action::Kill(lagging)),
+        (3.0, Action::Start(lagging)),
+        (7.0, Action::Cut { node: lagging, from: None, one_way: false }),
+        (11.0, Action::Pause(paused)),
+        (11.0, Action::Wipe(wiped)),
+        (11.0, Action::Heal { node: lagging, from: None }),
+        (21.0, Action::Resume(paused)),
     ];
-    catches("EmptyVote", &log_outage(22.0, &actions), Fault::ReceiptLost);
+    catches("EmptyVote", &log_outage(24.0, &actions), Fault::ReceiptLost);
 }
 
 #[test]
