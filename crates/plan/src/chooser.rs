@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use crate::allowance::{Allowance, Expense};
 use crate::guards::Guards;
 use crate::patience::Patience;
 use crate::trial::{AMPLE_US, GOOD_US, Trial, clamp};
@@ -24,6 +25,8 @@ const PASS_OVER: f64 = 0.25;
 const PLAN_LIFE: Duration = Duration::from_secs(900);
 const SHUN_FULL: Duration = Duration::from_secs(3);
 const SHUN_DEAD: Duration = Duration::from_secs(30);
+/// Payload is held through a wait this short, and refused during a longer one.
+const LONGEST_QUIET_WAIT: Duration = Duration::from_secs(1);
 const SCOUTING_ROUNDS: u32 = 3;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
 /// The few that came from circuits alone are forgotten after each.
@@ -91,6 +94,7 @@ pub struct Chooser {
     scouting_rounds: u32,
     pings: Vec<Ping>,
     patience: Patience,
+    allowance: Allowance,
     feedback: Vec<Feedback>,
 }
 
@@ -100,6 +104,7 @@ struct Attempt {
     route: Route,
     trial: Trial,
     pings_us: [Option<u32>; 3],
+    in_use: bool,
     proved: u32,
 }
 
@@ -121,6 +126,7 @@ impl Chooser {
             scouting_rounds: 0,
             pings: Vec::new(),
             patience: Patience::default(),
+            allowance: Allowance::default(),
             feedback: Vec::new(),
         }
     }
@@ -142,10 +148,13 @@ impl Chooser {
             Some(step @ (Step::Wait(until) | Step::Refuse { until, .. })) if now < until => {
                 return self.pending.insert(step).clone();
             }
-            Some(step @ Step::Scout(_)) => return step,
+            Some(step @ Step::Scout(_)) => {
+                self.allowance.spend(now, Expense::Scouting);
+                return step;
+            }
             _ => {}
         }
-        let drawn = if self.tries_left > 0 { self.draw() } else { None };
+        let drawn = if self.tries_left > 0 { self.draw(now) } else { None };
         drawn.unwrap_or_else(|| Step::Ask(self.request(self.scouting_rounds < SCOUTING_ROUNDS)))
     }
 
@@ -205,6 +214,7 @@ impl Chooser {
         match probing {
             Probing::Again => {}
             Probing::Use => {
+                attempt.in_use = true;
                 self.memory.guards.adopt(entry);
                 self.report(Outcome::Good);
                 self.patience.accepted();
@@ -223,6 +233,7 @@ impl Chooser {
     pub fn proved(&mut self) {
         let Some(attempt) = &mut self.attempt else { return };
         attempt.proved = attempt.proved.saturating_add(1);
+        self.allowance.earn();
         if attempt.proved == GOOD_SPELL {
             self.memory.guards.forgive(attempt.relays[0]);
             self.patience.did_well();
@@ -282,7 +293,7 @@ impl Chooser {
         plan.routes.iter().filter_map(named).filter(allowed).collect()
     }
 
-    fn draw(&mut self) -> Option<Step> {
+    fn draw(&mut self, now: Stamp) -> Option<Step> {
         let mut usable = self.usable();
         let plan = self.memory.plan.as_ref()?;
         let (relays, route) = if plan.herding == Herding::Fastest {
@@ -302,7 +313,8 @@ impl Chooser {
         };
         let hops = Box::new(plan.hops(&route)?.map(Entry::clone));
         let trial = Trial::new(&route, self.patience.failures());
-        self.attempt = Some(Attempt { relays, route, trial, pings_us: [None; 3], proved: 0 });
+        self.attempt = Some(Attempt { relays, route, trial, pings_us: [None; 3], in_use: false, proved: 0 });
+        self.allowance.spend(now, if route.crowded { Expense::CrowdedCircuit } else { Expense::Circuit });
         self.tried.push(relays);
         self.tries_left -= 1;
         let doubtful = clamp(route.slack_us) < AMPLE_US || self.patience.failures() > 0;
@@ -329,6 +341,10 @@ impl Chooser {
     fn fail(&mut self, now: Stamp, broke: bool) {
         let Some(attempt) = &self.attempt else { return };
         let blamed = broke || clamp(attempt.route.slack_us) >= AMPLE_US;
+        // One that passed its probes and was then stopped has slowed down since.
+        if !broke && (attempt.trial.was_late() || attempt.in_use && !attempt.route.crowded) {
+            self.allowance.spend(now, Expense::Lateness);
+        }
         self.memory.guards.strike(attempt.relays[0]);
         self.report(if blamed { Outcome::Spoiled } else { Outcome::Tight });
         self.attempt = None;
@@ -336,7 +352,10 @@ impl Chooser {
     }
 
     fn back_off(&mut self, now: Stamp, cause: Cause) {
-        if let Some((wait, refuses)) = self.patience.failed() {
+        let (wait, refuses) = self.patience.failed().unwrap_or_default();
+        let owed = self.allowance.wait(now);
+        let (wait, refuses) = (wait.max(owed), refuses || owed > LONGEST_QUIET_WAIT);
+        if !wait.is_zero() {
             let until = now + self.jittered(wait);
             self.pending =
                 Some(if refuses { Step::Refuse { refusal: cause.into(), until } } else { Step::Wait(until) });
@@ -344,7 +363,7 @@ impl Chooser {
     }
 
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
-        let wait = self.patience.refused(&refusal.cause);
+        let wait = self.patience.refused(&refusal.cause).max(self.allowance.wait(now));
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
 
         if self.scouting_rounds == 0 || self.patience.refusals().is_multiple_of(REFUSALS_PER_SCOUTING) {

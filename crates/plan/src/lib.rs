@@ -5,6 +5,7 @@
 
 mod admission;
 mod advice;
+mod allowance;
 mod chooser;
 mod guards;
 mod herding;

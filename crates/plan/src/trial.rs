@@ -18,6 +18,8 @@ pub(crate) const LEG_WORTH: i32 = 2;
 pub(crate) const ENDLESS_US: i32 = 100_000_000;
 /// How far the median of a few probes may be from the truth.
 const DOUBT_US: i32 = 600;
+/// A circuit that misses its limit by this much was not merely mispredicted.
+const LATE_US: i32 = 2_000;
 const FEW_PROBES: usize = 3;
 const MOST_PROBES: usize = 8;
 
@@ -47,6 +49,11 @@ impl Trial {
         let hoped_us = clamp(route.slack_us).min(GOOD_US + CONCESSION_US);
         let wanted_us = (hoped_us - CONCESSION_US * (1 + clamp(failures).min(100))).max(LEAST_US);
         Self { wanted_us, crowded: route.crowded, slacks_us: Vec::new() }
+    }
+
+    /// Whether even its best probe was well over the limit, and not for a crowd that the planner knew of.
+    pub fn was_late(&self) -> bool {
+        !self.crowded && self.slacks_us.last().is_some_and(|best| (1 - ENDLESS_US..-LATE_US).contains(best))
     }
 
     /// Counts a probe, which has no timings if it was lost.
