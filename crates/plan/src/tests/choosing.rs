@@ -51,7 +51,9 @@ fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
     let (mut network, mut first) = (Iberia::new(|_, _| {}), Client::new(Memory::default(), 1));
     first.build(Some(&mut network)).unwrap();
     let (mut client, mut used) = (Client::new(first.chooser.memory().clone(), 2), BTreeSet::new());
-    while let Ok(mut relays) = client.build(None) {
+    // So many failures earn waits, after each of which it tries again.
+    let not_a_wait = |built: &Result<_, Cause>| *built != Err(Cause::ProbesFail);
+    while let Some(Ok(mut relays)) = std::iter::repeat_with(|| client.build(None)).find(not_a_wait) {
         relays.sort();
         assert!(used.insert(relays) && client.probe(20_000));
         client.chooser.ended(client.now, Ending::Stopped);
