@@ -105,22 +105,26 @@ impl Hook for Mischief {
         if self.does(Behaviour::Early) {
             self.answer_early(now, &cell);
         }
+        if self.does(Behaviour::SkipLandmark) {
+            self.bypass.watch(now, &cell, &mut self.agenda);
+        }
+        // A cell that is sent past the middle is not also replayed through it. The replay would then be the payload,
+        // and the diverted cell a copy sent elsewhere, of which no timing can tell.
+        if self.strikes(Behaviour::SkipLandmark) && self.bypass.divert(now, &cell, &mut self.agenda) {
+            return false;
+        }
         for at in self.replays(now) {
             self.agenda.inject(at, Cell::copied(&cell));
         }
         if self.strikes(Behaviour::Tamper) {
             cell.layers[self.rng.random_range(0..cell.layers.len())] ^= 1 << self.rng.random_range(0..8);
         }
-        if self.does(Behaviour::SkipLandmark) {
-            self.bypass.watch(now, &cell, &mut self.agenda);
-        }
         if cell.timed && self.strikes(Behaviour::WithholdDoorbells) {
             // It goes on at once, with no doorbell and so untimed.
             self.agenda.inject(now, Cell { timed: false, ..Cell::taken(&cell) });
             return false;
         }
-        let withheld = cell.direction == Direction::Backward && self.strikes(Behaviour::WithholdReplies);
-        !(withheld || self.strikes(Behaviour::SkipLandmark) && self.bypass.divert(now, &cell, &mut self.agenda))
+        !(cell.direction == Direction::Backward && self.strikes(Behaviour::WithholdReplies))
     }
 
     fn outgoing(&mut self, now: Stamp, packet: Outgoing<'_>, send: &mut impl FnMut(Outgoing<'_>)) {
