@@ -10,7 +10,8 @@ use crate::{NodeId, Place};
 pub const TAG_BITS: u32 = 47;
 /// Marks a hostile relay's extra copy of a cell, for as long as relays pass it on. Over a link that its round trip has
 /// crossed already, it is not written down, and takes at least as long as the original did. Anywhere else it has
-/// outlived the original, so it is the payload and its way counts.
+/// outlived or overtaken the original, so it is the payload and its way counts; an original that follows it there is
+/// then the extra one.
 pub const EXTRA_COPY: u64 = 1 << TAG_BITS;
 const SITE_SHIFT: u32 = TAG_BITS + 1;
 const SHARDS: usize = 256;
@@ -46,6 +47,8 @@ pub(crate) struct Hop {
     pub delay_us: u32,
     /// The link's delay with no jitter or queue.
     pub floor_us: u32,
+    /// An extra copy got here first, and its original has not come since.
+    pub stand_in: bool,
 }
 
 impl Hop {
@@ -83,6 +86,13 @@ impl Ledger {
                 page.hops.push(*hop);
             }
         }
+    }
+
+    /// Whether a copy has stood in on this link for a cell that is only now crossing it. It says so once.
+    pub fn overtaken(&self, trip: u64, link: (NodeId, NodeId)) -> bool {
+        let mut shard = self.shard(trip).lock();
+        let mut hops = shard.get_mut(&trip).into_iter().flat_map(|page| &mut page.hops);
+        hops.any(|hop| (hop.from.0, hop.to.0) == link && std::mem::take(&mut hop.stand_in))
     }
 
     pub fn copy(&self, trip: u64) -> Vec<Hop> {

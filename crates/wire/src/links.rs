@@ -57,7 +57,8 @@ impl Links {
 
         let (jitter, luck) = (-(1.0 - self.random.random::<f64>()).ln(), self.random.random::<f64>());
         let link = self.link(shared, from, to)?;
-        let copied = frame.tag & EXTRA_COPY;
+        let overtaken = || mark.trip != 0 && shared.ledger.overtaken(mark.trip, (from.0, to.0));
+        let copied = if frame.tag & EXTRA_COPY != 0 || overtaken() { EXTRA_COPY } else { 0 };
         let earlier = if copied == 0 { Vec::new() } else { shared.ledger.copy(mark.trip) };
         let original_us =
             earlier.iter().filter(|hop| (hop.from.0, hop.to.0) == (from.0, to.0)).map(|hop| hop.delay_us).max();
@@ -71,7 +72,7 @@ impl Links {
         if mark.trip != 0 && original_us.is_none() {
             let delay_us = ((due_ns - frame.sent_ns) / 1_000) as u32;
             let floor_us = (link.way.delay_ns / 1_000) as u32;
-            let hop = Hop { from, to, entered, via: link.way.via, delay_us, floor_us };
+            let hop = Hop { from, to, entered, via: link.way.via, delay_us, floor_us, stand_in: copied != 0 };
             shared.ledger.record(mark.trip, frame.sent_ns, &[hop]);
         }
         let relayed = shared.node(to.0).is_relay();

@@ -114,6 +114,18 @@ fn an_extra_copy_leaves_a_trail_only_where_the_original_has_not_been() {
 }
 
 #[test]
+fn an_original_that_its_copy_overtook_is_the_extra_one_but_the_next_cell_counts() {
+    let lab = Lab::start(1);
+    lab.hop(1, 2, 5 | EXTRA_COPY, PATIENCE).unwrap();
+    for (longitude, extra) in [(1.5, EXTRA_COPY), (1.25, 0)] {
+        lab.wires[0].node(1).go([0.0, longitude]);
+        lab.wires[0].reroute();
+        assert_eq!(lab.hop(1, 2, 5, PATIENCE).unwrap() & EXTRA_COPY, extra);
+    }
+    assert_eq!(lab.longitudes(5)[1], [vec![1.0, 2.0], vec![1.25, 2.0]]);
+}
+
+#[test]
 fn packets_are_lost_across_a_cut_and_to_an_old_address() {
     let (lab, brief) = (Lab::start(1), Duration::from_millis(100));
     lab.wires[0].node(1).cut(None, true);

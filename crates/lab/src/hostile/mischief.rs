@@ -102,16 +102,16 @@ impl Hook for Mischief {
             return true;
         }
         self.in_hand = Some(cell.depth);
-        if self.does(Behaviour::Early) {
-            self.answer_early(now, &cell);
-        }
         if self.does(Behaviour::SkipLandmark) {
             self.bypass.watch(now, &cell, &mut self.agenda);
         }
-        // A cell that is sent past the middle is not also replayed through it. The replay would then be the payload,
-        // and the diverted cell a copy sent elsewhere, of which no timing can tell.
+        // A cell that is sent past the middle is not also replayed through it, now or as an early answer. The replay
+        // would then be the payload, and the diverted cell a copy sent elsewhere, of which no timing can tell.
         if self.strikes(Behaviour::SkipLandmark) && self.bypass.divert(now, &cell, &mut self.agenda) {
             return false;
+        }
+        if self.does(Behaviour::Early) {
+            self.answer_early(now, &cell);
         }
         for at in self.replays(now) {
             self.agenda.inject(at, Cell::copied(&cell));
