@@ -189,6 +189,7 @@ impl<'a> Director<'a> {
     fn relocate(&mut self, id: NodeId, to: Place, announces: bool) -> anyhow::Result<()> {
         let stage = self.stage;
         stage.processes.kill(id)?;
+        stage.wire.catch_up()?;
         stage.wire.node(id).go(degrees(to));
         if stage.is_here(id) {
             if announces {

@@ -50,6 +50,7 @@ pub struct Traffic {
 
 pub(crate) struct Lane {
     shared: Arc<Shared>,
+    index: usize,
     socket: Socket,
     waker: Waker,
     trunk: Option<Trunk>,
@@ -106,6 +107,7 @@ impl Lane {
         Ok((
             Self {
                 shared,
+                index: index.into(),
                 socket,
                 waker: waker.clone(),
                 trunk,
@@ -133,6 +135,7 @@ impl Lane {
         let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, ahead_of_all);
         while !self.shared.stopping.load(Ordering::SeqCst) {
             self.receive().expect("a bound socket can be read");
+            self.shared.rounds[self.index].fetch_add(1, Ordering::SeqCst);
             self.deliver();
             self.wait();
         }

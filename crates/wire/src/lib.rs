@@ -15,7 +15,7 @@ mod trunk;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -76,6 +76,8 @@ struct Shared {
     physics: Arc<dyn Physics>,
     /// Counts calls of [`Wire::reroute`].
     routing: AtomicU32,
+    /// For each lane, how often it has emptied its socket.
+    rounds: Vec<AtomicU64>,
     ledger: Ledger,
     traffic: Mutex<Traffic>,
     stopping: AtomicBool,
@@ -87,6 +89,7 @@ impl Wire {
         let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
         let shared = Arc::new(Shared {
             by_address: addresses.collect(),
+            rounds: settings.lanes.iter().map(|_| AtomicU64::new(0)).collect(),
             settings,
             nodes,
             physics,
@@ -118,6 +121,22 @@ impl Wire {
     /// Makes the lanes ask the physics again, after its answers have changed.
     pub fn reroute(&self) {
         self.shared.routing.fetch_add(1, Ordering::Release);
+    }
+
+    /// Returns once every packet sent so far has its route. A packet leaves from where its sender is when a lane reads
+    /// it, so call this before moving a node whose last packets may still be unread.
+    pub fn catch_up(&self) -> io::Result<()> {
+        let address = self.shared.settings.address;
+        let nudge = UdpSocket::bind((*address.ip(), 0))?;
+        for (port, rounds) in (address.port()..).zip(&self.shared.rounds) {
+            // The round under way may have begun before this call.
+            let wanted = rounds.load(Ordering::SeqCst) + 2;
+            while rounds.load(Ordering::SeqCst) < wanted {
+                nudge.send_to(&[0], (*address.ip(), port))?;
+                std::thread::sleep(Duration::from_micros(200));
+            }
+        }
+        Ok(())
     }
 
     /// Adjusts the clocks of the process that listens at `address`.

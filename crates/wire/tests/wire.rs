@@ -145,3 +145,16 @@ fn a_group_behind_the_seam_gets_each_peer_on_its_own_socket() {
         assert_eq!(inbox.datagrams().next().unwrap().peer, lab.sockets[peer].local_addr());
     }
 }
+
+#[test]
+fn a_packet_sent_before_a_move_leaves_from_the_old_place() {
+    let lab = Lab::start(1);
+    for tag in 1..200 {
+        lab.wires[0].node(4).go([0.0, 4.0]);
+        lab.send(4, lab.sockets[3].local_addr(), tag);
+        lab.wires[0].catch_up().unwrap();
+        lab.wires[0].node(4).go([0.0, 5.0]);
+        assert!(lab.sockets[3].receive(&mut Inbox::default(), Some(PATIENCE)).unwrap());
+        assert_eq!(lab.longitudes(tag)[3], [[3.0, 4.0]]);
+    }
+}
