@@ -25,3 +25,11 @@ listed could not keep a live one out. That turned a partition into a false recei
 dropped or revoked, which costs only time.
 
 What is left: a move that no anchor's timing contradicts, and a move without a restart, until the survey sees it.
+
+## What a slow machine showed
+
+**A false alarm.** On a machine at load 400 the judge found one false proof although the moved endpoint stayed unlisted. The wire takes a packet's origin when it reads it, so a stalled lane could route the dead endpoint's
+last reply from the new place. A stall of 5 ms before the move gave the same finding in 1 run of 20. The lab now lets the wire catch up before it moves a node, and 20 such runs showed none.
+
+**A true limit.** With the stall left on after the move, no anchor answered too soon, the endpoint in Morocco was listed at Paris, and all 32 runs had false proofs (478 in one more). Timing can only show that a node is too near. A few
+milliseconds of steady extra delay hid this move of 2,100 km, so the check catches mistakes and is no substitute for surveying an anchor again.
