@@ -32,8 +32,8 @@ more round trips, and so more circuits, and would need more receipts. No other s
 
 Never-twice from Madrid to Paris does badly: a 20 MB file took 110 s against a forecast of 12, with 74 of 618 round trips
 Unproved on their legs, on a machine that stalled for up to 26 ms meanwhile. A download in a quieter minute still lost 45
-of 1,057. The pace sees only the whole round trip, not the legs' limits. The circuit's burst of 8 cells is a suspect, but
-was not tested.
+of 1,057. The pace sees only the whole round trip, not the legs' limits. The circuit's burst of 8 cells was a suspect, and
+[turned out](timing-round-trips.md) to be much of the cause.
 
 A relay that really carries less than the starting pace, but claims more, spoils pieces until the pace has fallen or the
 circuit is stopped.
