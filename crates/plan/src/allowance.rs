@@ -27,6 +27,7 @@ pub(crate) struct Allowance {
     /// What is owed, as of a moment.
     debt: Duration,
     as_of: Stamp,
+    last_price: Duration,
 }
 
 impl Allowance {
@@ -36,7 +37,13 @@ impl Allowance {
             Expense::Scouting | Expense::Circuit => 6,
             Expense::Lateness => 20,
         };
-        (self.debt, self.as_of) = (self.owed(now) + Duration::from_secs(price_s), now);
+        self.last_price = Duration::from_secs(price_s);
+        (self.debt, self.as_of) = (self.owed(now) + self.last_price, now);
+    }
+
+    /// Takes back the last price. A relay that turns a circuit away is already holding the load down, cheaply.
+    pub fn refund(&mut self) {
+        self.debt = self.debt.saturating_sub(std::mem::take(&mut self.last_price));
     }
 
     pub fn earn(&mut self) {

@@ -247,6 +247,7 @@ impl Chooser {
         match ending {
             Ending::Full { hop } => {
                 shun(hop, SHUN_FULL);
+                self.allowance.refund();
                 // Whatever the plan says, there is a crowd now.
                 self.memory.plan.iter_mut().flat_map(|plan| &mut plan.routes).for_each(|route| route.crowded = true);
 

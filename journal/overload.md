@@ -1,0 +1,35 @@
+# A network that kept itself slow
+
+**Problem.** `fenwater` at scale 1 proved 2,080 round trips a second on a 32-core machine, where scale 0.8 proved 17,271. The
+wire carried 477,000 packets a second, and 6% of them were payload. A little CPU delay made circuits fail, their clients built
+and probed others, and that was the delay. The state sustained itself.
+
+The client already backed off, from 50 ms to 20 s. But nine failures passed before a wait reached 3 s, any circuit that passed
+its probes reset the count, and a client that had done well got sixteen short waits, which at the onset is every client.
+
+**Options.**
+
+| | Scale 1, one run each | |
+|---|---|---|
+| Back-off alone | 2,080 a second; 6% payload | |
+| More threads and pinned cores in the lab | Moved the collapse from scale 0.4 to between 0.8 and 1 | Kept, but the loop remains |
+| Drop a circuit at its first late probe | Not built | One scheduling hiccup would cost a lone reporter her circuit |
+| **A budget that time and proofs pay off** | 8,931 a second and rising after a 15 s warm-up; 19,669 after 50 s, with link-time optimisation too | Chosen |
+
+The budget bounds set-up traffic by goodput: a client that proves can afford to rebuild, and one that does not builds a circuit
+every 26 s. Away from overload it changed little. At scale 0.1, with and without it, `fenwater` proved 87.6% and 87.5% of the
+ceiling on one seed, and 85.8% and 89.0% on another, on different machines; the stretched world proved 86.0% and 85.7%.
+
+It did hurt `surge` at first: the story's share fell from 69% to between 53% and 64%, and its worst ten seconds from 60% of what the relays could
+carry to between 26% and 37%. Clients were paying for circuits that full relays had turned away, which cost the network almost nothing.
+With those refunded, two runs gave 69% and 58 to 62%, as without the budget.
+
+# Between hosts
+
+The first run of scale 1 on six 8-core hosts had a median reply overhead of 35 ms, and the guess was that one datagram for each
+packet had saturated the links between them. Packets now wait up to 4 ms for company, inside their own delay, and the receiving
+wire holds them for the rest on a clock offset that can only err late. On the same six hosts that changed nothing: the cause was the
+collapse above. On twelve hosts the run held, at 5.3 ms. What bundling gains there was not measured on its own.
+
+At ten times the load the rate fell by more than half for about ten seconds after a replica host was destroyed, and then came back.
+Saving paused for only 1.3 s, and the loss was in refusals after failed probes. That build had no budget yet.
