@@ -34,6 +34,8 @@ def run_once(options: argparse.Namespace, name: str, seed: int) -> None:
     if status == 0:
         shutil.rmtree(world)
         shutil.rmtree(run)
+    else:
+        (folder / "failed").touch()
 
 
 def total(folders: list[Path]) -> int:
@@ -45,6 +47,8 @@ def total(folders: list[Path]) -> int:
             continue
         report = json.loads((run / "report.json").read_text())
         troubles += [f"{run}: {broken}" for broken in report["broken_promises"]]
+        if (run / "failed").exists():
+            troubles.append(f"{run}: the run failed; see its output.txt")
         for row in (run.name.rpartition("-")[0], "total"):
             sums[row].update({field: report[field] for field in FIELDS}, runs=1)
     print(f"{'world':<12}", *(f"{field:>18}" for field in ("runs", *FIELDS)))
