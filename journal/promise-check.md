@@ -64,3 +64,49 @@ The tests had four weaknesses.
 4. **The model of five replicas with two restarts is a random walk**, since the full search never ended. It covers more kinds of step, and proves less.
 
 The client's test of P6 was changed to order events by turn and not by virtual time. That is as strict: a count in the same turn as a cell still counts against it.
+
+## The repeat, after the last fixes
+
+All ran on 8-core virtual machines, with new seeds. No promise broke. Real power losses were not repeated.
+
+| Commit | Runs | Black-box commands (faults) | Lab round trips sent | Told saved | Detoured |
+|---|---|---|---|---|---|
+| `d13e757` | `run` three times, and four larger `hostile` worlds | 34,680 (231) | 967,453 | 967,049 | 40,644 |
+
+`routes.py` and a second reference checker passed a sample of one `hostile` run: 15,089 Proved round trips, and 479 others that broke their policy.
+
+### The forty-three objections
+
+The [diagnosis](copies.md) is sound. The 43 themselves left no history, so both causes were provoked again, in `hostile` worlds
+(seeds 32003 and 38002) on builds from before and after the lab was mended. Each cell is objections, of round trips sent.
+
+| World | Before | After |
+|---|---|---|
+| Every relay skips the middle and replays | 1,945 of 508,395 | 0 of 301,060 |
+| The same with no replays, one seed | 0 of 219,946 | 0 of 202,837 |
+| Never-twice, a hijack every 40 ms, the hostile relays replay | 56 of 485,644 | 0 of 473,050 |
+| The same with no replays | 0 of 450,680 | 0 of 469,361 |
+
+So the objections need a second copy of a cell. With no replays, 185,962 round trips had a cell that skipped the middle, and none was Proved.
+With replays, 119,810 such were Proved. Each also had a whole route through the middle, and an RTT no shorter than that route takes. With the
+skipping cell's route left out, the reference checker's objections to the first seed's run all went.
+
+Neither mend changes the product, and each costs a little.
+
+- No world now has a relay that both diverts and replays a cell. Under the rule on copies it is the same as forwarding the cell and leaking a copy.
+- The wire guesses which of two cells counted from the order in which they left. If the first is then lost or was tampered with, the ends accept the
+  second, whose route is not written down. A stand-in also hides the next cell on every later link in that direction, not only on one. A hidden cell
+  still pays its true delay, so the judge can miss only a product bug that shows in no other round trip. Asking the ends which cell they accepted would close this.
+
+### Other changed tests
+
+These were read, not run.
+
+| Change | Verdict |
+|---|---|
+| A run fails if a replica with a lost disk never catches up | As strict. But the failure is not in the report, so `soak.py total` missed it. It now counts any failed run. |
+| Worlds of their own for the two planted replica bugs | As strict on the judge. Nothing now tests that `replicas` itself would expose these bugs. |
+| The search for a latitude skips a log line's time and the nodes' address | As strict |
+| Waits between stopped circuits | As strict on never drawing the same relays again. Endless waits would hang the test, not fail it. |
+| The wire catches up before a node is moved | As strict: it corrects a route and hides none. |
+| Tests' own addresses; 16 or 17 cells before a stop, where 9 to 20 passed | As strict; stricter |
