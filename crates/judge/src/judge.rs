@@ -63,20 +63,20 @@ impl Judge {
     }
 
     /// Round trips may come in any order.
-    pub fn trip(&mut self, trip: &Trip) {
+    /// Returns whether its payload truly broke its policy.
+    pub fn trip(&mut self, trip: &Trip) -> bool {
         self.summary.count(&self.world, trip);
-        if let Some(sent) = &trip.sent {
-            self.check(trip, sent);
-        }
+        trip.sent.as_ref().is_some_and(|sent| self.check(trip, sent))
     }
 
-    fn check(&mut self, trip: &Trip, sent: &Sent) {
+    fn check(&mut self, trip: &Trip, sent: &Sent) -> bool {
         let client = &self.world.clients[trip.client];
         let circuit = self.circuits.entry((sent.id.session, sent.relays));
         circuit.or_insert_with(|| CircuitUse::new(trip.client, sent)).note(sent, client.max_unproved);
 
         let legs = self.routes.legs(&sent.legs);
-        self.summary.totals.detoured += u64::from(self.routes.breach(&legs, trip.policy, &[]).is_some());
+        let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
+        self.summary.totals.detoured += u64::from(detoured);
         let facts = Facts {
             policy: trip.policy,
             legs,
@@ -94,6 +94,7 @@ impl Judge {
         for (_, fault) in checks.into_iter().filter(|(found, _)| *found) {
             self.summary.faults.add(fault, sent.id);
         }
+        detoured
     }
 
     /// A receipt read back from the log, after its round trip was told.

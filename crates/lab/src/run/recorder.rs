@@ -187,12 +187,17 @@ impl<'a> Recorder<'a> {
     fn finish(&mut self, tag: u64) -> io::Result<()> {
         let mut trip = self.open.remove(&tag).expect("it is under way");
         let mut id = claim_id(TripId { session: 0, seq: 0 });
+        let mut trail = Trail::default();
         if let Some(sent) = &mut trip.sent {
             self.tags.remove(&sent.id);
             id = claim_id(sent.id);
-            add_truth(self.stage, trip.client, trip.policy, sent, &self.stage.wire.take_trail(tag));
+            trail = self.stage.wire.take_trail(tag);
+            add_truth(self.stage, trip.client, trip.policy, sent, &trail);
         }
-        self.judge.trip(&trip);
+        // A long run keeps no history, and could not be repeated packet for packet.
+        if self.judge.trip(&trip) && trip.outcome == Outcome::Proved {
+            tracing::error!(?trip, ?trail, "a Proved round trip broke its policy");
+        }
         if self.kept[trip.client] {
             trip.write_history(&self.stage.world, id, id.session, &mut self.history)?;
         }
