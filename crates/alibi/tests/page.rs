@@ -24,7 +24,7 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        kill_process(Pid::from_child(&self.child), Signal::INT).unwrap();
+        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
         self.child.wait().unwrap();
     }
 }
