@@ -25,3 +25,22 @@ the receipt rightly allows.
 
 **What the fix costs the judge.** In a round trip of several cells, a copy that stood in for a lost cell hides the next
 cell's crossing of that one link. The campaign was then run again with the same worlds and seeds.
+
+# The one that is left
+
+That second campaign sent 95.5 million round trips, and the judge objected once: `seeded`, seed 34000, a forbidden country crossed. The
+run kept no trail, so the lab now prints one for every such case. The same world and seed, 24 times more, gave nothing in 50.7 million.
+
+Twelve short runs then made that world's ingredients common, with a hijack starting every 0.15 s. They gave six objections, all never-twice.
+The first trail of each of the three runs was read:
+
+| Ingredients, three runs each | Objections | The trail |
+|---|---|---|
+| Replays and loss | 0 | |
+| The same, with two cells each way | 1 | A reply crossed the entry leg straight and then hijacked. The rule above matches a copy with the next cell, which need not be its original. |
+| Replays, and a `sneak` every 0.15 s | 2 | The cell flew 31 ms to an entry that was moved meanwhile, and the acknowledgement left from the new place at once. |
+| Sneaks alone | 3 | The same. Acknowledgements carry no tag, so the wire does not charge them for the way between, and they beat light. |
+
+Both are errors of the lab and are not yet fixed. The first could also explain the objection, since that world has replaying relays and
+eight clients with several cells, but nothing shows that it does. A tag that names the cell as well as the round trip would settle which is the
+copy; the second needs the wire to hold whatever leaves a relay until light could have come from where its last packet arrived.
