@@ -103,7 +103,9 @@ fn receipt(record: &Record) -> Receipt<'_> {
 fn judge(events: &[(i64, Action)], records: &[Record]) -> Summary {
     let mut judge = Judge::new(world());
     events.iter().for_each(|(second, action)| judge.applied(second * SECOND, action));
-    records.iter().for_each(|record| judge.trip(&trip(record)));
+    for record in records {
+        judge.trip(&trip(record));
+    }
     records.iter().flat_map(|record| vec![record; record.copies]).for_each(|record| judge.receipt(&receipt(record)));
     judge.finish()
 }
