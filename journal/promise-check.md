@@ -72,6 +72,7 @@ All ran on 8-core virtual machines, with new seeds. No promise broke. Real power
 | Commit | Runs | Black-box commands (faults) | Lab round trips sent | Told saved | Detoured |
 |---|---|---|---|---|---|
 | `d13e757` | `run` three times, and four larger `hostile` worlds | 34,680 (231) | 967,453 | 967,049 | 40,644 |
+| `7ae9307` | `run` four times | 50,381 (303) | 628,969 | 628,473 | 18,712 |
 
 `routes.py` and a second reference checker passed a sample of one `hostile` run: 15,089 Proved round trips, and 479 others that broke their policy.
 
@@ -97,6 +98,8 @@ Neither mend changes the product, and each costs a little.
 - The wire guesses which of two cells counted from the order in which they left. If the first is then lost or was tampered with, the ends accept the
   second, whose route is not written down. A stand-in also hides the next cell on every later link in that direction, not only on one. A hidden cell
   still pays its true delay, so the judge can miss only a product bug that shows in no other round trip. Asking the ends which cell they accepted would close this.
+
+This check says nothing of [the one objection that is left](copies.md#the-one-that-is-left), and is too small to meet one so rare.
 
 ### Other changed tests
 
