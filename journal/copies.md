@@ -24,7 +24,7 @@ timing can rule that out, and [the promises](../docs/promises.md) say so. The ce
 the receipt rightly allows.
 
 **What the fix costs the judge.** In a round trip of several cells, a copy that stood in for a lost cell hides the next
-cell's crossing of that one link. The campaign was then run again with the same worlds and seeds.
+cell's crossing of that link and those after it. And if the first of two copies is lost, the second's way is not recorded. The campaign was then run again with the same worlds and seeds.
 
 # The one that is left
 
