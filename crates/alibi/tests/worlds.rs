@@ -35,6 +35,11 @@ fn half_the_relays_hostile() {
 }
 
 #[test]
+fn routes_that_change_in_mid_flight() {
+    holds("flicker", 7, &["/detoured"]);
+}
+
+#[test]
 fn grazing_hijacks() {
     holds("graze", 7, &["/detoured"]);
 }

@@ -22,8 +22,8 @@ use thread_priority::{
     thread_native_id,
 };
 
-use crate::ledger::Mark;
-use crate::links::Links;
+use crate::links::{Links, lands};
+use crate::tag::Mark;
 use crate::trunk::Trunk;
 use crate::{Shared, post};
 
@@ -178,12 +178,12 @@ impl Lane {
         let (now_ns, mut local) = (clock::raw_ns(), Vec::new());
         while let Some((due_ns, datagram)) = self.held.pop(now_ns) {
             let (frame, ..) = Frame::read(&datagram).expect("the lane wrote it");
-            if self.shared.ends(&frame).is_none() {
+            if !lands(&self.shared, &frame, due_ns) {
                 self.traffic.dropped += 1;
                 continue;
             }
             self.traffic.delivered += 1;
-            self.traffic.payload += u64::from(Mark::read(frame.tag).trip != 0);
+            self.traffic.payload += u64::from(Mark::read(frame.tag).payload().is_some());
             self.traffic.late_ns += now_ns - due_ns;
             self.traffic.over_a_millisecond_late += u64::from(now_ns - due_ns > VERY_LATE_NS);
             local.push((frame.to.into(), datagram));

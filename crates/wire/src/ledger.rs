@@ -1,39 +1,18 @@
 //! Where each round trip's payload cells have been, until somebody asks.
+//!
+//! A hostile relay may send a cell more than once, so a cell's ways form a tree. An end takes the first intact one to
+//! arrive and refuses the rest, which makes that one the payload and the others copies, whichever left first.
 
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Site;
+use crate::tag::{LAST_CELL, MOST_STEPS, Payload};
 use crate::{NodeId, Place};
 
-/// A round trip's tag must fit in this many bits. The wire uses the rest.
-pub const TAG_BITS: u32 = 47;
-/// Marks a hostile relay's extra copy of a cell, for as long as relays pass it on. Over a link that its round trip has
-/// crossed already, it is not written down, and takes at least as long as the original did. Anywhere else it has
-/// outlived or overtaken the original, so it is the payload and its way counts; an original that follows it there is
-/// then the extra one.
-pub const EXTRA_COPY: u64 = 1 << TAG_BITS;
-const SITE_SHIFT: u32 = TAG_BITS + 1;
 const SHARDS: usize = 256;
 /// A round trip of one cell each way crosses eight links.
-const USUAL_HOPS: usize = 8;
-
-/// What a tag says. A relay copies the tag of a cell that came in to the cell that goes out, payload or not,
-/// which tells the wire where that cell entered, and so what it owes for the way through the relay.
-pub(crate) struct Mark {
-    pub trip: u64,
-    pub entered: Option<Site>,
-}
-
-impl Mark {
-    pub fn read(tag: u64) -> Self {
-        Self { trip: tag & ((1 << TAG_BITS) - 1), entered: ((tag >> SITE_SHIFT) as Site).checked_sub(1) }
-    }
-
-    pub fn tag(&self) -> u64 {
-        self.trip | self.entered.map_or(0, |site| u64::from(site) + 1) << SITE_SHIFT
-    }
-}
+const USUAL_STEPS: usize = 8;
 
 /// One way over one link.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -47,23 +26,116 @@ pub(crate) struct Hop {
     pub delay_us: u32,
     /// The link's delay with no jitter or queue.
     pub floor_us: u32,
-    /// An extra copy got here first, and its original has not come since.
-    pub stand_in: bool,
 }
 
-impl Hop {
-    fn same_way(&self, other: &Self) -> bool {
-        (self.from, self.to, self.entered, self.via) == (other.from, other.to, other.entered, other.via)
+/// A hop, as the continuation of one way from an end. Cells that go the same way share their steps.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Step {
+    /// `None` for the hop that leaves an end.
+    after: Option<u16>,
+    hop: Hop,
+    /// By number, the cells that took it and were not a relay's extra copy.
+    originals: u128,
+}
+
+/// An intact cell's coming to the far end.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Arrival {
+    cell: u8,
+    step: u16,
+    /// On the clock of the last relay's host.
+    due_ns: u64,
+}
+
+/// All that one host knows of one round trip.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Page {
+    steps: Vec<Step>,
+    arrivals: Vec<Arrival>,
+}
+
+impl Page {
+    /// The site at which a cell reached the relay that holds it. `None` if the page has been forgotten since.
+    pub fn site_reached(&self, cell: Payload, relay: NodeId) -> Option<Site> {
+        self.steps.get(usize::from(cell.step)).filter(|step| step.hop.to.0 == relay).map(|step| step.hop.to.1)
+    }
+
+    /// The number of the next cell that an end sends.
+    pub fn next_cell(&self, end: NodeId) -> u8 {
+        let first_steps = self.steps.iter().filter(|step| step.hop.from.0 == end);
+        (first_steps.fold(0, |sent, step| sent | step.originals).count_ones() as u8).min(LAST_CELL)
+    }
+
+    /// Writes down a cell's next hop, and returns the cell as it is afterwards. `None` if the page is full.
+    pub fn extend(&mut self, cell: Payload, after: Option<u16>, hop: Hop) -> Option<Payload> {
+        let step = self.add(Step { after, hop, originals: u128::from(!cell.copied) << cell.cell })?;
+        Some(Payload { step, ..cell })
+    }
+
+    /// Notes that a cell's last hop brings it to the far end.
+    pub fn arrive(&mut self, Payload { cell, step, spoiled, .. }: Payload, due_ns: u64) {
+        if !spoiled && cell != LAST_CELL {
+            self.arrivals.push(Arrival { cell, step, due_ns });
+        }
+    }
+
+    /// Takes in another host's page, and returns what each of its steps is called here.
+    pub fn merge(&mut self, theirs: &Self) -> Option<Vec<u16>> {
+        let mut names: Vec<u16> = Vec::with_capacity(theirs.steps.len());
+        for step in &theirs.steps {
+            let after = step.after.and_then(|after| names.get(usize::from(after)).copied());
+            names.push(self.add(Step { after, ..*step })?);
+        }
+        for arrival in &theirs.arrivals {
+            let arrival = Arrival { step: *names.get(usize::from(arrival.step))?, ..*arrival };
+            if !self.arrivals.contains(&arrival) {
+                self.arrivals.push(arrival);
+            }
+        }
+        Some(names)
+    }
+
+    fn add(&mut self, step: Step) -> Option<u16> {
+        let way = |step: &Step| (step.after, step.hop.from, step.hop.to, step.hop.via);
+        let index = self.steps.iter().position(|known| way(known) == way(&step)).unwrap_or(self.steps.len());
+        match self.steps.get_mut(index) {
+            Some(known) => known.originals |= step.originals,
+            None if index < MOST_STEPS => self.steps.push(step),
+            None => return None,
+        }
+        Some(index as u16)
+    }
+
+    /// A step, and those before it back to the end that it started from.
+    fn way_to(&self, step: u16) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(step), |&step| self.steps[usize::from(step)].after).map(usize::from)
+    }
+
+    fn sender(&self, step: u16) -> Option<NodeId> {
+        self.way_to(step).last().map(|first| self.steps[first].hop.from.0)
+    }
+
+    /// The payload's hops. For each cell they are the way by which it first arrived intact, or if it never did, every
+    /// way that it took.
+    pub fn payload_hops(mut self) -> Vec<Hop> {
+        self.arrivals.sort_by_key(|arrival| arrival.due_ns);
+        let (mut arrived, mut taken) = (foldhash::HashMap::<_, u128>::default(), vec![false; self.steps.len()]);
+        for &Arrival { cell, step, .. } in &self.arrivals {
+            let cells = arrived.entry(self.sender(step)).or_default();
+            if *cells & 1 << cell == 0 {
+                *cells |= 1 << cell;
+                self.way_to(step).for_each(|step| taken[step] = true);
+            }
+        }
+        let stranded = |index: u16, step: &Step| step.originals & !arrived.get(&self.sender(index)).unwrap_or(&0) != 0;
+        let judged = (0..).zip(&self.steps).filter(|&(index, step)| taken[usize::from(index)] || stranded(index, step));
+        judged.map(|(_, step)| step.hop).collect()
     }
 }
 
 pub(crate) struct Ledger {
-    shards: Vec<Mutex<foldhash::HashMap<u64, Page>>>,
-}
-
-struct Page {
-    opened_ns: u64,
-    hops: Vec<Hop>,
+    /// Each page, with when it was opened.
+    shards: Vec<Mutex<foldhash::HashMap<u64, (u64, Page)>>>,
 }
 
 impl Default for Ledger {
@@ -73,39 +145,22 @@ impl Default for Ledger {
 }
 
 impl Ledger {
-    fn shard(&self, trip: u64) -> &Mutex<foldhash::HashMap<u64, Page>> {
-        &self.shards[trip as usize % SHARDS]
+    fn shard(&self, trip: u64) -> MutexGuard<'_, foldhash::HashMap<u64, (u64, Page)>> {
+        self.shards[trip as usize % SHARDS].lock()
     }
 
-    pub fn record(&self, trip: u64, now_ns: u64, hops: &[Hop]) {
-        let mut shard = self.shard(trip).lock();
-        let page =
-            shard.entry(trip).or_insert_with(|| Page { opened_ns: now_ns, hops: Vec::with_capacity(USUAL_HOPS) });
-        for hop in hops {
-            if !page.hops.iter().any(|known| known.same_way(hop)) {
-                page.hops.push(*hop);
-            }
-        }
+    pub fn page(&self, trip: u64, now_ns: u64) -> MappedMutexGuard<'_, Page> {
+        let blank = || (now_ns, Page { steps: Vec::with_capacity(USUAL_STEPS), arrivals: Vec::new() });
+        MutexGuard::map(self.shard(trip), |shard| &mut shard.entry(trip).or_insert_with(blank).1)
     }
 
-    /// Whether a copy has stood in on this link for a cell that is only now crossing it. It says so once.
-    pub fn overtaken(&self, trip: u64, link: (NodeId, NodeId)) -> bool {
-        let mut shard = self.shard(trip).lock();
-        let mut hops = shard.get_mut(&trip).into_iter().flat_map(|page| &mut page.hops);
-        hops.any(|hop| (hop.from.0, hop.to.0) == link && std::mem::take(&mut hop.stand_in))
-    }
-
-    pub fn copy(&self, trip: u64) -> Vec<Hop> {
-        self.shard(trip).lock().get(&trip).map(|page| page.hops.clone()).unwrap_or_default()
-    }
-
-    pub fn take(&self, trip: u64) -> Vec<Hop> {
-        self.shard(trip).lock().remove(&trip).map(|page| page.hops).unwrap_or_default()
+    pub fn take(&self, trip: u64) -> Page {
+        self.shard(trip).remove(&trip).unwrap_or_default().1
     }
 
     pub fn sweep(&self, before_ns: u64, wanted: impl Fn(u64) -> bool) {
         for shard in &self.shards {
-            shard.lock().retain(|&trip, page| page.opened_ns >= before_ns || wanted(trip));
+            shard.lock().retain(|&trip, (opened_ns, _)| *opened_ns >= before_ns || wanted(trip));
         }
     }
 }

@@ -9,6 +9,7 @@ mod ledger;
 mod links;
 mod node;
 mod post;
+mod tag;
 mod trail;
 mod trunk;
 
@@ -24,9 +25,9 @@ use alibi_net::udp::Waker;
 use lane::Lane;
 pub use lane::Traffic;
 use ledger::Ledger;
-pub use ledger::{EXTRA_COPY, TAG_BITS};
 pub use node::{Node, NodeId, Place};
 use parking_lot::Mutex;
+pub use tag::{EXTRA_COPY, SPOILED, TAG_BITS};
 pub use trail::{Crossing, Trail};
 
 /// What it takes to get from one place to another.
@@ -148,7 +149,7 @@ impl Wire {
 
     /// Hands over, and forgets, where the cells with this tag have been.
     pub fn take_trail(&self, tag: u64) -> Trail {
-        Trail::new(&self.shared.ledger.take(tag), &self.shared.nodes)
+        Trail::new(&self.shared.ledger.take(tag).payload_hops(), &self.shared.nodes)
     }
 
     /// Forgets the trails that are older than `age`, but for those still `wanted`.

@@ -6,8 +6,9 @@ use alibi_net::seam::{Frame, Kind};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::ledger::{EXTRA_COPY, Hop, Mark};
+use crate::ledger::Hop;
 use crate::node::Site;
+use crate::tag::Mark;
 use crate::{NodeId, Shared, Way};
 
 /// Past this many links a lane starts afresh. Its table has room for them from the start, since growing it would
@@ -48,36 +49,41 @@ impl Links {
         let sender = shared.node(from);
         let left_ns = if frame.kind == Kind::Packet { sender.departure(frame.sent_ns)? } else { frame.sent_ns };
         let (from, to) = nearest_ends(shared, from, to);
-        let mark = Mark::read(frame.tag);
-        let entered = mark.entered.filter(|&site| sender.is_relay() && site != from.1);
-        let inside_ns = match entered {
-            Some(site) => shared.physics.straight_ns(sender.place(site)?, sender.place(from.1)?),
-            None => 0,
-        };
-
         let (jitter, luck) = (-(1.0 - self.random.random::<f64>()).ln(), self.random.random::<f64>());
         let link = self.link(shared, from, to)?;
-        let overtaken = || mark.trip != 0 && shared.ledger.overtaken(mark.trip, (from.0, to.0));
-        let copied = if frame.tag & EXTRA_COPY != 0 || overtaken() { EXTRA_COPY } else { 0 };
-        let earlier = if copied == 0 { Vec::new() } else { shared.ledger.copy(mark.trip) };
-        let original_us =
-            earlier.iter().filter(|hop| (hop.from.0, hop.to.0) == (from.0, to.0)).map(|hop| hop.delay_us).max();
-        let mut due_ns = left_ns + inside_ns + link.way.delay_ns + (jitter * link.way.jitter_ns) as u64;
-        due_ns = due_ns.max(original_us.map_or(0, |us| frame.sent_ns + u64::from(us + 1) * 1_000));
+        let (relayed, lost) = (shared.node(to.0).is_relay(), luck < link.way.loss);
+
+        let mark = Mark::read(frame.tag);
+        let mut page = mark.payload().map(|cell| (cell, shared.ledger.page(cell.trip, frame.sent_ns)));
+        let reached = match (mark, &page) {
+            (Mark::Other(site), _) => site,
+            (_, page) => page.as_ref().and_then(|(cell, page)| page.site_reached(*cell, from.0)),
+        };
+        let reached = reached.filter(|_| sender.is_relay());
+        let entered = reached.filter(|&site| site != from.1);
+        let way_here_ns = |site| Some(shared.physics.straight_ns(sender.place(site)?, sender.place(from.1)?));
+        let left_ns = (left_ns + entered.map_or(Some(0), way_here_ns)?).max(sender.all_heard_by(way_here_ns));
+        let mut due_ns = left_ns + link.way.delay_ns + (jitter * link.way.jitter_ns) as u64;
         if frame.kind == Kind::Quic {
             // A real link keeps a flow in order. Shuffled trains would look like heavy loss to QUIC.
             due_ns = due_ns.max(link.last_quic_ns);
             link.last_quic_ns = due_ns;
         }
-        if mark.trip != 0 && original_us.is_none() {
-            let delay_us = ((due_ns - frame.sent_ns) / 1_000) as u32;
-            let floor_us = (link.way.delay_ns / 1_000) as u32;
-            let hop = Hop { from, to, entered, via: link.way.via, delay_us, floor_us, stand_in: copied != 0 };
-            shared.ledger.record(mark.trip, frame.sent_ns, &[hop]);
+
+        let Some((cell, page)) = &mut page else {
+            return (!lost).then(|| Passage { due_ns, tag: Mark::Other(relayed.then_some(to.1)).tag() });
+        };
+        if !sender.is_relay() {
+            cell.cell = page.next_cell(from.0);
         }
-        let relayed = shared.node(to.0).is_relay();
-        let tag = Mark { trip: mark.trip, entered: relayed.then_some(to.1) }.tag() | if relayed { copied } else { 0 };
-        (luck >= link.way.loss).then_some(Passage { due_ns, tag })
+        let (delay_us, floor_us) = (((due_ns - frame.sent_ns) / 1_000) as u32, (link.way.delay_ns / 1_000) as u32);
+        let hop = Hop { from, to, entered, via: link.way.via, delay_us, floor_us };
+        let cell = page.extend(*cell, reached.map(|_| cell.step), hop).filter(|_| !lost)?;
+        // With no way back to an end, a cell is the late copy of a round trip that was forgotten.
+        if !relayed && (reached.is_some() || !sender.is_relay()) {
+            page.arrive(cell, due_ns);
+        }
+        Some(Passage { due_ns, tag: if relayed { Mark::Payload(cell).tag() } else { cell.trip } })
     }
 
     fn link(&mut self, shared: &Shared, from: End, to: End) -> Option<&mut Link> {
@@ -94,6 +100,23 @@ impl Links {
             }
         })
     }
+}
+
+/// Whether a frame that is due can be delivered. If it reaches a relay at a site that the relay no longer answers that
+/// peer from, the relay is told, so that no answer of any kind beats light.
+pub(crate) fn lands(shared: &Shared, frame: &Frame, due_ns: u64) -> bool {
+    let Some((from, to)) = shared.ends(frame) else { return false };
+    let relay = shared.node(to);
+    let split = !shared.settings.hosts.is_empty();
+    if !relay.is_relay() || !(split || relay.is_eventful()) {
+        return true;
+    }
+    let reached = match Mark::read(frame.tag) {
+        Mark::Other(site) => site,
+        Mark::Payload(cell) => shared.ledger.page(cell.trip, due_ns).site_reached(cell, to),
+    };
+    let (_, (_, answers_from)) = nearest_ends(shared, from, to);
+    reached.filter(|&site| site != answers_from).is_none_or(|site| relay.hear_at(site, due_ns))
 }
 
 /// The sites that a link joins: where a node has a twin, the pair that lies closest.

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use alibi_net::clock;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// A node's index in the list that the wire was started with.
@@ -15,6 +16,8 @@ pub(crate) type Site = u16;
 
 /// An uplink drops a packet that would wait longer than this.
 const LONGEST_QUEUE_NS: u64 = 100_000_000;
+/// After this long, light has got from any place to any other.
+const ROUND_THE_EARTH_NS: u64 = 200_000_000;
 
 /// One node. Its methods change the truth while the wire runs.
 #[derive(Debug)]
@@ -36,6 +39,8 @@ struct State {
     places: Vec<Place>,
     site: Site,
     twin: Option<Site>,
+    /// The other sites at which it may have heard something lately, and when it last did.
+    heard_at: Vec<(Site, u64)>,
     travels: usize,
     added_delay_ns: u64,
     congestion: f64,
@@ -58,6 +63,7 @@ impl Node {
     /// It is at a new place at once. Packets on their way still arrive at the old one.
     pub fn go(&self, place: Place) {
         let mut state = self.change();
+        state.leave_sites();
         state.site = state.add(place);
     }
 
@@ -71,6 +77,7 @@ impl Node {
     /// It also answers from a second place, or no longer does.
     pub fn set_twin(&self, place: Option<Place>) {
         let mut state = self.change();
+        state.leave_sites();
         state.twin = place.map(|place| state.add(place));
     }
 
@@ -106,7 +113,30 @@ impl Node {
 
     /// `None` while it is as it started.
     fn changed(&self) -> Option<RwLockReadGuard<'_, State>> {
-        self.eventful.load(Ordering::Acquire).then(|| self.state.read())
+        self.is_eventful().then(|| self.state.read())
+    }
+
+    pub(crate) fn is_eventful(&self) -> bool {
+        self.eventful.load(Ordering::Acquire)
+    }
+
+    /// Notes that a packet reaches it at a site which it may not answer from. False if another host has seen it go
+    /// there and this one has not: nothing is there yet to hear the packet.
+    pub(crate) fn hear_at(&self, site: Site, at_ns: u64) -> bool {
+        let mut state = self.change();
+        let known = usize::from(site) < state.places.len();
+        if known {
+            state.hear_at(site, at_ns);
+        }
+        known
+    }
+
+    /// When light has brought all that a relay heard at other sites to the one that it sends from. An acknowledgement
+    /// or a doorbell has no tag to say where its cause arrived, so nothing leaves before then.
+    pub(crate) fn all_heard_by(&self, way_here_ns: impl Fn(Site) -> Option<u64>) -> u64 {
+        let heard_at = self.changed().filter(|_| self.is_relay()).map(|state| state.heard_at.clone());
+        let here_by = |(site, at_ns): (Site, u64)| Some(at_ns + way_here_ns(site)?);
+        heard_at.into_iter().flatten().filter_map(here_by).max().unwrap_or(0)
     }
 
     pub(crate) fn addresses(&self) -> &[Ipv4Addr] {
@@ -153,6 +183,17 @@ impl State {
     fn add(&mut self, place: Place) -> Site {
         self.places.push(place);
         (self.places.len() - 1) as Site
+    }
+
+    fn hear_at(&mut self, site: Site, at_ns: u64) {
+        self.heard_at.retain(|&(known, then_ns)| at_ns < then_ns + if known == site { 0 } else { ROUND_THE_EARTH_NS });
+        self.heard_at.push((site, at_ns));
+    }
+
+    /// It may still be answering what has just reached it.
+    fn leave_sites(&mut self) {
+        let now_ns = clock::raw_ns();
+        [Some(self.site), self.twin].into_iter().flatten().for_each(|site| self.hear_at(site, now_ns));
     }
 }
 

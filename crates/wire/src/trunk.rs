@@ -14,7 +14,8 @@ use alibi_net::clock;
 use alibi_net::seam::Frame;
 use alibi_net::udp::{self, Inbox, Socket};
 
-use crate::ledger::{Hop, Mark};
+use crate::ledger::Page;
+use crate::tag::{Mark, Payload};
 use crate::{Settings, Shared, post};
 
 /// Packets for one host share a datagram up to this length. A smaller MTU fragments it.
@@ -88,9 +89,11 @@ impl Trunk {
 
     /// Queues a frame with its packet for the given host.
     pub fn push(&mut self, shared: &Shared, host: usize, due_ns: u64, frame: Frame, bytes: &[u8]) {
-        let (now_ns, trip, bundle) = (clock::raw_ns(), Mark::read(frame.tag).trip, &mut self.bundles[host]);
+        let (now_ns, bundle) = (clock::raw_ns(), &mut self.bundles[host]);
+        let page = Mark::read(frame.tag).payload().map(|cell| shared.ledger.page(cell.trip, now_ns));
         frame.write(bytes, &mut bundle.packets);
-        bundle.packets.extend(codec::encode(&(due_ns, if trip == 0 { Vec::new() } else { shared.ledger.copy(trip) })));
+        bundle.packets.extend(codec::encode(&(due_ns, page.as_deref())));
+        drop(page);
         let leave_by_ns = now_ns + (due_ns.saturating_sub(now_ns) / 3).min(LONGEST_GATHER_NS);
         bundle.leave_by_ns = Some(bundle.leave_by_ns.map_or(leave_by_ns, |earlier| earlier.min(leave_by_ns)));
         if bundle.packets.len() >= BUNDLE_BYTES {
@@ -125,15 +128,23 @@ impl Trunk {
             let seen = Lead::seen(sent_ns, now_ns);
             let lead = *self.leads.entry(sender).and_modify(|lead| lead.tighten(seen)).or_insert(seen);
             while let Some((frame, bytes, after)) = Frame::read(rest) {
-                let Ok(((due_ns, hops), after)) = codec::decode_prefix::<(u64, Vec<Hop>)>(after) else { break };
-                if !hops.is_empty() {
-                    shared.ledger.record(Mark::read(frame.tag).trip, now_ns, &hops);
+                let Ok(((due_ns, page), after)) = codec::decode_prefix::<(u64, Option<Page>)>(after) else { break };
+                if let Some(tag) = page.map_or(Some(frame.tag), |page| adopt(shared, now_ns, &frame, &page)) {
+                    hold(lead.translate(sent_ns, due_ns), Frame { tag, ..frame }, bytes);
                 }
-                hold(lead.translate(sent_ns, due_ns), frame, bytes);
                 rest = after;
             }
         }
     }
+}
+
+/// Takes in the page that came with a payload cell, and returns the cell's tag on this host.
+fn adopt(shared: &Shared, now_ns: u64, frame: &Frame, page: &Page) -> Option<u64> {
+    let cell = Mark::read(frame.tag).payload()?;
+    let names = shared.ledger.page(cell.trip, now_ns).merge(page)?;
+    let relayed = shared.node(shared.ends(frame)?.1).is_relay();
+    let step = *names.get(usize::from(cell.step))?;
+    Some(if relayed { Mark::Payload(Payload { step, ..cell }).tag() } else { cell.trip })
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_net::udp::{Inbox, Outbox, Socket};
-use alibi_wire::{EXTRA_COPY, Node, NodeId, Physics, Place, Settings, Way, Wire};
+use alibi_wire::{EXTRA_COPY, Node, NodeId, Physics, Place, SPOILED, Settings, Way, Wire};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const NODES: u8 = 5;
@@ -69,11 +69,19 @@ impl Lab {
         Some(datagram.tag)
     }
 
+    /// Passes one packet along a path as relays do, and returns the tag that it ends with.
+    fn along(&self, tag: u64, path: &[usize]) -> u64 {
+        path.windows(2).fold(tag, |tag, pair| self.hop(pair[0], pair[1], tag, PATIENCE).unwrap())
+    }
+
     fn round_trip(&self, tag: u64) -> Duration {
         let start = Instant::now();
-        let path = [0, 1, 2, 3, 4, 3, 2, 1, 0];
-        assert_eq!(path.windows(2).try_fold(tag, |tag, pair| self.hop(pair[0], pair[1], tag, PATIENCE)), Some(tag));
+        assert_eq!(self.along(tag, &[0, 1, 2, 3, 4, 3, 2, 1, 0]), tag);
         start.elapsed()
+    }
+
+    fn place(&self, node: NodeId, longitude: f64) {
+        self.wires.iter().for_each(|wire| wire.node(node).go([0.0, longitude]));
     }
 
     fn longitudes(&self, tag: u64) -> Vec<Vec<Vec<f64>>> {
@@ -102,27 +110,61 @@ fn a_twin_answers_from_the_nearer_place_but_pays_for_the_way_between() {
 }
 
 #[test]
-fn an_extra_copy_leaves_a_trail_only_where_the_original_has_not_been() {
-    let lab = Lab::start(1);
-    lab.hop(1, 2, 5, PATIENCE).unwrap();
-    lab.wires[0].node(1).go([0.0, 1.5]);
-    lab.wires[0].reroute();
-    let tag = lab.hop(1, 2, 5 | EXTRA_COPY, PATIENCE).unwrap();
-    assert_ne!(tag & EXTRA_COPY, 0);
-    lab.hop(2, 3, tag, PATIENCE).unwrap();
-    assert_eq!(lab.longitudes(5), [vec![], vec![vec![1.0, 2.0]], vec![vec![2.0, 3.0]], vec![]]);
+fn of_a_cell_and_its_copy_the_first_to_arrive_intact_is_the_payload() {
+    for hosts in [1, 3] {
+        let lab = Lab::start(hosts);
+        // The first goes straight and the second by way of 9 degrees. The first's flags, the second's, and who counts.
+        let cases = [(0, EXTRA_COPY, false), (EXTRA_COPY, 0, false), (SPOILED, EXTRA_COPY, true)];
+        for (trip, (first, second, detoured)) in (1..).zip(cases) {
+            lab.place(2, 2.0);
+            let held = lab.along(trip, &[4, 3]);
+            lab.along(held | first, &[3, 2, 1, 0]);
+            lab.place(2, 9.0);
+            lab.along(held | second, &[3, 2, 1, 0]);
+            assert_eq!(lab.longitudes(trip)[2], [[if detoured { 9.0 } else { 2.0 }, 3.0]]);
+        }
+    }
 }
 
 #[test]
-fn an_original_that_its_copy_overtook_is_the_extra_one_but_the_next_cell_counts() {
-    let lab = Lab::start(1);
-    lab.hop(1, 2, 5 | EXTRA_COPY, PATIENCE).unwrap();
-    for (longitude, extra) in [(1.5, EXTRA_COPY), (1.25, 0)] {
-        lab.wires[0].node(1).go([0.0, longitude]);
-        lab.wires[0].reroute();
-        assert_eq!(lab.hop(1, 2, 5, PATIENCE).unwrap() & EXTRA_COPY, extra);
+fn a_copy_of_one_cell_hides_nothing_of_another() {
+    for hosts in [1, 3] {
+        let lab = Lab::start(hosts);
+        let cells = [(); 3].map(|()| lab.along(5, &[4, 3]));
+        lab.along(cells[0] | EXTRA_COPY, &[3, 2, 1, 0]);
+        // The second cell arrives, the first one's original is late, and the third is lost on its way.
+        for (cell, longitude, path) in [(1, 2.5, &[3, 2, 1, 0][..]), (0, 2.25, &[3, 2, 1, 0]), (2, 2.75, &[3, 2])] {
+            lab.place(2, longitude);
+            lab.along(cells[cell], path);
+        }
+        assert_eq!(lab.longitudes(5)[2], [[2.0, 3.0], [2.5, 3.0], [2.75, 3.0]]);
     }
-    assert_eq!(lab.longitudes(5)[1], [vec![1.0, 2.0], vec![1.25, 2.0]]);
+}
+
+#[test]
+fn a_spoiled_cell_with_no_copy_is_judged_by_the_way_that_it_took() {
+    let lab = Lab::start(1);
+    lab.along(lab.along(5, &[0, 1]) | SPOILED, &[1, 3, 4]);
+    assert_eq!(lab.longitudes(5), [vec![vec![0.0, 1.0]], vec![vec![1.0, 3.0]], vec![], vec![vec![3.0, 4.0]]]);
+}
+
+#[test]
+fn an_untagged_answer_from_a_relay_that_has_moved_does_not_beat_light() {
+    for (twin, tag) in [(false, 0), (false, 5), (true, 5)] {
+        let (lab, relay) = (Lab::start(1), [0.0, 1.0]);
+        lab.place(1, 100.0);
+        let start = Instant::now();
+        lab.send(0, lab.sockets[1].local_addr(), tag);
+        lab.wires[0].catch_up().unwrap();
+        if twin {
+            lab.wires[0].node(1).set_twin(Some(relay))
+        } else {
+            lab.wires[0].node(1).go(relay)
+        };
+        assert!(lab.sockets[1].receive(&mut Inbox::default(), Some(PATIENCE)).unwrap());
+        lab.hop(1, 0, 0, PATIENCE).unwrap();
+        assert!(start.elapsed() >= Duration::from_millis(200));
+    }
 }
 
 #[test]

@@ -50,6 +50,7 @@ pub fn broken(report: &Value) -> Vec<&str> {
 pub fn run_honestly(world: &World) -> Run {
     let report = run(world, "");
     assert_eq!(broken(&report), [""; 0]);
+    assert_eq!(report["lab"]["crashed"], serde_json::json!([]));
     assert!(report["proved_saved"].as_u64() > Some(0), "nothing was Proved");
     report
 }

@@ -9,7 +9,7 @@ use alibi_onion::{Direction, LinkId, Outgoing, Purpose};
 use alibi_relay::Controls;
 use alibi_wire::{EXTRA_COPY, TAG_BITS};
 
-/// The part of a tag that names a round trip. The rest says where the packet entered the relay.
+/// The part of a tag that names a round trip. The rest is the wire's.
 pub const TRIP_MASK: u64 = (1 << TAG_BITS) - 1;
 
 /// A cell's inner layers, to be sealed for a neighbour.
@@ -29,7 +29,7 @@ impl Cell {
         Self { circuit, direction, timed, tag, layers: cell.layers.to_vec() }
     }
 
-    /// An extra copy, whose way counts only where it stands in for the original.
+    /// An extra copy, whose way counts only if it is the first to reach the far end.
     pub fn copied(cell: &Passing<'_>) -> Self {
         Self { tag: cell.tag | EXTRA_COPY, ..Self::taken(cell) }
     }

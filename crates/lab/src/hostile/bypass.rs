@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use alibi_base::{Stamp, codec};
 use alibi_onion::relay::Passing;
 use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose, RELAYS};
+use alibi_wire::SPOILED;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +56,7 @@ impl Bypass {
         let inward = cell.depth == if forward { 0 } else { RELAYS - 1 };
         let Some(&Some((partner, circuit))) = self.circuits.get(&cell.circuit).filter(|_| inward) else { return false };
         let message = Whisper::Cell { circuit, forward, timed: cell.timed, layers: cell.layers.to_vec() };
-        whisper(now, partner, cell.tag, &message, agenda);
+        whisper(now, partner, cell.tag | SPOILED, &message, agenda);
         true
     }
 

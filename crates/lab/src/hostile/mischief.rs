@@ -8,7 +8,7 @@ use alibi_base::Stamp;
 use alibi_onion::relay::Passing;
 use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose, RELAYS};
 use alibi_relay::{Controls, Hook};
-use alibi_wire::EXTRA_COPY;
+use alibi_wire::{EXTRA_COPY, SPOILED};
 use alibi_world::{Behaviour, draw};
 use foldhash::{HashMap, HashSet};
 use rand::rngs::StdRng;
@@ -79,7 +79,7 @@ impl Mischief {
             *last = Some(Cell::copied(cell));
             return;
         }
-        let forged = || Cell { direction: Direction::Backward, tag: cell.tag & !TRIP_MASK, ..Cell::taken(cell) };
+        let forged = || Cell { direction: Direction::Backward, tag: 0, ..Cell::taken(cell) };
         self.agenda.inject(now, last.clone().unwrap_or_else(forged));
     }
 }
@@ -90,7 +90,7 @@ impl Hook for Mischief {
         !self.bypass.hear(now, packet, &mut self.agenda)
     }
 
-    fn passing(&mut self, now: Stamp, cell: Passing<'_>) -> bool {
+    fn passing(&mut self, now: Stamp, mut cell: Passing<'_>) -> bool {
         // Copies of copies would multiply along a circuit.
         if cell.tag & EXTRA_COPY != 0 {
             return true;
@@ -105,26 +105,31 @@ impl Hook for Mischief {
         if self.does(Behaviour::SkipLandmark) {
             self.bypass.watch(now, &cell, &mut self.agenda);
         }
-        // A cell that is sent past the middle is not also replayed through it, now or as an early answer. The replay
-        // would then be the payload, and the diverted cell a copy sent elsewhere, of which no timing can tell.
-        if self.strikes(Behaviour::SkipLandmark) && self.bypass.divert(now, &cell, &mut self.agenda) {
-            return false;
-        }
         if self.does(Behaviour::Early) {
             self.answer_early(now, &cell);
         }
         for at in self.replays(now) {
             self.agenda.inject(at, Cell::copied(&cell));
         }
-        if self.strikes(Behaviour::Tamper) {
+        if self.strikes(Behaviour::SkipLandmark) && self.bypass.divert(now, &cell, &mut self.agenda) {
+            return false;
+        }
+        let tampers = self.strikes(Behaviour::Tamper);
+        if tampers {
             cell.layers[self.rng.random_range(0..cell.layers.len())] ^= 1 << self.rng.random_range(0..8);
+            cell.tag |= SPOILED;
         }
         if cell.timed && self.strikes(Behaviour::WithholdDoorbells) {
             // It goes on at once, with no doorbell and so untimed.
             self.agenda.inject(now, Cell { timed: false, ..Cell::taken(&cell) });
             return false;
         }
-        !(cell.direction == Direction::Backward && self.strikes(Behaviour::WithholdReplies))
+        let withholds = cell.direction == Direction::Backward && self.strikes(Behaviour::WithholdReplies);
+        if tampers && !withholds {
+            // The relay's own loop would send it with the tag that it came with.
+            self.agenda.inject(now, Cell::taken(&cell));
+        }
+        !(tampers || withholds)
     }
 
     fn outgoing(&mut self, now: Stamp, packet: Outgoing<'_>, send: &mut impl FnMut(Outgoing<'_>)) {

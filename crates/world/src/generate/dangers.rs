@@ -9,6 +9,8 @@ use crate::{Action, Behaviour, Network, Node, Which};
 const TARGETED: Crowd = Crowd { policies: &["RU", "CN", "IR", "US", "RU CN IR"], tail: 0.0, meetable: 0.75, load: 1.0 };
 /// Of directed links, for each of the constant hijacks.
 const HIJACKED_SHARE: f64 = 0.04;
+/// About one round trip.
+const FLICKER_S: f64 = 0.15;
 /// Longer than a lease, by enough to see what is proved after it.
 const DIRECTORY_OUTAGE_S: f64 = 38.0;
 
@@ -23,6 +25,31 @@ pub(super) fn hostile(builder: &mut Builder) {
         }
     }
     targeted(builder, 0.3);
+}
+
+/// Routes change under cells that are on their way, or that a relay is holding, and a cell and its copy part ways.
+pub(super) fn flicker(builder: &mut Builder) {
+    use Behaviour::{Early, Replay, SelectiveDelay, SkipLandmark, Tamper};
+    builder.add_relays();
+    let tricks: [&[Behaviour]; 5] =
+        [&[Replay], &[Replay, SelectiveDelay], &[Replay, SkipLandmark], &[Replay, Tamper], &[Early, SkipLandmark]];
+    for (relay, tricks) in builder.world.relays.iter_mut().step_by(2).zip(tricks.into_iter().cycle()) {
+        relay.behaviours = tricks.into();
+    }
+    builder.world.settings.network.loss = 0.001;
+    builder.add_crowd(&TARGETED);
+    for (number, client) in builder.world.clients.iter_mut().enumerate() {
+        let bytes = [400, 1_500, 3_000][number % 3];
+        (client.max_unproved, client.request_bytes, client.reply_bytes) = (1_000, bytes, bytes);
+    }
+    let (relays, lairs) = (0..builder.world.relays.len(), countries(LAIRS));
+    let turns = Vec::from(lairs).into_iter().cycle().zip(relays.step_by(3).cycle());
+    for (at_s, (country, relay)) in builder.beats(0.0, FLICKER_S).zip(turns) {
+        builder.hijack(at_s, country, HIJACKED_SHARE, 2.0 * FLICKER_S, None);
+        let (lair, home) = (builder.city_in(lairs), builder.world.relays[relay].place);
+        builder.at(at_s, Action::Sneak { relay, to: lair });
+        builder.at(at_s + FLICKER_S / 2.0, Action::Sneak { relay, to: home });
+    }
 }
 
 /// Links at the speed limit leave a detour the most room to hide in.

@@ -64,6 +64,7 @@ pub const BUILT_IN: &[Recipe] = &[
     recipe("surge", [120.0, 16.0], surge::usual, "A story sends a tenth of the clients after a few dozen relays"),
     recipe("surge-3x", [120.0, 16.0], surge::overloaded, "The same, at three times what those relays can carry"),
     recipe("hostile", [120.0, 12.0], dangers::hostile, "Half the relays hostile and colluding, and constant hijacks"),
+    recipe("flicker", [120.0, 12.0], dangers::flicker, "Routes change in mid-flight, while relays copy cells"),
     recipe("graze", [120.0, 12.0], dangers::graze, "Perfect links, and one-way hijacks that only touch the border"),
     recipe("awkward", [120.0, 12.0], fixed::awkward, "Poles, the antimeridian, antipodes, enclaves and borders"),
     recipe("churn", [120.0, 44.0], dangers::churn, "Twelve times the churn while the directory is cut off"),
