@@ -17,12 +17,15 @@ pub const FAR: &str = "WS";
 pub const BUREAU: &str = "paris";
 pub const DIRECTORY_PORTS: [u16; 3] = [7000, 7002, 7004];
 pub const LOG_PORTS: [u16; 3] = [7100, 7101, 7102];
-const VOLUNTEERS: u16 = 6;
+pub const THIS_BUILD: &str = env!("CARGO_BIN_EXE_alibi");
+pub const VOLUNTEERS: u16 = 6;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Network {
     /// A loopback address that no other test uses.
     pub ip: Ipv4Addr,
+    /// The build that the next command or node runs.
+    pub program: PathBuf,
     running: BTreeMap<String, Child>,
     folder: tempfile::TempDir,
 }
@@ -100,8 +103,17 @@ impl Network {
 
     /// `services` are the lines that list the bureau's services in the layout.
     pub fn with_services(services: &str) -> Self {
-        let ip = own_ip();
-        let mut network = Self { ip, running: BTreeMap::new(), folder: tempfile::tempdir().unwrap() };
+        Self::empty(own_ip(), THIS_BUILD.into()).found(services)
+    }
+
+    /// An empty folder, in which nothing runs yet.
+    pub fn empty(ip: Ipv4Addr, program: PathBuf) -> Self {
+        Self { ip, program, running: BTreeMap::new(), folder: tempfile::tempdir().unwrap() }
+    }
+
+    /// Founds the network, and starts its nodes and volunteers.
+    pub fn found(self, services: &str) -> Self {
+        let (ip, mut network) = (self.ip, self);
         let addresses = |ports: [u16; 3]| ports.map(|port| format!("{ip}:{port}"));
         let (directory, log) = (addresses(DIRECTORY_PORTS), addresses(LOG_PORTS));
         let layout = format!(
@@ -131,7 +143,7 @@ impl Network {
     }
 
     pub fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_alibi"));
+        let mut command = Command::new(&self.program);
         command.args(arguments).current_dir(self.folder.path()).stdin(Stdio::null());
         command
     }

@@ -1,0 +1,108 @@
+//! Starts this build on all that each release stored.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::common::{FAR, Network, PLACE, THIS_BUILD, VOLUNTEERS};
+use crate::{LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbox, take_stored_ip, write_film};
+
+#[test]
+fn all_that_a_release_stored_opens_whole() {
+    let _alone = take_stored_ip();
+    let archives: Vec<_> = fs::read_dir(STORED).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!archives.is_empty());
+    for archive in archives {
+        let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
+        let unpacked = Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status();
+        assert!(unpacked.unwrap().success());
+        exports_verify(&network);
+        nodes_start(&mut network);
+        people_carry_on(&network);
+        the_upload_resumes(&network);
+        the_backup_restores(&mut network);
+    }
+}
+
+fn exports_verify(network: &Network) {
+    let verify = |file| network.run(&["verify", file, "--network", "edna/network.toml"]).ok();
+    assert!(verify("harbour.bundle").contains("2 Proved, 0 Unproved.\nThe bundle is whole"));
+    let export = read(network, "all.jsonl");
+    let unproved = export.matches(r#""verdict":"unproved""#).count();
+    assert!(
+        verify("all.jsonl").contains(&format!("{} Proved, {unproved} Unproved", export.lines().count() - unproved))
+    );
+}
+
+fn nodes_start(network: &mut Network) {
+    for home in fs::read_dir(network.home_of("")).unwrap() {
+        network.start_node(home.unwrap().file_name().to_str().unwrap());
+    }
+    for name in (0..VOLUNTEERS).map(|number| format!("volunteer-{number}")) {
+        network.spawn(&name, &["relay", "--home", &name]);
+    }
+    start_inbox(network);
+    network.await_status("5 volunteer relays");
+    assert!(network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "50"]).ok().contains("of 500 GB"));
+    for (name, command) in LISTINGS {
+        assert_eq!(network.run(command).ok(), read(network, name));
+    }
+    assert!(network.run(&["retention", "show"]).ok().contains("case-17"));
+    log_holds(network, "all.jsonl");
+}
+
+/// The log gives an editor every receipt of an old export, and still extends what she saw before.
+fn log_holds(network: &Network, old_export: &str) {
+    let audit = network.run(&["audit", "--home", "edna", "--export", "now.jsonl"]);
+    assert!(!audit.out.contains("rewritten"), "{audit:?}");
+    network.run(&["verify", "now.jsonl", "--network", "edna/network.toml"]).ok();
+    let receipts = |export| -> BTreeSet<String> {
+        let timeless = |line| {
+            let mut receipt: Value = serde_json::from_str(line).unwrap();
+            let evidence = receipt["evidence"].as_object_mut().unwrap();
+            evidence.retain(|field, _| field != "checkpoint" && field != "path");
+            receipt.to_string()
+        };
+        read(network, export).lines().map(timeless).collect()
+    };
+    assert_eq!(receipts("now.jsonl"), receipts(old_export));
+}
+
+fn people_carry_on(network: &Network) {
+    network.run(&["audit", "--home", "ned"]).fails(1, "receipts at all");
+    for reporter in ["ana", "bo", "gone"] {
+        assert!(network.run(&["confirm", "--home", reporter]).ok().contains("receipts say within 15 km of 48."));
+    }
+    network.run(&["doctor", "--home", "ana"]).ok();
+    let policy = ["--never", FAR, "--never-area", "area.json", "--margin", "5"];
+    network.run(&[&["audit", "--home", "ned", "--export", "late.jsonl"], &policy[..]].concat()).ok();
+    assert_eq!(read(network, "late.jsonl").lines().count(), 1, "the claim that waited in her store is saved");
+
+    network.run(&["send", "--home", "gone", "hello"]).fails(1, "revoked");
+    let invitation = read(network, "invitation.txt");
+    network.run(&["join", &invitation, "--home", "stringer", "--at", PLACE, "--never", FAR]).ok();
+    network.run(&["send", "--home", "stringer", "hello"]).ok();
+    assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4);
+}
+
+fn the_upload_resumes(network: &Network) {
+    let (film, ran) = (write_film(network), network.run(&SEND_FILM));
+    assert!(ran.err.contains("Resuming") && ran.err.contains("no known verdict"), "{ran:?}");
+    let path = ran.out.strip_prefix("Stored as ").and_then(|rest| rest.split(',').next());
+    assert!(fs::read(network.path("inbox").join(path.expect("it is stored"))).unwrap() == film);
+}
+
+fn the_backup_restores(network: &mut Network) {
+    let replicas: Vec<String> = network.names().into_iter().filter(|name| is_replica(name)).collect();
+    for name in &replicas {
+        network.kill(name);
+        fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
+    }
+    network.run(&["admin", "restore", "backup"]).ok();
+    replicas.iter().for_each(|name| network.start_node(name));
+    network.await_status("receipts: ");
+    fs::remove_file(network.path("edna/data/checkpoints.toml")).unwrap();
+    log_holds(network, "backed-up.jsonl");
+}

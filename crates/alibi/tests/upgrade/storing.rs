@@ -1,0 +1,80 @@
+//! Has a release store one of everything, for `opening` to read.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use crate::common::{FAR, Network, eventually};
+use crate::{
+    LISTINGS, SEND_FILM, STORED, STORED_IP, inbox_service, released_program, start_inbox, take_stored_ip, write_film,
+};
+
+const AREA: &str = r#"{"type": "Polygon", "coordinates": [[[170, -45], [171, -45], [171, -44], [170, -45]]]}"#;
+
+#[test]
+#[ignore = "writes the stored files; tools/upgrade runs it"]
+fn a_release_stores_one_of_everything() {
+    let _alone = take_stored_ip();
+    let mut network = Network::empty(STORED_IP, released_program()).found(&inbox_service(STORED_IP));
+    start_inbox(&mut network);
+    enrol_people(&mut network);
+    leave_half_an_upload(&mut network);
+    let save = |name: &str, said: String| fs::write(network.path(name), said).unwrap();
+    let send = |message| network.run(&["send", "--home", "ana", "--story", "harbour", message]);
+
+    send("before the backup").ok();
+    network.run(&["retention", "hold", "case-17", "--story", "harbour"]).ok();
+    network.run(&["audit", "--home", "edna", "--export", "backed-up.jsonl"]).fails(1, "Unproved");
+    network.run(&["admin", "backup", "backup"]).ok();
+    send("after the backup").ok();
+    network.run(&["audit", "--home", "edna", "--story", "harbour", "--never", FAR, "--bundle", "harbour.bundle"]).ok();
+    network.run(&["audit", "--home", "edna", "--export", "all.jsonl"]).fails(1, "Unproved");
+    save("invitation.txt", network.invite("stringer"));
+    LISTINGS.iter().for_each(|(name, command)| save(name, network.run(command).ok()));
+
+    network.names().iter().filter(|name| name.starts_with("log-")).for_each(|name| network.kill(name));
+    network.run(&["send", "--home", "ana", "--story", "late", "unsaved"]).fails(1, "not saved yet");
+    network.names().iter().for_each(|name| network.kill(name));
+
+    let version = network.run(&["--version"]).ok();
+    let archive = format!("{STORED}/{}.tar.gz", version.trim().replace(' ', "-"));
+    let options =
+        ["--exclude=*.log", "--exclude=./film", "--owner=0", "--group=0", "--sort=name", "-czf", &archive, "."];
+    assert!(Command::new("tar").args(options).current_dir(network.path(".")).status().unwrap().success());
+}
+
+/// Reporters, editors, someone revoked, a volunteer with a cap, a ban, and a change of keys.
+fn enrol_people(network: &mut Network) {
+    ["ana", "bo", "gone"].iter().for_each(|name| network.join(name));
+    network.run(&["admin", "revoke", "gone"]).ok();
+    fs::write(network.path("area.json"), AREA).unwrap();
+    let policy = ["--never", FAR, "--never-area", "area.json", "--margin", "5", "--max-unproved", "7"];
+    network.run(&[&["settings", "--home", "ana"], &policy[..]].concat()).ok();
+    network.add_editor("edna");
+    network.run(&["admin", "add-editor", "ned", "--story", "late", "--out", "ned"]).ok();
+
+    network.kill("volunteer-0");
+    network
+        .spawn("volunteer-0", &["relay", "--home", "volunteer-0", "--monthly-gb", "500", "--operator-key", "me.key"]);
+    let status = network.run(&["relay", "status", "--home", "volunteer-5", "--json"]).out;
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    network.run(&["admin", "ban", status["key"].as_str().unwrap()]).ok();
+    network.run(&["admin", "change-keys"]).ok();
+    network.await_status("1 banned");
+}
+
+/// The endpoint dies with pieces in flight, which go Unproved. Then the sender is killed, with its session open.
+fn leave_half_an_upload(network: &mut Network) {
+    write_film(network);
+    let mut sender = network.command(&SEND_FILM).stderr(Stdio::null()).spawn().unwrap();
+    eventually("some pieces arrive", || {
+        let upload = fs::read_dir(network.path("inbox/partial")).ok().and_then(|mut uploads| uploads.next()?.ok());
+        upload.and_then(|upload| fs::read(upload.path().join("pieces")).ok()).filter(|marks| marks[9] == 1).ok_or(())
+    });
+    network.kill("endpoint-7400");
+    network.kill("inbox");
+    network.start_node("endpoint-7400");
+    network.await_status("Unproved");
+    sender.kill().unwrap();
+    sender.wait().unwrap();
+    start_inbox(network);
+}
