@@ -10,6 +10,7 @@ mod home;
 mod keys;
 pub mod planted;
 mod stamp;
+pub mod version;
 
 pub use hash::Hash;
 pub use home::Home;

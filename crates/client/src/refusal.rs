@@ -1,5 +1,6 @@
 //! Why payload cannot leave, and what would work.
 
+use alibi_base::version::Mismatch;
 use alibi_proof::Reason;
 use alibi_protocol::Dismissal;
 use alibi_receipts::NotSaved;
@@ -21,6 +22,8 @@ pub enum Refusal {
     NoRelayAnswers,
     #[error("relays answer but the bureau does not; try again later, or choose another bureau")]
     BureauSilent,
+    #[error("no circuit opens, and a relay says that it {0}; ask the network's operator which release to run")]
+    RelayVersion(Mismatch),
     #[error("{0}; ask the network's operator")]
     Dismissed(Dismissal),
     #[error("the bureau cannot reach the directory, and nothing is proved on stale data; try again later")]

@@ -56,9 +56,8 @@ pub fn start(
         loop {
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
             for datagram in inbox.datagrams() {
-                if let Some(answer) =
-                    Request::decode(datagram.bytes).and_then(|ask| registry.answer(datagram.peer, ask))
-                {
+                let Some(request) = Request::decode(datagram.bytes) else { continue };
+                if let Some(answer) = request.map_or_else(Some, |request| registry.answer(datagram.peer, request)) {
                     outbox.push(datagram.peer, None, 0, &codec::encode(&answer));
                 }
             }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use alibi_base::{Hash, PublicKey, codec};
+use alibi_base::{Hash, PublicKey};
 use alibi_directory::View;
 use alibi_onion::endpoint::Hello;
 use alibi_protocol::Dismissal;
@@ -34,7 +34,7 @@ impl Caller {
         if view.position == 0 {
             return Err(Dismissal::NotReady);
         }
-        let greeting: alibi_protocol::Hello = codec::decode(hello.bytes).or(Err(Dismissal::NotEnrolled))?;
+        let greeting = alibi_protocol::Hello::decode(hello.bytes)?;
         let caller = Self {
             key: greeting.key,
             guest: view.roster.role(&greeting.key) == Some(&Role::Invitation) && !hello.carries_payload,

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use alibi_base::version::{self, Mismatch};
 use alibi_base::{PublicKey, Stamp};
 use aws_lc_rs::hmac;
 use rand::prelude::*;
@@ -19,7 +20,7 @@ use crate::client::{Cause, Hop};
 use crate::link::Link;
 use crate::noise::{self, Initiator};
 use crate::pace::Pacer;
-use crate::packet::{Cell, HEADER_BYTES, Kind, get, put, write_header};
+use crate::packet::{Cell, HEADER_BYTES, Kind, get, parse_any_create, put, write_header};
 use crate::{CELL_BYTES, Direction, LinkId, NodeKeys, Outgoing, Purpose};
 
 const DEPTH: usize = HEADER_BYTES;
@@ -179,6 +180,22 @@ impl Gate {
             put(&mut datagram[HEADER_BYTES..], &cause);
             out(Outgoing::untagged(to, &datagram, Purpose::Setup));
         }
+    }
+
+    /// Rejects a create of another version, in that version, so that its client can say what to upgrade.
+    #[cold]
+    pub fn reject_foreign(&mut self, now: Stamp, from: SocketAddr, bytes: &[u8], out: &mut impl FnMut(Outgoing<'_>)) {
+        let Some((theirs, id)) = parse_any_create(bytes) else { return };
+        let cause = match Mismatch::check(version::CELLS, theirs) {
+            Ok(()) => return,
+            Err(Mismatch::Older) => Cause::Older,
+            Err(Mismatch::Newer) => Cause::Newer,
+        };
+        self.reject(now, from, id, cause, &mut |reject| {
+            let mut datagram = reject.bytes.to_vec();
+            datagram[0] = theirs << 4 | datagram[0] & 0xf;
+            out(Outgoing { bytes: &datagram, ..reject });
+        });
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use alibi_base::version;
+
 /// The length of every cell.
 pub const CELL_BYTES: usize = 1200;
 pub(crate) type Cell = [u8; CELL_BYTES];
@@ -81,7 +83,7 @@ pub enum Purpose {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub(crate) enum Kind {
-    Create = 0x10,
+    Create = version::CELLS << 4,
     Created,
     Forward,
     Backward,
@@ -96,6 +98,12 @@ pub(crate) fn parse_header(datagram: &[u8]) -> Option<(Kind, LinkId)> {
     let kind = *[Create, Created, Forward, Backward, Reject, Challenge, Answer]
         .get(usize::from(first.checked_sub(Create as u8)?))?;
     Some((kind, LinkId(u64::from_be_bytes(*rest.first_chunk()?))))
+}
+
+/// The version and link id of a create. Every version must keep these in their places, and a reject as it is.
+pub(crate) fn parse_any_create(datagram: &[u8]) -> Option<(u8, LinkId)> {
+    let (&first, rest) = datagram.split_first().filter(|(first, _)| *first & 0xf == 0)?;
+    (datagram.len() >= CELL_BYTES).then_some((first >> 4, LinkId(u64::from_be_bytes(*rest.first_chunk()?))))
 }
 
 pub(crate) fn write_header(datagram: &mut [u8], kind: Kind, id: LinkId) {

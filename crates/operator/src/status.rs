@@ -9,6 +9,7 @@ use alibi_log::calls::GetStatus;
 use alibi_records::registration::Standing;
 use alibi_records::roster::Role;
 use alibi_replica::{Admin, Phase};
+use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
 
 use crate::Session;
@@ -67,8 +68,11 @@ impl Session {
         let mut answers = Admin::new(&self.node, &group.members).status().await;
         answers.sort_by_key(|(peer, _)| peer.address);
         for (peer, answer) in answers {
-            let (state, sound) =
+            let (mut state, sound) =
                 answer.as_ref().map_or_else(|error| (format!("down ({error})"), false), |own| describe(peer, own));
+            if matches!(answer, Ok(_) | Err(Error::UnknownCall | Error::Malformed)) {
+                state += &self.release(peer).await.map(|release| format!(", release {release}")).unwrap_or_default();
+            }
             status.lines.push(format!("  {:<22} {state}", peer.address));
             if !sound {
                 status.problems.push(format!("{group} replica {}: {state}", peer.address));
@@ -81,6 +85,13 @@ impl Session {
             Some(_) => {}
         }
         status
+    }
+
+    async fn release(&self, node: Peer) -> Result<String, Error> {
+        match self.node.call(node, &GetRelease, TIMEOUT).await {
+            Err(Error::UnknownCall) => Ok("0.1.0".to_owned()),
+            release => release,
+        }
     }
 
     async fn receipt_totals(&self, leader: Peer) -> Option<String> {
@@ -111,7 +122,7 @@ impl Session {
         {
             if view.anchors.get(&node.key).is_none() {
                 let why = match standings.get(&node.key) {
-                    None => "it has not registered".to_owned(),
+                    None => "it has not registered; if it is running, its log says why".to_owned(),
                     Some(Standing::Landmark | Standing::Endpoint) => "it waits for the next snapshot".to_owned(),
                     Some(standing) => standing.to_string(),
                 };
@@ -120,9 +131,9 @@ impl Session {
         }
         let planners = view.roster.planners();
         // A planner that refuses the operator's key has at least answered.
-        let answers = join_all(planners.iter().map(|planner| self.node.call(*planner, &GetStatus, TIMEOUT))).await;
+        let answers = join_all(planners.iter().map(|planner| self.release(*planner))).await;
         for (planner, answer) in planners.iter().zip(answers) {
-            let up = matches!(answer, Err(alibi_rpc::Error::Denied | alibi_rpc::Error::UnknownCall));
+            let up = matches!(answer, Ok(_) | Err(Error::Denied));
             status.lines.push(format!("planner {} is {}", planner.address, if up { "up" } else { "down" }));
             status.problems.extend((!up).then(|| format!("planner {} does not answer", planner.address)));
         }

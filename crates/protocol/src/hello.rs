@@ -1,6 +1,7 @@
 //! How a client shows who it is.
 
-use alibi_base::{Identity, PublicKey, Signature};
+use alibi_base::version::{MESSAGES, Mismatch};
+use alibi_base::{Identity, PublicKey, Signature, codec};
 use serde::{Deserialize, Serialize};
 
 const HELLO_PURPOSE: &str = "alibi hello 1";
@@ -17,6 +18,16 @@ impl Hello {
     /// `binding` comes from the handshake, so a hello is good for one circuit only.
     pub fn new(identity: &Identity, binding: &[u8]) -> Self {
         Self { key: identity.public(), signature: identity.sign(HELLO_PURPOSE, binding) }
+    }
+
+    /// The version of the client's messages follows the hello. Version 1 is written as nothing.
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(self).into_iter().chain((MESSAGES > 1).then_some(MESSAGES)).collect()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Dismissal> {
+        let (hello, rest) = codec::decode_prefix(bytes).or(Err(Dismissal::NotEnrolled))?;
+        Mismatch::check(MESSAGES, rest.first().copied().unwrap_or(1)).map(|()| hello).map_err(Dismissal::Version)
     }
 
     #[must_use]
@@ -52,4 +63,20 @@ pub enum Dismissal {
     NotReady,
     #[error("the directory no longer lists the endpoint, or a landmark of this circuit")]
     AnchorGone,
+    #[error("the bureau {0}")]
+    Version(Mismatch),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hello_of_another_version_is_told_which_side_is_older() {
+        let hello = Hello::new(&Identity::from_seed([1; 32]), b"binding");
+        assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
+        for (version, told) in [(MESSAGES - 1, Mismatch::Newer), (MESSAGES + 1, Mismatch::Older)] {
+            assert_eq!(Hello::decode(&codec::encode(&(hello, version))), Err(Dismissal::Version(told)));
+        }
+    }
 }

@@ -1,13 +1,14 @@
 //! How a relay or endpoint gets into the directory: two datagram exchanges, with no connection.
 //!
 //! It asks for a ticket, which shows that it receives at its address, and sends it back inside a signed
-//! descriptor. Requests are padded to be longer than any answer.
+//! descriptor. Requests are padded to be longer than any answer, and the padding ends with the version of cells.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use alibi_base::version::{CELLS, Mismatch};
 use alibi_base::{Identity, PublicKey, Signature, Stamp, codec};
 use alibi_proof::Point;
 use serde::{Deserialize, Serialize};
@@ -93,13 +94,22 @@ pub struct Request {
 impl Request {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = codec::encode(self);
-        bytes.resize(REQUEST_BYTES, 0);
+        bytes.resize(REQUEST_BYTES - 1, 0);
+        // Counted from zero, so that bare padding is version 1.
+        bytes.push(CELLS - 1);
         bytes
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let padded = (bytes.len() == REQUEST_BYTES).then_some(bytes)?;
-        codec::decode_prefix(padded).ok().map(|(request, _)| request)
+    /// A request of another version is read no further than its nonce, and gives the answer that refuses it.
+    pub fn decode(bytes: &[u8]) -> Option<Result<Self, Answer>> {
+        let (version, padded) = bytes.split_last().filter(|_| bytes.len() == REQUEST_BYTES)?;
+        Some(match Mismatch::check(CELLS, version.wrapping_add(1)) {
+            Ok(()) => Ok(codec::decode_prefix(padded).ok()?.0),
+            Err(mismatch) => {
+                let (nonce, _) = codec::decode_prefix(padded).ok()?;
+                Err(Answer::Standing { nonce, standing: Standing::Version(mismatch) })
+            }
+        })
     }
 }
 
@@ -125,6 +135,8 @@ pub enum Standing {
     Banned,
     /// The directory, or this IP address, has all the relays that it may.
     Full,
+    /// The directory lists only nodes whose cells are of its own version.
+    Version(Mismatch),
 }
 
 impl Standing {
@@ -144,6 +156,7 @@ impl std::fmt::Display for Standing {
             Self::NeedsSurvey => "not listed: its place is not the surveyed one; the operator must enrol it again",
             Self::Banned => "not listed: the network's operator banned it",
             Self::Full => "not listed: too many relays are registered, in all or at this address",
+            Self::Version(mismatch) => return write!(f, "not listed: the directory {mismatch}"),
         })
     }
 }
@@ -238,6 +251,9 @@ impl Registrar {
                 Some(Request { nonce, registration: Some(registration) }.encode())
             }
             Answer::Standing { nonce, standing } if nonce == self.nonce => {
+                if matches!(standing, Standing::Version(_)) && self.standing != Some(standing) {
+                    tracing::error!("this node is {standing}");
+                }
                 (self.standing, self.settled) = (Some(standing), Some(now));
                 (self.nonce, self.retry, self.due) = (rand::random(), FIRST_RETRY, now + jittered(NEGLECT));
                 None

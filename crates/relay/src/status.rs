@@ -7,6 +7,7 @@ use std::time::Duration;
 use alibi_base::{Hash, Home, Identity, PublicKey, codec};
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_records::registration::Standing;
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
@@ -65,7 +66,7 @@ impl Status {
             socket.send(&mut outbox);
             socket.receive(&mut inbox, Some(QUERY_TIMEOUT))?;
             if let Some(answer) = inbox.datagrams().find(|answer| answer.peer == relay) {
-                return Ok(Some(codec::decode(answer.bytes)?));
+                return codec::decode(answer.bytes).map(Some).context("the relay runs another release; restart it");
             }
         }
         Ok(None)

@@ -6,6 +6,7 @@
 mod dial;
 mod frame;
 mod node;
+mod release;
 mod serve;
 mod tls;
 mod transport;
@@ -14,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use node::Node;
+pub use release::GetRelease;
 
 /// A request, with the reply that it gets.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -38,10 +40,12 @@ pub enum Error {
     WrongKey,
     #[error("the peer does not allow this key to do that")]
     Denied,
-    #[error("the peer does not serve this call")]
+    #[error(
+        "the peer does not serve this call: unless it is still starting, it runs another release; upgrade the older"
+    )]
     UnknownCall,
     #[error("the message is over its size limit")]
     TooLarge,
-    #[error("malformed message")]
+    #[error("a message could not be read, so the peer may run another release; upgrade the older")]
     Malformed,
 }

@@ -5,11 +5,13 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::version::RELEASE;
 use alibi_base::{Identity, Peer, PublicKey};
 use quinn::{Connection, Endpoint, ServerConfig};
 use tokio::time::{Instant, timeout_at};
 
 use crate::dial::Dialler;
+use crate::release::{GetRelease, Misunderstandings};
 use crate::serve::{self, Routes};
 use crate::{Call, Error, frame, tls, transport};
 
@@ -25,19 +27,22 @@ struct Shared {
     endpoint: Endpoint,
     dialler: Dialler,
     routes: Arc<Routes>,
+    misunderstandings: Misunderstandings,
 }
 
 impl Node {
     /// Opens the port, inside a tokio runtime. Every caller is refused until [`Node::serve`] allows it a call.
     pub fn bind(identity: &Identity, address: SocketAddr) -> io::Result<Self> {
         let routes = Arc::new(Routes::default());
+        routes.add(None, |_, GetRelease| async { RELEASE.to_owned() });
         let admitting = routes.clone();
         let server = ServerConfig::with_crypto(tls::server(identity, move |key| admitting.admit(key)));
         let endpoint = transport::endpoint(identity, address, server)
             .map_err(|why| io::Error::new(why.kind(), format!("cannot listen on {address}: {why}")))?;
         let own = Peer { key: identity.public(), address: endpoint.local_addr()? };
         tokio::spawn(serve::accept(endpoint.clone(), routes.clone()));
-        Ok(Self(Arc::new(Shared { own, dialler: Dialler::new(identity.clone(), endpoint.clone()), endpoint, routes })))
+        let dialler = Dialler::new(identity.clone(), endpoint.clone());
+        Ok(Self(Arc::new(Shared { own, dialler, endpoint, routes, misunderstandings: Misunderstandings::default() })))
     }
 
     /// Opens any free port from which addresses of the same family as `toward` can be called.
@@ -77,13 +82,14 @@ impl Node {
         let request = frame::encode(call, C::MAX_REQUEST)?;
         let connection = timeout_at(deadline, self.0.dialler.connection(peer)).await.map_err(|_| Error::TimedOut)??;
         let (sent, heard) = (Instant::now(), connection.stats().udp_rx.datagrams);
-        timeout_at(deadline, exchange::<C>(&connection, request)).await.unwrap_or_else(|_| {
+        let reply = timeout_at(deadline, exchange::<C>(&connection, request)).await.unwrap_or_else(|_| {
             // A silent connection has backed off its resends, and would be slow to notice the peer's return.
             if connection.stats().udp_rx.datagrams == heard && sent.elapsed() > 3 * connection.rtt() + ACKNOWLEDGEMENT {
                 self.0.dialler.forget(peer, &connection);
             }
             Err(Error::TimedOut)
-        })
+        });
+        reply.inspect_err(|error| self.0.misunderstandings.note(peer, C::NAME, error))
     }
 
     /// Ends every connection and drops every handler, for all clones.

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::version::Mismatch;
 use alibi_base::{Hash, Peer, PublicKey, Stamp};
 use alibi_onion::RELAYS;
-use alibi_onion::client::{Ending, Route};
+use alibi_onion::client::{Cause, Ending, Route};
 use alibi_proof::{Borders, Point, Policy};
 use alibi_protocol::{Bureau, Contacts, Dismissal};
 use rand::Rng;
@@ -144,12 +145,14 @@ impl Dialer {
     /// Takes the end of a bootstrap circuit.
     pub fn failed(&mut self, relays: [PublicKey; RELAYS], ending: &Ending) {
         match *ending {
-            Ending::Hop { hop, .. } => {
+            Ending::Hop { hop, cause } => {
                 relays.get(hop).into_iter().for_each(|&relay| self.penalise(relay, SHUNNED_M));
                 self.stale = true;
-                if hop > 0 && self.trouble.is_none() {
-                    self.trouble = Some(Refusal::BureauSilent);
-                }
+                self.trouble = self.trouble.take().or(match cause {
+                    Cause::Older => Some(Refusal::RelayVersion(Mismatch::Older)),
+                    Cause::Newer => Some(Refusal::RelayVersion(Mismatch::Newer)),
+                    _ => (hop > 0).then_some(Refusal::BureauSilent),
+                });
             }
             _ => self.trouble = dismissal(ending).map(Refusal::Dismissed).or(self.trouble.take()),
         }

@@ -113,4 +113,8 @@ pub enum Cause {
     ForbiddenAddress,
     #[error("no longer knows the circuit")]
     Forgotten,
+    #[error("reads only an older version of cells")]
+    Older,
+    #[error("reads only a newer version of cells")]
+    Newer,
 }

@@ -105,7 +105,10 @@ impl Relay {
 
     /// Handles a datagram. Returns whether it was a surveyor's challenge.
     pub fn receive(&mut self, now: Stamp, Incoming { from, bytes, tag }: Incoming<'_>, host: &mut impl Host) -> bool {
-        let Some((kind, id)) = parse_header(bytes) else { return false };
+        let Some((kind, id)) = parse_header(bytes) else {
+            self.gate.reject_foreign(now, from, bytes, &mut |packet| host.send(packet));
+            return false;
+        };
         match (kind, <&mut Cell>::try_from(&mut *bytes)) {
             (Kind::Forward, Ok(cell)) => {
                 let known = self.visit(now, id, host, |circuit, cx| circuit.receive(cx, Direction::Forward, cell, tag));

@@ -97,3 +97,17 @@ fn a_node_answers_only_a_challenge_that_names_it() {
         assert_eq!(answer.map(|answer| (answer.nonce, answer.circuit_key)), expected);
     }
 }
+
+#[test]
+fn a_client_is_told_that_its_entry_reads_another_version() {
+    for (shift, cause) in [(0x10_u8, Cause::Older), (0xf0, Cause::Newer)] {
+        let mut net = Network::new(5, false);
+        net.link = Box::new(move |packet| {
+            let shift = if packet.from == CLIENT { shift } else { shift.wrapping_neg() };
+            packet.bytes[0] = packet.bytes[0].wrapping_add(shift);
+            Vec::new()
+        });
+        net.run(ms(20));
+        assert_eq!((net.ending(), net.circuit_counts()), (Some(&Ending::Hop { hop: 0, cause }), vec![0; 4]));
+    }
+}

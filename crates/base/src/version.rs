@@ -1,0 +1,33 @@
+//! What tells programs of different releases that they cannot understand each other.
+//!
+//! The encoding names no field, so a message whose shape has changed could be misread. Each number here therefore
+//! goes up with any such change, and is compared before anything else is read. Calls among the cooperative's nodes
+//! need no number: a changed call takes a new name.
+
+use serde::{Deserialize, Serialize};
+
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// The version of all that a relay reads: cells, challenges and registration. It is at most 15.
+pub const CELLS: u8 = 1;
+/// The version of what a client and its endpoint say inside a circuit. Relays never see it.
+pub const MESSAGES: u8 = 1;
+
+/// What a node tells a caller about itself, when their versions differ. No release may change its encoding.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Mismatch {
+    #[error("runs an older release of Alibi that cannot talk to this one, and must be upgraded")]
+    Older,
+    #[error("runs a newer release of Alibi that cannot talk to this one, so upgrade this program")]
+    Newer,
+}
+
+impl Mismatch {
+    pub fn check(own: u8, callers: u8) -> Result<(), Self> {
+        match own.cmp(&callers) {
+            std::cmp::Ordering::Less => Err(Self::Older),
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(Self::Newer),
+        }
+    }
+}
