@@ -1,46 +1,49 @@
-# Forty-three objections, and which cell was the copy
+# Which cell was the copy
+
+**Problem.** No timing can show that a relay did not copy a cell and send the copy elsewhere, so the judge must follow the payload and leave
+copies out. Twice the lab took a copy for the payload, and the judge objected to sound receipts. Each time that had to be told apart from a false proof.
+
+## First rule: the relay says which is the copy
 
 The first long campaign sent 107 million round trips in 50 runs. In two `hostile` runs (seeds 32003 and 38002) the judge
 objected to 43 Proved receipts: 29 crossed a forbidden country, 10 missed a waypoint, and in 4 one country carried both
-outer legs. The shorter runs before it had shown nothing of the kind.
-
-The runs kept no history, so the first step was a build that printed every crossing of a suspect round trip, and worlds
+outer legs. The runs kept no history, so the first step was to print every crossing of a suspect round trip, in worlds
 that made the suspected ingredients common.
 
-**A diverted cell that was also replayed.** Both worlds had a relay with `replay` and `skip_landmark`. With many such
-relays, 7 of 9 runs of a minute had objections. In all 30 trails that were printed the cell had gone straight between entry
-and exit, where it died for want of the middle's layer, while the relay's intact replay went through the middle and completed
-the round trip. The lab called the first the payload and the second a copy, which is backwards. `early` did the same, by
-answering the next request with a reply that it had just diverted. A hostile relay now diverts a cell or replays it, not both.
+- **A diverted cell that was also replayed.** In all 30 trails the cell had gone straight between entry and exit, where it died for want of the
+  middle's layer, while the relay's intact replay went through the middle and completed the round trip. The lab had them backwards.
+- **An original that its copy overtook.** The first guess for the four never-twice cases was the same cause, and it was wrong. Starting a hijack
+  every 0.15 s showed it: a copy had got its token first and was timed, and the original left a moment later, after the hijack began.
 
-**An original that its copy overtook.** The first guess for the four never-twice cases was the same cause, and it was wrong:
-those worlds gave none. Starting a hijack every 0.15 s did, 8 times in 9 runs. In each trail the one-cell reply crossed the
-entry leg twice, first straight and then hijacked. A replayed copy had got its token first, and was the cell that the client
-timed; the original left a moment later, after the hijack began. The wire now treats an original that follows its copy over a
-link as the extra one. The same world with every hostile behaviour but replays gave no objection in 761,000 round trips.
+## Second rule: the first over each link
 
-**Why the product was not changed.** In each case a hostile relay held a cell and sent a second copy of it somewhere. No
-timing can rule that out, and [the promises](../docs/promises.md) say so. The cell that the ends accepted took a route that
-the receipt rightly allows.
+Relays were stopped from both diverting and replaying a cell, and an original that followed a copy over a link became the extra one. The tag
+named only the round trip, so with several cells this was a guess.
 
-**What the fix costs the judge.** In a round trip of several cells, a copy that stood in for a lost cell hides the next
-cell's crossing of that link and those after it. And if the first of two copies is lost, the second's way is not recorded. The campaign was then run again with the same worlds and seeds.
+The second campaign sent 95.5 million round trips, and the judge objected once: `seeded`, seed 34000, a forbidden country crossed. That run kept
+no trail, and 24 repeats (50.7 million) gave nothing. Hunting for it showed a second error too. A cell flew 31 ms to an entry that sneaked
+meanwhile, and the untagged acknowledgement left from the new place at once, which beats light.
 
-# The one that is left
+## Third rule: the first to arrive intact
 
-That second campaign sent 95.5 million round trips, and the judge objected once: `seeded`, seed 34000, a forbidden country crossed. The
-run kept no trail, so the lab now prints one for every such case. The same world and seed, 24 times more, gave nothing in 50.7 million.
+| Option | Why not, or why |
+|---|---|
+| Number the cells, and keep "first over each link" | The first may be lost or spoiled later. The route would then be spliced from two packets, and need not be one that anything took. |
+| Have the ends say which packet they accepted | Exact, but the judge would take the product's word, and the product would carry more of the lab. |
+| **Keep each cell's tree of ways, and judge the branch that first arrives intact** | Chosen. The wire alone does it: a relay copies its tag from one packet to the next, so the tag can name the step before. |
 
-Twelve short runs then made that world's ingredients common, with a hijack starting every 0.15 s. They gave six objections, all never-twice.
-The first trail of each of the three runs was read:
+Cells that go the same way share steps, so a round trip of 64 cells costs about as much as one. A hostile relay marks what it has tampered with or diverted,
+and may again both divert and replay. A relay that has moved sends nothing until light has come from where its last packet arrived.
 
-| Ingredients, three runs each | Objections | The trail |
+The `flicker` world was made of these ingredients. Objections, of round trips sent:
+
+| World | Second rule | Third rule |
 |---|---|---|
-| Replays and loss | 0 | |
-| The same, with two cells each way | 1 | A reply crossed the entry leg straight and then hijacked. The rule above matches a copy with the next cell, which need not be its original. |
-| Replays, and a `sneak` every 0.15 s | 2 | The cell flew 31 ms to an entry that was moved meanwhile, and the acknowledgement left from the new place at once. |
-| Sneaks alone | 3 | The same. Acknowledgements carry no tag, so the wire does not charge them for the way between, and they beat light. |
+| `flicker`, scale 0.015, load 10 | 9 of 547,032; 6 for a forbidden country | 0 of 2,240,942 |
+| Seed 34000's world with only its own tricks (replays, early answers, loss, several cells) made common | 1 of 944,561 | 0 of 898,962 |
 
-Both are errors of the lab and are not yet fixed. The first could also explain the objection, since that world has replaying relays and
-eight clients with several cells, but nothing shows that it does. A tag that names the cell as well as the round trip would settle which is the
-copy; the second needs the wire to hold whatever leaves a relay until light could have come from where its last packet arrived.
+In each of the four trails that were read, the reply had come back by a straight route, and the hijacked crossing was a further packet on a link
+that the round trip had already crossed. In three, that crossing alone took longer than the whole round trip or too long to fit in it.
+
+So the second rule gives the very objection that was seen, and that world has what it needs. The one case itself cannot be reopened, since nothing of it was kept.
+The lab now prints the trail of every such case.
