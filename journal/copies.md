@@ -43,7 +43,7 @@ The `flicker` world was made of these ingredients. Objections, of round trips se
 | Seed 34000's world with only its own tricks (replays, early answers, loss, several cells) made common | 1 of 944,561 | 0 of 898,962 |
 
 In each of the four trails that were read, the reply had come back by a straight route, and the hijacked crossing was a further packet on a link
-that the round trip had already crossed. In three, that crossing alone took longer than the whole round trip or too long to fit in it.
+that the round trip had already crossed. Each took too long to have been part of the reply that the client got.
 
 So the second rule gives the very objection that was seen, and that world has what it needs. The one case itself cannot be reopened, since nothing of it was kept.
 The lab now prints the trail of every such case.
