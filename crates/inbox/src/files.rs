@@ -1,6 +1,6 @@
 //! Uploads on disk. Each is a folder, which moves from `partial/` to `files/` once its hash is checked.
 
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use alibi_base::files;
 use parking_lot::{Condvar, Mutex};
 
+use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
 use crate::store::{make_folder, refusal, sync};
 use crate::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, UploadId, measure};
 
@@ -20,7 +21,7 @@ const FILES: &str = "files";
 /// It is written last, so a folder without one holds nothing.
 const MANIFEST: &str = "manifest.toml";
 /// One byte for each piece, set once the piece is on disk. A mark that a power loss takes only costs a resend.
-const MARKS: &str = "pieces";
+pub const MARKS: &str = "pieces";
 const MAX_RANGES: usize = 128;
 /// Files leave this much of the disk for messages.
 const RESERVED_BYTES: u64 = 100_000_000;
@@ -37,10 +38,13 @@ pub struct Files {
 
 #[derive(Default)]
 struct Checks {
-    /// `None` while a check runs. Offers take turns by this lock.
-    outcomes: Mutex<HashMap<UploadId, Option<(Answer, Instant)>>>,
+    /// Offers and removals take turns by this lock.
+    outcomes: Mutex<Outcomes>,
     ended: Condvar,
 }
+
+/// `None` while a check runs.
+type Outcomes = HashMap<UploadId, Option<(Answer, Instant)>>;
 
 impl Files {
     pub fn new(root: PathBuf) -> Self {
@@ -54,9 +58,9 @@ impl Files {
         }
         let mut outcomes = self.checks.outcomes.lock();
         outcomes.retain(|_, outcome| outcome.as_ref().is_none_or(|(_, at)| at.elapsed() < OUTCOME_KEPT));
-        if let Entry::Vacant(entry) = outcomes.entry(id) {
+        if !outcomes.contains_key(&id) {
             if !self.folder(FILES, id).exists()
-                && let Some(answer) = self.prepare(id, &manifest)?
+                && let Some(answer) = self.prepare(id, &manifest, &outcomes)?
             {
                 return Ok(answer);
             }
@@ -66,7 +70,7 @@ impl Files {
                 files.checks.outcomes.lock().insert(id, Some((outcome, Instant::now())));
                 files.checks.ended.notify_all();
             })?;
-            entry.insert(None);
+            outcomes.insert(id, None);
         }
         self.checks.ended.wait_while_for(&mut outcomes, |outcomes| outcomes.get(&id) == Some(&None), CHECK_WAIT);
         let outcome = outcomes.get(&id).cloned().flatten();
@@ -74,12 +78,11 @@ impl Files {
     }
 
     /// Makes room for an upload, and says what it lacks. `None` if it has every piece.
-    fn prepare(&self, id: UploadId, manifest: &Manifest) -> io::Result<Option<Answer>> {
+    fn prepare(&self, id: UploadId, manifest: &Manifest, checks: &Outcomes) -> io::Result<Option<Answer>> {
         let folder = self.folder(PARTIAL, id);
         if !folder.join(MANIFEST).exists() {
-            let disk = rustix::fs::statvfs(&self.root)?;
-            if disk.f_bavail.saturating_mul(disk.f_frsize) < manifest.size + RESERVED_BYTES {
-                return Ok(Some(Answer::Refused("its disk has no room for the file".into())));
+            if let Some(lack) = self.make_room(manifest.size, checks)? {
+                return Ok(Some(Answer::Refused(lack.into())));
             }
             make_folder(&folder)?;
             for (name, length) in [(&*file_name(&manifest.name), manifest.size), (MARKS, manifest.pieces())] {
@@ -93,6 +96,46 @@ impl Files {
         let lacking: u64 = pieces.iter().map(|range| manifest.span(range.clone())).map(|at| at.end - at.start).sum();
         pieces.truncate(MAX_RANGES);
         Ok((lacking > 0).then(|| Answer::Missing { pieces, held_bytes: manifest.size - lacking }))
+    }
+
+    /// Gives up stale uploads until a new one fits, or else says what is lacking.
+    fn make_room(&self, size: u64, checks: &Outcomes) -> io::Result<Option<&'static str>> {
+        let uploads = abandoned::by_idleness(&self.root.join(PARTIAL))?;
+        let (mut count, mut stale) = (uploads.len(), uploads.iter().filter(|(idle, _)| *idle >= SAFE));
+        // Nothing is given up for a file that would not fit anyway.
+        let wanted = (size + RESERVED_BYTES).saturating_sub(self.free_bytes()?);
+        let is_hopeless = wanted > 0 && stale.clone().map(|(_, upload)| abandoned::bytes(upload)).sum::<u64>() < wanted;
+        loop {
+            let lack = match self.free_bytes()? >= size + RESERVED_BYTES {
+                true if count < MOST_UPLOADS => return Ok(None),
+                true => "it has too many unfinished uploads",
+                false => "its disk has no room for the file",
+            };
+            let Some((_, upload)) = stale.next().filter(|_| !is_hopeless) else { return Ok(Some(lack)) };
+            count -= usize::from(self.give_up(upload, checks)?);
+        }
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.root)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// Gives up the uploads that have had their time.
+    pub fn sweep(&self) -> io::Result<()> {
+        let checks = self.checks.outcomes.lock();
+        let uploads = abandoned::by_idleness(&self.root.join(PARTIAL))?;
+        let mut stale = uploads.iter().filter(|(idle, _)| *idle >= KEPT);
+        stale.try_for_each(|(_, upload)| self.give_up(upload, &checks).map(drop))
+    }
+
+    /// Removes an upload, unless it is being checked or is something of an editor's. Returns whether it did.
+    fn give_up(&self, upload: &Path, checks: &Outcomes) -> io::Result<bool> {
+        let id = upload.file_name().and_then(|name| name.to_str()?.parse::<UploadId>().ok());
+        let Some(id) = id.filter(|id| !checks.contains_key(id)) else { return Ok(false) };
+        discard(upload)?;
+        tracing::info!(%id, "removed an abandoned upload");
+        Ok(true)
     }
 
     pub fn take_piece(&self, id: UploadId, index: u64, bytes: &[u8]) -> io::Result<Answer> {
@@ -121,8 +164,7 @@ impl Files {
             marks.lock()?;
             marks.unlock()?;
             if !is_whole(&partial)? {
-                fs::remove_file(partial.join(MANIFEST))?;
-                fs::remove_dir_all(&partial)?;
+                discard(&partial)?;
                 return Ok(Answer::Damaged);
             }
             make_folder(&self.root.join(FILES))?;
@@ -136,6 +178,14 @@ impl Files {
 
     fn folder(&self, stage: &str, id: UploadId) -> PathBuf {
         self.root.join(stage).join(id.to_string())
+    }
+}
+
+/// The manifest goes first, so that a crash leaves nothing that looks like an upload.
+fn discard(upload: &Path) -> io::Result<()> {
+    match fs::remove_file(upload.join(MANIFEST)) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => fs::remove_dir_all(upload),
     }
 }
 

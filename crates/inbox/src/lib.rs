@@ -3,6 +3,7 @@
 //! It trusts whoever can connect, so it should listen where only the bureau's endpoint can. It learns nothing of who
 //! sent what, and knows nothing of circuits or proofs.
 
+mod abandoned;
 mod files;
 mod server;
 mod store;

@@ -20,6 +20,7 @@ const MAX_CONNECTIONS: usize = 256;
 const BACKLOG: u32 = 1024;
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const SWEEP_GAP: Duration = Duration::from_secs(3600);
 
 /// Listens at once, and serves for as long as the result is awaited.
 ///
@@ -36,6 +37,7 @@ pub fn serve(store: Store, address: SocketAddr) -> anyhow::Result<(SocketAddr, i
     let listener = listen().with_context(|| format!("cannot listen on {address}"))?;
     let (store, room) = (Arc::new(store), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
     Ok((listener.local_addr()?, async move {
+        tokio::spawn(sweep(store.clone()));
         loop {
             let place = room.clone().acquire_owned().await;
             let Ok((connection, _)) = listener.accept().await else {
@@ -51,6 +53,14 @@ pub fn serve(store: Store, address: SocketAddr) -> anyhow::Result<(SocketAddr, i
             });
         }
     }))
+}
+
+async fn sweep(store: Arc<Store>) {
+    loop {
+        let store = store.clone();
+        tokio::task::spawn_blocking(move || store.sweep());
+        sleep(SWEEP_GAP).await;
+    }
 }
 
 async fn converse(mut connection: TcpStream, store: Arc<Store>) -> io::Result<()> {

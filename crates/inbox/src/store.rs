@@ -51,6 +51,13 @@ impl Store {
         Ok(codec::encode(&answer.unwrap_or_else(refusal)))
     }
 
+    /// Removes uploads that were abandoned long ago. It blocks.
+    pub(crate) fn sweep(&self) {
+        if let Err(error) = self.files.sweep() {
+            tracing::warn!(%error, "cannot remove abandoned uploads");
+        }
+    }
+
     fn keep_message(&self, body: &[u8]) -> io::Result<String> {
         let time = jiff::Timestamp::now().strftime("%Y-%m-%dT%H%M%S%.3fZ");
         let name = format!("{MESSAGES}/{time}-{:016x}.txt", rand::random::<u64>());

@@ -3,7 +3,8 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use alibi_base::{Hash, codec};
 use alibi_inbox::upload::{Answer, Ask, MAX_FILE_BYTES, Manifest, PIECE_BYTES, measure};
@@ -124,4 +125,53 @@ fn a_name_is_never_a_path() {
         assert_eq!(fs::read(&path).unwrap(), b"x");
         assert_eq!(alibi_base::files::read_toml::<Manifest>(&path.with_file_name("manifest.toml")).unwrap().name, name);
     }
+}
+
+/// Makes an upload, or a stored file, look as if nothing had touched it for so many days.
+fn age(upload: &Path, days: u32) {
+    let then = SystemTime::now() - Duration::from_secs(24 * 3600) * days;
+    let paths = upload.read_dir().unwrap().map(|entry| entry.unwrap().path()).chain([upload.to_owned()]);
+    paths.for_each(|path| fs::File::open(path).unwrap().set_modified(then).unwrap());
+}
+
+fn abandon(inbox: &Inbox, folder: &Path, name: &str, days: u32) -> PathBuf {
+    let manifest = manifest(name, &[1; 40_000]);
+    inbox.offer(&manifest);
+    assert_eq!(inbox.piece(&manifest, 0, &[1; PIECE_BYTES as usize]), Answer::Taken);
+    let upload = folder.join("partial").join(manifest.id(&Hash::ZERO).to_string());
+    age(&upload, days);
+    upload
+}
+
+#[test]
+fn an_upload_is_given_up_after_a_month_and_a_stored_file_never() {
+    let folder = tempfile::tempdir().unwrap();
+    let inbox = Inbox::start(folder.path());
+    let file = folder.path().join(stored(inbox.upload(&manifest("done", b"x"), b"x")));
+    let [recent, old] = [29, 31].map(|days| abandon(&inbox, folder.path(), &days.to_string(), days));
+    let notes = folder.path().join("partial/an editor's notes");
+    fs::create_dir(&notes).unwrap();
+    [file.parent().unwrap(), &notes].into_iter().for_each(|folder| age(folder, 400));
+    drop(inbox);
+
+    let inbox = Inbox::start(folder.path());
+    (0..6000).take_while(|_| old.exists()).for_each(|_| std::thread::sleep(Duration::from_millis(10)));
+    assert!(!old.exists());
+    assert_eq!(inbox.piece(&manifest("31", &[1; 40_000]), 1, &[1; 7360]), Answer::Unknown);
+    assert!(matches!(inbox.offer(&manifest("31", &[1; 40_000])), Answer::Missing { held_bytes: 0, .. }));
+    assert!(recent.exists() && file.exists() && notes.exists());
+}
+
+#[test]
+fn a_full_inbox_gives_up_its_stalest_upload_but_none_of_the_last_day() {
+    let folder = tempfile::tempdir().unwrap();
+    let inbox = Inbox::start(folder.path());
+    let uploads = [0, 2, 3].map(|days| abandon(&inbox, folder.path(), &days.to_string(), days));
+    (3..4096).for_each(|number| fs::create_dir(folder.path().join(format!("partial/{number:032x}"))).unwrap());
+    for (name, left) in [("a", [true, true, false]), ("b", [true, false, false])] {
+        assert!(matches!(inbox.offer(&manifest(name, b"x")), Answer::Missing { .. }));
+        assert_eq!(uploads.each_ref().map(|upload| upload.exists()), left);
+    }
+    assert_eq!(inbox.offer(&manifest("c", b"x")), Answer::Refused("it has too many unfinished uploads".into()));
+    stored(inbox.upload(&manifest("a", b"x"), b"x"));
 }
