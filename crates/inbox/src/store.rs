@@ -41,7 +41,7 @@ impl Store {
     }
 
     /// The reply to one request. It blocks until what the reply says is on disk.
-    pub(crate) fn answer(&self, request: &[u8]) -> io::Result<Vec<u8>> {
+    pub fn answer(&self, request: &[u8]) -> io::Result<Vec<u8>> {
         let answer = match Ask::decode(request) {
             None => return self.keep_message(request).map(String::into_bytes),
             Some(Ok(Ask::Offer { secret, manifest })) => self.files.offer(manifest.id(&secret), manifest),

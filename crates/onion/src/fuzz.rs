@@ -1,24 +1,25 @@
-//! Peers that hold the right keys and say anything at all. Strangers' junk is tested from outside the crate.
+//! Peers that hold the right keys and say anything at all. Each function panics if its victim breaks a rule.
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::{Identity, Stamp, codec};
+use alibi_base::{Identity, Stamp};
 use rand::prelude::*;
 
 use crate::channel::Channel;
 use crate::client::{self, Hop, Route};
 use crate::create::{self, EndpointOrders, Gate, Greeting, ORDERS_BYTES};
 use crate::endpoint::{self, Decision};
-use crate::frame::{Fragment, Frame};
 use crate::layer::{CELL, CREATED, Note};
 use crate::link::{Onward, Signal};
-use crate::message::Chunk;
 use crate::packet::{Cell, get, put};
 use crate::*;
 
 const PEER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+
+/// Gives the text of each step's cell, until it has no more.
+pub type Script<'a> = &'a dyn Fn(&mut StdRng, u32) -> Option<Vec<u8>>;
 
 fn node(rng: &mut StdRng) -> (NodeKeys, Hop) {
     let keys = NodeKeys::new(&Identity::from_seed(rng.random()), rng);
@@ -32,40 +33,11 @@ fn sent(act: impl FnOnce(&mut &mut dyn FnMut(Outgoing<'_>))) -> Cell {
     cell
 }
 
-/// A cell for the innermost layer: frames about round trips near `near`, with edge values and a few changed bytes.
-fn babble(rng: &mut StdRng, near: u32, layer: &mut Channel) -> Cell {
-    let (mut text, filler) = (Vec::new(), [1; CHUNK_BYTES + 1]);
-    for _ in 0..rng.random_range(1..4) {
-        let trip = near.saturating_sub(3) + rng.random_range(0..6);
-        let edge = |rng: &mut StdRng| *[0, 0, 1, 1, 2, 63, 64, 65, 255, 40_000, u32::MAX].choose(rng).unwrap();
-        let bytes = &filler[..*[0, 1, 2, CHUNK_BYTES, CHUNK_BYTES + 1].choose(rng).unwrap()];
-        let chunk = Chunk { index: edge(rng) as u8, count: edge(rng) as u8, bytes };
-        let (chunks, number) = (get(&codec::encode(&rng.random::<u64>())).unwrap(), edge(rng));
-        text.extend(codec::encode(&match rng.random_range(0..13) {
-            0 => Frame::Floor(trip.saturating_sub(3)),
-            1..3 => Frame::Request { trip, gap_us: number as u16, chunk },
-            3 => Frame::Probe { trip },
-            4..6 => Frame::Reply { trip, hold_us: number, chunk },
-            6 => Frame::Holds { trip, holds_us: vec![number; rng.random_range(0..4)] },
-            7 => Frame::Trailer { trip, exit_rtt_us: number.checked_sub(1) },
-            8 => Frame::Query { trip },
-            9 => Frame::Status { trip, received: chunks, replied: rng.random() },
-            10 => Frame::Resend { trip, wanted: chunks },
-            _ => Frame::Control(Fragment {
-                message: trip as u16,
-                length: number as u16,
-                offset: edge(rng) as u16,
-                bytes,
-            }),
-        }));
-    }
-    if rng.random_ratio(1, 4) {
-        let at = rng.random_range(0..text.len().min(12));
-        text[at] = rng.random();
-    }
+/// A cell with this text in one hop's layer.
+fn sealed(text: &[u8], depth: usize, layer: &mut Channel) -> Cell {
     let mut cell = [0; CELL_BYTES];
-    CELL.plaintext(&mut cell, RELAYS).iter_mut().zip(text).for_each(|(byte, made)| *byte = made);
-    layer.seal(&[], CELL.span(&mut cell, RELAYS)).unwrap();
+    CELL.plaintext(&mut cell, depth).iter_mut().zip(text).for_each(|(byte, made)| *byte = *made);
+    layer.seal(&[], CELL.span(&mut cell, depth)).unwrap();
     cell
 }
 
@@ -76,94 +48,203 @@ fn any_signal(rng: &mut StdRng) -> Signal {
     *if rng.random_ratio(1, 10) { others } else { layered }.choose(rng).unwrap()
 }
 
-#[test]
-fn no_client_can_crash_an_endpoint_run_a_request_twice_or_overfill_it() {
-    let (mut requests, limits) = (0, endpoint::Limits { buffered_bytes: 40_000, ..Default::default() });
-    for seed in 0..100 {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let ((keys, hop), mut now, mut payload) = (node(rng), Stamp::default(), create::payload(RELAYS));
-        let mut table = Endpoint::new(keys, limits, rng);
-        let (link_secret, nonce, time_legs) = rng.random();
-        put(&mut payload, &EndpointOrders { link_secret, nonce, carries_payload: true, time_legs, hello: &[] });
-        let (mut cell, mut initiator) = create::seal(rng, &hop, RELAYS, LinkId(1), &payload).unwrap();
-        let receive = |table: &mut Endpoint<()>, now, bytes: &mut Cell| {
-            table.receive(now, Incoming { from: PEER, bytes, tag: 0 }, |_| Decision::Accept {
-                data: (),
-                welcome: vec![],
-            })
-        };
-        receive(&mut table, now, &mut cell);
-        let (mut created, mut onward) =
-            (sent(|out| table.transmit(now, out)), Onward::new(LinkId(1), PEER, link_secret));
-        onward.open_created(&mut created).unwrap();
-        let (mut link, mut layer) =
-            (onward.link.unwrap(), initiator.finish(CREATED.prefix(&mut created, RELAYS)).unwrap());
+/// Gives an endpoint each text as a cell's frames, and returns how many whole requests it found.
+pub fn hostile_client(seed: u64, script: Script<'_>) -> usize {
+    let limits = endpoint::Limits { buffered_bytes: 40_000, ..Default::default() };
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let ((keys, hop), mut now, mut payload) = (node(rng), Stamp::default(), create::payload(RELAYS));
+    let mut table = Endpoint::new(keys, limits, rng);
+    let (link_secret, nonce, time_legs) = rng.random();
+    put(&mut payload, &EndpointOrders { link_secret, nonce, carries_payload: true, time_legs, hello: &[] });
+    let (mut cell, mut initiator) = create::seal(rng, &hop, RELAYS, LinkId(1), &payload).unwrap();
+    let receive = |table: &mut Endpoint<()>, now, bytes: &mut Cell| {
+        table.receive(now, Incoming { from: PEER, bytes, tag: 0 }, |_| Decision::Accept { data: (), welcome: vec![] })
+    };
+    receive(&mut table, now, &mut cell);
+    let (mut created, mut onward) = (sent(|out| table.transmit(now, out)), Onward::new(LinkId(1), PEER, link_secret));
+    onward.open_created(&mut created).unwrap();
+    let (mut link, mut layer) = (onward.link.unwrap(), initiator.finish(CREATED.prefix(&mut created, RELAYS)).unwrap());
 
-        let mut served = HashSet::new();
-        for step in 0..1000 {
-            now = now + Duration::from_millis(1);
-            let mut cell = babble(rng, step / 10, &mut layer);
-            receive(&mut table, now, &mut sent(|out| link.send(&mut cell, any_signal(rng), 0, out)));
-            while let Some(event) = table.next_event() {
-                if let endpoint::Event::Request { circuit, trip, .. } = event {
-                    assert!(served.insert(trip));
-                    let _may_be_full = table.reply(circuit, trip, vec![0; rng.random_range(0..5000)]);
-                }
+    let mut served = HashSet::new();
+    for step in 0.. {
+        let Some(text) = script(rng, step) else { break };
+        now = now + Duration::from_millis(1);
+        let mut cell = sealed(&text, RELAYS, &mut layer);
+        receive(&mut table, now, &mut sent(|out| link.send(&mut cell, any_signal(rng), 0, out)));
+        while let Some(event) = table.next_event() {
+            if let endpoint::Event::Request { circuit, trip, .. } = event {
+                assert!(served.insert(trip));
+                let _may_be_full = table.reply(circuit, trip, vec![0; rng.random_range(0..5000)]);
             }
-            table.transmit(now, &mut |_| {});
-            assert!(table.buffered_bytes() < limits.buffered_bytes + 3 * MAX_MESSAGE_BYTES);
         }
-        requests += served.len();
-        table.transmit(now + IDLE_TIMEOUT, &mut |_| {});
-        assert_eq!((table.circuit_count(), table.buffered_bytes()), (0, 0));
+        table.transmit(now, &mut |_| {});
+        assert!(table.buffered_bytes() < limits.buffered_bytes + 3 * MAX_MESSAGE_BYTES);
     }
-    assert!(requests > 100, "only {requests} requests were whole");
+    table.transmit(now + IDLE_TIMEOUT, &mut |_| {});
+    assert_eq!((table.circuit_count(), table.buffered_bytes()), (0, 0));
+    served.len()
 }
 
-#[test]
-fn no_endpoint_can_crash_a_client_or_keep_a_round_trip_from_finishing_once() {
-    for seed in 0..100 {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let ((keys, hop), mut now) = (node(rng), Stamp::default());
-        let route = Route { time_legs: rng.random(), expected_rtt: Duration::ZERO, ..Route::new([hop; RELAYS + 1]) };
-        let mut client = ClientCircuit::new(now, rng, &route, |_| Vec::new()).unwrap();
-        let (mut gate, mut cell) = (Gate::new(keys, 100, rng), sent(|out| client.transmit(now, out)));
-        let (mut links, mut layers, mut created) = (Vec::new(), Vec::new(), [0; CELL_BYTES]);
-        for depth in 0..=RELAYS {
-            let create = gate.check(PEER, LinkId::of(&cell).unwrap(), &cell, depth..depth + 1).unwrap();
-            let opened = gate.open(now, &create, true).ok().unwrap();
-            links.push(gate.link(&create, &get(&opened.payload).unwrap()));
-            cell.iter_mut().zip(&opened.payload[ORDERS_BYTES..]).for_each(|(byte, inner)| *byte = *inner);
-            layers.push((opened.layer, opened.reply));
-        }
-        put(CREATED.plaintext(&mut created, RELAYS), &Greeting::Ok(Vec::new()));
-        for (depth, (layer, reply)) in layers.iter_mut().enumerate().rev() {
-            layer.seal(&[], CREATED.span(&mut created, depth)).unwrap();
-            CREATED.prefix(&mut created, depth).copy_from_slice(reply);
-        }
-        client.receive(now, &mut sent(|out| links[0].send_created(&mut created, out)));
-        assert!(client.is_open());
+/// Gives a client each text as a cell's frames.
+pub fn hostile_endpoint(seed: u64, script: Script<'_>) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let ((keys, hop), mut now) = (node(rng), Stamp::default());
+    let route = Route { time_legs: rng.random(), expected_rtt: Duration::ZERO, ..Route::new([hop; RELAYS + 1]) };
+    let mut client = ClientCircuit::new(now, rng, &route, |_| Vec::new()).unwrap();
+    let (mut gate, mut cell) = (Gate::new(keys, 100, rng), sent(|out| client.transmit(now, out)));
+    let (mut links, mut layers, mut created) = (Vec::new(), Vec::new(), [0; CELL_BYTES]);
+    for depth in 0..=RELAYS {
+        let create = gate.check(PEER, LinkId::of(&cell).unwrap(), &cell, depth..depth + 1).unwrap();
+        let opened = gate.open(now, &create, true).ok().unwrap();
+        links.push(gate.link(&create, &get(&opened.payload).unwrap()));
+        cell.iter_mut().zip(&opened.payload[ORDERS_BYTES..]).for_each(|(byte, inner)| *byte = *inner);
+        layers.push((opened.layer, opened.reply));
+    }
+    put(CREATED.plaintext(&mut created, RELAYS), &Greeting::Ok(Vec::new()));
+    for (depth, (layer, reply)) in layers.iter_mut().enumerate().rev() {
+        layer.seal(&[], CREATED.span(&mut created, depth)).unwrap();
+        CREATED.prefix(&mut created, depth).copy_from_slice(reply);
+    }
+    client.receive(now, &mut sent(|out| links[0].send_created(&mut created, out)));
+    assert!(client.is_open());
 
-        let (mut started, mut finished) = (Vec::new(), Vec::new());
-        for step in 0..1000 {
-            now = now + Duration::from_millis(rng.random_range(0..60));
-            if step % 10 == 0 {
-                started.extend(client.send(now, vec![0; rng.random_range(0..4000)], 1, Duration::from_secs(5)));
-            }
-            let mut cell = babble(rng, step / 10, &mut layers[RELAYS].0);
-            (0..RELAYS).rev().for_each(|depth| CELL.wrap(&mut cell, depth, &mut layers[depth].0, Note::Pass).unwrap());
-            client.receive(now, &mut sent(|out| links[0].send(&mut cell, any_signal(rng), 0, out)));
-            client.tick(now);
-            client.transmit(now, &mut |_| {});
+    let (mut started, mut finished) = (Vec::new(), Vec::new());
+    for step in 0.. {
+        now = now + Duration::from_millis(rng.random_range(0..60));
+        if step % 10 == 0 {
+            started.extend(client.send(now, vec![0; rng.random_range(0..4000)], 1, Duration::from_secs(5)));
         }
-        client.tick(now + Duration::from_secs(5));
-        while let Some(event) = client.next_event() {
-            if let client::Event::Finished { trip, outcome } = event {
-                assert!(!(route.time_legs && outcome.is_ok()), "guessed tokens and echoes time no leg");
-                finished.push(trip);
-            }
+        let Some(text) = script(rng, step) else { break };
+        let mut cell = sealed(&text, RELAYS, &mut layers[RELAYS].0);
+        (0..RELAYS).rev().for_each(|depth| CELL.wrap(&mut cell, depth, &mut layers[depth].0, Note::Pass).unwrap());
+        client.receive(now, &mut sent(|out| links[0].send(&mut cell, any_signal(rng), 0, out)));
+        client.tick(now);
+        client.transmit(now, &mut |_| {});
+    }
+    client.tick(now + Duration::from_secs(5));
+    while let Some(event) = client.next_event() {
+        if let client::Event::Finished { trip, outcome } = event {
+            assert!(!(route.time_legs && outcome.is_ok()), "guessed tokens and echoes time no leg");
+            finished.push(trip);
         }
-        finished.sort();
-        assert_eq!(finished, started);
+    }
+    finished.sort();
+    assert_eq!(finished, started);
+}
+
+/// A relay's host that admits all, and keeps what is sent.
+#[derive(Default)]
+struct Sent(Vec<Vec<u8>>);
+
+impl relay::Host for Sent {
+    fn send(&mut self, packet: Outgoing<'_>) {
+        self.0.push(packet.bytes.to_vec());
+    }
+
+    fn admit(&mut self, _: Stamp, _: &relay::Application) -> Result<(), client::Cause> {
+        Ok(())
+    }
+
+    fn load(&mut self, _: Stamp) -> survey::Load {
+        survey::Load::default()
+    }
+}
+
+/// Gives a relay the first text as its orders, and each other in its own layer and as a stranger's datagram.
+pub fn hostile_neighbour(seed: u64, script: Script<'_>) -> Option<()> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let texts: Vec<_> = (0..).map_while(|step| script(rng, step)).collect();
+    let ((keys, hop), depth, mut now) = (node(rng), rng.random_range(0..RELAYS), Stamp::default());
+    let (mut relay, mut payload) = (Relay::new(keys, Default::default(), rng), create::payload(depth));
+    let mut receive = |now, bytes: &mut [u8]| {
+        let mut sent = Sent::default();
+        relay.receive(now, Incoming { from: PEER, bytes, tag: 0 }, &mut sent);
+        relay.tick(now);
+        sent.0
+    };
+    for text in &texts {
+        assert!(receive(now, &mut text.to_vec()).concat().len() <= text.len(), "a stranger got more than it sent");
+    }
+    let (orders, texts) = texts.split_first()?;
+    payload.iter_mut().zip(orders).for_each(|(byte, made)| *byte = *made);
+    let (mut cell, mut initiator) = create::seal(rng, &hop, depth, LinkId(1), &payload).unwrap();
+    cell[create::STOP] = depth as u8;
+    let mut created: Cell = receive(now, &mut cell).pop()?.try_into().ok()?;
+    let mut onward = Onward::new(LinkId(1), PEER, get(&payload)?);
+    onward.open_created(&mut created)?;
+    let (mut link, mut layer) = (onward.link?, initiator.finish(CREATED.prefix(&mut created, depth))?);
+    for text in texts {
+        now = now + Duration::from_millis(rng.random_range(0..60));
+        let mut cell = sealed(text, depth, &mut layer);
+        receive(now, &mut sent(|out| link.send(&mut cell, any_signal(rng), 0, out)));
+    }
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::codec;
+
+    use super::*;
+    use crate::frame::{Fragment, Frame};
+    use crate::message::Chunk;
+
+    /// Frames about round trips near `near`, with edge values and a few changed bytes.
+    fn babble(rng: &mut StdRng, near: u32) -> Vec<u8> {
+        let (mut text, filler) = (Vec::new(), [1; CHUNK_BYTES + 1]);
+        for _ in 0..rng.random_range(1..4) {
+            let trip = near.saturating_sub(3) + rng.random_range(0..6);
+            let edge = |rng: &mut StdRng| *[0, 0, 1, 1, 2, 63, 64, 65, 255, 40_000, u32::MAX].choose(rng).unwrap();
+            let bytes = &filler[..*[0, 1, 2, CHUNK_BYTES, CHUNK_BYTES + 1].choose(rng).unwrap()];
+            let chunk = Chunk { index: edge(rng) as u8, count: edge(rng) as u8, bytes };
+            let (chunks, number) = (get(&codec::encode(&rng.random::<u64>())).unwrap(), edge(rng));
+            text.extend(codec::encode(&match rng.random_range(0..13) {
+                0 => Frame::Floor(trip.saturating_sub(3)),
+                1..3 => Frame::Request { trip, gap_us: number as u16, chunk },
+                3 => Frame::Probe { trip },
+                4..6 => Frame::Reply { trip, hold_us: number, chunk },
+                6 => Frame::Holds { trip, holds_us: vec![number; rng.random_range(0..4)] },
+                7 => Frame::Trailer { trip, exit_rtt_us: number.checked_sub(1) },
+                8 => Frame::Query { trip },
+                9 => Frame::Status { trip, received: chunks, replied: rng.random() },
+                10 => Frame::Resend { trip, wanted: chunks },
+                _ => Frame::Control(Fragment {
+                    message: trip as u16,
+                    length: number as u16,
+                    offset: edge(rng) as u16,
+                    bytes,
+                }),
+            }));
+        }
+        if rng.random_ratio(1, 4) {
+            let at = rng.random_range(0..text.len().min(12));
+            text[at] = rng.random();
+        }
+        text
+    }
+
+    fn play<T>(peer: fn(u64, Script<'_>) -> T) -> Vec<T> {
+        (0..100).map(|seed| peer(seed, &|rng, step| (step < 1000).then(|| babble(rng, step / 10)))).collect()
+    }
+
+    #[test]
+    fn no_client_can_crash_an_endpoint_run_a_request_twice_or_overfill_it() {
+        let requests: usize = play(hostile_client).iter().sum();
+        assert!(requests > 100, "only {requests} requests were whole");
+    }
+
+    #[test]
+    fn no_endpoint_can_crash_a_client_or_keep_a_round_trip_from_finishing_once() {
+        play(hostile_endpoint);
+    }
+
+    #[test]
+    fn no_neighbour_can_crash_a_relay() {
+        let orders = [&[0; ORDERS_BYTES][..], &[packet::Kind::Create as u8]].concat();
+        let script = |rng: &mut StdRng, step| match step {
+            0 => Some(orders.clone()),
+            _ => (step < 100).then(|| vec![rng.random_range(0..8), rng.random()]),
+        };
+        assert!((0..20).all(|seed| hostile_neighbour(seed, &script).is_some()));
     }
 }

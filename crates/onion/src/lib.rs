@@ -13,8 +13,8 @@ mod control;
 mod create;
 pub mod endpoint;
 mod frame;
-#[cfg(test)]
-mod fuzz;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzz;
 mod keys;
 mod layer;
 mod leg;

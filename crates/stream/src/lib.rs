@@ -8,6 +8,8 @@
 //! Pacing, retries and verdicts are left to the [`Carrier`].
 
 mod far;
+#[cfg(feature = "fuzzing")]
+pub mod fuzz;
 mod near;
 mod queue;
 mod reassembly;

@@ -1,7 +1,7 @@
 //! An endpoint's streams. All its threads share them, since a client's next circuit may arrive on any.
 
 mod link;
-mod state;
+pub(crate) mod state;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

@@ -1,6 +1,6 @@
 //! A client's stream: it moves bytes between a program's connection and round trips.
 
-mod state;
+pub(crate) mod state;
 
 use std::io;
 use std::pin::pin;

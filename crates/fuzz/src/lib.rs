@@ -1,0 +1,109 @@
+//! Fuzz targets for what Alibi reads from the network and from files. `tools/fuzz` runs them under libFuzzer.
+//!
+//! A target hands what parses to the code that would act on it, and panics if a rule is broken.
+
+mod files;
+mod messages;
+mod samples;
+
+use alibi_base::codec;
+use alibi_onion::fuzz as cells;
+use alibi_protocol::service::{Exchange, Slice, Standing};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Returns whether the input got past the parser.
+    pub run: fn(&[u8]) -> bool,
+    /// Inputs that do.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+pub const TARGETS: &[Target] = &[
+    Target {
+        name: "cells-to-relay",
+        run: |input| play(input, cells::hostile_neighbour).flatten().is_some(),
+        seeds: || script(&[[&[0; 96][..], &[alibi_base::version::CELLS << 4]].concat(), vec![0], vec![1]]),
+    },
+    Target {
+        name: "cells-to-endpoint",
+        run: |input| play(input, cells::hostile_client).is_some(),
+        seeds: || script(&[vec![1; 8], vec![2; 8]]),
+    },
+    Target {
+        name: "cells-to-client",
+        run: |input| play(input, cells::hostile_endpoint).is_some(),
+        seeds: || script(&[vec![1; 8], vec![2; 8]]),
+    },
+    Target { name: "registration", run: messages::registration, seeds: samples::registrations },
+    Target { name: "messages-to-endpoint", run: messages::to_endpoint, seeds: samples::ups },
+    Target { name: "messages-to-client", run: messages::to_client, seeds: samples::downs },
+    Target {
+        name: "stream-to-endpoint",
+        run: |input| {
+            values(input).is_some_and(|all| {
+                alibi_stream::fuzz::hostile_client(all.into_iter());
+                true
+            })
+        },
+        seeds: || {
+            let exchange = Exchange { number: 0, floor: 0, consumed: 0, offset: 0, bytes: vec![1], last: false };
+            vec![codec::encode(&(9_u16, exchange))]
+        },
+    },
+    Target {
+        name: "stream-to-client",
+        run: |input| {
+            values(input).is_some_and(|all| {
+                alibi_stream::fuzz::hostile_endpoint(all.into_iter());
+                true
+            })
+        },
+        seeds: || vec![codec::encode(&Slice { offset: 0, bytes: vec![1], standing: Standing::default() })],
+    },
+    Target { name: "calls", run: messages::calls, seeds: samples::calls },
+    Target { name: "inbox", run: files::inbox, seeds: samples::uploads },
+    Target { name: "export", run: files::export, seeds: samples::exports },
+    Target { name: "typed", run: files::typed, seeds: samples::typed },
+    Target { name: "geojson", run: files::geojson, seeds: || vec![samples::stored("area.json")] },
+    Target { name: "settings", run: files::settings, seeds: samples::settings },
+];
+
+/// The values that an input starts with, if there are any. None may stand for more than it brought.
+fn values<T: Serialize + DeserializeOwned>(mut input: &[u8]) -> Option<Vec<T>> {
+    let mut values = Vec::new();
+    while let Ok((value, rest)) = codec::decode_prefix::<T>(input) {
+        assert!(codec::encode(&value).len() <= input.len() - rest.len());
+        values.push(value);
+        input = rest;
+    }
+    Some(values).filter(|values| !values.is_empty())
+}
+
+/// Reads a byte that seeds the keys and timing, then the texts of cells.
+fn play<T>(input: &[u8], peer: fn(u64, cells::Script<'_>) -> T) -> Option<T> {
+    let (&seed, texts) = input.split_first()?;
+    let texts = values::<Vec<u8>>(texts)?;
+    Some(peer(seed.into(), &|_, step| texts.get(step as usize).cloned()))
+}
+
+fn script(texts: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    vec![[0].into_iter().chain(texts.iter().flat_map(codec::encode)).collect()]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_seed_gets_past_its_parser_and_no_cut_of_it_breaks_a_rule() {
+        for Target { name, run, seeds } in TARGETS {
+            assert!(!run(&[]), "{name}");
+            for (number, seed) in seeds().iter().enumerate() {
+                assert!(run(seed), "{name} {number}");
+                (1..8).for_each(|eighths| _ = run(&seed[..seed.len() * eighths / 8]));
+            }
+        }
+    }
+}
