@@ -75,17 +75,27 @@ fn a_world_drawn_from_a_seed() {
 }
 
 /// The bureau restarts in Morocco, still surveyed at Paris. Its clients are busy enough to use even a brief listing.
-#[test]
-fn a_moved_endpoint_proves_nothing_from_its_new_place() {
+fn move_the_endpoint(added_ms: f64) {
     let mut world = small("demo", 7);
     let busy = Client { per_minute: 1_200.0, max_unproved: 1_000, ..world.clients[0].clone() };
     let never = "CN".parse().unwrap();
     world.clients = (0..10).map(|number| Client { name: format!("c{number}"), ..busy.clone() }).collect();
     world.clients.iter_mut().for_each(|client| client.policy.never = never);
-    let action = Action::Displace { node: Node::Endpoint(0), to: Place::new(31.6, -8.0) };
+    let action = Action::Displace { node: Node::Endpoint(0), to: Place::new(31.6, -8.0), ms: added_ms };
     world.events = vec![Event { at_s: 2.0, action }];
     let report = run_honestly(&world);
     assert_eq!(report["proved_saved_by_second"][7], 0);
+}
+
+#[test]
+fn a_moved_endpoint_proves_nothing_from_its_new_place() {
+    move_the_endpoint(0.0);
+}
+
+/// With this delay no anchor answers it sooner than light would allow from Paris.
+#[test]
+fn delay_does_not_hide_a_moved_endpoint() {
+    move_the_endpoint(15.0);
 }
 
 /// The first wiped replica cannot catch up while it is cut off, so the second keeps its disk until it has.

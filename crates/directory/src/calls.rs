@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
 use crate::view::Event;
-use crate::{Finding, View};
+use crate::{Finding, Learned, Recalled, View};
 
 macro_rules! call {
     ($call:ty, $name:literal, $reply:ty, $max_request:expr) => {
@@ -66,6 +66,11 @@ call!(Register, "directory.register", Vec<Option<Standing>>, 1 << 20);
 #[derive(Serialize, Deserialize)]
 pub struct Report(pub Vec<Finding>);
 call!(Report, "directory.report", (), 4 << 20);
+
+/// From an anchor: adds to what is remembered of its timings, and returns it all.
+#[derive(Serialize, Deserialize)]
+pub struct Remember(pub Learned);
+call!(Remember, "directory.remember", Recalled, 1 << 20);
 
 /// From an endpoint, which checked that the client holds both keys.
 #[derive(Serialize, Deserialize)]

@@ -13,9 +13,9 @@ use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{broadcast, watch};
 
-use crate::calls::{Feed, Follow, GetDeltas, GetSnapshot, Redeem, Report};
+use crate::calls::{Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report};
 use crate::view::Event;
-use crate::{Error, Finding, View};
+use crate::{Error, Finding, Learned, Recalled, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
@@ -116,6 +116,11 @@ impl Follower {
     /// For surveyors: has these nodes dropped.
     pub async fn report(&self, findings: Vec<Finding>) -> Result<(), Error> {
         self.0.group.call(&Report(findings), TIMEOUT).await
+    }
+
+    /// For anchors: adds to the timings that confirm this one's place, and returns them all.
+    pub async fn remember(&self, learned: Learned) -> Result<Recalled, Error> {
+        self.0.group.call(&Remember(learned), TIMEOUT).await
     }
 
     /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.

@@ -29,6 +29,8 @@ pub struct Finding {
 pub enum Fault {
     Silent,
     Contradicted,
+    /// An anchor's word on itself. Like silence, it ends when the anchor registers again.
+    Unconfirmed,
 }
 
 /// A registration whose ticket and signatures the leader has checked.
@@ -54,7 +56,7 @@ pub struct Listing {
     /// Counts changes. Tickets carry it.
     position: u64,
     records: BTreeMap<PublicKey, Record>,
-    /// Records that are not silent, by address.
+    /// Records that are not absent, by address.
     crowding: BTreeMap<IpAddr, u32>,
 }
 
@@ -67,7 +69,7 @@ impl Listing {
     pub fn settled(&self, application: &Application, roster: &Roster) -> Option<Standing> {
         let record = self.records.get(&application.key)?;
         let same = (record.ip, &record.descriptor) == (application.ip, &application.descriptor);
-        (same && record.fault != Some(Fault::Silent)).then(|| record.standing(&application.key, roster))
+        (same && !record.is_absent()).then(|| record.standing(&application.key, roster))
     }
 
     /// `None` if the ticket is older than what is on record, and the node must ask again.
@@ -85,8 +87,8 @@ impl Listing {
             old.fault == Some(Fault::Contradicted)
                 && (roster.is_node(&key) || old.descriptor.claimed == descriptor.claimed)
         });
-        let counted = old.is_some_and(|old| old.ip == ip && old.fault != Some(Fault::Silent));
-        if !counted && !roster.is_node(&key) && !self.make_room(ip) {
+        let counted = old.is_some_and(|old| old.ip == ip && !old.is_absent());
+        if !counted && !roster.is_node(&key) && !self.make_room(ip, roster) {
             return Some(Standing::Full);
         }
         let record = Record { ip, descriptor, fault: contradicted.then_some(Fault::Contradicted), changed_at: 0 };
@@ -95,17 +97,21 @@ impl Listing {
         Some(standing)
     }
 
-    fn make_room(&mut self, ip: IpAddr) -> bool {
+    fn make_room(&mut self, ip: IpAddr, roster: &Roster) -> bool {
         if self.records.len() >= MAX_VOLUNTEERS {
-            self.records.retain(|_, record| record.fault != Some(Fault::Silent));
+            self.records.retain(|key, record| !record.is_absent() || roster.is_node(key));
         }
         self.records.len() < MAX_VOLUNTEERS && self.crowding.get(&ip).is_none_or(|n| *n < MAX_VOLUNTEERS_AT_AN_ADDRESS)
     }
 
     pub fn note(&mut self, finding: Finding) {
         let Some(record) = self.records.get(&finding.key) else { return };
-        let news =
-            record.fault.is_none() || (record.fault, finding.fault) == (Some(Fault::Silent), Fault::Contradicted);
+        let news = match record.fault {
+            None => true,
+            Some(Fault::Silent) => finding.fault != Fault::Silent,
+            Some(Fault::Unconfirmed) => finding.fault == Fault::Contradicted,
+            Some(Fault::Contradicted) => false,
+        };
         if news && record.descriptor.circuit_key == finding.circuit_key {
             self.replace(finding.key, Some(Record { fault: Some(finding.fault), ..record.clone() }));
         }
@@ -126,18 +132,29 @@ impl Listing {
 
     fn replace(&mut self, key: PublicKey, new: Option<Record>) {
         self.position += 1;
-        if let Some(old) = self.records.remove(&key).filter(|old| old.fault != Some(Fault::Silent)) {
+        if let Some(old) = self.records.remove(&key).filter(|old| !old.is_absent()) {
             match self.crowding.get_mut(&old.ip) {
                 Some(count) if *count > 1 => *count -= 1,
                 _ => drop(self.crowding.remove(&old.ip)),
             }
         }
         if let Some(new) = new {
-            if new.fault != Some(Fault::Silent) {
+            if !new.is_absent() {
                 *self.crowding.entry(new.ip).or_default() += 1;
             }
             self.records.insert(key, Record { changed_at: self.position, ..new });
         }
+    }
+
+    /// The address and circuit key with which a node last registered.
+    pub fn last_run(&self, key: &PublicKey) -> Option<(SocketAddr, CircuitKey)> {
+        let Record { ip, descriptor, .. } = self.records.get(key)?;
+        Some((SocketAddr::new(*ip, descriptor.port), descriptor.circuit_key))
+    }
+
+    /// Whether the next snapshot will list a node.
+    pub fn lists(&self, key: &PublicKey, roster: &Roster) -> bool {
+        self.records.get(key).is_some_and(|record| record.standing(key, roster).is_listed())
     }
 
     pub fn standings<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = (PublicKey, Standing)> + 'a {
@@ -172,6 +189,11 @@ impl Listing {
 }
 
 impl Record {
+    /// Whether it is unlisted only until the node registers again.
+    fn is_absent(&self) -> bool {
+        matches!(self.fault, Some(Fault::Silent | Fault::Unconfirmed))
+    }
+
     fn standing(&self, key: &PublicKey, roster: &Roster) -> Standing {
         match self.entry(key, roster).map(|entry| entry.kind) {
             Ok(Kind::Volunteer { .. }) => Standing::Volunteer,
@@ -190,6 +212,7 @@ impl Record {
         match self.fault {
             Some(Fault::Silent) => return Err(Standing::Silent),
             Some(Fault::Contradicted) => return Err(Standing::Contradicted),
+            Some(Fault::Unconfirmed) => return Err(Standing::Unconfirmed),
             None => {}
         }
         let kind = match roster.get(key) {

@@ -12,7 +12,7 @@ use alibi_rpc::{Call, Node};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{
-    ChangeRoster, Feed, Follow, GetDeltas, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Report,
+    ChangeRoster, Feed, Follow, GetDeltas, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember, Report,
 };
 use crate::history::History;
 use crate::registry;
@@ -160,6 +160,12 @@ impl Server {
         self.serve(Callers::Replicas, |server, _, Register(all)| server.replica.propose(&Command::Register(all)));
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
             server.replica.propose(&Command::Report(findings)).await.map(drop)
+        });
+        self.serve(Callers::Surveyors, |server, anchor, Remember(learned)| async move {
+            if !learned.rtts_us.is_empty() {
+                server.replica.propose(&Command::Remember { anchor, learned }).await?;
+            }
+            server.replica.read(|state| state.recall(&anchor)).await
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Redeem { invitation, client }).await?;

@@ -11,6 +11,7 @@ use alibi_net::clock;
 use alibi_planner::Planners;
 use alibi_proof::LEASE_MS;
 use alibi_protocol::{Contacts, Down, Lease, LeaseRequest};
+use alibi_records::Footing;
 use alibi_records::registration::Registrar;
 use alibi_stream::Streams;
 use parking_lot::Mutex;
@@ -27,6 +28,7 @@ pub struct Backend {
     pub streams: Streams,
     pub registries: Vec<SocketAddr>,
     pub registrar: Mutex<Registrar>,
+    pub footing: Footing,
     pub contacts: Mutex<Contacts>,
 }
 

@@ -44,8 +44,10 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     let ended = runtime.block_on(async {
         let node = Node::caller(&identity, config.listen)?;
         let directory = Follower::start(&node, &network);
-        let registrar = Registrar::new(&network, identity.clone(), descriptor);
-        alibi_survey::start(identity.public(), node.clone(), directory.clone(), registrar.hold())?;
+        let mut registrar = Registrar::new(&network, identity.clone(), descriptor);
+        let hold = registrar.hold();
+        let footing = hold.footing.clone();
+        alibi_survey::start(identity.public(), node.clone(), directory.clone(), hold)?;
         let backend = Arc::new(Backend {
             key: identity.public(),
             log: Submitter::new(node.clone(), directory.clone()),
@@ -54,6 +56,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             streams: Streams::new(Handle::current()),
             registries: network.directory.iter().map(|replica| replica.registry).collect(),
             registrar: Mutex::new(registrar),
+            footing,
             contacts: Mutex::default(),
         });
         tokio::spawn(backend.clone().keep_contacts());

@@ -14,6 +14,7 @@ use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
+use alibi_onion::survey::SURVEY_BYTES;
 use alibi_onion::{Endpoint, Incoming, NodeKeys};
 use alibi_protocol::Down;
 use alibi_records::roster::Role;
@@ -107,14 +108,15 @@ impl Worker {
                 }
                 continue;
             }
+            if datagram.bytes.len() != SURVEY_BYTES && !backend.footing.is_confirmed(now) {
+                continue;
+            }
             let decide = |hello: Hello<'_>| match Caller::admit(&hello, &backend.key, &backend.directory.view()) {
                 Ok(data) => Decision::Accept { data, welcome: Vec::new() },
                 Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
             };
             let packet = Incoming { from: datagram.peer, bytes: datagram.bytes, tag: datagram.tag };
-            if self.circuits.receive(now, packet, decide) {
-                backend.registrar.lock().challenged(now);
-            }
+            self.circuits.receive(now, packet, decide);
         }
     }
 

@@ -76,7 +76,7 @@ impl Timeline {
             Leave { relay } | Kill(Relay(relay)) | PowerLoss(Relay(relay)) => {
                 change(relay, &|state| (state.running, state.paused) = (false, false));
             }
-            Move { relay, to } | Displace { node: Relay(relay), to } => {
+            Move { relay, to } | Displace { node: Relay(relay), to, .. } => {
                 change(relay, &|state| (state.running, state.place) = (true, to));
             }
             Sneak { relay, to } => change(relay, &|state| state.place = to),
@@ -85,7 +85,7 @@ impl Timeline {
             Resume(Relay(relay)) => change(relay, &|state| state.paused = false),
             Cut { node: Relay(relay), from: None, .. } => change(relay, &|state| state.cut_off = true),
             Heal { node: Relay(relay), from: None } => change(relay, &|state| state.cut_off = false),
-            Displace { node: Node::Endpoint(index), to } => self.endpoints[index].change(at_s, |place| *place = to),
+            Displace { node: Node::Endpoint(index), to, .. } => self.endpoints[index].change(at_s, |place| *place = to),
             Travel { client, to } => self.clients[client].change(at_s, |place| *place = to),
             _ => {}
         }

@@ -152,8 +152,11 @@ impl<'a> Director<'a> {
                 self.crews.change(Some(client), Change::Confirm(point(*place)));
             }
             Action::Move { relay, to } => self.relocate(stage.cast.relay(relay), to, true)?,
-            Action::Displace { node, to } => {
-                stage.cast.named(node).into_iter().try_for_each(|id| self.relocate(id, to, false))?;
+            Action::Displace { node, to, ms } => {
+                for id in stage.cast.named(node) {
+                    stage.wire.node(id).set_added_delay(Duration::from_secs_f64(ms / 1e3));
+                    self.relocate(id, to, false)?;
+                }
             }
             Action::Cut { node, from, one_way } => {
                 for (id, peer) in self.pairs(cue, node, from, false) {

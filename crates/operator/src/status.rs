@@ -117,9 +117,7 @@ impl Session {
         status
             .lines
             .push(format!("  not listed: {silent} silent, {contradicted} contradicted by timings, {banned} banned"));
-        for node in
-            view.roster.nodes().filter(|node| matches!(node.role, Role::Landmark { .. } | Role::Endpoint { .. }))
-        {
+        for node in view.roster.nodes().filter(|node| node.role.surveyed().is_some()) {
             if view.anchors.get(&node.key).is_none() {
                 let why = match standings.get(&node.key) {
                     None => "it has not registered; if it is running, its log says why".to_owned(),

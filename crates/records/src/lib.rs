@@ -2,10 +2,12 @@
 //!
 //! It opens no socket. Receipts, which name these snapshots, have a crate of their own.
 
+mod footing;
 pub mod merkle;
 mod network;
 pub mod registration;
 pub mod roster;
 pub mod snapshot;
 
+pub use footing::Footing;
 pub use network::{DirectoryReplica, Network};

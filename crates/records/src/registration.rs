@@ -4,8 +4,6 @@
 //! descriptor. Requests are padded to be longer than any answer, and the padding ends with the version of cells.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use alibi_base::version::{CELLS, Mismatch};
@@ -13,8 +11,8 @@ use alibi_base::{Identity, PublicKey, Signature, Stamp, codec};
 use alibi_proof::Point;
 use serde::{Deserialize, Serialize};
 
-use crate::Network;
 use crate::snapshot::CircuitKey;
+use crate::{Footing, Network};
 
 /// The length of every request.
 pub const REQUEST_BYTES: usize = 400;
@@ -22,7 +20,9 @@ const REGISTER_PURPOSE: &str = "alibi registration 1";
 const ENDORSE_PURPOSE: &str = "alibi relay endorsement 1";
 
 const FIRST_RETRY: Duration = Duration::from_millis(300);
-const HOLD_POLL: Duration = Duration::from_millis(50);
+/// How often an anchor looks at its footing, and how soon after a standing it may ask again.
+const HOLD_POLL: Duration = Duration::from_millis(100);
+const ANCHOR_RETRY: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// A node that nobody has challenged for this long may have been dropped, and registers again.
 const NEGLECT: Duration = Duration::from_secs(20);
@@ -137,6 +137,8 @@ pub enum Standing {
     Full,
     /// The directory lists only nodes whose cells are of its own version.
     Version(Mismatch),
+    /// A landmark or endpoint no longer reaches the others as quickly as it did after its survey.
+    Unconfirmed,
 }
 
 impl Standing {
@@ -154,6 +156,10 @@ impl std::fmt::Display for Standing {
             Self::Silent => "not listed: it stopped answering challenges",
             Self::Contradicted => "not listed: it answers too fast to be at its stated place; correct the place",
             Self::NeedsSurvey => "not listed: its place is not the surveyed one; the operator must enrol it again",
+            Self::Unconfirmed => {
+                "not listed: other anchors answer it later than after its survey, or not at all; if it has moved or \
+                 its routes have changed, check its place and run `alibi admin resurvey`"
+            }
             Self::Banned => "not listed: the network's operator banned it",
             Self::Full => "not listed: too many relays are registered, in all or at this address",
             Self::Version(mismatch) => return write!(f, "not listed: the directory {mismatch}"),
@@ -174,19 +180,15 @@ pub struct Registrar {
     standing: Option<Standing>,
     /// Whether this attempt still waits for its first ticket.
     asking: bool,
-    held: Arc<AtomicBool>,
+    /// For a landmark or endpoint.
+    footing: Option<Footing>,
 }
 
-/// Keeps a landmark or endpoint from registering until the place that it claims has been checked.
+/// What a landmark's or endpoint's survey needs, to keep it from working while its place is in doubt.
 pub struct Hold {
     pub claimed: Point,
-    held: Arc<AtomicBool>,
-}
-
-impl Hold {
-    pub fn release(self) {
-        self.held.store(false, Ordering::Relaxed);
-    }
+    pub run: CircuitKey,
+    pub footing: Footing,
 }
 
 impl Registrar {
@@ -203,13 +205,19 @@ impl Registrar {
             settled: None,
             standing: None,
             asking: false,
-            held: Arc::default(),
+            footing: None,
         }
     }
 
-    pub fn hold(&self) -> Hold {
-        self.held.store(true, Ordering::Relaxed);
-        Hold { claimed: self.descriptor.claimed, held: self.held.clone() }
+    /// From now on it registers only while the returned footing is confirmed.
+    pub fn hold(&mut self) -> Hold {
+        let footing = self.footing.get_or_insert_default().clone();
+        Hold { claimed: self.descriptor.claimed, run: self.descriptor.circuit_key, footing }
+    }
+
+    /// Whether the node must ignore cells, because proofs would rest on a place that is not confirmed.
+    pub fn is_held(&self, now: Stamp) -> bool {
+        self.footing.as_ref().is_some_and(|footing| !footing.is_confirmed(now))
     }
 
     /// When to call [`Self::poll`].
@@ -226,7 +234,10 @@ impl Registrar {
         if now < self.due {
             return Vec::new();
         }
-        if self.held.load(Ordering::Relaxed) {
+        // An anchor follows the directory, and so can see when it has been dropped.
+        let content = self.footing.as_ref().is_some_and(Footing::is_listed)
+            && self.settled.is_some_and(|settled| now < settled + REFRESH);
+        if content || self.is_held(now) {
             self.due = now + HOLD_POLL;
             return Vec::new();
         }
@@ -255,7 +266,8 @@ impl Registrar {
                     tracing::error!("this node is {standing}");
                 }
                 (self.standing, self.settled) = (Some(standing), Some(now));
-                (self.nonce, self.retry, self.due) = (rand::random(), FIRST_RETRY, now + jittered(NEGLECT));
+                let wait = if self.footing.is_some() { ANCHOR_RETRY } else { NEGLECT };
+                (self.nonce, self.retry, self.due) = (rand::random(), FIRST_RETRY, now + jittered(wait));
                 None
             }
             _ => None,
@@ -264,7 +276,8 @@ impl Registrar {
 
     /// Notes a surveyor's challenge, which suggests that the node is still listed.
     pub fn challenged(&mut self, now: Stamp) {
-        if let Some(settled) = self.settled.filter(|_| self.standing.is_some_and(Standing::is_listed)) {
+        let listed_volunteer = self.footing.is_none() && self.standing.is_some_and(Standing::is_listed);
+        if let Some(settled) = self.settled.filter(|_| listed_volunteer) {
             self.due = (now + NEGLECT).min(settled + REFRESH).max(self.due);
         }
     }

@@ -52,6 +52,14 @@ pub enum Role {
 }
 
 impl Role {
+    /// A landmark's or endpoint's place.
+    pub fn surveyed(&self) -> Option<Disc> {
+        match self {
+            Self::Landmark { surveyed } | Self::Endpoint { surveyed } => Some(*surveyed),
+            _ => None,
+        }
+    }
+
     /// Whether it is the role of one of the cooperative's processes, rather than of a person.
     pub fn is_node(&self) -> bool {
         matches!(self, Self::Landmark { .. } | Self::Endpoint { .. } | Self::Planner { .. } | Self::Log { .. })
@@ -65,6 +73,10 @@ impl Roster {
 
     pub fn role(&self, key: &PublicKey) -> Option<&Role> {
         self.get(key).map(|member| &member.role)
+    }
+
+    pub fn surveyed(&self, key: &PublicKey) -> Option<Disc> {
+        self.nodes.get(key)?.role.surveyed()
     }
 
     pub fn is_client(&self, key: &PublicKey) -> bool {

@@ -6,6 +6,7 @@ use alibi_base::{Home, Identity, PublicKey, Stamp, codec};
 use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Socket};
 use alibi_onion::relay::{Host, Limits};
+use alibi_onion::survey::SURVEY_BYTES;
 use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay};
 use alibi_records::Network;
 use alibi_records::registration::{Descriptor, Endorsement, Hold, Registrar};
@@ -57,7 +58,7 @@ impl<H: Hook> Node<H> {
             capacity: config.offered_per_s(),
             endorsement: config.endorsement.unwrap_or_else(|| Endorsement::new(&identity, &identity.public())),
         };
-        let registrar = Registrar::new(&network, identity.clone(), descriptor);
+        let mut registrar = Registrar::new(&network, identity.clone(), descriptor);
         if config.landmark {
             start_survey(identity.clone(), network.clone(), registrar.hold())?;
         }
@@ -133,6 +134,9 @@ impl<H: Hook> Node<H> {
                 Some(registration) => self.uplink.push(peer, 0, &registration),
                 None => (self.registering, self.next_report) = (None, now),
             }
+            return;
+        }
+        if bytes.len() != SURVEY_BYTES && self.registrar.is_held(now) {
             return;
         }
         let mut packet = Incoming { from: peer, bytes, tag };

@@ -18,6 +18,7 @@ use alibi_rpc::Node;
 use tokio::runtime::Handle;
 use tokio::sync::broadcast::error::TryRecvError;
 
+use crate::keeper::Keeper;
 use crate::surveyor::Surveyor;
 use crate::vetting::vet;
 
@@ -64,26 +65,27 @@ pub fn start(key: PublicKey, node: Node, directory: Follower, hold: Hold) -> io:
 impl Driver {
     fn run(mut self, key: PublicKey, hold: Hold) -> io::Result<()> {
         vet(key, hold.claimed, &self.socket, &self.directory, &self.runtime)?;
-        hold.release();
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
         let mut updates = self.directory.subscribe();
-        self.follow(Update::Reset);
+        let mut keeper = Keeper::start(key, hold, self.directory.clone(), self.runtime.clone());
+        self.follow(Update::Reset, &mut keeper);
         let (mut polled, mut reported) = (Stamp::default(), Stamp::default());
         loop {
             let report_due = reported + REPORT_EVERY;
-            let due = self.surveyor.deadline().map_or(report_due, |due| due.min(report_due)).max(polled + TICK);
+            let due = self.surveyor.deadline().into_iter().fold(keeper.deadline(), Stamp::min).max(polled + TICK);
             self.socket.receive(&mut inbox, Some(due.at_least_since(clock::now())))?;
             let now = clock::now();
             for answer in inbox.datagrams().filter_map(|datagram| Answer::decode(datagram.bytes)) {
                 self.surveyor.answered(now, &answer);
+                keeper.fence.answered(now, &answer);
             }
             if now < due {
                 continue;
             }
             loop {
                 match updates.try_recv() {
-                    Ok(update) => self.follow(update),
-                    Err(TryRecvError::Lagged(_)) => self.follow(Update::Reset),
+                    Ok(update) => self.follow(update, &mut keeper),
+                    Err(TryRecvError::Lagged(_)) => self.follow(Update::Reset, &mut keeper),
                     Err(_) => break,
                 }
             }
@@ -91,15 +93,17 @@ impl Driver {
                 self.report(now);
                 reported = now;
             }
+            keeper.confer(now);
             polled = clock::now();
-            for (address, challenge) in self.surveyor.poll(polled) {
+            for (address, challenge) in keeper.poll(polled).into_iter().chain(self.surveyor.poll(polled)) {
                 outbox.push(address, None, 0, &challenge.encode());
             }
             self.socket.send(&mut outbox);
         }
     }
 
-    fn follow(&mut self, update: Update) {
+    fn follow(&mut self, update: Update, keeper: &mut Keeper) {
+        keeper.follow(!matches!(update, Update::Snapshot(_)));
         match update {
             Update::Roster => {}
             Update::Snapshot(delta) => self.surveyor.update(clock::now(), &delta.dropped, delta.listed.iter()),

@@ -3,13 +3,18 @@
 //! Each node is *watched* by its nearest surveyors, which learn whether it is alive, loaded or slow. Every surveyor
 //! also *sweeps* the world, one relay in each area at a time, which shows the fast links and the lies about place.
 //! Timings go to the planners, which decide who has fallen silent. A contradicted place goes straight to the directory.
+//!
+//! Each anchor must also keep confirming its own place, by its times to the anchors around it.
 
 mod driver;
+mod fence;
+mod keeper;
 mod places;
 mod schedule;
 mod surveyor;
 mod targets;
 mod vetting;
+mod witness;
 
 pub use driver::{run, start};
 pub use surveyor::Surveyor;

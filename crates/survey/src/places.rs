@@ -18,6 +18,11 @@ const CLAIM_TOLERANCE_M: u32 = 100_000;
 /// Time for a misplaced anchor to find its conflicts and withdraw, before anyone else is blamed for them.
 const PATIENCE: Duration = Duration::from_secs(8);
 
+/// Rounded up.
+pub(crate) fn rtt_us(sent: Stamp, answered: Stamp) -> u32 {
+    u32::try_from(answered.at_most_since(sent).as_micros() + 1).unwrap_or(u32::MAX)
+}
+
 /// Whether a signal could not go this far and back in this time.
 pub(crate) fn beats_light(apart: AtLeast, rtt_us: u32) -> bool {
     Margin::LEAST.longest_short_of(apart + apart).is_some_and(|short_us| rtt_us <= short_us)

@@ -12,7 +12,7 @@ use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
 use rand::seq::IndexedRandom;
 
-use crate::places::Conflicts;
+use crate::places::{Conflicts, rtt_us};
 use crate::schedule::{Schedule, Task};
 use crate::targets::{Target, Targets};
 
@@ -130,7 +130,7 @@ impl Surveyor {
             return;
         }
         self.waiting.remove(&answer.nonce);
-        let rtt_us = u32::try_from(now.at_most_since(sent).as_micros() + 1).unwrap_or(u32::MAX);
+        let rtt_us = rtt_us(sent, now);
         let load = answer.load.packets_per_s;
         (target.misses, target.least_rtt_us) = (0, target.least_rtt_us.min(rtt_us));
         let heard = if target.watched { Heard::Near { rtt_us, load } } else { Heard::Far { rtt_us } };

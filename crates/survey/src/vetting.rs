@@ -12,11 +12,10 @@ use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_proof::{Disc, Point};
-use alibi_records::roster::Role;
 use foldhash::{HashMap, HashSet};
 use tokio::runtime::Handle;
 
-use crate::places::beats_light;
+use crate::places::{beats_light, rtt_us};
 
 /// A busy machine can only make an answer late, so each anchor is asked several times.
 const VOLLEYS: u32 = 3;
@@ -60,7 +59,7 @@ impl Vetting {
     /// Takes an answer that arrived no later than `now`.
     pub fn answered(&mut self, now: Stamp, nonce: u64) {
         if let Some((index, sent)) = self.waiting.remove(&nonce) {
-            let rtt_us = u32::try_from(now.at_most_since(sent).as_micros() + 1).unwrap_or(u32::MAX);
+            let rtt_us = rtt_us(sent, now);
             self.answered.insert(index);
             self.too_soon.extend(beats_light(self.own.distance(self.others[index].1), rtt_us).then_some(index));
         }
@@ -105,7 +104,7 @@ pub(crate) fn vet(
     loop {
         let view = directory.view();
         // Enrolling it later is the operator's word that it has just been surveyed.
-        let Some(Role::Landmark { surveyed } | Role::Endpoint { surveyed }) = view.roster.role(&key) else {
+        let Some(surveyed) = view.roster.surveyed(&key) else {
             return Ok(());
         };
         // The directory lists it only if `claimed` is in the surveyed disc, all of which this disc then holds.

@@ -167,9 +167,9 @@ impl Node {
 
     /// When a packet that it sent at `sent_ns` gets out, or `None` if the uplink's queue is full.
     pub(crate) fn departure(&self, sent_ns: u64) -> Option<u64> {
-        let Some(capacity) = self.capacity else { return Some(sent_ns) };
         let (congestion, added_delay_ns) =
             self.changed().map_or((0.0, 0), |state| (state.congestion, state.added_delay_ns));
+        let Some(capacity) = self.capacity else { return Some(sent_ns + added_delay_ns) };
         let spare = Some(capacity * (1.0 - congestion)).filter(|&spare| spare >= 1.0)?;
         let serve = |free_at_ns: u64| {
             (free_at_ns <= sent_ns + LONGEST_QUEUE_NS).then(|| free_at_ns.max(sent_ns) + (1e9 / spare) as u64)

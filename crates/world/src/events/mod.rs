@@ -96,6 +96,8 @@ pub enum Action {
     Displace {
         node: Node,
         to: Place,
+        /// Added from then on to each packet that it sends.
+        ms: f64,
     },
     /// Steps or slews its wall and monotonic clocks, as a time daemon can.
     Clock {

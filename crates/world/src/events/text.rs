@@ -10,7 +10,8 @@ use crate::{Place, Policy, World};
 /// The arguments that each action takes.
 const ARGUMENTS: &[(&str, &str)] = &[
     ("join leave confirm kill start pause resume wipe backup rollback power_loss corrupt", ""),
-    ("move sneak twin travel displace", "lat lon"),
+    ("move sneak twin travel", "lat lon"),
+    ("displace", "lat lon ms"),
     ("delay", "ms"),
     ("congest", "share for_s"),
     ("hijack", "share for_s from to"),
@@ -115,7 +116,7 @@ impl<'a> Names<'a> {
                 if !matches!(node()?, Node::Endpoint(_)) && !relay().is_ok_and(|at| self.world.relays[at].landmark) {
                     wrong("an endpoint or a landmark")?;
                 }
-                Action::Displace { node: node()?, to: args.place()? }
+                Action::Displace { node: node()?, to: args.place()?, ms: args.delay_ms("ms")?.unwrap_or(0.0) }
             }
             "clock" => Action::Clock {
                 node: node()?,
@@ -173,7 +174,7 @@ impl Event {
             }
             Action::Travel { client: index, to } => ("travel", client(index), place(to)),
             Action::Confirm { client: index } => ("confirm", client(index), none()),
-            Action::Displace { node, to } => ("displace", name(node), place(to)),
+            Action::Displace { node, to, ms } => ("displace", name(node), format!("{} ms={ms}", place(to))),
             Action::Clock { node, step_ms, slew_ppm } => {
                 ("clock", name(node), format!("step_ms={step_ms} slew_ppm={slew_ppm}"))
             }

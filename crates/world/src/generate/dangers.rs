@@ -106,7 +106,7 @@ pub(super) fn clients(builder: &mut Builder) {
     let endpoint = Node::Endpoint(builder.world.endpoints.len() - 2);
     for node in [landmark, endpoint] {
         let (at_s, to) = (builder.duration_s() * 0.7, builder.near(place, 2_500.0..3_000.0));
-        builder.at(at_s, Action::Displace { node, to });
+        builder.at(at_s, Action::Displace { node, to, ms: 0.0 });
     }
 }
 

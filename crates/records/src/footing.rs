@@ -1,0 +1,41 @@
+//! Whether a landmark or endpoint is known, right now, to be where it was surveyed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use alibi_base::Stamp;
+
+/// Set by an anchor's survey, and obeyed by the threads that register it and carry its cells. Clones share it.
+///
+/// It starts unconfirmed, and runs out unless renewed, so a survey that stalls can only keep the anchor out.
+#[derive(Debug, Clone, Default)]
+pub struct Footing(Arc<Shared>);
+
+#[derive(Debug, Default)]
+struct Shared {
+    until_raw_ns: AtomicU64,
+    until_boot_ns: AtomicU64,
+    listed: AtomicBool,
+}
+
+impl Footing {
+    pub fn confirm_until(&self, until: Stamp) {
+        self.0.until_raw_ns.store(until.raw_ns, Ordering::Relaxed);
+        self.0.until_boot_ns.store(until.boot_ns, Ordering::Relaxed);
+    }
+
+    /// It ends when either clock says so, since one can be slewed and the other stops in a suspend.
+    pub fn is_confirmed(&self, now: Stamp) -> bool {
+        now.raw_ns < self.0.until_raw_ns.load(Ordering::Relaxed)
+            && now.boot_ns < self.0.until_boot_ns.load(Ordering::Relaxed)
+    }
+
+    /// Says whether the newest snapshot lists this run of the node.
+    pub fn set_listed(&self, listed: bool) {
+        self.0.listed.store(listed, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_listed(&self) -> bool {
+        self.0.listed.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,255 @@
+//! An anchor's standing proof that it has not moved, with no I/O.
+//!
+//! A move in any direction takes it farther from the anchors behind it, and no delay can bring them nearer again. So
+//! for every direction, two of the three nearest sites behind it must keep answering as promptly as they did after its
+//! survey. Delay, loss and load can only withhold that confirmation.
+
+use std::collections::VecDeque;
+use std::f64::consts::TAU;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_directory::{Learned, Recalled, View};
+use alibi_onion::survey::{Answer, Challenge};
+use alibi_proof::Point;
+use alibi_records::snapshot::CircuitKey;
+use foldhash::HashMap;
+
+use crate::places::rtt_us;
+use crate::witness::{SILENCE, Witness};
+
+/// How long a confirmation lasts, and so how long an anchor that is moved while it runs can go on.
+const GOOD_FOR: Duration = Duration::from_secs(8);
+/// A site is asked again this long after a prompt answer. One of the many tries that follow is then enough.
+const RENEW_AFTER: Duration = Duration::from_secs(2);
+/// How often to call [`Fence::poll`].
+pub(crate) const RETRY: Duration = Duration::from_millis(100);
+/// The tries thin out once a site has been overdue for this long.
+const EAGER_FOR: Duration = Duration::from_secs(20);
+
+const DIRECTIONS: usize = 24;
+/// A site is behind a direction if it lies within 60° of the opposite one.
+const BEHIND_COSINE: f64 = -0.5;
+/// Of the nearest `JUDGES` sites that answer, `NEEDED` must be prompt. `KNOWN` are timed, so that some can fall silent.
+const NEEDED: usize = 2;
+const JUDGES: usize = 3;
+const KNOWN: usize = 5;
+/// Anchors this close together have one voice, since they may be moved together.
+const SITE_M: f64 = 50_000.0;
+
+#[derive(Debug)]
+struct Site {
+    place: Point,
+    behind: [bool; DIRECTIONS],
+    members: Vec<PublicKey>,
+    /// Whether the last verdict looked at it, and whether it is near enough to be timed.
+    consulted: bool,
+    wanted: bool,
+}
+
+/// What a site's remembered members say together.
+#[derive(Clone, Copy)]
+enum Voice {
+    /// None is remembered yet.
+    Unknown,
+    /// The directory too has given them up, so farther sites take their place.
+    Gone,
+    Silent,
+    Heard {
+        prompt: Option<Stamp>,
+    },
+}
+
+/// Decides which anchors to challenge, and until when their answers confirm this one's place.
+#[derive(Debug)]
+pub(crate) struct Fence {
+    own: PublicKey,
+    run: CircuitKey,
+    claimed: Point,
+    started: Stamp,
+    recalled: Recalled,
+    learns: bool,
+    witnesses: HashMap<PublicKey, Witness>,
+    /// The nearest first.
+    sites: Vec<Site>,
+    /// The latest moment at which the anchor is known to have been in its place.
+    confirmed: Option<Stamp>,
+    /// The oldest first: nonce, witness and when it left.
+    waiting: VecDeque<(u64, PublicKey, Stamp)>,
+}
+
+impl Fence {
+    pub fn new(now: Stamp, own: PublicKey, run: CircuitKey, claimed: Point, recalled: Recalled) -> Self {
+        let (learns, witnesses, sites, confirmed, waiting) = Default::default();
+        Self { own, run, claimed, started: now, recalled, learns, witnesses, sites, confirmed, waiting }
+    }
+
+    /// Takes the directory's memory. Call [`Self::follow`] next.
+    pub fn recall(&mut self, recalled: Recalled) {
+        if recalled.epoch != self.recalled.epoch {
+            self.witnesses.values_mut().for_each(Witness::unlearn);
+            self.waiting.clear();
+        }
+        self.recalled = recalled;
+    }
+
+    /// Chooses the witnesses anew: every anchor that is remembered or listed.
+    pub fn follow(&mut self, view: &View) {
+        self.learns = view.anchors.get(&self.own).is_some_and(|entry| entry.circuit_key == self.run);
+        let remembered: HashMap<_, _> = self.recalled.rtts_us.iter().map(|known| (known.0.key, *known)).collect();
+        let (mut before, mut places) = (std::mem::take(&mut self.witnesses), Vec::new());
+        for member in view.roster.nodes().filter(|member| member.key != self.own) {
+            let (listed, known) = (view.anchors.get(&member.key), remembered.get(&member.key));
+            let peer = listed.map(|entry| entry.peer()).or(known.map(|known| known.0));
+            let (Some(peer), Some(surveyed)) = (peer, member.role.surveyed()) else { continue };
+            let mut witness = before.remove(&peer.key).unwrap_or_else(|| Witness::new(peer));
+            (witness.peer, witness.listed) = (peer, listed.map(|entry| entry.circuit_key));
+            witness.remembered_us = known.map(|known| known.1);
+            self.witnesses.insert(peer.key, witness);
+            places.push((self.claimed.approx_distance_m(surveyed.centre), surveyed.centre, peer.key));
+        }
+        places.sort_by(|a, b| a.0.total_cmp(&b.0));
+        self.sites.clear();
+        for (_, place, key) in places {
+            match self.sites.iter_mut().find(|site| site.place.approx_distance_m(place) < SITE_M) {
+                Some(site) => site.members.push(key),
+                None => self.sites.push(Site::new(self.claimed, place, key)),
+            }
+        }
+    }
+
+    /// Weighs the answers so far, and returns the challenges that are due. They must leave no earlier than `now`.
+    pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
+        while self.waiting.pop_front_if(|(_, _, sent)| *sent + 2 * SILENCE <= now).is_some() {}
+        self.confirmed = self.confirmed.max(self.weigh(now));
+        if now >= self.confirmed_until() {
+            // What it measures in doubt must not be remembered, even if it later comes home.
+            self.witnesses.values_mut().for_each(Witness::unlearn);
+        }
+        let (learns, mut challenges) = (self.learns && now < self.confirmed_until(), Vec::new());
+        for site in &self.sites {
+            for key in site.due(now, self.started, learns, &self.witnesses) {
+                let Some(witness) = self.witnesses.get_mut(&key) else { continue };
+                let nonce = rand::random();
+                witness.ask(now);
+                self.waiting.push_back((nonce, key, now));
+                challenges.push((witness.peer.address, Challenge { node: key, nonce }));
+            }
+        }
+        challenges
+    }
+
+    /// Takes an answer that arrived no later than `now`.
+    pub fn answered(&mut self, now: Stamp, answer: &Answer) {
+        let index = self.waiting.iter().rposition(|&(nonce, ..)| nonce == answer.nonce);
+        if let Some((_, key, sent)) = index.and_then(|index| self.waiting.remove(index))
+            && let Some(witness) = self.witnesses.get_mut(&key)
+        {
+            witness.answered(sent, rtt_us(sent, now), CircuitKey(answer.circuit_key), self.learns);
+        }
+    }
+
+    pub fn confirmed_until(&self) -> Stamp {
+        self.confirmed.map_or(Stamp::default(), |confirmed| confirmed + GOOD_FOR)
+    }
+
+    /// Whether it has had its time to confirm the place, and failed.
+    pub fn has_lapsed(&self, now: Stamp) -> bool {
+        self.confirmed.unwrap_or(self.started) + GOOD_FOR <= now
+    }
+
+    pub fn last_run(&self) -> Option<CircuitKey> {
+        self.recalled.last_run
+    }
+
+    /// The times that the directory should remember. None was measured after the place was last confirmed.
+    pub fn learned(&self) -> Learned {
+        let learned = |witness: &Witness| Some((witness.peer.key, witness.learned_us(self.confirmed?)?));
+        Learned { epoch: self.recalled.epoch, rtts_us: self.witnesses.values().filter_map(learned).collect() }
+    }
+
+    /// The latest moment that the answers vouch for, in every direction.
+    fn weigh(&mut self, now: Stamp) -> Option<Stamp> {
+        let doubted = now >= self.confirmed_until();
+        let voices: Vec<Voice> = self.sites.iter().map(|site| site.voice(now, doubted, &self.witnesses)).collect();
+        self.sites.iter_mut().for_each(|site| (site.consulted, site.wanted) = (false, false));
+        let mut vouched = Some(now);
+        for direction in 0..DIRECTIONS {
+            let (mut near, mut living, mut judges) = (0, 0, Vec::new());
+            for (site, voice) in self.sites.iter_mut().zip(&voices).filter(|(site, _)| site.behind[direction]) {
+                site.wanted |= near < KNOWN;
+                near += usize::from(!matches!(voice, Voice::Gone));
+                if judges.len() < JUDGES && living < KNOWN {
+                    site.consulted = true;
+                    living += usize::from(matches!(voice, Voice::Silent | Voice::Heard { .. }));
+                    if let Voice::Heard { prompt } = voice {
+                        judges.push(*prompt);
+                    }
+                }
+            }
+            if let Some(last_needed) = living.min(NEEDED).checked_sub(1) {
+                judges.sort_by(|a, b| b.cmp(a));
+                vouched = vouched.min(judges.get(last_needed).copied().flatten());
+            }
+        }
+        // An anchor in doubt is not cleared by having outlived all who knew it.
+        let all_gone = voices.iter().any(|voice| matches!(voice, Voice::Gone))
+            && voices.iter().all(|voice| matches!(voice, Voice::Gone | Voice::Unknown));
+        vouched.filter(|_| !(doubted && all_gone))
+    }
+}
+
+impl Site {
+    fn new(own: Point, place: Point, first: PublicKey) -> Self {
+        // The place's direction, on the plane that touches the Earth at `own`.
+        let ([x, y, z], [a, b, c]) = (own.unit_vector(), place.unit_vector());
+        let (sin_lon, cos_lon) = y.atan2(x).sin_cos();
+        let (east, north) = (b * cos_lon - a * sin_lon, c * x.hypot(y) - z * (a * cos_lon + b * sin_lon));
+        let (bearing, beside) = (east.atan2(north), own.approx_distance_m(place) < SITE_M);
+        let behind = std::array::from_fn(|direction| {
+            beside || (TAU * direction as f64 / DIRECTIONS as f64 - bearing).cos() <= BEHIND_COSINE
+        });
+        Self { place, behind, members: vec![first], consulted: false, wanted: false }
+    }
+
+    fn remembered<'a>(&'a self, all: &'a HashMap<PublicKey, Witness>) -> impl Iterator<Item = &'a Witness> + Clone {
+        self.members.iter().map(|key| &all[key]).filter(|witness| witness.remembered_us.is_some())
+    }
+
+    /// While the anchor is `doubted`, an objection outlasts the witness that made it.
+    fn voice(&self, now: Stamp, doubted: bool, all: &HashMap<PublicKey, Witness>) -> Voice {
+        let mut members = self.remembered(all);
+        if members.clone().next().is_none() {
+            Voice::Unknown
+        } else if members.clone().any(|witness| !witness.is_silent(now) || doubted && witness.objects()) {
+            Voice::Heard { prompt: members.filter_map(|witness| witness.prompt).max() }
+        } else if members.any(|witness| witness.listed.is_some()) {
+            Voice::Silent
+        } else {
+            Voice::Gone
+        }
+    }
+
+    /// The members to challenge: those not yet timed, and one of the others in turn if the site's word is getting old.
+    fn due(&self, now: Stamp, started: Stamp, learns: bool, all: &HashMap<PublicKey, Witness>) -> Vec<PublicKey> {
+        let asked = self.members.iter().filter_map(|key| all[key].asked).max();
+        let rested = asked.is_none_or(|asked| asked + RENEW_AFTER <= now);
+        let untimed = |key: &&PublicKey| all[*key].needs_timing() && (rested || !all[*key].is_silent(now));
+        let mut due: Vec<_> = self.members.iter().filter(|_| self.wanted && learns).filter(untimed).copied().collect();
+
+        let prompt = self.remembered(all).filter_map(|witness| witness.prompt).max();
+        let old = prompt.is_none_or(|prompt| prompt + RENEW_AFTER <= now);
+        // A site that is usually prompt gets time to answer before it is asked again.
+        let usual_us = self.remembered(all).filter_map(|witness| witness.remembered_us).min();
+        let answered = |asked: Stamp| asked + Duration::from_micros(usual_us.unwrap_or(0).into()) <= now;
+        let eager = now < prompt.unwrap_or(started) + EAGER_FOR && asked.is_none_or(answered);
+        if self.consulted && old && (eager || rested) {
+            due.extend(self.remembered(all).min_by_key(|witness| witness.asked).map(|witness| witness.peer.key));
+        }
+        due
+    }
+}
+
+#[cfg(test)]
+mod tests;

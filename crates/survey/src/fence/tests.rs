@@ -1,0 +1,192 @@
+//! One anchor on virtual time, among others that answer from where they truly are.
+
+use std::sync::Arc;
+
+use alibi_base::Peer;
+use alibi_onion::survey::Load;
+use alibi_proof::Disc;
+use alibi_records::roster::{Member, Role};
+use alibi_records::snapshot::{Entry, Kind};
+
+use super::*;
+
+/// The anchor under test is the first: Paris. Then London, Brussels, Frankfurt, Zurich, Milan, Marseille, Madrid,
+/// Dublin, Oslo, Warsaw, Athens, Lisbon, Reykjavik, New York and Lagos.
+const WORLD: [&str; 16] = [
+    "48.9,2.4",
+    "51.5,-0.1",
+    "50.8,4.4",
+    "50.1,8.7",
+    "47.4,8.5",
+    "45.5,9.2",
+    "43.3,5.4",
+    "40.4,-3.7",
+    "53.3,-6.3",
+    "59.9,10.8",
+    "52.2,21.0",
+    "38.0,23.7",
+    "38.7,-9.1",
+    "64.1,-21.9",
+    "40.7,-74.0",
+    "6.5,3.4",
+];
+const MOROCCO: &str = "31.6,-8.0";
+
+struct Other {
+    surveyed: Point,
+    truth: Point,
+    run: u8,
+    listed_run: Option<u8>,
+    alive: bool,
+}
+
+struct Scene {
+    now: Stamp,
+    anchors: Vec<Other>,
+    memory: HashMap<PublicKey, u32>,
+    fence: Fence,
+}
+
+fn peer(number: u8) -> Peer {
+    Peer { key: PublicKey([number; 32]), address: ([127, 0, 0, number], 1).into() }
+}
+
+impl Scene {
+    /// A network in which the first anchor has learned its times.
+    fn new(places: &[&str]) -> Self {
+        let anchor = |place: &&str| {
+            let surveyed = place.parse().unwrap();
+            Other { surveyed, truth: surveyed, run: 0, listed_run: Some(0), alive: true }
+        };
+        let (anchors, now): (Vec<_>, _) = (places.iter().map(anchor).collect(), Stamp::default() + RETRY);
+        let fence = Fence::new(now, peer(0).key, CircuitKey([0; 32]), anchors[0].surveyed, Recalled::default());
+        let mut scene = Self { now, anchors, memory: HashMap::default(), fence };
+        assert_eq!(scene.run(10, |_| 0), 100);
+        scene
+    }
+
+    fn recalled(&self) -> Recalled {
+        let rtts_us = self.memory.iter().map(|(key, rtt_us)| (peer(key.0[0]), *rtt_us)).collect();
+        Recalled { rtts_us, ..Recalled::default() }
+    }
+
+    fn restart(&mut self) {
+        self.anchors[0].run += 1;
+        let Other { run, surveyed, .. } = self.anchors[0];
+        self.fence = Fence::new(self.now, peer(0).key, CircuitKey([run; 32]), surveyed, self.recalled());
+    }
+
+    fn view(&self) -> View {
+        let (mut view, mut entries) = (View::default(), Vec::new());
+        for (Peer { key, address }, anchor) in (0..).map(peer).zip(&self.anchors) {
+            let surveyed = Disc::new(anchor.surveyed, 1000);
+            view.roster.insert(Member { key, name: String::new(), role: Role::Landmark { surveyed } });
+            entries.extend(anchor.listed_run.map(|run| {
+                let (circuit_key, kind) = (CircuitKey([run; 32]), Kind::Landmark { surveyed });
+                Entry { key, address, circuit_key, operator: key, capacity: 1, kind }
+            }));
+        }
+        View { anchors: Arc::new(entries.into()), ..view }
+    }
+
+    /// Returns for how many tenths of a second the place was confirmed. `added_us` is given the count of answers.
+    fn run(&mut self, seconds: u32, added_us: impl Fn(u64) -> u64) -> usize {
+        let (view, mut answers) = (self.view(), 0);
+        let step = |_: &u32| {
+            self.now = self.now + RETRY;
+            self.fence.recall(self.recalled());
+            self.fence.follow(&view);
+            for (_, Challenge { node, nonce }) in self.fence.poll(self.now) {
+                let other = &self.anchors[usize::from(node.0[0])];
+                if other.alive {
+                    answers += 1;
+                    let rtt_us = 200 + (self.anchors[0].truth.approx_distance_m(other.truth) / 95.0) as u64;
+                    let answer = Answer { nonce, circuit_key: [other.run; 32], load: Load::default() };
+                    self.fence.answered(self.now + Duration::from_micros(rtt_us + added_us(answers)), &answer);
+                }
+            }
+            self.memory.extend(self.fence.learned().rtts_us);
+            self.now < self.fence.confirmed_until()
+        };
+        (0..seconds * 10).filter(step).count()
+    }
+
+    fn go(&mut self, number: usize, place: &str) {
+        self.anchors[number].truth = place.parse().unwrap();
+    }
+}
+
+#[test]
+fn no_delay_lets_in_an_anchor_that_restarted_elsewhere() {
+    for place in [MOROCCO, "45.8,4.8", "51.5,-0.1", "48.4,-4.5", "48.6,7.8", "40.7,-74.0"] {
+        for added_us in [0, 1_000, 5_000, 50_000, 1_500_000] {
+            let mut scene = Scene::new(&WORLD);
+            scene.go(0, place);
+            scene.restart();
+            assert_eq!(scene.run(12, |_| added_us), 0, "{place} with {added_us} µs");
+        }
+    }
+}
+
+#[test]
+fn an_anchor_moved_while_it_runs_stops_and_learns_nothing_there() {
+    let mut scene = Scene::new(&WORLD);
+    let memory = scene.memory.clone();
+    scene.go(0, MOROCCO);
+    assert!(scene.run(60, |_| 5_000) <= 80);
+    assert_eq!(scene.memory, memory);
+    scene.go(0, WORLD[0]);
+    assert!(scene.run(10, |_| 0) >= 70);
+}
+
+#[test]
+fn load_costs_nothing_while_a_few_answers_are_prompt() {
+    let mut scene = Scene::new(&WORLD);
+    let mostly_late = |count: u64| if count.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 62 == 0 { 500 } else { 30_000 };
+    assert_eq!(scene.run(120, mostly_late), 1200);
+}
+
+#[test]
+fn dead_neighbours_are_replaced_by_farther_ones() {
+    let mut scene = Scene::new(&WORLD);
+    [2, 3].into_iter().for_each(|number| scene.anchors[number].alive = false);
+    assert_eq!(scene.run(30, |_| 0), 300);
+    [2, 3].into_iter().for_each(|number| scene.anchors[number].listed_run = None);
+    scene.restart();
+    assert!(scene.run(10, |_| 0) >= 85);
+}
+
+#[test]
+fn anchors_that_all_start_at_once_confirm_each_other() {
+    let mut scene = Scene::new(&WORLD);
+    scene.anchors[1..].iter_mut().for_each(|anchor| (anchor.run, anchor.listed_run) = (1, None));
+    scene.restart();
+    assert_eq!(scene.run(10, |_| 0), 99);
+}
+
+#[test]
+fn anchors_moved_together_do_not_vouch_for_each_other() {
+    let mut scene = Scene::new(&[WORLD[0], WORLD[0], WORLD[0], WORLD[0], WORLD[3]]);
+    (0..4).for_each(|number| scene.go(number, MOROCCO));
+    scene.restart();
+    assert_eq!(scene.run(30, |_| 0), 0);
+}
+
+#[test]
+fn a_lone_witness_that_restarted_elsewhere_does_not_stop_an_honest_anchor() {
+    let mut scene = Scene::new(&[WORLD[0], WORLD[3]]);
+    scene.go(1, MOROCCO);
+    (scene.anchors[1].run, scene.anchors[1].listed_run) = (1, None);
+    assert_eq!(scene.run(30, |_| 0), 300);
+}
+
+#[test]
+fn neither_a_cut_nor_the_objector_s_death_clears_a_moved_anchor() {
+    let mut scene = Scene::new(&[WORLD[0], WORLD[3], WORLD[14]]);
+    scene.go(0, MOROCCO);
+    scene.restart();
+    for (alive, listed_run) in [(false, Some(0)), (true, Some(0)), (false, None)] {
+        (scene.anchors[1].alive, scene.anchors[1].listed_run) = (alive, listed_run);
+        assert_eq!(scene.run(10, |_| 0), 0);
+    }
+}

@@ -1,0 +1,139 @@
+//! Ties an anchor's [`Fence`] to the directory, and to the [`Footing`] that lets the anchor work.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::{Hash, PublicKey, Stamp};
+use alibi_directory::{Fault, Finding, Follower, Learned, Recalled};
+use alibi_net::clock;
+use alibi_onion::survey::Challenge;
+use alibi_records::registration::Hold;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot::{self, error::TryRecvError};
+
+use crate::fence::{Fence, RETRY};
+
+/// The least time between calls to the directory.
+const CALL_EVERY: Duration = Duration::from_millis(500);
+
+pub(crate) struct Keeper {
+    pub fence: Fence,
+    key: PublicKey,
+    hold: Hold,
+    directory: Follower,
+    runtime: Handle,
+    /// The root of the anchors that the fence last followed.
+    anchors: Hash,
+    /// Whether the directory's memory may have changed since it was last asked.
+    outdated: bool,
+    call: Option<oneshot::Receiver<Recalled>>,
+    called: Stamp,
+    polled: Stamp,
+    lapsed: bool,
+}
+
+impl Keeper {
+    /// Waits until the directory has said what it remembers.
+    pub fn start(key: PublicKey, hold: Hold, directory: Follower, runtime: Handle) -> Self {
+        let recalled = loop {
+            if directory.view().roster.surveyed(&key).is_none() {
+                break Recalled::default();
+            }
+            match runtime.block_on(directory.remember(Learned::default())) {
+                Ok(recalled) => break recalled,
+                Err(error) => tracing::warn!(%error, "cannot recall the timings that would confirm this node's place"),
+            }
+            std::thread::sleep(CALL_EVERY);
+        };
+        let mut fence = Fence::new(clock::now(), key, hold.run, hold.claimed, recalled);
+        fence.follow(&directory.view());
+        let (called, polled) = Default::default();
+        Self {
+            fence,
+            key,
+            hold,
+            directory,
+            runtime,
+            anchors: Hash::ZERO,
+            outdated: false,
+            call: None,
+            called,
+            polled,
+            lapsed: false,
+        }
+    }
+
+    /// Call this after each change in the directory.
+    pub fn follow(&mut self, roster_changed: bool) {
+        let view = self.directory.view();
+        self.outdated |= roster_changed;
+        if std::mem::replace(&mut self.anchors, view.anchors.root()) != self.anchors || roster_changed {
+            self.fence.follow(&view);
+        }
+    }
+
+    pub fn deadline(&self) -> Stamp {
+        self.polled + RETRY
+    }
+
+    /// The challenges that are due. They must leave no earlier than `now`.
+    pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
+        if now < self.deadline() {
+            return Vec::new();
+        }
+        self.polled = now;
+        let challenges = self.fence.poll(now);
+        self.hold.footing.confirm_until(self.fence.confirmed_until());
+        challenges
+    }
+
+    /// Does what can wait until the challenges have left.
+    pub fn confer(&mut self, now: Stamp) {
+        match self.call.as_mut().map(oneshot::Receiver::try_recv) {
+            Some(Ok(recalled)) => {
+                self.call = None;
+                self.fence.recall(recalled);
+                self.fence.follow(&self.directory.view());
+            }
+            Some(Err(TryRecvError::Closed)) => (self.call, self.outdated) = (None, true),
+            Some(Err(TryRecvError::Empty)) | None => {}
+        }
+        if now < self.called + CALL_EVERY {
+            return;
+        }
+        self.called = now;
+        let view = self.directory.view();
+        let listed = view.entries.get(&self.key).is_some_and(|entry| entry.circuit_key == self.hold.run);
+        let enrolled = view.roster.surveyed(&self.key).is_some();
+        drop(view);
+        self.hold.footing.set_listed(listed);
+        self.note_lapse(now);
+
+        let learned = self.fence.learned();
+        if enrolled && self.call.is_none() && (self.outdated || !learned.rtts_us.is_empty()) {
+            let ((answer, call), directory) = (oneshot::channel(), self.directory.clone());
+            self.runtime.spawn(async move { directory.remember(learned).await.map(|recalled| answer.send(recalled)) });
+            (self.call, self.outdated) = (Some(call), false);
+        }
+    }
+
+    /// Has a node whose place is unconfirmed dropped, under whichever of its runs the directory last heard from.
+    fn note_lapse(&mut self, now: Stamp) {
+        let lapsed = self.fence.has_lapsed(now);
+        let news = std::mem::replace(&mut self.lapsed, lapsed) != lapsed;
+        match (news, lapsed) {
+            (true, true) => tracing::error!(
+                "other anchors answer later than they did after this node's survey, or not at all, so it carries \
+                 nothing; if it has moved or its routes have changed, run `alibi admin resurvey`"
+            ),
+            (true, false) => tracing::info!("this node's place is confirmed again"),
+            _ => {}
+        }
+        if lapsed && (news || self.directory.view().anchors.get(&self.key).is_some()) {
+            let runs = self.fence.last_run().into_iter().chain([self.hold.run]);
+            let findings = runs.map(|circuit_key| Finding { key: self.key, circuit_key, fault: Fault::Unconfirmed });
+            let (findings, directory) = (findings.collect(), self.directory.clone());
+            self.runtime.spawn(async move { directory.report(findings).await });
+        }
+    }
+}
