@@ -53,7 +53,7 @@ struct Site {
 enum Voice {
     /// None is remembered yet.
     Unknown,
-    /// The directory too has given them up, so farther sites take their place.
+    /// They have been given up, so farther sites take their place.
     Gone,
     Silent,
     Heard {
@@ -217,14 +217,15 @@ impl Site {
         self.members.iter().map(|key| &all[key]).filter(|witness| witness.remembered_us.is_some())
     }
 
-    /// While the anchor is `doubted`, an objection outlasts the witness that made it.
+    /// An anchor in good standing may itself give a witness up, or each death would stop a small network. While it is
+    /// `doubted`, only the directory can, and an objection outlasts the witness that made it.
     fn voice(&self, now: Stamp, doubted: bool, all: &HashMap<PublicKey, Witness>) -> Voice {
         let mut members = self.remembered(all);
         if members.clone().next().is_none() {
             Voice::Unknown
         } else if members.clone().any(|witness| !witness.is_silent(now) || doubted && witness.objects()) {
             Voice::Heard { prompt: members.filter_map(|witness| witness.prompt).max() }
-        } else if members.any(|witness| witness.listed.is_some()) {
+        } else if members.any(|witness| witness.listed.is_some() && (doubted || !witness.is_lost(now))) {
             Voice::Silent
         } else {
             Voice::Gone

@@ -10,6 +10,8 @@ const SPARE_PART: u32 = 20;
 const SPARE_US: u32 = 1_000;
 /// A witness is silent once a challenge has gone unanswered for this long.
 pub(crate) const SILENCE: Duration = Duration::from_secs(1);
+/// After this long it is lost: dead or cut off, and not just delayed.
+const LOSS: Duration = Duration::from_secs(4);
 /// This many late answers in a row are not bad luck.
 const STEADILY: u32 = 8;
 /// A time is first remembered as the least of this many.
@@ -70,6 +72,10 @@ impl Witness {
 
     pub fn is_silent(&self, now: Stamp) -> bool {
         self.unanswered_since.is_some_and(|since| since + SILENCE <= now)
+    }
+
+    pub fn is_lost(&self, now: Stamp) -> bool {
+        self.unanswered_since.is_some_and(|since| since + LOSS <= now)
     }
 
     /// Whether its last word, however long ago, was that this anchor is farther away than it was.

@@ -8,6 +8,8 @@ use alibi_proof::Disc;
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{Entry, Kind};
 
+use alibi_world::{Links, Options, Place, Settings, generate};
+
 use super::*;
 
 /// The anchor under test is the first: Paris. Then London, Brussels, Frankfurt, Zurich, Milan, Marseille, Madrid,
@@ -45,6 +47,7 @@ struct Scene {
     anchors: Vec<Other>,
     memory: HashMap<PublicKey, u32>,
     fence: Fence,
+    links: Links,
 }
 
 fn peer(number: u8) -> Peer {
@@ -60,7 +63,8 @@ impl Scene {
         };
         let (anchors, now): (Vec<_>, _) = (places.iter().map(anchor).collect(), Stamp::default() + RETRY);
         let fence = Fence::new(now, peer(0).key, CircuitKey([0; 32]), anchors[0].surveyed, Recalled::default());
-        let mut scene = Self { now, anchors, memory: HashMap::default(), fence };
+        let mut scene =
+            Self { now, anchors, memory: HashMap::default(), fence, links: Links::new(&Settings::default()).unwrap() };
         assert_eq!(scene.run(10, |_| 0), 100);
         scene
     }
@@ -100,7 +104,9 @@ impl Scene {
                 let other = &self.anchors[usize::from(node.0[0])];
                 if other.alive {
                     answers += 1;
-                    let rtt_us = 200 + (self.anchors[0].truth.approx_distance_m(other.truth) / 95.0) as u64;
+                    let [here, there] = [self.anchors[0].truth, other.truth].map(|at| Place::new(at.lat(), at.lon()));
+                    let rtt_us =
+                        (self.links.plain(here, there).delay_us + self.links.plain(there, here).delay_us) as u64;
                     let answer = Answer { nonce, circuit_key: [other.run; 32], load: Load::default() };
                     self.fence.answered(self.now + Duration::from_micros(rtt_us + added_us(answers)), &answer);
                 }
@@ -157,6 +163,13 @@ fn dead_neighbours_are_replaced_by_farther_ones() {
 }
 
 #[test]
+fn the_death_of_its_only_witness_does_not_stop_a_running_anchor() {
+    let mut scene = Scene::new(&[WORLD[0], WORLD[3]]);
+    scene.anchors[1].alive = false;
+    assert_eq!(scene.run(30, |_| 0), 300);
+}
+
+#[test]
 fn anchors_that_all_start_at_once_confirm_each_other() {
     let mut scene = Scene::new(&WORLD);
     scene.anchors[1..].iter_mut().for_each(|anchor| (anchor.run, anchor.listed_run) = (1, None));
@@ -189,4 +202,31 @@ fn neither_a_cut_nor_the_objector_s_death_clears_a_moved_anchor() {
         (scene.anchors[1].alive, scene.anchors[1].listed_run) = (alive, listed_run);
         assert_eq!(scene.run(10, |_| 0), 0);
     }
+}
+
+/// Restarts each of `fenwater`'s anchors at eight places around its own, with no added delay, which is the worst case.
+#[test]
+#[ignore = "a measurement"]
+fn how_far_an_anchor_can_move_unseen() {
+    let world = generate("fenwater", &Options { scale: 0.01, ..Options::default() }).unwrap();
+    let places = world.endpoints.iter().map(|end| end.place).chain(world.landmarks().map(|(_, relay)| relay.place));
+    let mut places: Vec<String> = places.map(|place| format!("{},{}", place.lat, place.lon)).collect();
+    let mut unseen = [0, 100, 200, 300, 500, 700, 1000, 1500, 2000, 3000].map(|km| (km, 0));
+    for _ in 0..places.len() {
+        places.rotate_left(1);
+        let mut scene = Scene::new(&places.iter().map(String::as_str).collect::<Vec<_>>());
+        let home = scene.anchors[0].surveyed;
+        for (km, count) in &mut unseen {
+            for bearing in (0..8).map(|eighth| TAU * f64::from(eighth) / 8.0) {
+                let degrees = f64::from(*km) / 111.0;
+                let lon = home.lon() + degrees * bearing.sin() / home.lat().to_radians().cos();
+                let lat = (home.lat() + degrees * bearing.cos()).clamp(-90.0, 90.0);
+                scene.anchors[0].truth = Point::from_degrees(lat, (lon + 540.0) % 360.0 - 180.0).unwrap();
+                scene.restart();
+                *count += usize::from(scene.run(1, |_| 0) > 0);
+            }
+        }
+    }
+    println!("of {} moves of each length, (km, unseen): {unseen:?}", 8 * places.len());
+    assert_eq!(unseen[0].1, 8 * places.len());
 }
