@@ -62,3 +62,27 @@ impl Memory {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEYS: [PublicKey; 3] = [PublicKey([0; 32]), PublicKey([1; 32]), PublicKey([2; 32])];
+
+    fn times(memory: &Memory) -> [Vec<u32>; 3] {
+        KEYS.map(|key| memory.of(&key).map(|(_, rtt_us)| *rtt_us).collect())
+    }
+
+    #[test]
+    fn only_a_survey_raises_a_time() {
+        let ([a, b, c], mut memory) = (KEYS, Memory::default());
+        for (anchor, witness, rtt_us) in [(a, b, 20), (a, b, 10), (a, b, 30), (b, a, 11), (c, a, 12)] {
+            memory.learn(anchor, Learned { epoch: 0, rtts_us: vec![(witness, rtt_us)] });
+        }
+        assert_eq!(times(&memory), [vec![10], vec![11], vec![12]]);
+        memory.forget(&a, |other| *other == c);
+        memory.learn(a, Learned { epoch: 0, rtts_us: vec![(b, 5)] });
+        memory.learn(a, Learned { epoch: 1, rtts_us: vec![(b, 30)] });
+        assert_eq!(times(&memory), [vec![30], vec![], vec![12]]);
+    }
+}

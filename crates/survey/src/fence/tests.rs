@@ -209,7 +209,7 @@ fn neither_a_cut_nor_the_objector_s_death_clears_a_moved_anchor() {
 #[ignore = "a measurement"]
 fn how_far_an_anchor_can_move_unseen() {
     let world = generate("fenwater", &Options { scale: 0.01, ..Options::default() }).unwrap();
-    let places = world.endpoints.iter().map(|end| end.place).chain(world.landmarks().map(|(_, relay)| relay.place));
+    let places = world.endpoints.iter().map(|end| end.place).chain(world.landmarks().map(|relay| relay.place));
     let mut places: Vec<String> = places.map(|place| format!("{},{}", place.lat, place.lon)).collect();
     let mut unseen = [0, 100, 200, 300, 500, 700, 1000, 1500, 2000, 3000].map(|km| (km, 0));
     for _ in 0..places.len() {
