@@ -24,12 +24,48 @@ At first an anchor that heard from too few of the others for 5 s registered anyw
 listed could not keep a live one out. That turned a partition into a false receipt. It now waits until they answer, or are
 dropped or revoked, which costs only time.
 
-What is left: a move that no anchor's timing contradicts, and a move without a restart, until the survey sees it.
-
 ## What a slow machine showed
 
 **A false alarm.** On a machine at load 400 the judge found one false proof although the moved endpoint stayed unlisted. The wire takes a packet's origin when it reads it, so a stalled lane could route the dead endpoint's
 last reply from the new place. A stall of 5 ms before the move gave the same finding in 1 run of 20. The lab now lets the wire catch up before it moves a node, and 20 such runs showed none.
 
 **A true limit.** With the stall left on after the move, no anchor answered too soon, the endpoint in Morocco was listed at Paris, and all 32 runs had false proofs (478 in one more). Timing can only show that a node is too near. A few
-milliseconds of steady extra delay hid this move of 2,100 km, so the check catches mistakes and is no substitute for surveying an anchor again.
+milliseconds of steady extra delay hid this move of 2,100 km.
+
+## Confirming a place
+
+The check asked the wrong question. "Does anything contradict me?" is answered no by any node that is slow enough. The proof itself
+asks the other one, and delay can only fail it: was this answer too quick to have come from farther away?
+
+| Option | |
+|---|---|
+| Every restart needs the operator | Safe, but a power cut then stops a bureau until someone wakes, and a live migration is not seen. |
+| Be within the light time of the surveyed distance | Needs no memory, but real routes are 1.4 to 2.6 times as long as the geodesic, so the allowance would be thousands of kilometres. |
+| Match the remembered times to the nearest few | If they all lie on one side, a move toward them plus delay matches. |
+| Match them in every direction | Built. Any move leaves some anchors behind, and for those delay only makes it worse. |
+
+The times are kept by the directory. A copy in the node's home would be lost in just the case that matters: a home copied
+afresh to a new host. A node with no remembered time is taken at the operator's word, so founding a network is no harder.
+
+- **Two of three, by site.** One witness may be loaded or rerouted, so one cannot veto. One may have been moved along with the anchor,
+  as instances of an endpoint would be, or be lucky in its new route, so one cannot vouch.
+- **Least of many.** A site is asked again 2 s after a prompt answer, and then ten times a second. One prompt answer in sixty keeps the
+  anchor going. That is what the 8 s window buys; a shorter one would trade it for suspensions under load.
+- **The node stops itself.** Being dropped from the snapshot is not enough: a lease lasts 30 s, and the node may be cut off from the
+  directory. Its threads ignore cells once the confirmation has run out, so a stalled survey fails safe too.
+- **Silence.** At first a listed witness that was silent counted against the anchor. A dead anchor stays listed for 45 s, so in a small
+  network one death would have stopped the bureau. Now a running anchor gives a witness up after 4 s, and only a starting or lapsed one
+  waits for the directory.
+- **A wrong guess.** Times were remembered if they were measured before the latest confirmation. A test that moved an anchor and
+  brought it home found that it had learned the short times from abroad. What is measured in doubt is now thrown away.
+
+With the allowance made boundless, `delay_does_not_hide_a_moved_endpoint` gives 733 false proofs. With it, none. On virtual time, with no
+added delay, which is now the worst case (`cargo test --release -p alibi-survey how_far -- --ignored --nocapture`), these shares of 536 restarts
+of `fenwater`'s anchors were confirmed in the wrong place:
+
+| Moved by, km | 100 | 200 | 300 | 500 | 700 | 1,000 to 3,000 |
+|---|---|---|---|---|---|---|
+| Unseen | 90% | 51% | 24% | 6% | 1.5% | none |
+
+The long ones are anchors whose neighbours are thousands of kilometres away, where another route differs by more than the move does.
+The check is no substitute for a survey.
