@@ -5,6 +5,7 @@ mod common;
 use std::fs;
 use std::io::Write;
 use std::process::Stdio;
+use std::time::Duration;
 
 use common::{BUREAU, FAR, LOG_PORTS, Network, PLACE, Ran, eventually};
 
@@ -130,4 +131,22 @@ fn a_send_that_is_killed_in_flight_fails_its_storys_audit_and_its_bundle() {
     ana(&network, &["doctor"]).ok();
     network.run(&["audit", "--home", "editor", "--story", "harbour", "--bundle", "b"]).fails(1, "client died");
     network.run(&["verify", "b", "--network", "editor/network.toml"]).fails(1, "client died");
+}
+
+#[test]
+fn a_message_that_the_service_has_read_is_never_called_undelivered() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let network = Network::with_services(&format!("services.echo.address = \"{}\"", listener.local_addr().unwrap()));
+    std::thread::spawn(move || {
+        for mut connection in listener.incoming().flatten() {
+            match std::io::read_to_string(&connection).unwrap().as_str() {
+                "crash" => rustix::net::sockopt::set_socket_linger(&connection, Some(Duration::ZERO)).unwrap(),
+                _ => drop(connection.write_all(&[b'x'; 70_000])),
+            }
+        }
+    });
+    network.join("ana");
+    network.send("ana", "harbour", "crash").fails(1, "alibi: the message may have arrived");
+    network.send("ana", "harbour", "ramble").fails(1, "alibi: delivered, but");
+    assert!(ana(&network, &["position"]).ok().contains("km from Paris"));
 }

@@ -15,7 +15,7 @@ use crate::folder::make_private_folder;
 use crate::layout::check_name;
 use crate::session::names_key;
 
-const RELAYS_IN_A_CIRCUIT: usize = 3;
+pub(crate) const RELAYS_IN_A_CIRCUIT: usize = 3;
 
 fn check_stories(stories: &Option<Vec<String>>) -> Result<(), BadInput> {
     stories.iter().flatten().try_for_each(|story| alibi_receipts::check_story(story))

@@ -13,6 +13,7 @@ use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
 
 use crate::Session;
+use crate::people::RELAYS_IN_A_CIRCUIT;
 use crate::replicas::Group;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -113,6 +114,9 @@ impl Session {
             "snapshot {}: {volunteers} volunteer relays, {landmarks} landmarks, {endpoints} endpoints",
             view.number()
         ));
+        if volunteers + landmarks < RELAYS_IN_A_CIRCUIT {
+            status.lines.push("  nobody can join or send until three relays are listed".to_owned());
+        }
         let [silent, contradicted, banned] = [Standing::Silent, Standing::Contradicted, Standing::Banned].map(count);
         status
             .lines

@@ -11,6 +11,8 @@ use crate::fold;
 /// Room for every country by its longest name, several times over.
 const LONGEST_LIST: usize = 32 * 1024;
 
+const SEPARATORS: [char; 14] = [',', ';', '+', '/', '|', '{', '}', '[', ']', '"', '“', '”', '\n', '\r'];
+
 /// Groups and everyday names that the standards lack.
 const OTHER_NAMES: &[(&str, &str)] = &[
     ("five eyes|5 eyes|FVEY", "AU CA GB NZ US"),
@@ -90,9 +92,16 @@ pub fn parse_countries(list: &str) -> Result<BTreeSet<Country>, BadInput> {
         return Err(BadInput(format!("a list of countries may have {LONGEST_LIST} bytes, not {}", list.len())));
     }
     let mut countries = BTreeSet::new();
-    for item in list.split([',', ';', '+', '{', '}', '\n', '\u{feff}']).map(str::trim).filter(|item| !item.is_empty()) {
+    for item in
+        list.split(|c| SEPARATORS.contains(&c) || c == '\u{feff}').map(str::trim).filter(|item| !item.is_empty())
+    {
         match look_up(item) {
             Ok(members) => countries.extend(members),
+            Err(_) if let Some(names) = conjoined(item) => {
+                for name in names {
+                    countries.extend(look_up(&name)?);
+                }
+            }
             Err(_) if is_spaced_list(item) => {
                 for word in item.split_whitespace() {
                     countries.extend(look_up(word)?);
@@ -104,8 +113,15 @@ pub fn parse_countries(list: &str) -> Result<BTreeSet<Country>, BadInput> {
     Ok(countries)
 }
 
-/// Whether each word stands for itself. Short words in a phrase do not: `no russia` is not Norway and Russia, and
-/// `iran and iraq` does not include Andorra.
+/// The names around `and` or `&`, if an item has either. Only in capitals is `AND` Andorra.
+fn conjoined(item: &str) -> Option<Vec<String>> {
+    let words: Vec<&str> = item.split_whitespace().collect();
+    let names: Vec<String> =
+        words.split(|word| ["and", "And", "&"].contains(word)).map(|name| name.join(" ")).collect();
+    (names.len() > 1).then(|| names.into_iter().filter(|name| !name.is_empty()).collect())
+}
+
+/// Whether each word stands for itself. Short words in a phrase do not: `no russia` is not Norway and Russia.
 fn is_spaced_list(item: &str) -> bool {
     let stands_alone = |word: &str| look_up(word).is_ok() && (word.len() > 3 || word == word.to_uppercase());
     let words = || item.split_whitespace();
@@ -131,6 +147,9 @@ fn hint(name: &str, folded: &str) -> String {
     const LEAST_LIKENESS: f64 = 0.65;
     if name.split_whitespace().any(|word| word.eq_ignore_ascii_case("only")) {
         return "; to allow only some countries, list them under --only".into();
+    }
+    if ["england", "scotland", "wales", "northernireland"].contains(&folded) {
+        return "; write UK for all of the United Kingdom".into();
     }
     let likeness = |(known, (spelling, _)): (&String, &(&'static str, _))| {
         (strsim::normalized_damerau_levenshtein(folded, known), *spelling)

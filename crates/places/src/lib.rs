@@ -3,6 +3,7 @@
 //! A name is either understood in exactly one way or refused with the cause. Nothing here enters a verdict.
 
 mod cities;
+mod coordinates;
 mod countries;
 mod cover;
 mod geojson;
@@ -11,7 +12,7 @@ mod policy;
 
 pub use cities::{City, cities};
 pub use countries::{country_name, parse_countries};
-pub use location::{Location, locate};
+pub use location::{Location, locate, nearest_town};
 pub use policy::{PolicyText, describe};
 
 /// A name without its case, accents, punctuation or spacing, so that `Côte d'Ivoire` is `cote divoire`.

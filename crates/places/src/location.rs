@@ -6,7 +6,7 @@ use alibi_base::BadInput;
 use alibi_proof::{Disc, Point};
 
 use crate::countries::look_up;
-use crate::{City, cities, fold};
+use crate::{City, cities, coordinates, fold};
 
 const LONGEST_TEXT: usize = 200;
 const MOST_SUGGESTIONS: usize = 5;
@@ -32,9 +32,10 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
     if text.len() > LONGEST_TEXT {
         return Err(BadInput(format!("a place may have {LONGEST_TEXT} bytes, not {}", text.len())));
     }
-    if !text.contains(char::is_alphabetic) {
-        let point = text.parse()?;
-        return Ok(Location { point, disc: Disc::coarse(point), name: point.to_string() });
+    match coordinates::parse(text) {
+        Ok(point) => return Ok(Location { point, disc: Disc::coarse(point), name: point.to_string() }),
+        Err(why) if !text.contains(char::is_alphabetic) => return Err(why),
+        Err(_) => {}
     }
     match matches(text)[..] {
         [] => {
@@ -50,6 +51,13 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
             Err(BadInput(format!("{} places are called {text:?}: write {}", several.len(), choices.join(" or "))))
         }
     }
+}
+
+/// Where coordinates are, in words, so that swapped ones or a lost sign stand out.
+pub fn nearest_town(point: Point) -> String {
+    let away_m = |city: &City| city.point.approx_distance_m(point) as u64;
+    let city = cities().iter().min_by_key(|city| away_m(city)).expect("the table has cities");
+    format!("{} km from {}, {}", away_m(city) / 1000, city.name, city.country)
 }
 
 /// The cities of this name, or else those also known by it, within each country or province that follows a comma.

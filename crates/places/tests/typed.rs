@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use alibi_base::{BadInput, codec};
-use alibi_places::{PolicyText, describe, locate};
+use alibi_places::{PolicyText, describe, locate, nearest_town};
 use alibi_proof::{Point, Policy};
 use geographiclib_rs::{Geodesic, InverseGeodesic};
 use rand::rngs::StdRng;
@@ -45,6 +45,11 @@ fn lists_are_read_however_they_are_written() {
         ("Papua New Guinea", "PG"),
         ("Guinea Bissau, Niger", "GW NE"),
         ("North Korea, Kosovo", "KP XK"),
+        ("iran and iraq", "IQ IR"),
+        ("China & Russia", "CN RU"),
+        ("Russia, Trinidad and Tobago, and North Korea", "KP RU TT"),
+        ("AUT AND BEL", "AD AT BE"),
+        ("[\"RU\", “BY”]\rCN/IR", "BY CN IR RU"),
         ("five-eyes", "AU CA GB NZ US"),
         ("RU Five-Eyes", "AU CA GB NZ RU US"),
     ] {
@@ -61,7 +66,9 @@ fn a_list_that_could_be_misread_is_refused_with_the_cause() {
         ("Rusia", "did you mean Russia?"),
         ("Korea", "KP (North Korea) or KR (South Korea)"),
         ("congo", "ambiguous"),
-        ("iran and iraq", "separate names with commas"),
+        ("EU except HU", "separate names with commas"),
+        ("Iran and Korea", "ambiguous"),
+        ("England", "write UK"),
         ("no russia", "is not a country"),
         ("EU only", "--only"),
         ("{??}", "is not a country"),
@@ -147,4 +154,28 @@ fn a_file_that_encloses_nothing_certain_is_refused() {
         let error = area(&text).unwrap_err().0;
         assert!(error.contains(cause), "{error}");
     }
+}
+
+#[test]
+fn coordinates_are_read_as_maps_write_them_or_refused() {
+    for typed in [
+        "-33.925,18.425",
+        "(−33.925, 18.425)",
+        "-33.925 18.425",
+        "geo:-33.925,18.425",
+        "33.925°S, 18.425°E",
+        "33.925 S 18.425 E",
+        "33°55′30″S\u{a0}18°25′30″E",
+        "33°55'30.0\"S 18°25'30.0\"E",
+        "33° 55.5' S, 18° 25.5' E",
+    ] {
+        assert_eq!(locate(typed).map(|place| place.name).as_deref(), Ok("-33.925,18.425"), "{typed}");
+    }
+    assert_eq!(locate("40°N 3°30′W").unwrap().name, "40,-3.5");
+    for typed in
+        ["-33.9S 18.4E", "33,9S 18,4E", "33,9 18,4", "33 55", "33°60′S 18°E", "33.5°5′S 18°E", "18.4E 33.9S", "91N 0E"]
+    {
+        assert!(locate(typed).is_err(), "{typed}");
+    }
+    assert_eq!(nearest_town(locate("Cape Town").unwrap().point), "0 km from Cape Town, ZA");
 }

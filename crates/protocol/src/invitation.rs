@@ -88,9 +88,9 @@ impl fmt::Display for Invitation {
 impl FromStr for Invitation {
     type Err = BadInput;
 
-    /// White space is ignored, since mail programs fold long lines.
+    /// All but its own alphabet is ignored, since mail programs fold, quote and bracket long lines.
     fn from_str(text: &str) -> Result<Self, BadInput> {
-        let text: String = text.split_whitespace().collect();
+        let text: String = text.chars().filter(|c| c.is_ascii_alphanumeric() || "-_".contains(*c)).collect();
         let encoded = text.strip_prefix(PREFIX).ok_or(BadInput(format!("an invitation starts with {PREFIX}")))?;
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
         let whole = bytes.split_last_chunk().filter(|(body, sum)| check(body) == **sum);
@@ -111,7 +111,7 @@ mod tests {
             Network { format: 1, name, operator_keys, snapshot_keys: vec![], log_keys: vec![], directory: vec![] };
         let invitation = Invitation::new(&key, network, Contacts::default());
         let text = invitation.to_string();
-        let folded = format!(" {}\r\n {}\n", &text[..40], &text[40..]);
+        let folded = format!("\u{feff}> <{}\r\n> {}>.\n", &text[..40], &text[40..]);
         assert!(folded.parse::<Invitation>().is_ok_and(|read| read == invitation));
         assert!((0..text.len()).all(|cut| text[..cut].parse::<Invitation>().is_err()));
     }

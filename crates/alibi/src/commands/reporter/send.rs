@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::BadInput;
 use alibi_client::{Client, NoReply, Refusal, Trip};
 use alibi_proof::Verdict;
-use alibi_protocol::service::{MAX_BODY_BYTES, Reply, Request};
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 
 use super::SessionArgs;
@@ -67,7 +67,7 @@ async fn follow(client: &Client, trip: Trip) -> anyhow::Result<()> {
             out.write_all(&body).and_then(|()| out.flush()).context("delivered, but the reply could not be written")
         }
         Ok(Ok(Reply::Done | Reply::Slice(_))) => Err(anyhow!("the endpoint's reply makes no sense")),
-        Ok(Ok(Reply::Failed(failure))) => Err(anyhow!(failure).context("not delivered")),
+        Ok(Ok(Reply::Failed(failure))) => Err(anyhow!("{}: {failure}", fate(&failure))),
         Ok(Err(NoReply::Refused(cause @ Refusal::UnknownBureau { .. }))) => Err(BadInput::new(cause).into()),
         Ok(Err(no_reply)) => Err(no_reply.into()),
         Err(_) => Err(anyhow!("the client stopped")),
@@ -89,5 +89,14 @@ async fn follow(client: &Client, trip: Trip) -> anyhow::Result<()> {
         Ok(Verdict::Proved) => Ok(()),
         Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => bail!("delivered, but Unproved: {reason}"),
         Err(None) => bail!("delivered, but its receipt is not saved yet"),
+    }
+}
+
+/// `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
+fn fate(failure: &Failure) -> &'static str {
+    match failure {
+        Failure::Malformed | Failure::Unlisted { .. } | Failure::Unreachable | Failure::Busy => "not delivered",
+        Failure::NoReply | Failure::StreamGone => "the message may have arrived",
+        Failure::ReplyTooLarge => "delivered, but no reply can be shown",
     }
 }

@@ -55,6 +55,12 @@ pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
     }
     let path = stored.context("the file is not delivered yet; the same command resumes it")?;
     writeln!(stdout(), "Stored as {path}, and its hash is checked")?;
+    if unproved > 0 {
+        eprintln!(
+            "Those bytes were encrypted, and may or may not have crossed a forbidden country. Sending the file again \
+             cannot undo that, and an audit of this story will fail on them."
+        );
+    }
     anyhow::ensure!(saved && unproved + unknown == 0, "delivered, but not all of it is Proved and saved");
     Ok(ExitCode::SUCCESS)
 }
@@ -71,6 +77,12 @@ fn forecast(upload: &Upload, outlook: &Outlook) {
         times.join(" to "),
         HumanCount(manifest.pieces())
     );
+    if let Some(spare) = outlook.max_rtt.map(|limit| limit.saturating_sub(outlook.rtt)) {
+        eprintln!(
+            "Risk:     a delay of {:.1} ms anywhere on the way leaves some pieces Unproved",
+            spare.as_secs_f64() * 1000.0
+        );
+    }
 }
 
 struct Meter {
@@ -96,7 +108,7 @@ impl Meter {
                 }
                 self.bar.set_message(format!("{} Unproved", DecimalBytes(line.tally().borrow().unproved.sent_bytes)));
                 if self.bar.is_hidden() && self.last_line.elapsed() >= LINE_GAP {
-                    eprintln!("{} delivered; {}", DecimalBytes(bytes), self.bar.message());
+                    eprintln!("The inbox has {}; {}", DecimalBytes(bytes), self.bar.message());
                     self.last_line = Instant::now();
                 }
             }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use alibi_base::BadInput;
 use alibi_client::{DEFAULT_MAX_UNPROVED, Refusal, Reporter, Settings};
-use alibi_places::{Location, describe, locate};
+use alibi_places::{Location, describe, locate, nearest_town};
 use alibi_protocol::Invitation;
 
 use super::{HomeArgs, SettingsArgs};
@@ -51,7 +51,7 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         text.clear();
         std::io::stdin().take(LONGEST_INVITATION).read_to_string(&mut text).map_err(BadInput::new)?;
     }
-    let invitation: Invitation = text.trim_start_matches('\u{feff}').parse()?;
+    let invitation: Invitation = text.parse()?;
     let known = alibi_client::bureau_names(&invitation.contacts.bureaus);
     if settings.bureau.as_ref().is_some_and(|bureau| !known.contains(bureau)) {
         return Err(BadInput::new(Refusal::UnknownBureau { known }).into());
@@ -62,7 +62,7 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;
     writeln!(stdout(), "Bureaus: {}", reporter.bureaus().join(", "))?;
     match place {
-        Some(Location { disc, name, .. }) => reporter.set_position(disc, name, false)?,
+        Some(place) => set_position(&reporter, place, false)?,
         None => {
             writeln!(stdout(), "Next, say where you are: alibi position CITY")?;
             return Ok(ExitCode::SUCCESS);
@@ -74,10 +74,14 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
 pub fn position(asked: Position) -> anyhow::Result<ExitCode> {
     let reporter = asked.home.reporter()?;
     if let Some(place) = asked.place {
-        let Location { disc, name, .. } = locate(&place)?;
-        reporter.set_position(disc, name, asked.fixed)?;
+        set_position(&reporter, locate(&place)?, asked.fixed)?;
     }
     show_position(&reporter)
+}
+
+fn set_position(reporter: &Reporter, Location { point, disc, name }: Location, fixed: bool) -> anyhow::Result<()> {
+    let name = if name == point.to_string() { format!("{name}, {}", nearest_town(point)) } else { name };
+    reporter.set_position(disc, name, fixed)
 }
 
 pub fn confirm(home: &HomeArgs) -> anyhow::Result<ExitCode> {
@@ -117,7 +121,10 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
         reporter.save_settings()?;
     }
     let Settings { bureau, max_unproved, policy } = &reporter.settings;
-    let bureau = bureau.clone().unwrap_or_else(|| format!("none chosen of {}", reporter.bureaus().join(", ")));
+    let bureau = match (bureau, &reporter.bureaus()[..]) {
+        (Some(bureau), _) | (None, [bureau]) => bureau.clone(),
+        (None, several) => format!("none chosen of {}", several.join(", ")),
+    };
     writeln!(stdout(), "Your key, which an editor gives to --reporter: {}", reporter.identity.public())?;
     writeln!(stdout(), "Bureau: {bureau}")?;
     writeln!(stdout(), "Policy: {}", policy.as_ref().map_or("none".to_owned(), describe))?;
