@@ -6,8 +6,8 @@ mod model;
 
 use std::collections::BTreeSet;
 
-use model::{COMES_BACK, Group, KEEPS_COMMITTED, ONE_LEADER};
-use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
+use model::{COMES_BACK, Group, KEEPS_COMMITTED, ONE_LEADER, State};
+use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, StateRecorder, UniformChooser};
 
 const THREE: Group = Group {
     size: 3,
@@ -24,7 +24,7 @@ const FIVE: Group = Group { size: 5, asks: 4, candidates: 2, restarts: 1, ..THRE
 
 fn assert_holds(group: Group) {
     let threads = std::thread::available_parallelism().unwrap().get().min(4);
-    let checker = group.checker().threads(threads).spawn_dfs().join();
+    let checker = group.checker().threads(threads).symmetry_fn(State::sorted).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -43,6 +43,24 @@ fn three_replicas_that_ask_everyone_lose_nothing_and_come_back() {
 #[ignore = "takes minutes"]
 fn deep_five_replicas() {
     assert_holds(FIVE);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_five_replicas_and_two_restarts() {
+    assert_holds(Group { restarts: 2, ..FIVE });
+}
+
+/// Sorting may skip only states that are renumberings of others.
+#[test]
+fn a_sorted_search_meets_every_kind_of_state() {
+    let group = Group { candidates: 2, restarts: 1, backups: true, ..THREE };
+    let kinds_met = |search: CheckerBuilder<Group>| {
+        let (recorder, states) = StateRecorder::new_with_accessor();
+        search.visitor(recorder).spawn_dfs().join();
+        states().iter().map(State::least_renumbering).collect::<BTreeSet<_>>()
+    };
+    assert!(kinds_met(group.checker()) == kinds_met(group.checker().symmetry_fn(State::sorted)));
 }
 
 #[test]

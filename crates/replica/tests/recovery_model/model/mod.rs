@@ -6,6 +6,8 @@
 
 use stateright::{Model, Property};
 
+mod symmetry;
+
 pub const KEEPS_COMMITTED: &str = "no committed entry is lost";
 pub const ONE_LEADER: &str = "no term has two leaders";
 pub const COMES_BACK: &str = "once the faults stop, the group can commit again";
@@ -23,7 +25,7 @@ pub struct Group {
     pub asks: usize,
     /// Whether a replica with no leader asks everyone again, and lowers its floor.
     pub asks_again: bool,
-    /// The search's bounds. Only the first `candidates` replicas stand.
+    /// The search's bounds. Only `candidates` different replicas ever stand.
     pub candidates: usize,
     pub terms: u8,
     pub entries: usize,
@@ -41,6 +43,8 @@ struct Replica {
     floor: LogId,
     /// Known to the checker only. Set by an old disk, and cleared when the log reaches the floor.
     lost: bool,
+    /// Known to the checker only.
+    has_stood: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -156,6 +160,7 @@ impl Group {
                 (matches!(replica.role, Role::Follower | Role::Candidate(_)) && replica.floor == (0, 0))
                     .then_some(())?;
                 (replica.term, replica.voted, replica.role) = (replica.term + 1, true, Role::Candidate(1 << at));
+                replica.has_stood |= self.candidates < self.size;
             }
             Step::Send(from, to) => {
                 let message = state.replicas[from].message()?;
@@ -231,7 +236,8 @@ impl Group {
 
     /// Only a minority of disks may be lost at a time.
     fn restart_on(&self, state: &mut State, at: usize, term: u8, log: Log) -> Option<()> {
-        state.replicas[at] = Replica { term, log, lost: true, ..Replica::default() };
+        let has_stood = state.replicas[at].has_stood;
+        state.replicas[at] = Replica { term, log, lost: true, has_stood, ..Replica::default() };
         state.any_lost = true;
         (!self.is_majority(state.replicas.iter().filter(|replica| replica.lost).count())).then_some(())?;
         self.take(state, Step::Restart(at))
@@ -277,11 +283,13 @@ impl Model for Group {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let any_may_stand = state.replicas.iter().filter(|replica| replica.has_stood).count() < self.candidates;
         for (at, replica) in state.replicas.iter().enumerate() {
             let others = (0..self.size).filter(|&other| other != at);
             steps.extend(others.flat_map(|other| [Step::Send(at, other), Step::Ask(at, other)]));
             steps.extend([Step::Deliver(at), Step::Win(at), Step::Commit(at), Step::AskAgain(at)]);
-            steps.extend((at < self.candidates && replica.term < self.terms).then_some(Step::Stand(at)));
+            steps
+                .extend(((any_may_stand || replica.has_stood) && replica.term < self.terms).then_some(Step::Stand(at)));
             steps.extend((replica.log.len() < self.entries).then_some(Step::Propose(at)));
             steps.extend((state.held_messages < self.held_messages).then_some(Step::Hold(at)));
             if state.restarts < self.restarts {
