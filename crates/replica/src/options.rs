@@ -21,7 +21,7 @@ pub struct Tuning {
     /// The machine is saved after this many bytes of commands, or `save_after` if it applied any.
     pub save_after_bytes: u64,
     pub save_after: Duration,
-    /// The bytes of saved commands that stay in memory for a replica that lags: at least, and at most.
+    /// The bytes of saved commands that stay in memory in case a replica lags, and for one that does.
     pub keep_least_bytes: u64,
     pub keep_most_bytes: u64,
     /// The rest between two checks of every stored block.

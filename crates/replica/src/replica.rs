@@ -77,9 +77,9 @@ impl<M: Machine> Replica<M> {
             if command.len() > MAX_COMMAND {
                 return Err(Unavailable::TooLarge);
             }
-
-            let written =
-                tokio::time::timeout(COMMIT_TIMEOUT, member.raft()?.client_write(Command(command.into()))).await;
+            // The log keeps these bytes for a while, so they take no spare room with them.
+            let command = Command(command.into_boxed_slice().into());
+            let written = tokio::time::timeout(COMMIT_TIMEOUT, member.raft()?.client_write(command)).await;
             let outcome = written.map_err(|_| Unavailable::NoQuorum)?.map_err(|_| member.redirect())?.data.value;
             Ok(*outcome.and_then(|outcome| outcome.downcast().ok()).expect("a command's outcome is the machine's"))
         }

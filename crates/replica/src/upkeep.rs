@@ -1,5 +1,6 @@
 //! What a replica does unasked: recover, catch up, save, purge, scrub, and give up a lead that it cannot carry.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use alibi_base::Peer;
@@ -17,6 +18,10 @@ use crate::store::blocks;
 const TICK: Duration = Duration::from_millis(100);
 /// After this long with no leader, a replica asks around: the group may have changed without it.
 const LONELY: Duration = Duration::from_secs(2);
+/// Old entries stay in memory through at least, and at most, this many later saves, unless their bytes run over first.
+/// By bytes alone, a quiet group would grow for hours.
+const KEEP_LEAST_SAVES: usize = 1;
+const KEEP_MOST_SAVES: usize = 16;
 /// The scrubber reads a chunk of about 1 MiB this often.
 const SCRUB_STEP: Duration = Duration::from_millis(50);
 
@@ -64,7 +69,7 @@ impl Member {
     }
 
     async fn tick(&self, raft: &Raft) {
-        let (mut last_save, mut purged_after) = (Instant::now(), None);
+        let (mut last_save, mut saves) = (Instant::now(), VecDeque::new());
         loop {
             self.disk.measure();
             // On slow disks, standing again after the usual timeout would cut every election short.
@@ -77,29 +82,33 @@ impl Member {
                 || unsaved > 0 && last_save.elapsed() >= self.tuning.save_after
                 // After a power loss, a group that had not saved a removal would wait for the removed peer.
                 || self.state.members().log_id() != saved.members.log_id()
-|| unsaved > 0 && self.files.has_removed_from(&saved);
+                || unsaved > 0 && self.files.has_removed_from(&saved);
             if is_due {
                 last_save = Instant::now();
                 let _ = raft.trigger().snapshot().await;
             }
             // Raft purges only what it knows a snapshot to cover.
             let snapshot = raft.metrics().borrow_watched().snapshot;
-            if std::mem::replace(&mut purged_after, snapshot) != snapshot
-                && let Some(index) = self.purgeable(raft)
-            {
-                let _ = raft.trigger().purge_log(index).await;
+            if let Some(save) = snapshot.map(|id| id.index).filter(|save| saves.front() != Some(save)) {
+                saves.truncate(KEEP_MOST_SAVES);
+                saves.push_front(save);
+                if let Some(index) = self.purgeable(raft, &saves) {
+                    let _ = raft.trigger().purge_log(index).await;
+                }
             }
             sleep(TICK).await;
         }
     }
 
-    /// The newest entry that no follower needs, or that is too old to keep for one.
-    fn purgeable(&self, raft: &Raft) -> Option<u64> {
+    /// The newest entry that no follower needs, or that is too old to keep for one. `saves` has the newest first.
+    fn purgeable(&self, raft: &Raft, saves: &VecDeque<u64>) -> Option<u64> {
         let followers = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
         let held_by_all = followers.values().map(|matched| matched.map(|id| id.index)).min().unwrap_or(Some(u64::MAX));
         let suffix = self.wal.suffix();
-        let unneeded = suffix.index_before_last(self.tuning.keep_least_bytes).min(held_by_all);
-        unneeded.max(suffix.index_before_last(self.tuning.keep_most_bytes))
+        let beyond =
+            |bytes: u64, later_saves: usize| suffix.index_before_last(bytes).max(saves.get(later_saves).copied());
+        let unneeded = beyond(self.tuning.keep_least_bytes, KEEP_LEAST_SAVES).min(held_by_all);
+        unneeded.max(beyond(self.tuning.keep_most_bytes, KEEP_MOST_SAVES))
     }
 
     async fn catch_up(&self) {
