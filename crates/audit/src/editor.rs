@@ -1,5 +1,6 @@
 //! Reading the log as an editor does.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -13,14 +14,13 @@ use alibi_records::Network;
 use anyhow::Context;
 use rayon::prelude::*;
 use serde::Serialize;
-use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
 
-use crate::pages::{Pages, Pinned};
+use crate::pages::{Ahead, Pages, Pinned};
 use crate::{Batch, Entry, Fault, Report, Tally, memory};
 
-/// How many pages are fetched and checked ahead of the one in hand.
-const PAGES_AHEAD: usize = 2;
+/// How many pages are fetched and checked ahead of the one in hand: in all, which bounds memory, and of one shard.
+const PAGES_AHEAD: usize = 16;
+const PAGES_AHEAD_A_SHARD: usize = 2;
 /// Items are shown this many at a time, which bounds the memory that their lines take.
 const ITEMS_AT_ONCE: usize = 4096;
 const SESSIONS_A_READ: usize = 50_000;
@@ -127,6 +127,7 @@ impl Editor {
         Ok(pinned)
     }
 
+    /// Reads many shards at once. Their pages are counted in turn, so the order is the same in every read.
     async fn read(
         &self,
         pinned: &[Pinned],
@@ -135,27 +136,24 @@ impl Editor {
         show: &mut impl FnMut(&[Item]) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         let filter = Arc::new(filter.clone());
-        for pinned in pinned {
-            let mut pages = Pages::new(self.shards.clone(), self.verifier.clone(), pinned.clone(), filter.clone());
-            let (ahead, mut checked) = mpsc::channel(PAGES_AHEAD);
-            let fetching = tokio::spawn(async move {
-                while let Ok(room) = ahead.reserve().await
-                    && let Some(page) = pages.next().await?
-                {
-                    room.send(spawn_blocking(|| page.check()));
-                }
-                anyhow::Ok(())
-            });
-            while let Some(batch) = checked.recv().await {
-                let batch =
-                    batch.await?.with_context(|| format!("log shard {} is not to be believed", pinned.shard))?;
-                // When only named sessions are sought, what pruning took from them shows as a gap.
-                if let Some(record) = batch.pruned().filter(|_| filter.sessions.is_none()) {
-                    tally.fault(Fault::Pruned, || record.pruned.to_string());
-                }
-                count(&batch, tally, show)?;
+        let each = (PAGES_AHEAD / pinned.len().max(1)).clamp(1, PAGES_AHEAD_A_SHARD);
+        let mut waiting = pinned.iter().map(|pinned| {
+            Ahead::start(Pages::new(self.shards.clone(), self.verifier.clone(), pinned.clone(), filter.clone()), each)
+        });
+        let mut reading: VecDeque<_> = waiting.by_ref().take(PAGES_AHEAD).collect();
+        while let Some(mut shard) = reading.pop_front() {
+            let Some(batch) = shard.next().await? else {
+                reading.extend(waiting.next());
+                continue;
+            };
+            reading.push_back(shard);
+            // When only named sessions are sought, what pruning took from them shows as a gap.
+            if let Some(record) = batch.pruned().filter(|_| filter.sessions.is_none()) {
+                tally.fault(Fault::Pruned, || record.pruned.to_string());
             }
-            fetching.await??;
+            count(&batch, tally, show)?;
+            // Freeing a page takes a good part of the time that counting it does.
+            rayon::spawn(|| drop(batch));
         }
         Ok(())
     }

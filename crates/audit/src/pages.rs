@@ -8,12 +8,13 @@ use alibi_log::{Filter, Shards};
 use alibi_receipts::tree::TreeHead;
 use alibi_receipts::{Checkpoint, Circuit, Context, Flaw, Verifier};
 use alibi_records::snapshot::SnapshotError;
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use foldhash::HashMap;
 use rayon::prelude::*;
-use tokio::task::spawn_blocking;
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::batch::{Entry, Snapshots, Unchecked};
+use crate::batch::{Batch, Entry, Snapshots, Unchecked};
 
 /// A shard's tree at the moment that an editor fixed for all her reads.
 #[derive(Clone)]
@@ -35,13 +36,45 @@ pub struct Pages {
     snapshots: Arc<Snapshots>,
 }
 
+/// Fetches and checks a shard's pages in the background, some way ahead of its reader.
+pub struct Ahead {
+    shard: u16,
+    checking: mpsc::Receiver<JoinHandle<anyhow::Result<Batch>>>,
+    fetching: JoinHandle<anyhow::Result<()>>,
+}
+
+impl Ahead {
+    pub fn start(mut pages: Pages, most: usize) -> Self {
+        let (shard, (ahead, checking)) = (pages.pinned.shard, mpsc::channel(most));
+        let fetching = tokio::spawn(async move {
+            while let Ok(room) = ahead.reserve().await
+                && let Some(page) = pages.next().await?
+            {
+                room.send(spawn_blocking(|| page.check()));
+            }
+            Ok(())
+        });
+        Self { shard, checking, fetching }
+    }
+
+    /// The next page, until `None` says that all were fetched.
+    pub async fn next(&mut self) -> anyhow::Result<Option<Batch>> {
+        match self.checking.recv().await {
+            Some(batch) => {
+                batch.await?.map(Some).with_context(|| format!("log shard {} is not to be believed", self.shard))
+            }
+            None => (&mut self.fetching).await?.map(|()| None),
+        }
+    }
+}
+
 impl Pages {
     pub fn new(shards: Shards, verifier: Arc<Verifier>, pinned: Pinned, filter: Arc<Filter>) -> Self {
         let (cursor, circuits, snapshots) = Default::default();
         Self { shards, verifier, pinned, filter, cursor, circuits, snapshots }
     }
 
-    pub async fn next(&mut self) -> anyhow::Result<Option<Unchecked>> {
+    async fn next(&mut self) -> anyhow::Result<Option<Unchecked>> {
         let Pinned { shard, checkpoint, tree } = self.pinned.clone();
         if self.cursor.leaf >= tree.size {
             return Ok(None);
