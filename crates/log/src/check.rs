@@ -40,6 +40,10 @@ impl Checker {
         Self { shard, directory, circuits: Circuits::default(), old }
     }
 
+    pub fn forget_idle(&self) {
+        self.circuits.forget_idle();
+    }
+
     /// Checks and judges each run, the cheap refusals first. It waits for nothing, but is heavy on the CPU.
     pub fn check(&self, contexts: &[Arc<Context>], runs: Vec<Run>) -> Vec<Result<Judged, NotSaved>> {
         let admit = |context: &Arc<Context>| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use alibi_receipts::{NotSaved, Saved};
@@ -21,6 +21,8 @@ const MOST_WAITING: usize = 65_536;
 /// With the call that overfills it, a batch of the largest runs and contexts still fits in one command.
 const FULL: usize = 2 * Submit::MOST;
 const PACE: Pace = Pace { gather: Duration::from_millis(50), step: Duration::from_millis(2), full: FULL };
+/// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
+const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
 
 type Answers = Vec<Result<Saved, NotSaved>>;
 
@@ -48,6 +50,7 @@ impl Intake {
     pub fn start(checker: Checker, replica: Replica<Log>) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
         let worker = Arc::new(Worker { checker, replica: replica.clone(), cores });
+        tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
         let calls = Arc::new(Batcher::start(PACE, move |batch| worker.clone().handle(batch)));
         Self { calls, room: Arc::new(Semaphore::new(MOST_WAITING)), replica, not_saved: Arc::default() }
     }
@@ -74,6 +77,14 @@ impl Intake {
 
     pub fn not_saved(&self) -> BTreeMap<NotSaved, u64> {
         self.not_saved.lock().clone()
+    }
+}
+
+async fn forget_idle_circuits(worker: Weak<Worker>) {
+    loop {
+        tokio::time::sleep(IDLE_CIRCUIT).await;
+        let Some(worker) = worker.upgrade() else { return };
+        tokio::task::spawn_blocking(move || worker.checker.forget_idle());
     }
 }
 

@@ -1,6 +1,7 @@
 //! The one way from a claim to its verdict, for log and auditor alike.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey};
@@ -8,9 +9,9 @@ use alibi_proof::{Borders, Disc, Reason, Terms, Verdict};
 use alibi_records::snapshot::{Entry, Kind};
 use quick_cache::sync::Cache;
 
-use crate::{Anchor, Claim, Context, Flaw, NotSaved, Run, SessionId, Unconfirmed};
+use crate::{Anchor, Claim, ClientKey, Context, Flaw, NotSaved, Run, SessionId, Unconfirmed};
 
-/// About 60 MB of contexts, and several times the circuits that one shard has open at full load.
+/// About 80 MB of contexts, and several times the circuits that one shard has open at full load.
 const CACHED: usize = 100_000;
 
 /// A context with its geometry worked out.
@@ -19,7 +20,10 @@ pub struct Circuit {
     context: Context,
     hash: Hash,
     session: SessionId,
+    key: ClientKey,
     terms: Result<Arc<Terms>, Reason>,
+    /// Whether it was looked up since the last [`Circuits::forget_idle`].
+    used: AtomicBool,
 }
 
 /// Remembers recent circuits. Those that differ only in their session or their volunteers share their geometry.
@@ -36,7 +40,14 @@ impl Default for Circuits {
 
 impl Circuits {
     pub fn get(&self, hash: &Hash) -> Option<Arc<Circuit>> {
-        self.by_hash.get(hash)
+        self.by_hash.get(hash).inspect(|circuit| circuit.used.store(true, Relaxed))
+    }
+
+    /// Forgets the circuits that were not used since the last call. If it is called now and then, memory follows the
+    /// circuits that are open, and not all that ever were.
+    pub fn forget_idle(&self) {
+        self.by_hash.retain(|_, circuit| circuit.used.swap(false, Relaxed));
+        self.terms.retain(|_, terms| terms.as_ref().is_ok_and(|terms| Arc::strong_count(terms) > 1));
     }
 
     /// A border set that this program lacks is an error and not a verdict, since a newer program would judge otherwise.
@@ -57,7 +68,8 @@ impl Circuits {
             self.terms.insert(geometry, terms.clone());
             terms
         });
-        let circuit = Arc::new(Circuit { context: context.clone(), hash, session: context.session.id(), terms });
+        let (session, key) = (context.session.id(), ClientKey::new(context.session.client));
+        let circuit = Arc::new(Circuit { context: context.clone(), hash, session, key, terms, used: true.into() });
         self.by_hash.insert(hash, circuit.clone());
         Ok(circuit)
     }
@@ -77,8 +89,8 @@ impl Circuit {
     }
 
     /// The check that this circuit's client signed the run.
-    pub fn signature(&self, run: &Run) -> Unconfirmed {
-        Unconfirmed::new(&self.context.session.client, run)
+    pub fn signature<'a>(&'a self, run: &'a Run) -> Unconfirmed<'a> {
+        self.key.signature(run)
     }
 
     /// `None` if the policy is one under which nothing can be Proved.

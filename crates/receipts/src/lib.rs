@@ -24,7 +24,7 @@ pub use export::{Closing, Evidence, Line, Listing, Logged, Place, Receipt};
 pub use judge::{Circuit, Circuits};
 pub use record::Record;
 pub use run::{Body, Claim, ClaimId, MAX_CLAIMS, Run, RunId, UNKNOWN_COUNT};
-pub use signatures::{Unconfirmed, check_signatures};
+pub use signatures::{ClientKey, Unconfirmed, check_signatures};
 pub use verify::{Flaw, Verified, Verifier};
 
 /// The first half of a value's hash, which is enough for a name.

@@ -14,7 +14,7 @@ use anyhow::Context;
 use foldhash::HashMap;
 use rayon::prelude::*;
 
-/// Signatures are checked this many at a time. Larger batches gain little more.
+/// A core takes this many signatures at a time.
 const SIGNATURES: usize = 4096;
 
 /// Snapshots by number, each with the anchors that its head commits to.
@@ -47,21 +47,23 @@ pub struct Batch {
 impl Unchecked {
     pub fn check(self) -> anyhow::Result<Batch> {
         let blame = |index: u64| format!("record {index} of the log");
-        let read = |entry @ Entry { index, circuit, record }: &Entry| {
-            self.rejudge(entry).with_context(|| blame(*index))?;
-            let client = circuit.context().session.client.0.first_chunk().copied().map(u32::from_le_bytes);
-            anyhow::Ok(((*index, record.leaf()), (client, *index, circuit.signature(&record.run))))
+        let leaf = |entry: &Entry| {
+            self.rejudge(entry).with_context(|| blame(entry.index))?;
+            anyhow::Ok((entry.index, entry.record.leaf()))
         };
-        let (leaves, mut signatures): (Vec<_>, Vec<_>) = self.entries.par_iter().map(read).collect::<Result<_, _>>()?;
+        let leaves: Vec<_> = self.entries.par_iter().map(leaf).collect::<Result<_, _>>()?;
         if !leaves.is_empty() && !self.tree.includes(&leaves, &self.proof) {
             return Err(Flaw::NotIncluded).context("a page of the log");
         }
         // Sorting brings each client's signatures into one batch.
-        signatures.par_sort_by_cached_key(|(client, ..)| *client);
-        signatures.par_chunks(SIGNATURES).try_for_each(|some| {
-            let signed = check_signatures(some.iter().map(|(.., signature)| signature.clone()));
+        let mut by_client = Vec::from_iter(&self.entries);
+        by_client.par_sort_by_cached_key(|entry| {
+            entry.circuit.context().session.client.0.first_chunk().copied().map(u32::from_le_bytes)
+        });
+        by_client.par_chunks(SIGNATURES).try_for_each(|some| {
+            let signed = check_signatures(some.iter().map(|entry| entry.circuit.signature(&entry.record.run)));
             let forged = some.iter().zip(signed).find(|(_, signed)| !signed);
-            forged.map_or(Ok(()), |((_, index, _), _)| Err(Flaw::Signature).context(blame(*index)))
+            forged.map_or(Ok(()), |(entry, _)| Err(Flaw::Signature).context(blame(entry.index)))
         })?;
         Ok(Batch { page: self, leaves, paths: OnceLock::new() })
     }

@@ -260,3 +260,17 @@ async fn no_damaged_message_or_state_causes_a_panic() {
     assert!(decoded > 500);
     assert!(State::decode(&codec::encode(&(FORMAT + 1, &log.state))).unwrap_err().to_string().contains("format"));
 }
+
+#[test]
+fn only_idle_circuits_are_forgotten() {
+    let circuits = Circuits::default();
+    let [busy, idle] = [1, 4].map(|client| circuits.add(&context(client, 0)).unwrap().hash());
+    let forgotten = Arc::downgrade(&circuits.get(&idle).unwrap());
+    for _ in 0..2 {
+        assert!(forgotten.upgrade().is_some());
+        circuits.forget_idle();
+        assert!(circuits.get(&busy).is_some());
+    }
+    assert!(forgotten.upgrade().is_none() && circuits.get(&idle).is_none());
+    assert_eq!(circuits.add(&context(4, 0)).unwrap().hash(), idle);
+}

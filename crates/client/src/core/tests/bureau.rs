@@ -108,7 +108,7 @@ impl Bureau {
             return Down::NotSaved(run.id(), NotSaved::NeedContext);
         };
         assert_eq!(
-            alibi_receipts::check_signatures([alibi_receipts::Unconfirmed::new(&context.session.client, run)]),
+            alibi_receipts::check_signatures([alibi_receipts::ClientKey::new(context.session.client).signature(run)]),
             [true]
         );
         let session = context.session.id();
