@@ -8,12 +8,16 @@
 //!   still holds that entry, so no leader can be elected without it.
 //!
 //! A majority of answers is not enough: the one peer that counted the forgotten vote or entry may be outside it.
+//!
+//! Nor are answers from any moments enough. That peer could pass what it knows to those that have answered, and then
+//! lose its own disk. So all the answers must follow one moment, and come from processes that already ran then. At that
+//! moment a majority of disks was sound, and a running process forgets no term and no committed entry.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::{Peer, PublicKey};
-use alibi_rpc::{Call, Node};
+use alibi_rpc::{Call, Line, Node};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::RwLock;
@@ -44,6 +48,14 @@ pub(crate) struct Report {
     /// Whether its machine has opened, on a disk that is not empty.
     pub is_sound: bool,
     pub takes_commands: bool,
+}
+
+/// A peer's latest report.
+struct Answer {
+    report: Report,
+    asked: Instant,
+    /// The process that gave it was running by this time.
+    running_since: Instant,
 }
 
 /// What all the others reported: the highest term and log, and how many are sound.
@@ -112,43 +124,125 @@ impl Roll {
         self.known.read().waiting_for.clone()
     }
 
-    /// Asks until every other voter has answered. It keeps asking those that have, since they may drop a dead peer.
+    /// Asks until every other voter has answered. It keeps asking those that have, since their answers may prove too
+    /// early, and they may drop a dead peer.
     pub async fn survey(&self, node: &Node) -> Survey {
-        let mut reports = BTreeMap::<PublicKey, Report>::new();
-        let mut asked = BTreeSet::new();
-        let mut answers = FuturesUnordered::new();
+        let mut answers = BTreeMap::<PublicKey, Answer>::new();
+        // The line that each peer last answered by, and when it first did.
+        let mut lines = BTreeMap::<Peer, (Line, Instant)>::new();
+        let (mut asking, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
         let ask = async |peer, pause| {
             tokio::time::sleep(pause).await;
-            (peer, node.call(peer, &Ask, ASK_TIMEOUT).await)
+            (peer, Instant::now(), node.call_with_line(peer, &Ask, ASK_TIMEOUT).await)
         };
-        while !self.is_answered(&reports) {
+        while !self.is_answered(&answers) {
             let new = self.others().into_iter().chain(self.hints.iter().copied());
-            answers.extend(
-                new.filter(|peer| peer.key != self.own && asked.insert(*peer)).map(|peer| ask(peer, Duration::ZERO)),
+            calls.extend(
+                new.filter(|peer| peer.key != self.own && asking.insert(*peer)).map(|peer| ask(peer, Duration::ZERO)),
             );
-            let Some((peer, answer)) = answers.next().await else { return std::future::pending().await };
-            if let Ok(report) = answer {
+            let Some((peer, asked, reply)) = calls.next().await else { return std::future::pending().await };
+            if let Ok((report, line)) = reply {
                 self.learn(&report.committed, &report.newest);
-                reports.insert(peer.key, report);
+                let same_run = lines.get(&peer).filter(|(known, _)| *known == line);
+                let running_since = same_run.map_or_else(Instant::now, |(_, since)| *since);
+                lines.insert(peer, (line, running_since));
+                answers.insert(peer.key, Answer { report, asked, running_since });
             }
-            answers.push(ask(peer, ASK_AGAIN));
+            calls.push(ask(peer, ASK_AGAIN));
         }
-        reports.retain(|key, _| self.member(key).is_some());
+        let of_members = answers.iter().filter(|(key, _)| self.member(key).is_some());
+        let reports: Vec<_> = of_members.map(|(_, answer)| &answer.report).collect();
         Survey {
-            term: reports.values().map(|report| report.term).max().unwrap_or(0),
-            last: reports.values().filter_map(|report| report.last).max(),
-            sound: reports.values().filter(|report| report.is_sound).count(),
+            term: reports.iter().map(|report| report.term).max().unwrap_or(0),
+            last: reports.iter().filter_map(|report| report.last).max(),
+            sound: reports.iter().filter(|report| report.is_sound).count(),
         }
     }
 
-    /// Whether the group is known, and every other voter of it, or of a change to it, has answered.
-    fn is_answered(&self, reports: &BTreeMap<PublicKey, Report>) -> bool {
+    /// Whether the group is known, and every other voter of it, or of a change to it, has answered since they all ran.
+    fn is_answered(&self, answers: &BTreeMap<PublicKey, Answer>) -> bool {
         let known = &mut *self.known.write();
-        let changes = reports.values().map(|report| &report.newest).chain([&known.newest]);
+        let changes = answers.values().map(|answer| &answer.report.newest).chain([&known.newest]);
         let groups = changes.filter(|change| change.log_id() > known.committed.log_id()).chain([&known.committed]);
-        let is_missing = |key| key != self.own && !known.excused.contains(&key) && !reports.contains_key(&key);
-        let missing: BTreeSet<_> = groups.flat_map(raft::voters).filter(|peer| is_missing(peer.key)).collect();
-        known.waiting_for = missing.into_iter().collect();
+        let is_needed = |peer: &Peer| peer.key != self.own && !known.excused.contains(&peer.key);
+        let needed: BTreeSet<_> = groups.flat_map(raft::voters).filter(is_needed).collect();
+        let all_ran = needed.iter().filter_map(|peer| answers.get(&peer.key)).map(|answer| answer.running_since).max();
+        let is_missing = |peer: &Peer| answers.get(&peer.key).is_none_or(|answer| Some(answer.asked) <= all_ran);
+        known.waiting_for = needed.into_iter().filter(is_missing).collect();
         known.waiting_for.is_empty() && known.committed.log_id().is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::sync::Arc;
+
+    use alibi_base::Identity;
+    use tokio::sync::watch;
+
+    use super::*;
+
+    /// A peer that says what it is told to.
+    struct Script {
+        term: u64,
+        may_answer: usize,
+        answered: usize,
+    }
+
+    /// Waits for the port, which a closed node gives up a moment later.
+    async fn node(seed: u8, address: SocketAddr) -> Node {
+        loop {
+            match Node::bind(&Identity::from_seed([seed; 32]), address) {
+                Err(why) if why.kind() == std::io::ErrorKind::AddrInUse => tokio::time::sleep(ASK_AGAIN).await,
+                bound => return bound.unwrap(),
+            }
+        }
+    }
+
+    fn play(node: &Node, term: u64, may_answer: usize) -> Arc<watch::Sender<Script>> {
+        let script = Arc::new(watch::Sender::new(Script { term, may_answer, answered: 0 }));
+        let shared = script.clone();
+        let answer = async move |script: Arc<watch::Sender<Script>>| {
+            let term = script.subscribe().wait_for(|it| it.answered < it.may_answer).await.unwrap().term;
+            script.send_modify(|it| it.answered += 1);
+            let (committed, newest) = Default::default();
+            Report { term, last: None, committed, newest, is_sound: true, takes_commands: true }
+        };
+        node.serve(|_| true, move |_, Ask| answer(shared.clone()));
+        script
+    }
+
+    #[tokio::test]
+    async fn answers_from_before_another_peers_restart_do_not_count() {
+        // No other test takes a port on this address.
+        let any = SocketAddr::from(([127, 251, rand::random(), 1], 0));
+        let [own, steady, restarting] = [node(0, any).await, node(1, any).await, node(2, any).await];
+        let voters = [&own, &steady, &restarting].map(|node| (node.peer().key, node.peer().address));
+        let voters = BTreeMap::from(voters);
+        let membership = openraft::Membership::new(vec![voters.keys().copied().collect()], voters).unwrap();
+        let members = Members::new(Some(raft::log_id(0, 0)), membership);
+        let roll = Roll::new(own.peer().key, Vec::new());
+        roll.learn(&members, &members);
+
+        let (steady, before) = (play(&steady, 1, usize::MAX), play(&restarting, 1, 1));
+        let events = async {
+            before.subscribe().wait_for(|it| it.answered == 1).await.unwrap();
+            let so_far = steady.borrow().answered;
+            steady.subscribe().wait_for(|it| it.answered > so_far + 2).await.unwrap();
+            // The other peer passes a new term on to the steady one, which is then cut off, and comes back empty.
+            steady.send_modify(|it| (it.term, it.may_answer) = (2, 0));
+            let address = restarting.peer().address;
+            drop(restarting);
+            let restarted = node(2, address).await;
+            let after = play(&restarted, 0, usize::MAX);
+            after.subscribe().wait_for(|it| it.answered > 2).await.unwrap();
+            steady.send_modify(|it| it.may_answer = usize::MAX);
+            std::future::pending().await
+        };
+        tokio::select! {
+            survey = roll.survey(&own) => assert_eq!(survey.term, 2),
+            () = events => {}
+        }
     }
 }

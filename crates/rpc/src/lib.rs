@@ -14,7 +14,7 @@ mod transport;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use node::Node;
+pub use node::{Line, Node};
 pub use release::GetRelease;
 
 /// A request, with the reply that it gets.

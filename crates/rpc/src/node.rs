@@ -30,6 +30,15 @@ struct Shared {
     misunderstandings: Misunderstandings,
 }
 
+/// The connection that a reply came by. A restart ends it, so two replies by one line are from one run of the peer.
+pub struct Line(Connection);
+
+impl PartialEq for Line {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.stable_id() == other.0.stable_id()
+    }
+}
+
 impl Node {
     /// Opens the port, inside a tokio runtime. Every caller is refused until [`Node::serve`] allows it a call.
     pub fn bind(identity: &Identity, address: SocketAddr) -> io::Result<Self> {
@@ -78,6 +87,16 @@ impl Node {
 
     /// Makes one call, connecting first if need be. A dead peer fails it within 4 s, whatever the timeout.
     pub async fn call<C: Call>(&self, peer: Peer, call: &C, timeout: Duration) -> Result<C::Reply, Error> {
+        self.call_with_line(peer, call, timeout).await.map(|(reply, _)| reply)
+    }
+
+    /// The same, for a caller that must know whether the peer has restarted since an earlier reply.
+    pub async fn call_with_line<C: Call>(
+        &self,
+        peer: Peer,
+        call: &C,
+        timeout: Duration,
+    ) -> Result<(C::Reply, Line), Error> {
         let deadline = Instant::now() + timeout;
         let request = frame::encode(call, C::MAX_REQUEST)?;
         let connection = timeout_at(deadline, self.0.dialler.connection(peer)).await.map_err(|_| Error::TimedOut)??;
@@ -89,7 +108,8 @@ impl Node {
             }
             Err(Error::TimedOut)
         });
-        reply.inspect_err(|error| self.0.misunderstandings.note(peer, C::NAME, error))
+        let reply = reply.inspect_err(|error| self.0.misunderstandings.note(peer, C::NAME, error))?;
+        Ok((reply, Line(connection)))
     }
 
     /// Ends every connection and drops every handler, for all clones.

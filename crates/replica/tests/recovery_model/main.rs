@@ -6,13 +6,14 @@ mod model;
 
 use std::collections::BTreeSet;
 
-use model::{COMES_BACK, Group, KEEPS_COMMITTED, ONE_LEADER, State};
+use model::{COMES_BACK, Group, KEEPS_COMMITTED, ONE_LEADER, State, Step};
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, StateRecorder, UniformChooser};
 
 const THREE: Group = Group {
     size: 3,
     asks: 2,
     asks_again: true,
+    asks_at_one_moment: true,
     candidates: 3,
     terms: 2,
     entries: 1,
@@ -54,13 +55,16 @@ fn deep_five_replicas_and_two_restarts() {
 /// Sorting may skip only states that are renumberings of others.
 #[test]
 fn a_sorted_search_meets_every_kind_of_state() {
-    let group = Group { candidates: 2, restarts: 1, backups: true, ..THREE };
     let kinds_met = |search: CheckerBuilder<Group>| {
         let (recorder, states) = StateRecorder::new_with_accessor();
         search.visitor(recorder).spawn_dfs().join();
         states().iter().map(State::least_renumbering).collect::<BTreeSet<_>>()
     };
-    assert!(kinds_met(group.checker()) == kinds_met(group.checker().symmetry_fn(State::sorted)));
+    for group in
+        [Group { candidates: 2, restarts: 1, ..THREE }, Group { terms: 1, restarts: 1, backups: true, ..THREE }]
+    {
+        assert!(kinds_met(group.checker()) == kinds_met(group.checker().symmetry_fn(State::sorted)));
+    }
 }
 
 #[test]
@@ -78,6 +82,19 @@ fn asking_only_a_majority_is_unsafe() {
 #[ignore = "takes minutes"]
 fn deep_asking_three_of_four_others_is_unsafe() {
     assert_breaks(Group { asks: 3, ..FIVE }, KEEPS_COMMITTED);
+}
+
+/// The search of five replicas and two restarts takes minutes to find such a schedule.
+#[test]
+fn answers_from_different_moments_are_unsafe() {
+    use Step::*;
+    let a_vote_is_forgotten = [Stand(0), Stand(0), Send(0, 2), Lose(2, 0)];
+    let an_older_term_begins = [Stand(1), Send(1, 3), Send(1, 4), Win(1), Send(1, 3), Ask(2, 1), Ask(2, 3), Ask(2, 4)];
+    let the_vote_is_used = [Send(0, 4), Win(0), Send(0, 3), Send(0, 4), Commit(0), Lose(0, 0)];
+    let the_older_term_commits = [Ask(2, 0), Send(1, 2), Commit(1)];
+    let steps = [&a_vote_is_forgotten[..], &an_older_term_begins, &the_vote_is_used, &the_older_term_commits].concat();
+    assert!(Group { asks_at_one_moment: false, ..FIVE }.loses_by(&steps));
+    assert!(!FIVE.loses_by(&steps));
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct Group {
     pub asks: usize,
     /// Whether a replica with no leader asks everyone again, and lowers its floor.
     pub asks_again: bool,
+    /// Whether all the answers must come from processes that ran before any of them was asked.
+    pub asks_at_one_moment: bool,
     /// The search's bounds. Only `candidates` different replicas ever stand.
     pub candidates: usize,
     pub terms: u8,
@@ -148,6 +150,12 @@ impl Replica {
 }
 
 impl Group {
+    /// Whether a committed entry is lost after those of the steps that can be taken.
+    pub fn loses_by(&self, steps: &[Step]) -> bool {
+        let next = |state: State, step: &Step| self.next_state(&state, *step).unwrap_or(state);
+        steps.iter().fold(self.init_states().remove(0), next).lost_committed
+    }
+
     fn is_majority(&self, count: usize) -> bool {
         2 * count > self.size
     }
@@ -203,6 +211,14 @@ impl Group {
                 (replica.role, replica.floor) = (Role::Recovering(Survey::default()), (0, 0));
                 state.restarts += 1;
                 self.finish_survey(replica);
+                for other in &mut state.replicas {
+                    if let Role::Recovering(survey) | Role::AskingAgain(survey) = &mut other.role
+                        && self.asks_at_one_moment
+                        && survey.answered & 1 << at == 0
+                    {
+                        *survey = Survey::default();
+                    }
+                }
             }
             Step::Lose(at, kept) => {
                 let log: Log = state.replicas[at].log.get(..kept)?.into();
