@@ -113,3 +113,41 @@ These were read, not run.
 | Waits between stopped circuits | As strict on never drawing the same relays again. Endless waits would hang the test, not fail it. |
 | The wire catches up before a node is moved | As strict: it corrects a route and hides none. |
 | Tests' own addresses; 16 or 17 cells before a stop, where 9 to 20 passed | As strict; stricter |
+
+## The wire that follows each copy
+
+`1bc6201` changed how the lab tells a cell from its copies, so it was checked in turn. Worlds had scale 0.015 and load 10, on overloaded machines.
+Each figure is from one run.
+
+**Planted bugs.** Six were put in the product for the purpose, and not kept. Each cell is the judge's count of false proofs. The eight `planted` tests pass too.
+
+| Bug | `flicker` | `hostile` | `hostile`, earlier wire |
+|---|---|---|---|
+| The RTT is the best pair's | 116 | 0 | 0 |
+| A cell takes the time of a refused one before it | 127 | 112 | 80 |
+| A resend is no flaw | 9 | 53 | 127 |
+| Never-twice ignores acknowledgements | 40 | 8 | 6 |
+| Never-twice ignores tokens | 75 | 25 | 27 |
+| A cell that skipped the middle is accepted | 15 and 29 | 20 | Not run |
+
+Only six of `hostile`'s 450 clients send several cells, so it misses the first bug with either wire.
+
+**What the ends accepted.** A special build had each end write down the way of every cell that it accepted. In six runs of the sound product,
+Proved round trips had 620,464 such cells, 186,532 of them copies, and the judge saw the way of every one. In the other round trips it missed 0.1%.
+The cause was not found; most likely the overloaded wire delivered two copies out of order, or a full socket dropped the first.
+
+**What it can hide.**
+
+- The wire assumes that the ends refuse a diverted or tampered cell. With the last bug above, `flicker` hid 866 of the 1,509 skipping cells in Proved
+  round trips, since a replay through the middle was judged in their place. `hostile` hid none of 902, so it must keep relays that divert and do not replay.
+- Just after a relay moves, all that it sends is held, even a cell that has paid its own way. That makes such a detour easier to catch, for at most one
+  flight and the light time between the two places. It covers much of a 75 ms sneak in `flicker`, and little of the longer ones in other worlds.
+
+**The earlier wire's objections on `flicker`** were its own. Two runs gave 13. In 11 a forbidden country was crossed, by a hop too slow to fit in the
+time from request to whole reply, so no end can have accepted that cell. Each time the sender replays and delays cells. In the other two the entry had
+moved while the cell flew to it.
+
+**The objection of seed 34000** was most likely the same error, though without its trail that cannot be shown. Its world was run with most relays replaying,
+some withholding doorbells, only its clients that forbid a country and send several cells, and a hijack every 25 ms. The earlier wire gave that very objection twice
+in 176,000 round trips offered, again by a hop that cannot fit. It gave none in 352,000 with one cell each way, and the new wire none in 176,000. With the world's own few
+hostile relays it gave none in 293,000. A fresh reading of the client's and endpoint's timing found no way for an accepted cell to go untimed.
