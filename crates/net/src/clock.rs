@@ -56,7 +56,7 @@ fn skew() -> Option<Skew> {
     SKEWED.load(Ordering::Acquire).then(|| *SKEW.read())
 }
 
-fn read(clock: ClockId) -> u64 {
+pub(crate) fn read(clock: ClockId) -> u64 {
     let time = clock_gettime(clock);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_net::clock;
+use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(10));
 
@@ -72,4 +73,24 @@ fn a_doze_ends_with_a_packet_or_its_timeout_and_the_next_receive_does_not_block(
     assert!(rustix::fs::fcntl_getfl(&socket).is_ok_and(|flags| !flags.contains(rustix::fs::OFlags::NONBLOCK)));
     assert!(!socket.receive(&mut inbox, Some(Duration::ZERO)).unwrap());
     assert!(rustix::fs::fcntl_getfl(&socket).is_ok_and(|flags| flags.contains(rustix::fs::OFlags::NONBLOCK)));
+}
+
+#[test]
+fn a_packet_that_is_read_late_arrives_soon_after_it_left_and_never_before() {
+    const LATE: Duration = Duration::from_millis(20);
+    let (sender, receiver, mut arrivals) = (loopback(), loopback(), Arrivals::new().unwrap());
+    let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+    // The kernel begins to stamp a moment after it is first asked to.
+    let credited = (0..100).any(|_| {
+        let left = clock::now();
+        outbox.push(receiver.local_addr(), None, 0, b"cell");
+        sender.send(&mut outbox);
+        std::thread::sleep(LATE);
+        assert!(receiver.receive(&mut inbox, PATIENCE).unwrap());
+        let reading = arrivals.read();
+        let arrived = reading.arrival(&inbox.datagrams().next().unwrap());
+        assert!(left.raw_ns <= arrived.raw_ns && left.boot_ns <= arrived.boot_ns);
+        reading.now.at_least_since(arrived) > LATE / 2
+    });
+    assert!(credited);
 }

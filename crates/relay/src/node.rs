@@ -119,7 +119,7 @@ impl<H: Hook> Node<H> {
         }
     }
 
-    fn receive(&mut self, now: Stamp, Datagram { peer, local, tag, bytes }: Datagram<'_>) {
+    fn receive(&mut self, now: Stamp, Datagram { peer, local, tag, bytes, .. }: Datagram<'_>) {
         self.uplink.local = local;
         if *bytes == *self.status_query && local.is_none_or(|own| own == peer.ip()) {
             let status = codec::encode(&self.status(now));

@@ -3,8 +3,9 @@
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
+use std::time::Duration;
 
-use quinn::udp::RecvMeta;
+use quinn_udp::RecvMeta;
 
 use super::Socket;
 use crate::seam::Frame;
@@ -22,6 +23,8 @@ pub struct Datagram<'a> {
     /// The lab's mark on a round trip's payload, or 0.
     pub tag: u64,
     pub bytes: &'a mut [u8],
+    /// The kernel's wall clock as it came, which [`super::Reading::arrival`] makes safe to use.
+    pub(super) stamped: Option<Duration>,
 }
 
 /// The buffers that [`Socket::receive`] fills. Make one and use it again.
@@ -35,6 +38,7 @@ struct Packet {
     local: Option<IpAddr>,
     tag: u64,
     at: Range<usize>,
+    stamped: Option<Duration>,
 }
 
 impl Default for Inbox {
@@ -47,10 +51,10 @@ impl Inbox {
     /// The batch, in the order of arrival. The bytes can be changed in place.
     pub fn datagrams(&mut self) -> impl ExactSizeIterator<Item = Datagram<'_>> {
         let (mut rest, mut passed) = (&mut self.buffer[..], 0);
-        self.packets.iter().map(move |Packet { peer, local, tag, at }| {
+        self.packets.iter().map(move |Packet { peer, local, tag, at, stamped }| {
             let (bytes, after) = std::mem::take(&mut rest)[at.start - passed..].split_at_mut(at.len());
             (rest, passed) = (after, at.end);
-            Datagram { peer: *peer, local: *local, tag: *tag, bytes }
+            Datagram { peer: *peer, local: *local, tag: *tag, bytes, stamped: *stamped }
         })
     }
 
@@ -82,9 +86,11 @@ impl Inbox {
     }
 
     fn add(&mut self, socket: &Socket, meta: &RecvMeta, at: Range<usize>) {
+        // A train has one stamp, which may be its first packet's.
+        let stamped = meta.timestamp.filter(|_| at.len() == meta.len);
         let Some(seam) = socket.seam else {
             let peer = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
-            return self.packets.push(Packet { peer, local: meta.dst_ip, tag: 0, at });
+            return self.packets.push(Packet { peer, local: meta.dst_ip, tag: 0, at, stamped });
         };
         if let Some((frame, bytes)) = seam.open(meta.addr, &self.buffer[at.clone()]) {
             let (start, local) = (at.start + Frame::BYTES, Some((*frame.to.ip()).into()));
@@ -93,6 +99,7 @@ impl Inbox {
                 local,
                 tag: frame.tag,
                 at: start..start + bytes.len(),
+                stamped,
             });
         }
     }

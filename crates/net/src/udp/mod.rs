@@ -14,6 +14,7 @@
 //! # std::io::Result::Ok(())
 //! ```
 
+mod arrival;
 mod inbox;
 mod outbox;
 mod waker;
@@ -25,10 +26,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+pub use arrival::{Arrivals, Reading};
 pub use inbox::{Datagram, Inbox};
 use nix::libc;
 pub use outbox::Outbox;
-use quinn::udp::UdpSocketState;
+use quinn_udp::UdpSocketState;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 pub use waker::Waker;
 

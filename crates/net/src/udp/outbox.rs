@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
-use quinn::udp::Transmit;
+use quinn_udp::Transmit;
 
 use super::Socket;
 use crate::clock;

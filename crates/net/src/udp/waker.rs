@@ -19,7 +19,7 @@ struct Bell {
 }
 
 impl Waker {
-    /// One that belongs to no socket, for a caller that polls it once.
+    /// One that belongs to no socket, for a caller that polls it by itself.
     pub fn new() -> io::Result<Self> {
         let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         Ok(Self(Arc::new(Bell { event, rung: AtomicBool::new(false) })))
@@ -32,7 +32,7 @@ impl Waker {
     }
 
     /// Empties the counter first: a wake between the two steps is skipped, but its work is seen all the same.
-    pub(super) fn reset(&self) {
+    pub fn reset(&self) {
         let _ = rustix::io::read(&self.0.event, &mut [0; 8]);
         self.0.rung.swap(false, Ordering::SeqCst);
     }
