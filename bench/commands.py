@@ -191,15 +191,20 @@ def network(bench: Bench) -> None:
 
 
 def distances(bench: Bench) -> None:
-    """A message reaches the service half an RTT after it leaves, which dates its leaving."""
+    """A message reaches the service half an RTT after it leaves, which dates its leaving.
+
+    The endpoint logs how long the log took to answer each run of claims, which is the commit.
+    """
+    os.environ["ALIBI_LOG"] = "debug"
     with socket.create_server(("127.0.0.1", 7800)) as service, bench.running("demo.log", "demo", "--keep"):
         service.settimeout(PATIENCE_S)
         await_words("demo.log", "stays up")
+        del os.environ["ALIBI_LOG"]
         for city, never in [("madrid", "RU"), ("sydney", "CN")]:
             script = next(Path().glob(f"alibi-demo-*/{city}")).resolve()
             doctor = subprocess.check_output([script, "doctor", "--never", never], text=True)
             rtt = float(re.findall(r"takes ([\d.]+) ms", doctor)[0]) / 1000
-            cold, ready = [], []
+            cold, ready, commits = [], [], []
             for _ in range(10):
                 for ledger in script.parent.glob(f"**/*{city}*/**/*.ledger"):
                     ledger.unlink()
@@ -212,9 +217,14 @@ def distances(bench: Bench) -> None:
                 if send.wait() == 0:
                     cold.append(time.monotonic() - start)
                     ready.append(time.monotonic() - left)
+                    answers = re.findall(r"answered after_us=(\d+)", (script.parent / "logs/endpoint.log").read_text())
+                    # The claim and the session's count are two runs, and the command waits for both.
+                    commits.append(max(map(int, answers[-2:])) / 1e6)
             note = f"RTT {rtt:.3f} s, {len(cold)} of 10 Proved"
             row(f"send from {city}: cold start to saved", cold, note)
             row(f"send from {city}: leaving to saved", ready, note)
+            row(f"send from {city}: the log's commit", commits, note)
+            row(f"send from {city}: the rest", [whole - commit for whole, commit in zip(ready, commits)], note)
 
 
 def main() -> None:

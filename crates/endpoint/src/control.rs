@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_protocol::{Claims, Down, LeaseRequest, Up};
 use alibi_receipts::{Hop, NotSaved};
@@ -72,7 +72,9 @@ fn save(backend: &Backend, caller: &mut Caller, Claims { context, run, answer_wi
     let Some(context) = caller.context(&run.context) else { return refuse(NotSaved::NeedContext) };
     let (log, urgent) = (backend.log.clone(), answer_within_ms < URGENT_MS);
     let saving = async move {
-        Some(log.submit(context, run, urgent).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved))
+        let (asked, outcome) = (Instant::now(), log.submit(context, run, urgent).await);
+        tracing::debug!(after_us = asked.elapsed().as_micros(), "the log answered");
+        Some(outcome.map_or_else(|why| Down::NotSaved(id, why), Down::Saved))
     };
     later(caller, answer_within_ms, saving).or_else(|| refuse(NotSaved::Busy))
 }

@@ -7,6 +7,7 @@ mod backend;
 mod caller;
 mod config;
 mod control;
+mod errands;
 mod framed;
 mod node;
 mod services;

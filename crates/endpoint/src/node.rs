@@ -17,7 +17,7 @@ use alibi_stream::Streams;
 use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
-use tokio::task::{JoinSet, LocalSet};
+use tokio::task::JoinSet;
 
 use crate::backend::Backend;
 use crate::{Config, worker};
@@ -63,10 +63,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let mut workers = JoinSet::new();
         for (index, socket) in sockets.into_iter().enumerate() {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());
-            workers.spawn_blocking(move || {
-                let runtime = Builder::new_current_thread().enable_all().build()?;
-                LocalSet::new().block_on(&runtime, worker::run(backend, keys, socket, &services, index == 0))
-            });
+            workers.spawn_blocking(move || worker::run(backend, keys, &socket, &services, index == 0));
         }
         tracing::info!(address = %config.listen, threads, "endpoint started");
         Ok(workers.join_next().await.context("no thread carries circuits")???)

@@ -1,11 +1,11 @@
-//! Forwarding a round trip's request to a listed TCP service.
+//! Forwarding a round trip's request to a listed TCP service, on a connection of its own.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::{PublicKey, codec};
+use alibi_base::PublicKey;
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
 use alibi_stream::{Bell, Streams, end_cleanly};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -14,47 +14,36 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::config::{Protocol, Service};
-use crate::framed::Framed;
 
 /// The requests that one thread lets wait for one service.
 pub const MAX_WAITING: usize = 8192;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// One thread's way to the services.
+/// One thread's way to the plain services. It knows the framed ones only by name.
 pub struct Services {
     listed: BTreeMap<String, Listed>,
     streams: Streams,
 }
 
 struct Listed {
-    way: Way,
+    service: Service,
     room: Semaphore,
 }
 
-enum Way {
-    Plain(SocketAddr),
-    Framed(Framed),
-}
-
 impl Services {
-    pub fn start(services: &BTreeMap<String, Service>, streams: Streams) -> Self {
-        let start = |service: &Service| match service.protocol {
-            Protocol::Plain => Way::Plain(service.address),
-            Protocol::Framed => Way::Framed(Framed::start(service.address)),
-        };
-        let listed = |service| Listed { way: start(service), room: Semaphore::new(MAX_WAITING) };
-        Self { listed: services.iter().map(|(name, service)| (name.clone(), listed(service))).collect(), streams }
+    pub fn new(services: &BTreeMap<String, Service>, streams: Streams) -> Self {
+        let listed = |service| Listed { service, room: Semaphore::new(MAX_WAITING) };
+        Self { listed: services.iter().map(|(name, service)| (name.clone(), listed(*service))).collect(), streams }
     }
 
-    /// Turns a round trip's request into its reply, both encoded. `bell_for` makes a stream's bell.
-    pub async fn answer(&self, client: PublicKey, request: &[u8], bell_for: impl FnOnce(u64) -> Bell) -> Vec<u8> {
-        let reply = match codec::decode(request) {
-            Ok(Request::Message { service, body }) => self.forward(&service, body).await.map(Reply::Body),
-            Ok(Request::Stream { id, step }) => Box::pin(self.step(client, id, bell_for(id), step)).await,
-            Err(_) => Err(Failure::Malformed),
+    /// Turns any request but a framed service's message into its reply. `bell_for` makes a stream's bell.
+    pub async fn answer(&self, client: PublicKey, request: Request, bell_for: impl FnOnce(u64) -> Bell) -> Reply {
+        let reply = match request {
+            Request::Message { service, body } => self.forward(&service, &body).await.map(Reply::Body),
+            Request::Stream { id, step } => self.step(client, id, bell_for(id), step).await,
         };
-        codec::encode(&reply.unwrap_or_else(Reply::Failed))
+        reply.unwrap_or_else(Reply::Failed)
     }
 
     async fn step(&self, client: PublicKey, id: u64, bell: Bell, step: Step) -> Result<Reply, Failure> {
@@ -70,27 +59,19 @@ impl Services {
 
     /// The plain service listed as `host:port`, or else as `host`. Names are only compared, never resolved.
     fn find(&self, host: &str, port: u16) -> Result<SocketAddr, Failure> {
-        let plain = self.listed.iter().filter_map(|(name, listed)| match listed.way {
-            Way::Plain(address) => Some((name, address)),
-            Way::Framed(_) => None,
-        });
+        let plain = self.listed.iter().filter(|(_, listed)| listed.service.protocol == Protocol::Plain);
+        let plain = plain.map(|(name, listed)| (name, listed.service.address));
         let host = host.strip_suffix('.').unwrap_or(host);
         let named = |wanted: &str| plain.clone().find(|(name, _)| name.eq_ignore_ascii_case(wanted));
         let found = named(&format!("{host}:{port}")).or_else(|| named(host)).map(|(_, address)| address);
         found.ok_or_else(|| Failure::Unlisted { listed: plain.map(|(name, _)| name.clone()).collect() })
     }
 
-    async fn forward(&self, name: &str, body: Vec<u8>) -> Result<Vec<u8>, Failure> {
+    async fn forward(&self, name: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
         let listed =
             self.listed.get(name).ok_or_else(|| Failure::Unlisted { listed: self.listed.keys().cloned().collect() })?;
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
-        let call = async {
-            match &listed.way {
-                Way::Plain(address) => call_plain(*address, &body).await,
-                Way::Framed(framed) => framed.call(body).await,
-            }
-        };
-        timeout(REPLY_TIMEOUT, call).await.unwrap_or(Err(Failure::NoReply))
+        timeout(REPLY_TIMEOUT, call_plain(listed.service.address, body)).await.unwrap_or(Err(Failure::NoReply))
     }
 }
 
@@ -121,11 +102,9 @@ async fn call_plain(address: SocketAddr, body: &[u8]) -> Result<Vec<u8>, Failure
 #[cfg(test)]
 mod tests {
     use tokio::net::TcpListener;
-    use tokio::task::LocalSet;
 
     use super::*;
 
-    /// A byte-for-byte echo is a valid service in both protocols.
     async fn echo() -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
@@ -139,9 +118,9 @@ mod tests {
     }
 
     async fn ask(services: &Services, service: &str, body: &[u8]) -> Reply {
-        let request = codec::encode(&Request::Message { service: service.to_owned(), body: body.to_vec() });
+        let request = Request::Message { service: service.to_owned(), body: body.to_vec() };
         let client = alibi_base::Identity::from_seed([1; 32]).public();
-        codec::decode(&services.answer(client, &request, |_| unreachable!("a message has no bell")).await).unwrap()
+        services.answer(client, request, |_| unreachable!("a message has no bell")).await
     }
 
     fn streams() -> Streams {
@@ -153,7 +132,7 @@ mod tests {
         let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
         let listed = [("wiki", 1), ("wiki:22", 2), ("git.example:443", 3)];
         let listed = listed.map(|(name, port)| (name.into(), Service { address: at(port), protocol: Protocol::Plain }));
-        let services = Services::start(&listed.into(), streams());
+        let services = Services::new(&listed.into(), streams());
         let asked = [("WIKI.", 80), ("wiki", 22), ("git.example", 443), ("git.example", 80), ("127.0.0.1", 1)];
         let found = asked.map(|(host, port)| services.find(host, port).ok());
         assert_eq!(found, [Some(at(1)), Some(at(2)), Some(at(3)), None, None]);
@@ -171,24 +150,15 @@ mod tests {
 
     #[tokio::test]
     async fn only_listed_services_are_reached_and_replies_come_back_whole() {
-        let test = async {
-            let address = echo().await;
-            let listed = [("framed", Protocol::Framed), ("plain", Protocol::Plain)];
-            let services = Services::start(
-                &listed.map(|(name, protocol)| (name.into(), Service { address, protocol })).into(),
-                streams(),
-            );
-            for (name, _) in listed {
-                let large = vec![7; MAX_BODY_BYTES];
-                let (small_reply, large_reply) =
-                    tokio::join!(ask(&services, name, b"hi"), ask(&services, name, &large));
-                assert_eq!((small_reply, large_reply), (Reply::Body(b"hi".to_vec()), Reply::Body(large)));
-                let over = ask(&services, name, &vec![7; MAX_BODY_BYTES + 1]).await;
-                assert_eq!(over, Reply::Failed(Failure::ReplyTooLarge));
-            }
-            let listed = vec!["framed".to_owned(), "plain".to_owned()];
-            assert_eq!(ask(&services, &address.to_string(), b"").await, Reply::Failed(Failure::Unlisted { listed }));
-        };
-        LocalSet::new().run_until(test).await;
+        let address = echo().await;
+        let listed = [("framed", Protocol::Framed), ("plain", Protocol::Plain)];
+        let listed = listed.map(|(name, protocol)| (name.into(), Service { address, protocol }));
+        let (services, large) = (Services::new(&listed.into(), streams()), vec![7; MAX_BODY_BYTES]);
+        let (small_reply, large_reply) = tokio::join!(ask(&services, "plain", b"hi"), ask(&services, "plain", &large));
+        assert_eq!((small_reply, large_reply), (Reply::Body(b"hi".to_vec()), Reply::Body(large)));
+        let over = ask(&services, "plain", &vec![7; MAX_BODY_BYTES + 1]).await;
+        assert_eq!(over, Reply::Failed(Failure::ReplyTooLarge));
+        let listed = vec!["framed".to_owned(), "plain".to_owned()];
+        assert_eq!(ask(&services, &address.to_string(), b"").await, Reply::Failed(Failure::Unlisted { listed }));
     }
 }

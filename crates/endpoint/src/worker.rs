@@ -2,104 +2,141 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::AsFd;
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use alibi_base::{Hash, Stamp, codec};
 use alibi_directory::Update;
 use alibi_net::clock;
-use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_net::naps::Naps;
+use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
 use alibi_onion::survey::SURVEY_BYTES;
-use alibi_onion::{Endpoint, Incoming, NodeKeys};
+use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_protocol::Down;
+use alibi_protocol::service::{Failure, Reply, Request};
 use alibi_records::roster::Role;
 use alibi_stream::Bell;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
-use tokio::sync::mpsc;
-use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep_until};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::sync::{broadcast, mpsc};
 
 use crate::backend::Backend;
 use crate::caller::Caller;
-use crate::config::Service;
+use crate::config::{Protocol, Service};
 use crate::control::{self, Answer};
+use crate::errands::Errands;
+use crate::framed::Framed;
 use crate::services::Services;
 
-const REGISTRATION_TICK: Duration = Duration::from_millis(200);
-const BATCH: usize = 64;
+/// How often a worker looks at its registration, and at the latest for services' overdue replies.
+const TICK: Duration = Duration::from_millis(200);
+/// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
+const GRID_NS: u64 = 8_000_000;
 
-/// Work that a task finished for a circuit. The circuits bound how much is under way.
+/// Who is owed a reply.
+type Asker = (Handle, Trip);
+
+/// What an errand came back with. The circuits bound how many are under way.
 enum Done {
-    Reply(Handle, Trip, Vec<u8>),
-    Control(Handle, Down, Stamp),
+    Reply(Asker, Reply),
+    Control(Handle, Option<Down>, Stamp),
+    Directory { updates: broadcast::Receiver<Update>, roster_changed: bool },
 }
 
 struct Worker {
     backend: Arc<Backend>,
     services: Rc<Services>,
+    framed: BTreeMap<String, Framed<Asker>>,
     circuits: Endpoint<Caller>,
+    arrivals: Arrivals,
     outbox: Outbox,
-    done: mpsc::UnboundedSender<Done>,
+    errands: Errands<Done>,
+    /// Streams that have something to fetch, each with its circuit.
+    rung: mpsc::UnboundedReceiver<(Handle, u64)>,
+    bells: mpsc::UnboundedSender<(Handle, u64)>,
+    naps: Naps,
     /// The anchors root under which every circuit was last checked.
     checked_under: Hash,
 }
 
-/// Runs until the socket fails. One worker of an endpoint `registers` it.
-pub async fn run(
+/// Runs until the socket fails, on a thread inside a tokio runtime. One worker of an endpoint `registers` it.
+pub fn run(
     backend: Arc<Backend>,
     keys: NodeKeys,
-    socket: Socket,
+    socket: &Socket,
     services: &BTreeMap<String, Service>,
     registers: bool,
 ) -> io::Result<()> {
-    #[expect(unsafe_code, reason = "tokio cannot see that a borrowed descriptor stays open")]
-    // SAFETY: the borrow keeps the socket open for as long as the registration lives.
-    let readiness = unsafe { AsyncFd::register_with_interest(socket.as_fd(), Interest::READABLE) }?;
-    let (done, mut finished) = mpsc::unbounded_channel();
-    let (mut updates, mut registration) = (backend.directory.subscribe(), tokio::time::interval(REGISTRATION_TICK));
+    let framed = services.iter().filter(|(_, service)| service.protocol == Protocol::Framed);
+    let (bells, rung) = mpsc::unbounded_channel();
     let mut worker = Worker {
-        services: Rc::new(Services::start(services, backend.streams.clone())),
+        services: Rc::new(Services::new(services, backend.streams.clone())),
+        framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address))).collect(),
         backend,
         circuits: Endpoint::new(keys, Limits::default(), &mut rand::rng()),
+        arrivals: Arrivals::new()?,
         outbox: Outbox::default(),
-        done,
+        errands: Errands::new()?,
+        rung,
+        bells,
+        naps: Naps::default(),
         checked_under: Hash::ZERO,
     };
-    let (mut inbox, mut batch) = (Inbox::default(), Vec::new());
-    let (mut timer, mut timer_set_for) = (pin!(sleep_until(Instant::now())), None);
+    worker.follow(worker.backend.directory.subscribe());
+    let (mut inbox, mut ready, mut next_tick) = (Inbox::default(), Vec::new(), Stamp::default());
     loop {
-        tokio::select! {
-            readable = readiness.readable() => {
-                if !socket.receive(&mut inbox, Some(Duration::ZERO))? {
-                    readable?.clear_ready();
-                }
-                worker.receive(&mut inbox);
-            }
-            _ = finished.recv_many(&mut batch, BATCH) => batch.drain(..).for_each(|done| worker.finish(done)),
-            () = &mut timer, if timer_set_for.is_some() => timer_set_for = None,
-            update = updates.recv() => worker.recheck(!matches!(update, Ok(Update::Snapshot(_)))),
-            _ = registration.tick(), if registers => worker.register(),
+        if !inbox.is_full() {
+            worker.naps.rest();
         }
-        let now = worker.transmit(&socket);
-        // A timer that fires early only costs a turn of the loop, so it is moved only when it must fire sooner.
-        if let Some(due) = worker.circuits.deadline().filter(|due| timer_set_for.is_none_or(|set| *due < set)) {
-            timer.as_mut().reset(Instant::now() + due.at_least_since(now));
-            timer_set_for = Some(due);
+        worker.wait(socket, next_tick, &mut ready)?;
+        if ready[0] || inbox.is_full() {
+            socket.receive(&mut inbox, Some(Duration::ZERO))?;
+            worker.receive(&mut inbox);
         }
-        // Lets the tasks just spawned reach their services, however busy the socket is.
-        tokio::task::coop::consume_budget().await;
+        if ready[1] {
+            worker.errands.bell.reset();
+        }
+        let now = clock::now();
+        worker.read_services(&ready[2..], now);
+        worker.act(now);
+        if now >= next_tick {
+            next_tick = now + TICK;
+            registers.then(|| worker.register());
+        }
+        worker.transmit(socket);
+        worker.write_services();
     }
 }
 
+/// If the circuit is gone or full, the reply is lost like a packet.
+fn reply(circuits: &mut Endpoint<Caller>, (circuit, trip): Asker, reply: &Reply) {
+    let _lost = circuits.reply(circuit, trip, codec::encode(reply));
+}
+
+fn replier(circuits: &mut Endpoint<Caller>) -> impl FnMut(Asker, Result<&[u8], Failure>) {
+    |asker, body| reply(circuits, asker, &body.map_or_else(Reply::Failed, |body| Reply::Body(body.to_vec())))
+}
+
 impl Worker {
+    /// Notes which are `ready`: the socket, the errands' bell, and each framed service that is connected.
+    fn wait(&self, socket: &Socket, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
+        let due = self.circuits.deadline().map_or(next_tick, |due| due.min(next_tick));
+        let timeout = Timespec::try_from(due.at_least_since(clock::now())).ok();
+        let own = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.errands.bell, PollFlags::IN)];
+        let mut sources: Vec<_> = own.into_iter().chain(self.framed.values().filter_map(Framed::interest)).collect();
+        rustix::io::retry_on_intr(|| poll(&mut sources, timeout.as_ref()))?;
+        ready.clear();
+        ready.extend(sources.iter().map(|source| !source.revents().is_empty()));
+        Ok(())
+    }
+
     fn receive(&mut self, inbox: &mut Inbox) {
-        let now = clock::now();
+        let reading = self.arrivals.read();
+        let now = reading.now;
+        self.naps.count(inbox.datagrams().len());
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
             if backend.registries.contains(&datagram.peer) {
@@ -115,57 +152,102 @@ impl Worker {
                 Ok(data) => Decision::Accept { data, welcome: Vec::new() },
                 Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
             };
+            let arrived = reading.arrival(&datagram);
             let packet = Incoming { from: datagram.peer, bytes: datagram.bytes, tag: datagram.tag };
-            self.circuits.receive(now, packet, decide);
+            self.circuits.receive(arrived, packet, decide);
         }
     }
 
-    /// Acts on the circuits' events, and sends what is due.
-    fn transmit(&mut self, socket: &Socket) -> Stamp {
+    fn read_services(&mut self, ready: &[bool], now: Stamp) {
+        let mut reply = replier(&mut self.circuits);
+        let answer = &mut |asker, body: Result<&[u8], Failure>| {
+            self.naps.count(1);
+            reply(asker, body);
+        };
+        let connected = self.framed.values_mut().filter(|framed| framed.interest().is_some());
+        connected.zip(ready).filter(|(_, ready)| **ready).for_each(|(framed, _)| framed.read(answer));
+        self.framed.values_mut().for_each(|framed| framed.expire(now, answer));
+    }
+
+    fn write_services(&mut self) {
+        let (cx, answer) = (&mut Context::from_waker(&self.errands.waker), &mut replier(&mut self.circuits));
+        self.framed.values_mut().for_each(|framed| framed.write(cx, answer));
+    }
+
+    /// Acts on the circuits' events, and then on all that errands and streams have brought.
+    fn act(&mut self, now: Stamp) {
         while let Some(event) = self.circuits.next_event() {
             match event {
-                Event::Request { circuit, trip, request } => self.request(circuit, trip, request),
-                Event::Control { circuit, message } => self.control(circuit, &message),
+                Event::Request { circuit, trip, request } => self.request((circuit, trip), &request, now),
+                Event::Control { circuit, message } => self.control(circuit, &message, now),
                 Event::Closed { .. } => {}
             }
         }
-        let now = clock::now();
-        self.circuits.transmit(now, &mut |packet| self.outbox.push(packet.to, None, packet.tag, packet.bytes));
+        while let Some(done) = self.errands.finished() {
+            match done {
+                Done::Reply(asker, answer) => reply(&mut self.circuits, asker, &answer),
+                Done::Control(circuit, answer, due) => answer.iter().for_each(|answer| self.tell(circuit, answer, due)),
+                Done::Directory { updates, roster_changed } => {
+                    self.recheck(roster_changed);
+                    self.follow(updates);
+                }
+            }
+        }
+        while let Poll::Ready(Some((circuit, stream))) =
+            self.rung.poll_recv(&mut Context::from_waker(&self.errands.waker))
+        {
+            self.tell(circuit, &Down::Bell { stream }, now);
+        }
+    }
+
+    fn transmit(&mut self, socket: &Socket) {
+        let out = &mut |packet: Outgoing<'_>| self.outbox.push(packet.to, None, packet.tag, packet.bytes);
+        self.circuits.transmit(clock::now(), out);
         socket.send(&mut self.outbox);
-        now
     }
 
-    fn request(&self, circuit: Handle, trip: Trip, request: Vec<u8>) {
+    fn request(&mut self, asker @ (circuit, _): Asker, request: &[u8], now: Stamp) {
         let Some(client) = self.circuits.data(circuit).map(|caller| caller.key) else { return };
-        let (services, done) = (self.services.clone(), self.done.clone());
-        spawn_local(async move {
-            let bell_for = |stream| {
-                let done = done.clone();
-                Arc::new(move || drop(done.send(Done::Control(circuit, Down::Bell { stream }, clock::now())))) as Bell
-            };
-            done.send(Done::Reply(circuit, trip, services.answer(client, &request, bell_for).await))
+        let taken = codec::decode(request).or(Err(Failure::Malformed)).and_then(|request| {
+            if let Request::Message { service, body } = &request
+                && let Some(framed) = self.framed.get_mut(service)
+            {
+                return framed.call(asker, body, now);
+            }
+            let (services, bells) = (self.services.clone(), self.bells.clone());
+            let bell_for = move |stream| Arc::new(move || _ = bells.send((circuit, stream))) as Bell;
+            self.errands.start(async move { Done::Reply(asker, services.answer(client, request, bell_for).await) });
+            Ok(())
         });
+        taken.unwrap_or_else(|failure| reply(&mut self.circuits, asker, &Reply::Failed(failure)));
     }
 
-    fn control(&mut self, circuit: Handle, message: &[u8]) {
+    fn control(&mut self, circuit: Handle, message: &[u8], now: Stamp) {
         let (Some(caller), Ok(message)) = (self.circuits.data_mut(circuit), codec::decode(message)) else { return };
-        let asked = clock::now();
+        let due = |within: Duration| {
+            let past_grid = Duration::from_nanos((now + within).raw_ns % GRID_NS);
+            now + within.saturating_sub(past_grid)
+        };
         match control::answer(&self.backend, caller, message) {
-            Some(Answer::Now(answer, within)) => self.finish(Done::Control(circuit, answer, asked + within)),
+            Some(Answer::Now(answer, within)) => self.tell(circuit, &answer, due(within)),
             Some(Answer::Later(answer, within)) => {
-                let done = self.done.clone();
-                spawn_local(async move { done.send(Done::Control(circuit, answer.await?, asked + within)).ok() });
+                let due = due(within);
+                self.errands.start(async move { Done::Control(circuit, answer.await, due) });
             }
             None => {}
         }
     }
 
     /// If the circuit is gone or full, the answer is lost like a packet, and the client asks again.
-    fn finish(&mut self, done: Done) {
-        let _lost = match done {
-            Done::Reply(circuit, trip, reply) => self.circuits.reply(circuit, trip, reply),
-            Done::Control(circuit, answer, due) => self.circuits.send_control(circuit, codec::encode(&answer), due),
-        };
+    fn tell(&mut self, circuit: Handle, answer: &Down, due: Stamp) {
+        let _lost = self.circuits.send_control(circuit, codec::encode(answer), due);
+    }
+
+    fn follow(&self, mut updates: broadcast::Receiver<Update>) {
+        self.errands.start(async move {
+            let roster_changed = !matches!(updates.recv().await, Ok(Update::Snapshot(_)));
+            Done::Directory { updates, roster_changed }
+        });
     }
 
     /// Closes the circuits that the directory's news rules out.

@@ -1,0 +1,48 @@
+//! Work that waits on something else, for a thread that runs its own loop.
+//!
+//! Handing each errand to another thread would cost two wake-ups. They run here instead, and only their timers and
+//! connections belong to the process's tokio runtime.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+
+use alibi_net::udp;
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+
+pub struct Errands<T> {
+    running: FuturesUnordered<LocalBoxFuture<'static, T>>,
+    /// Rings when an errand can go on.
+    pub bell: udp::Waker,
+    pub waker: Waker,
+}
+
+struct Ringer(udp::Waker);
+
+impl Wake for Ringer {
+    fn wake(self: Arc<Self>) {
+        self.0.wake();
+    }
+}
+
+impl<T> Errands<T> {
+    pub fn new() -> io::Result<Self> {
+        let bell = udp::Waker::new()?;
+        Ok(Self { running: FuturesUnordered::new(), waker: Arc::new(Ringer(bell.clone())).into(), bell })
+    }
+
+    /// It begins at the next call of [`Self::finished`].
+    pub fn start(&self, errand: impl Future<Output = T> + 'static) {
+        self.running.push(errand.boxed_local());
+    }
+
+    /// Runs the errands that can go on, until one finishes.
+    pub fn finished(&mut self) -> Option<T> {
+        match self.running.poll_next_unpin(&mut Context::from_waker(&self.waker)) {
+            Poll::Ready(outcome) => outcome,
+            Poll::Pending => None,
+        }
+    }
+}
