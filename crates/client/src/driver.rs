@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_net::clock;
-use alibi_net::udp::{Inbox, Outbox, Socket, Waker};
+use alibi_net::naps::Naps;
+use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket, Waker};
 use alibi_onion::LinkId;
 use alibi_proof::Policy;
 use alibi_records::Network;
@@ -23,7 +24,7 @@ use crate::{Event, Link, Offer, Position, Profile, machine};
 
 /// No machine moves to another network faster than this, so one look serves every reply within it.
 const LINK_LOOK_EVERY: Duration = Duration::from_millis(50);
-/// Replies wait unstamped while timers run, so the socket is read again after this much of them.
+/// Replies wait while timers run, so the socket is read again after this much of them.
 const LONGEST_STINT_NS: u64 = 200_000;
 
 /// A client's number in its driver, counting from 0 in the order of [`Driver::add`].
@@ -33,7 +34,9 @@ pub struct ClientId(pub u32);
 pub struct Driver {
     socket: Socket,
     inbox: Inbox,
+    arrivals: Arrivals,
     outbox: Outbox,
+    naps: Naps,
     shared: Shared,
     seats: Vec<Seat>,
     listeners: HashMap<LinkId, ClientId>,
@@ -73,7 +76,9 @@ impl Driver {
         Ok(Self {
             socket,
             inbox: Inbox::default(),
+            arrivals: Arrivals::new()?,
             outbox: Outbox::default(),
+            naps: Naps::default(),
             shared: Shared::new(network.snapshot_keys, StdRng::from_os_rng()),
             seats: Vec::new(),
             listeners: HashMap::default(),
@@ -111,6 +116,7 @@ impl Driver {
 
     /// Sends a round trip now if it can, and otherwise holds it for a while or refuses it.
     pub fn offer(&mut self, client: ClientId, offer: Offer) {
+        self.naps.count(1);
         if self.seats[client.0 as usize].core.offer(offer, clock::now(), &mut self.shared) {
             self.turn(client);
         } else {
@@ -164,7 +170,11 @@ impl Driver {
 
     /// Waits at most `max_wait` for packets or timers, handles them, and tells the events since the last call.
     pub fn poll(&mut self, max_wait: Duration, mut tell: impl FnMut(ClientId, Stamp, Event)) -> io::Result<()> {
-        let wait = Duration::from_nanos(self.timers.next_ns().saturating_sub(clock::raw_ns())).min(max_wait);
+        let until_ns = self.timers.next_ns().min((clock::now() + max_wait).raw_ns);
+        if !self.inbox.is_full() {
+            self.naps.rest();
+        }
+        let wait = Duration::from_nanos(until_ns.saturating_sub(clock::raw_ns()));
         self.receive(if self.events.is_empty() { wait } else { Duration::ZERO })?;
 
         self.shared.store_failing = self.store.is_failing();
@@ -191,8 +201,11 @@ impl Driver {
     }
 
     fn receive(&mut self, wait: Duration) -> io::Result<()> {
-        self.socket.receive(&mut self.inbox, Some(wait))?;
-        let now = clock::now();
+        if !self.socket.receive(&mut self.inbox, Some(wait))? {
+            return Ok(());
+        }
+        let reading = self.arrivals.read();
+        self.naps.count(self.inbox.datagrams().len());
         for datagram in self.inbox.datagrams() {
             let Some((&link, &client)) =
                 LinkId::of(datagram.bytes).and_then(|link| self.listeners.get_key_value(&link))
@@ -200,7 +213,8 @@ impl Driver {
                 continue;
             };
             let seat = &mut self.seats[client.0 as usize];
-            seat.core.receive(link, datagram.bytes, now);
+            let arrived = reading.arrival(&datagram);
+            seat.core.receive(link, datagram.bytes, arrived);
             if !std::mem::replace(&mut seat.stirred, true) {
                 self.stirred.push(client);
             }

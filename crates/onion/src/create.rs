@@ -58,6 +58,8 @@ pub struct EndpointOrders<'a> {
     pub time_legs: bool,
     #[serde(with = "serde_bytes")]
     pub hello: &'a [u8],
+    /// Last, so that the zeros after orders without it read as no wait.
+    pub trailer_wait_ms: u16,
 }
 
 /// The endpoint's answer: a welcome, or the reason for a refusal.

@@ -55,7 +55,10 @@ pub fn hostile_client(seed: u64, script: Script<'_>) -> usize {
     let ((keys, hop), mut now, mut payload) = (node(rng), Stamp::default(), create::payload(RELAYS));
     let mut table = Endpoint::new(keys, limits, rng);
     let (link_secret, nonce, time_legs) = rng.random();
-    put(&mut payload, &EndpointOrders { link_secret, nonce, carries_payload: true, time_legs, hello: &[] });
+    put(
+        &mut payload,
+        &EndpointOrders { link_secret, nonce, carries_payload: true, time_legs, hello: &[], trailer_wait_ms: 9 },
+    );
     let (mut cell, mut initiator) = create::seal(rng, &hop, RELAYS, LinkId(1), &payload).unwrap();
     let receive = |table: &mut Endpoint<()>, now, bytes: &mut Cell| {
         table.receive(now, Incoming { from: PEER, bytes, tag: 0 }, |_| Decision::Accept { data: (), welcome: vec![] })

@@ -196,6 +196,8 @@ impl Core {
         let mut route = Route::new(nodes.map(hop));
         (route.time_legs, route.expected_rtt) = (policy.never_twice, RTT_BASE + RTT_PER_KM.mul_f64(way_m / 1000.0));
 
+        route.trailer_wait_ms = if policy.never_twice { self.outbox.trailer_wait_ms() } else { 0 };
+
         let lane = terms.filter(|_| !stopped).map(|terms| Lane::new(context.clone(), terms, nodes, *ping));
         let Some(mut circuit) = lane.and_then(|lane| Circuit::build(&route, Some(lane), &profile.identity, turn))
         else {

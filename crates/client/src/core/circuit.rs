@@ -79,6 +79,7 @@ pub enum Flight {
         mark: Mark,
         under: Freshness,
         last_payload: Stamp,
+        replied: Option<Stamp>,
     },
 }
 

@@ -226,7 +226,7 @@ impl Core {
         self.session.iter_mut().for_each(Session::will_stored);
     }
 
-    /// `now` must have been read after the datagram arrived.
+    /// `now` must be no earlier than the datagram's arrival.
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) {
         match self.circuits.iter_mut().find(|circuit| circuit.id() == id) {
             Some(circuit) => circuit.wire.receive(now, datagram),

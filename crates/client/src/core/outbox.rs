@@ -25,6 +25,8 @@ const SAVE_WITHIN: Duration = Duration::from_millis(2_300);
 const COMMIT: Duration = Duration::from_millis(150);
 /// The longest that someone who waits for her receipts lets them gather, while other round trips are in flight.
 const EAGER_GATHER: Duration = Duration::from_millis(250);
+/// The part of that time in which a never-twice trailer may wait for the next reply, or for a saved notice.
+const TRAILER_WAIT_MS: u16 = 1_000;
 /// A run takes the next data cell once fewer than this many are expected in the time left. It needs one and its
 /// notice another, and two fail to come in under 2% of such spans.
 const CELLS_IN_HAND: u32 = 6;
@@ -141,23 +143,27 @@ impl Outbox {
         (self.claims >= CAPACITY).then_some(self.trouble)
     }
 
+    pub fn trailer_wait_ms(&self) -> u16 {
+        if self.flush == Flush::Batched { TRAILER_WAIT_MS } else { 0 }
+    }
+
     pub fn awaits(&self, via: LinkId) -> bool {
         self.flying.iter().any(|flying| flying.via == via)
     }
 
-    pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, now: Stamp) {
-        self.gap = (self.gap * 7 + now.at_least_since(self.last_claim).min(SAVE_WITHIN)) / 8;
-        self.last_claim = now;
+    /// The time in which the claim is to be saved counts from `since`: its reply, if it had one.
+    pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp) {
+        self.gap = (self.gap * 7 + since.at_least_since(self.last_claim).min(SAVE_WITHIN)) / 8;
+        self.last_claim = since.max(self.last_claim);
         self.claims += 1;
         let has_room = |draft: &Draft| draft.context.hash == context.hash && draft.claims.len() < MAX_CLAIMS;
         match self.drafts.iter_mut().find(|draft| has_room(draft)) {
             Some(draft) => {
                 draft.claims.push(claim);
                 draft.marks.push(mark);
+                draft.since = draft.since.min(since);
             }
-            None => {
-                self.drafts.push(Draft { context: context.clone(), claims: vec![claim], marks: vec![mark], since: now })
-            }
+            None => self.drafts.push(Draft { context: context.clone(), claims: vec![claim], marks: vec![mark], since }),
         }
     }
 

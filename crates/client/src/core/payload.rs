@@ -161,30 +161,29 @@ impl Core {
                 let (tag, relays) = (flight.tag(), lane.context.relays());
                 let id = self.session.as_mut().expect("a lane has a session").number(&lane.context);
                 let under = self.leases.current().expect("payload was cleared under a lease").freshness;
-                *flight = Flight::Sent { mark: Mark { id, tag, counted: false }, under, last_payload: at };
+                *flight =
+                    Flight::Sent { mark: Mark { id, tag, counted: false }, under, last_payload: at, replied: None };
                 turn.act(Action::Tell(at, Event::Sent { tag, id, relays, snapshot: under.snapshot }));
             }
             None => {}
         }
     }
 
-    fn mark(&mut self, index: usize, trip: Trip) -> Option<&mut Mark> {
-        match self.circuits[index].lane.as_mut()?.flights.get_mut(&trip)? {
-            Flight::Sent { mark, .. } => Some(mark),
-            Flight::Queued(..) => None,
-        }
+    fn flight(&mut self, index: usize, trip: Trip) -> Option<&mut Flight> {
+        self.circuits[index].lane.as_mut()?.flights.get_mut(&trip)
     }
 
     pub(super) fn spoiled(&mut self, index: usize, trip: Trip, flaw: Flaw, turn: &mut Turn) {
-        if let Some(mark) = self.mark(index, trip).filter(|mark| !mark.counted) {
-            mark.counted = true;
-            let tag = mark.tag;
+        if let Some(Flight::Sent { mark: Mark { tag, counted: counted @ false, .. }, .. }) = self.flight(index, trip) {
+            *counted = true;
+            let tag = *tag;
             self.count_unproved(tag, self.circuits[index].relays, reason(flaw), turn);
         }
     }
 
     pub(super) fn replied(&mut self, index: usize, trip: Trip, reply: &[u8], turn: &mut Turn) {
-        if let Some(mark) = self.mark(index, trip) {
+        if let Some(Flight::Sent { mark, replied, .. }) = self.flight(index, trip) {
+            *replied = Some(turn.now);
             let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
             turn.tell(Event::Replied { tag: mark.tag, reply });
         }
@@ -193,8 +192,8 @@ impl Core {
     pub(super) fn finished(&mut self, index: usize, trip: Trip, outcome: Result<Timed, Flaw>, turn: &mut Turn) {
         let circuit = &mut self.circuits[index];
         let Some(lane) = &mut circuit.lane else { return };
-        let (mark, under, last_payload) = match lane.flights.remove(&trip) {
-            Some(Flight::Sent { mark, under, last_payload }) => (mark, under, last_payload),
+        let (mark, under, last_payload, replied) = match lane.flights.remove(&trip) {
+            Some(Flight::Sent { mark, under, last_payload, replied }) => (mark, under, last_payload, replied),
             Some(Flight::Queued(offer, until)) => {
                 let place = self.waiting.partition_point(|(_, earlier)| *earlier <= until);
                 return self.waiting.insert(place, (offer, until));
@@ -213,7 +212,7 @@ impl Core {
             &lane.context,
             claim,
             Mark { counted: mark.counted || !verdict.is_proved(), ..mark },
-            turn.now,
+            replied.unwrap_or(turn.now),
         );
         match verdict {
             Verdict::Proved => {

@@ -40,13 +40,15 @@ impl Builder {
         let (ids, secrets, nonce): ([u64; RELAYS + 1], [Secret; RELAYS + 1], Secret) = rng.random();
         let hello = hello(&keys::binding(&route.hops[RELAYS].key, &nonce));
         SendError::check_length(&hello, MAX_GREETING_BYTES)?;
-        let (carries_payload, time_legs) = (route.carries_payload(), route.time_legs);
+        let (carries_payload, &Route { time_legs, trailer_wait_ms, .. }) = (route.carries_payload(), route);
 
         let (mut create, mut initiators) = ([0; _], Vec::with_capacity(RELAYS + 1));
         for (depth, hop) in route.hops.iter().enumerate().rev() {
             let (mut payload, link_secret) = (create::payload(depth), secrets[depth]);
             if depth == RELAYS {
-                put(&mut payload, &EndpointOrders { link_secret, nonce, carries_payload, time_legs, hello: &hello });
+                let orders =
+                    EndpointOrders { link_secret, nonce, carries_payload, time_legs, hello: &hello, trailer_wait_ms };
+                put(&mut payload, &orders);
             } else {
                 let (next, next_secret) = (route.hops[depth + 1].address, secrets[depth + 1]);
                 put(&mut payload, &RelayOrders { link_secret, next_secret, next, carries_payload });

@@ -26,6 +26,7 @@ const LONGEST_USUAL_HOLD: Duration = Duration::from_secs(1);
 pub struct Shared {
     pub events: VecDeque<Event>,
     pub time_legs: bool,
+    pub trailer_wait: Duration,
     pub payload_stopped: bool,
     /// Smoothed figures. They set timers only.
     pub usual_rtt: Duration,
@@ -198,6 +199,9 @@ impl Flight {
         }
         self.wait(if self.reply.is_whole() { Awaiting::Timings } else { Awaiting::Reply }, now + shared.grace());
         if self.reply.is_whole() && !self.is_probe() {
+            if self.lack(shared) == Some(Flaw::NoTrailer) {
+                self.wait(Awaiting::Timings, self.due + shared.trailer_wait);
+            }
             shared.events.push_back(Event::Replied { trip: self.trip, reply: self.reply.take() });
         }
     }

@@ -84,6 +84,7 @@ impl ClientCircuit {
         let shared = Shared {
             events: VecDeque::new(),
             time_legs: route.time_legs,
+            trailer_wait: Duration::from_millis(route.trailer_wait_ms.into()),
             payload_stopped: !route.carries_payload(),
             usual_rtt: route.expected_rtt,
             usual_hold: Duration::ZERO,

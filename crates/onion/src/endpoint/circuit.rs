@@ -7,6 +7,7 @@ use alibi_base::Stamp;
 use rand::rngs::StdRng;
 
 use super::job::Job;
+use super::notices::Notices;
 use super::{Event, Handle};
 use crate::channel::Channel;
 use crate::client::Trip;
@@ -20,14 +21,12 @@ use crate::pace::Pacer;
 use crate::packet::{Cell, put};
 use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, RELAYS, SendError, WINDOW, control, noise};
 
-/// The most frames without payload that may wait for the next transmit.
-const MAX_NOTICES: usize = 2 * WINDOW as usize;
-
 /// What the client asked for in its create.
 #[derive(Clone, Copy)]
 pub struct Mode {
     pub carries_payload: bool,
     pub time_legs: bool,
+    pub trailer_wait: Duration,
 }
 
 /// A cell as it came.
@@ -50,7 +49,7 @@ pub struct Circuit {
     floor: Trip,
     jobs: BTreeMap<Trip, Job>,
     job_bytes: usize,
-    notices: VecDeque<Frame<'static>>,
+    notices: Notices,
     leg: Leg,
     pacer: Pacer,
     pub outbound: control::Outbound,
@@ -69,7 +68,7 @@ impl Circuit {
             floor: 0,
             jobs: BTreeMap::new(),
             job_bytes: 0,
-            notices: VecDeque::new(),
+            notices: Notices::default(),
             leg: Leg::default(),
             pacer: Pacer::for_cells(),
             outbound: control::Outbound::new(),
@@ -89,7 +88,8 @@ impl Circuit {
     /// When there is more to do, given that `transmit` has just run.
     pub fn deadline(&self) -> Stamp {
         let paced = self.jobs.values().any(Job::has_unsent).then(|| self.pacer.ready_at());
-        let control = self.outbound.deadline().filter(|_| self.greeting.is_none());
+        let control = self.outbound.deadline().into_iter().chain(self.notices.deadline());
+        let control = control.filter(|_| self.greeting.is_none());
         paced.into_iter().chain(control).fold(self.expires(), Stamp::min)
     }
 
@@ -114,8 +114,9 @@ impl Circuit {
                 }
             }
             Heard::Ack { trip, leg_us } => {
-                let trailer = self.jobs.get_mut(&trip)?.acked(trip, leg_us)?;
-                self.notify(trailer);
+                let job = self.jobs.get_mut(&trip)?;
+                let wait = if job.is_probe { Duration::ZERO } else { self.mode.trailer_wait };
+                self.notices.trailer(trip, job.acked(leg_us)?, arrival.now, wait);
             }
             Heard::Destroy => self.destroyed = true,
             Heard::Nothing => {}
@@ -139,7 +140,7 @@ impl Circuit {
             }
             Frame::Query { trip } if trip >= self.floor => {
                 let unknown = Frame::Status { trip, received: Chunks::default(), replied: false };
-                self.notify(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
+                self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)), now);
             }
             Frame::Resend { trip, wanted } => self.jobs.get_mut(&trip)?.resend(wanted),
             Frame::Control(fragment) if arrival.has_room => {
@@ -176,12 +177,6 @@ impl Circuit {
         Some(result)
     }
 
-    fn notify(&mut self, notice: Frame<'static>) {
-        if self.notices.len() < MAX_NOTICES {
-            self.notices.push_back(notice);
-        }
-    }
-
     pub fn reply(&mut self, trip: Trip, reply: Vec<u8>) -> Result<(), SendError> {
         if self.change(trip, |job| job.answer(reply)) == Some(true) { Ok(()) } else { Err(SendError::NotOpen) }
     }
@@ -205,16 +200,17 @@ impl Circuit {
                 let Some((frame, tag)) = job.next_cell(now, trip) else { break };
                 draft.push(&frame);
                 if let Some(holds) = holds.filter(|holds| !draft.try_push(holds)) {
-                    self.notices.push_front(holds);
+                    self.notices.push(holds, now);
                 }
+                self.notices.fill(&mut draft);
                 self.outbound.fill(&mut draft);
                 let signal = if self.mode.time_legs { self.leg.time(now, rng, trip) } else { Signal::Plain };
                 send(&mut self.layer, &mut self.link, &mut draft, signal, tag, out);
             }
         }
-        while !self.notices.is_empty() || self.outbound.claim_cell(now) {
+        while self.notices.deadline().is_some_and(|due| due <= now) || self.outbound.claim_cell(now) {
             let mut draft = Draft::new();
-            while self.notices.pop_front_if(|notice| draft.try_push(notice)).is_some() {}
+            self.notices.fill(&mut draft);
             self.outbound.fill(&mut draft);
             send(&mut self.layer, &mut self.link, &mut draft, Signal::Plain, 0, out);
         }

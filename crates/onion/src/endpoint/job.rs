@@ -92,11 +92,11 @@ impl Job {
         due.then(|| Frame::Holds { trip, holds_us: self.arrived[1..].iter().map(|at| hold_us(now, *at)).collect() })
     }
 
-    /// Returns the trailer once every reply cell has been acknowledged.
-    pub fn acked(&mut self, trip: Trip, leg_us: u32) -> Option<Frame<'static>> {
+    /// Returns the trailer's figure once every reply cell has been acknowledged.
+    pub fn acked(&mut self, leg_us: u32) -> Option<Option<u32>> {
         self.note_leg(Some(leg_us));
         self.unacked = self.unacked.checked_sub(1)?;
-        (self.unacked == 0).then_some(Frame::Trailer { trip, exit_rtt_us: self.exit_rtt_us })
+        (self.unacked == 0).then_some(self.exit_rtt_us)
     }
 
     pub fn status(&self, trip: Trip) -> Frame<'static> {

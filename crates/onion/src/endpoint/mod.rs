@@ -2,9 +2,11 @@
 
 mod circuit;
 mod job;
+mod notices;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use alibi_base::Stamp;
 use foldhash::HashMap;
@@ -173,7 +175,8 @@ impl<T> Endpoint<T> {
             Decision::Refuse { reason } => (None, Err(checked(reason))),
         };
         let link = self.gate.link(create, &orders.link_secret);
-        let mode = Mode { carries_payload, time_legs: orders.time_legs };
+        let trailer_wait = Duration::from_millis(orders.trailer_wait_ms.into());
+        let mode = Mode { carries_payload, time_legs: orders.time_legs, trailer_wait };
         let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting);
         circuit.greet(create.check, &mut self.loose.sink());
 

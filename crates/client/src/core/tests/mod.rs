@@ -14,23 +14,34 @@ use rand::Rng;
 use sim::{LANDMARK, LINK, RELAYS, Sim, berlin, place};
 
 use crate::position::{LIFETIME, LONG_SUSPEND};
-use crate::{Event, Expiry, Flush, Position, Refusal};
+use crate::{Event, Expiry, Flush, Position, Profile, Refusal};
 
 const RTT: Duration = LINK.saturating_mul(8);
 
 /// A client that has proved one round trip.
 fn working(seed: u64) -> Sim {
-    let mut sim = Sim::new(seed, |_| {});
+    working_with(seed, |_| {})
+}
+
+fn working_with(seed: u64, adjust: impl FnOnce(&mut Profile)) -> Sim {
+    let mut sim = Sim::new(seed, adjust);
     assert!(sim.try_one().is_proved());
     sim
+}
+
+/// Berlin is too near Paris for never-twice.
+fn ask_twice(profile: &mut Profile, never_twice: bool) {
+    if never_twice {
+        (profile.policy.never_twice, profile.position.disc) = (true, Disc::coarse(place("50.45,30.52")));
+    }
 }
 
 #[test]
 fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
     for never_twice in [false, true] {
         let mut sim = Sim::new(1, |profile| {
-            (profile.flush, profile.policy.never_twice) = (Flush::AtOnce, never_twice);
-            profile.position.disc = Disc::coarse(place("50.45,30.52"));
+            profile.flush = Flush::AtOnce;
+            ask_twice(profile, never_twice);
         });
         let start = sim.now;
         sim.offer();
@@ -47,9 +58,11 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
 }
 
 #[test]
-fn claims_ride_on_data_cells_and_are_saved_in_time() {
-    for (rate, most_packets, least_run) in [(0.1, 18.0, 1.0), (1.0, 10.5, 1.0), (20.0, 8.3, 25.0)] {
-        let mut sim = working(2);
+fn claims_and_trailers_ride_on_data_cells_and_are_saved_in_time() {
+    let once = [(false, 0.1, 18.0, 1.0), (false, 1.0, 10.5, 1.0), (false, 20.0, 8.3, 25.0)];
+    let twice = [(true, 0.1, 27.0, 1.0), (true, 1.0, 17.5, 1.0), (true, 20.0, 14.3, 25.0)];
+    for (never_twice, rate, most_packets, least_run) in once.into_iter().chain(twice) {
+        let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;
         sim.load((1000.0 / rate) as u64, rate);
         sim.run_s(3);
