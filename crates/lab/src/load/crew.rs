@@ -21,6 +21,8 @@ use crate::stage::echo;
 const NEWS_EVERY_NS: u64 = 20_000_000;
 /// More than a crew is ever offered. Tags start from the clock at this pace, so a restarted crew uses none again.
 const NS_A_TAG: u64 = 10_000;
+/// Sessions close one by one. Thousands at once would hold up the last replies, as no real client's would.
+const CLOSE_GAP_NS: u64 = 500_000;
 
 struct Crew {
     driver: Driver,
@@ -35,7 +37,8 @@ struct Crew {
     tag_base: u64,
     offers: u32,
     news: Vec<News>,
-    closing: bool,
+    /// How many clients have been told to close, and how many have.
+    closing: usize,
     closed: usize,
 }
 
@@ -57,7 +60,8 @@ pub fn run() -> anyhow::Result<()> {
         let now_ns = clock::raw_ns();
         crew.start_clients(now_ns);
         crew.offer(now_ns);
-        let done = crew.closing && crew.closed == crew.reporters.len();
+        crew.close_clients(now_ns);
+        let done = crew.closing > 0 && crew.closed == crew.reporters.len();
         if !crew.news.is_empty() && (done || now_ns >= told_ns + news_every_ns) {
             talk::write(&output, &crew.news)?;
             crew.news.clear();
@@ -66,7 +70,7 @@ pub fn run() -> anyhow::Result<()> {
         if done {
             return Ok(());
         }
-        let next_ns = crew.arrivals.next_ns().filter(|_| !crew.closing).unwrap_or(u64::MAX).min(now_ns + NEWS_EVERY_NS);
+        let next_ns = crew.next_ns().min(now_ns + NEWS_EVERY_NS);
         crew.poll(Duration::from_nanos(next_ns.saturating_sub(clock::raw_ns())))?;
     }
 }
@@ -123,7 +127,7 @@ impl Crew {
             tag_base: (u64::from(setup.number) + 1) << u32::BITS,
             offers: (clock::raw_ns() / NS_A_TAG) as u32,
             news,
-            closing: false,
+            closing: 0,
             closed: 0,
         })
     }
@@ -179,17 +183,30 @@ impl Crew {
 
     /// An offer is dated when it fell due, so that this process's own lateness counts against the product.
     fn offer(&mut self, now_ns: u64) {
-        let Some((_, until_ns)) = self.load_ns.filter(|_| !self.closing) else { return };
+        let Some((_, until_ns)) = self.load_ns else { return };
         while let Some((at_ns, place)) = self.arrivals.pop(now_ns.min(until_ns)) {
             self.offers = self.offers.wrapping_add(1);
             let ((id, reporter), tag) = (&self.reporters[place], self.tag_base | u64::from(self.offers));
             self.news.push(News { client: reporter.client, at_ns, what: What::Offered { tag } });
             self.driver.offer(*id, Offer::message(tag, echo::SERVICE, request(reporter, tag)));
         }
-        if now_ns >= until_ns {
-            self.closing = true;
-            self.reporters.iter().for_each(|(id, _)| self.driver.close(*id));
+    }
+
+    fn next_close_ns(&self) -> u64 {
+        let until_ns = self.load_ns.filter(|_| self.closing < self.reporters.len()).map(|(_, until_ns)| until_ns);
+        until_ns.map_or(u64::MAX, |until_ns| until_ns + self.closing as u64 * CLOSE_GAP_NS)
+    }
+
+    fn close_clients(&mut self, now_ns: u64) {
+        while self.next_close_ns() <= now_ns {
+            self.driver.close(self.reporters[self.closing].0);
+            self.closing += 1;
         }
+    }
+
+    /// When the next client is to be offered a round trip, or closed.
+    fn next_ns(&self) -> u64 {
+        self.arrivals.next_ns().filter(|_| self.closing == 0).unwrap_or(u64::MAX).min(self.next_close_ns())
     }
 
     fn poll(&mut self, wait: Duration) -> anyhow::Result<()> {

@@ -20,9 +20,9 @@ use talk::{Change, Order, Reporter, Setup};
 use crate::run::recorder::Input;
 use crate::stage::{Stage, cores, point};
 
-/// What one crew's thread carries with time to spare, so that a reply seldom waits behind another client's.
-const ROUND_TRIPS_A_CREW: f64 = 1_000.0;
-const CLIENTS_A_CREW: usize = 1_000;
+/// What one crew's thread carries with time to spare. More and quieter crews would spend their time in being woken.
+const ROUND_TRIPS_A_CREW: f64 = 4_500.0;
+const CLIENTS_A_CREW: usize = 4_500;
 /// Real clients don't all start in one instant. At this pace 30,000 take 19 s on 32 cores.
 const STARTS_A_CORE_SECOND: f64 = 50.0;
 /// How many different invitations a crew's clients start from.

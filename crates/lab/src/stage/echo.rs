@@ -1,21 +1,28 @@
 //! The TCP service behind each endpoint. Its reply follows from every byte of the request, so a client can check it.
 
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::num::NonZero;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
-use std::thread;
 use std::time::{Duration, Instant};
 
+use alibi_net::naps::Naps;
 use alibi_protocol::service::MAX_BODY_BYTES;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// The name under which endpoints list it.
 pub const SERVICE: &str = "echo";
 /// Starts a request that names its reply's length. No text starts with this byte.
 const SIZED: u8 = 0xff;
+/// A frame's id and length.
+const HEADER_BYTES: usize = 12;
+/// Services share threads, since one busy thread is woken far less often than many quiet ones.
+const SERVICES_A_THREAD: usize = 8;
 
 /// A request that differs for each `seed`. It is never shorter than the three bytes that name the reply's length.
 pub fn request(seed: u64, request_bytes: u32, reply_bytes: u32) -> Vec<u8> {
@@ -41,66 +48,124 @@ fn noise(seed: u64, length: usize) -> Vec<u8> {
     bytes
 }
 
-/// Serves the framed protocol for as long as this process lives. Each reply leaves `service_time` after its request
-/// came, however many are waiting.
-pub fn start(address: SocketAddr, service_time: Duration, served: Arc<AtomicU64>) -> io::Result<()> {
-    let listener = TcpListener::bind(address)?;
-    let accept = move || {
-        for stream in listener.incoming().flatten() {
-            // A connection ends in an error whenever its endpoint is killed.
-            let served = served.clone();
-            thread::spawn(move || drop(converse(&stream, service_time, &served)));
-        }
+/// One thread's services, each with its service time.
+struct Server {
+    listeners: Vec<(TcpListener, Duration)>,
+    connections: Vec<Connection>,
+    served: Arc<AtomicU64>,
+}
+
+struct Connection {
+    stream: TcpStream,
+    service_time: Duration,
+    /// What has been read, and is not yet a whole frame.
+    partial: Vec<u8>,
+    /// The replies' frames, one after another.
+    unwritten: VecDeque<u8>,
+    /// When each frame that is still held is due, and its length.
+    held: VecDeque<(Instant, usize)>,
+    due_bytes: usize,
+}
+
+/// Serves the framed protocol at each address, for as long as this process lives. Each reply leaves that address's
+/// service time after its request came, however many are waiting.
+pub fn start(services: &[(SocketAddr, Duration)], served: &Arc<AtomicU64>) -> io::Result<()> {
+    let threads = services.len().div_ceil(SERVICES_A_THREAD);
+    let listen = |&(address, service_time): &(SocketAddr, Duration)| {
+        let listener = TcpListener::bind(address)?;
+        listener.set_nonblocking(true).map(|()| (listener, service_time))
     };
-    thread::Builder::new().name("echo".into()).spawn(accept).map(drop)
-}
-
-fn converse(stream: &TcpStream, service_time: Duration, served: &AtomicU64) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    let (mut reader, mut writer) = (BufReader::with_capacity(1 << 16, stream), BufWriter::new(stream));
-    if service_time.is_zero() {
-        loop {
-            writer.write_all(&next_reply(&mut reader, served)?)?;
-            if reader.buffer().is_empty() {
-                writer.flush()?;
-            }
-        }
-    }
-    thread::scope(|scope| {
-        let (sender, replies) = mpsc::channel();
-        scope.spawn(move || write_when_due(&replies, writer));
-        loop {
-            let reply = next_reply(&mut reader, served)?;
-            sender.send((Instant::now() + service_time, reply)).map_err(io::Error::other)?;
-        }
-    })
-}
-
-fn write_when_due(replies: &mpsc::Receiver<(Instant, Vec<u8>)>, mut writer: impl Write) -> io::Result<()> {
-    while let Ok(first) = replies.recv() {
-        for (due, reply) in std::iter::once(first).chain(replies.try_iter()) {
-            if due > Instant::now() {
-                writer.flush()?;
-                thread::sleep(due.saturating_duration_since(Instant::now()));
-            }
-            writer.write_all(&reply)?;
-        }
-        writer.flush()?;
+    for first in 0..threads {
+        let listeners = services.iter().skip(first).step_by(threads).map(listen).collect::<io::Result<_>>()?;
+        let server = Server { listeners, connections: Vec::new(), served: served.clone() };
+        std::thread::Builder::new().name("echo".into()).spawn(|| server.run())?;
     }
     Ok(())
 }
 
-/// Reads one request's frame, and returns its reply's.
-fn next_reply(reader: &mut impl Read, served: &AtomicU64) -> io::Result<Vec<u8>> {
-    let (mut id, mut length) = ([0; 8], [0; 4]);
-    reader.read_exact(&mut id)?;
-    reader.read_exact(&mut length)?;
-    let length = Some(u32::from_be_bytes(length) as usize).filter(|&length| length <= MAX_BODY_BYTES);
-    let mut request = vec![0; length.ok_or(io::ErrorKind::InvalidData)?];
-    reader.read_exact(&mut request)?;
-    served.fetch_add(1, Ordering::Relaxed);
-    let reply = reply(&request);
-    Ok([&id[..], &(reply.len() as u32).to_be_bytes(), &reply].concat())
+impl Server {
+    fn run(mut self) {
+        rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
+        let (mut naps, mut buffer) = (Naps::default(), vec![0; 1 << 16]);
+        loop {
+            naps.rest();
+            let mut ready = self.wait().into_iter();
+            // A connection ends in an error whenever its endpoint is killed.
+            self.connections.retain_mut(|connection| {
+                let read = if ready.next() == Some(true) { connection.read(&mut buffer) } else { Ok(0) };
+                let served = read.map(|requests| {
+                    self.served.fetch_add(requests as u64, Ordering::Relaxed);
+                    naps.count(requests * (1 + usize::from(!connection.service_time.is_zero())));
+                });
+                served.and_then(|()| connection.write()).is_ok()
+            });
+            for ((listener, service_time), _) in self.listeners.iter().zip(ready).filter(|(_, ready)| *ready) {
+                self.connections.extend(Connection::accept(listener, *service_time));
+            }
+        }
+    }
+
+    /// Returns which connections, and then which listeners, can be read.
+    fn wait(&self) -> Vec<bool> {
+        let connections = self.connections.iter().map(|connection| {
+            let stuck = if connection.due_bytes > 0 { PollFlags::OUT } else { PollFlags::empty() };
+            PollFd::new(&connection.stream, PollFlags::IN | stuck)
+        });
+        let listeners = self.listeners.iter().map(|(listener, _)| PollFd::new(listener, PollFlags::IN));
+        let mut sources: Vec<_> = connections.chain(listeners).collect();
+        let due = self.connections.iter().filter_map(|connection| connection.held.front()).map(|(due, _)| *due).min();
+        let timeout = due.and_then(|due| Timespec::try_from(due.saturating_duration_since(Instant::now())).ok());
+        let _interrupted = poll(&mut sources, timeout.as_ref());
+        sources.iter().map(|source| !(source.revents() - PollFlags::OUT).is_empty()).collect()
+    }
+}
+
+impl Connection {
+    fn accept(listener: &TcpListener, service_time: Duration) -> io::Result<Self> {
+        let (stream, _) = listener.accept()?;
+        stream.set_nodelay(true)?;
+        stream.set_nonblocking(true)?;
+        let (partial, unwritten, held) = Default::default();
+        Ok(Self { stream, service_time, partial, unwritten, held, due_bytes: 0 })
+    }
+
+    /// Returns how many requests became whole.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = NonZero::new(self.stream.read(buffer)?).ok_or(io::ErrorKind::UnexpectedEof)?;
+        self.partial.extend_from_slice(&buffer[..count.get()]);
+        let (mut rest, before, due) = (&self.partial[..], self.held.len(), Instant::now() + self.service_time);
+        while let Some((&[id @ .., a, b, c, d], after)) = rest.split_first_chunk::<HEADER_BYTES>() {
+            let length = Some(u32::from_be_bytes([a, b, c, d]) as usize).filter(|&length| length <= MAX_BODY_BYTES);
+            let Some((request, after)) = after.split_at_checked(length.ok_or(io::ErrorKind::InvalidData)?) else {
+                break;
+            };
+            let reply = reply(request);
+            [&id[..], &(reply.len() as u32).to_be_bytes(), &reply]
+                .into_iter()
+                .for_each(|part| self.unwritten.extend(part));
+            self.held.push_back((due, HEADER_BYTES + reply.len()));
+            rest = after;
+        }
+        self.partial.drain(..self.partial.len() - rest.len());
+        Ok(self.held.len() - before)
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let now = Instant::now();
+        while let Some((_, length)) = self.held.pop_front_if(|(due, _)| *due <= now) {
+            self.due_bytes += length;
+        }
+        while self.due_bytes > 0 {
+            let (bytes, _) = self.unwritten.as_slices();
+            let written = match self.stream.write(&bytes[..self.due_bytes.min(bytes.len())]) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                written => written?,
+            };
+            self.unwritten.drain(..written);
+            self.due_bytes -= written;
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]

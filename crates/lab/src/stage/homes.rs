@@ -21,7 +21,7 @@ const SNAPSHOT_KEY: &str = "snapshots";
 const LOG_KEY: &str = "checkpoints";
 /// How exactly the cooperative knows where its landmarks and endpoints stand.
 const SURVEYED_RADIUS_M: u32 = 1_000;
-const ROUND_TRIPS_AN_ENDPOINT_THREAD: f64 = 800.0;
+const ROUND_TRIPS_AN_ENDPOINT_THREAD: f64 = 6_000.0;
 
 pub fn network(cast: &Cast) -> Network {
     let replica = |id| {

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::Stage;
 use super::addresses::SERVICE_PORT;
-use super::cast::Part;
+use super::cast::{Member, Part};
 
 /// How long the network may take to come up, other hosts' late starts included.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -81,13 +81,12 @@ impl Stage {
 
     /// The cooperative's own nodes come last among the ids, and start first.
     fn launch_all(&self) -> anyhow::Result<()> {
-        for (_, member) in self.cast.on_host(self.host) {
-            if let Part::Endpoint(index) = member.part {
-                let service_time = Duration::from_secs_f64(self.world.endpoints[index].service_ms / 1e3);
-                super::echo::start(member.at(SERVICE_PORT), service_time, self.served.clone())
-                    .context("cannot start the echo service")?;
-            }
-        }
+        let service = |member: &Member| {
+            let Part::Endpoint(index) = member.part else { return None };
+            Some((member.at(SERVICE_PORT), Duration::from_secs_f64(self.world.endpoints[index].service_ms / 1e3)))
+        };
+        let services: Vec<_> = self.cast.on_host(self.host).filter_map(|(_, member)| service(member)).collect();
+        super::echo::start(&services, &self.served).context("cannot start the echo service")?;
         self.own(|part| self.starts_up(part)).into_iter().rev().par_bridge().try_for_each(|id| self.launch(id))
     }
 
