@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_net::clock;
-use alibi_net::naps::Naps;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket, Waker};
 use alibi_onion::LinkId;
 use alibi_proof::Policy;
@@ -36,7 +35,6 @@ pub struct Driver {
     inbox: Inbox,
     arrivals: Arrivals,
     outbox: Outbox,
-    naps: Naps,
     shared: Shared,
     seats: Vec<Seat>,
     listeners: HashMap<LinkId, ClientId>,
@@ -78,7 +76,6 @@ impl Driver {
             inbox: Inbox::default(),
             arrivals: Arrivals::new()?,
             outbox: Outbox::default(),
-            naps: Naps::default(),
             shared: Shared::new(network.snapshot_keys, StdRng::from_os_rng()),
             seats: Vec::new(),
             listeners: HashMap::default(),
@@ -116,7 +113,6 @@ impl Driver {
 
     /// Sends a round trip now if it can, and otherwise holds it for a while or refuses it.
     pub fn offer(&mut self, client: ClientId, offer: Offer) {
-        self.naps.count(1);
         if self.seats[client.0 as usize].core.offer(offer, clock::now(), &mut self.shared) {
             self.turn(client);
         } else {
@@ -170,11 +166,7 @@ impl Driver {
 
     /// Waits at most `max_wait` for packets or timers, handles them, and tells the events since the last call.
     pub fn poll(&mut self, max_wait: Duration, mut tell: impl FnMut(ClientId, Stamp, Event)) -> io::Result<()> {
-        let until_ns = self.timers.next_ns().min((clock::now() + max_wait).raw_ns);
-        if !self.inbox.is_full() {
-            self.naps.rest();
-        }
-        let wait = Duration::from_nanos(until_ns.saturating_sub(clock::raw_ns()));
+        let wait = Duration::from_nanos(self.timers.next_ns().saturating_sub(clock::raw_ns())).min(max_wait);
         self.receive(if self.events.is_empty() { wait } else { Duration::ZERO })?;
 
         self.shared.store_failing = self.store.is_failing();
@@ -205,7 +197,6 @@ impl Driver {
             return Ok(());
         }
         let reading = self.arrivals.read();
-        self.naps.count(self.inbox.datagrams().len());
         for datagram in self.inbox.datagrams() {
             let Some((&link, &client)) =
                 LinkId::of(datagram.bytes).and_then(|link| self.listeners.get_key_value(&link))

@@ -10,7 +10,6 @@ use std::time::Duration;
 use alibi_base::{Hash, Stamp, codec};
 use alibi_directory::Update;
 use alibi_net::clock;
-use alibi_net::naps::Naps;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
@@ -57,7 +56,6 @@ struct Worker {
     /// Streams that have something to fetch, each with its circuit.
     rung: mpsc::UnboundedReceiver<(Handle, u64)>,
     bells: mpsc::UnboundedSender<(Handle, u64)>,
-    naps: Naps,
     /// The anchors root under which every circuit was last checked.
     checked_under: Hash,
 }
@@ -82,17 +80,13 @@ pub fn run(
         errands: Errands::new()?,
         rung,
         bells,
-        naps: Naps::default(),
         checked_under: Hash::ZERO,
     };
     worker.follow(worker.backend.directory.subscribe());
     let (mut inbox, mut ready, mut next_tick) = (Inbox::default(), Vec::new(), Stamp::default());
     loop {
-        if !inbox.is_full() {
-            worker.naps.rest();
-        }
         worker.wait(socket, next_tick, &mut ready)?;
-        if ready[0] || inbox.is_full() {
+        if ready[0] {
             socket.receive(&mut inbox, Some(Duration::ZERO))?;
             worker.receive(&mut inbox);
         }
@@ -136,7 +130,6 @@ impl Worker {
     fn receive(&mut self, inbox: &mut Inbox) {
         let reading = self.arrivals.read();
         let now = reading.now;
-        self.naps.count(inbox.datagrams().len());
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
             if backend.registries.contains(&datagram.peer) {
@@ -159,11 +152,7 @@ impl Worker {
     }
 
     fn read_services(&mut self, ready: &[bool], now: Stamp) {
-        let mut reply = replier(&mut self.circuits);
-        let answer = &mut |asker, body: Result<&[u8], Failure>| {
-            self.naps.count(1);
-            reply(asker, body);
-        };
+        let answer = &mut replier(&mut self.circuits);
         let connected = self.framed.values_mut().filter(|framed| framed.interest().is_some());
         connected.zip(ready).filter(|(_, ready)| **ready).for_each(|(framed, _)| framed.read(answer));
         self.framed.values_mut().for_each(|framed| framed.expire(now, answer));

@@ -4,7 +4,6 @@
 //! Encryption, retries and framing are left to the callers.
 
 pub mod clock;
-pub mod naps;
 pub mod quic;
 pub mod seam;
 pub mod udp;

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use alibi_net::naps::Naps;
 use alibi_protocol::service::MAX_BODY_BYTES;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -86,18 +85,14 @@ pub fn start(services: &[(SocketAddr, Duration)], served: &Arc<AtomicU64>) -> io
 impl Server {
     fn run(mut self) {
         rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
-        let (mut naps, mut buffer) = (Naps::default(), vec![0; 1 << 16]);
+        let mut buffer = vec![0; 1 << 16];
         loop {
-            naps.rest();
             let mut ready = self.wait().into_iter();
             // A connection ends in an error whenever its endpoint is killed.
             self.connections.retain_mut(|connection| {
                 let read = if ready.next() == Some(true) { connection.read(&mut buffer) } else { Ok(0) };
-                let served = read.map(|requests| {
-                    self.served.fetch_add(requests as u64, Ordering::Relaxed);
-                    naps.count(requests * (1 + usize::from(!connection.service_time.is_zero())));
-                });
-                served.and_then(|()| connection.write()).is_ok()
+                let served = read.map(|requests| self.served.fetch_add(requests as u64, Ordering::Relaxed));
+                served.and_then(|_| connection.write()).is_ok()
             });
             for ((listener, service_time), _) in self.listeners.iter().zip(ready).filter(|(_, ready)| *ready) {
                 self.connections.extend(Connection::accept(listener, *service_time));
