@@ -43,3 +43,22 @@ p90.
 The planted "rounded the wrong way" fault rounds the limit up to a whole 5 ms. An equatorial sphere would add only 0.5%,
 which the 5.6% between fibre and `reach` hides from any true route. The crate's own tests fail under each of its three
 planted faults.
+
+## A second globe, and finer cells
+
+**Problem.** [Accounting for the gap to the ceiling](share.md) put 1.4 to 2.1 points on radii and the sphere, and 1.2 to 1.4 on regions. The
+clients at the margin mostly go a long way round, so that 0.4% of 20,000 km is 0.4 ms.
+
+| Option | Geodesics lose | |
+|---|---|---|
+| Projection from the centre, onto 6,345 km | 0.18% to 0.52% | The first set keeps it |
+| Reduced latitude, onto the polar radius less 11 km | Up to 0.5% eastward | No better; not built |
+| **Tangent scaled by (b/a)^1.5, onto 6,356 km** | 0.18% to 0.35% | Two constants change, and the proof is four lines |
+| True geodesics on a shrunken ellipsoid | 0.18% | Not built: caps and their slope bound need a sphere |
+
+The second border set has that globe, and the same outlines on cells half as wide (227 KB). Together they raised the rehearsed share from 90.9% to 91.5%
+(four seeds, scale 0.1, `--late-us 50`); they were not measured apart. The million cases again found no bound too long, and the shortfall less 1% went
+from −155 to −220 km at the median. The first set's pinned digest did not change. No outline was trimmed: [that loses islands](borders.md).
+
+The test that a cap holds its cell failed on the finer grid. It rounded the cell's corners to a `Point`, a centimetre outside a cap that is nearly
+exact at the poles. With exact corners it passes on both grids.

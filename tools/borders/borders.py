@@ -9,8 +9,8 @@ import shapely
 
 from outlines import Shape, outlines
 
-FORMAT_VERSION = 1
-DEPTH = 12
+FORMAT_VERSION = 2
+DEPTH = 13
 EMPTY, FULL, MIXED = 0, 1, 2
 QUARTERS = ((0, 0), (0, 1), (1, 0), (1, 1))
 

@@ -5,15 +5,18 @@ use std::sync::{Arc, LazyLock};
 
 use alibi_base::Hash;
 
-use crate::grid::Cell;
+use crate::globe::{GEOCENTRIC, MERIDIONAL};
+use crate::grid::{Cell, Grid};
 use crate::memo::Memo;
 use crate::regions::Extent;
 use crate::{AtLeast, Country, Disc, Point, Policy, Reason, Regions};
 
 /// Every set ever released, newest first. Old receipts name theirs by hash, so none may be changed or dropped.
-static RELEASED: [LazyLock<Borders>; 1] = [LazyLock::new(|| Borders::load(include_bytes!("../borders/1.bin")))];
+static RELEASED: [LazyLock<Borders>; 2] = [
+    LazyLock::new(|| Borders::load(include_bytes!("../borders/2.bin"))),
+    LazyLock::new(|| Borders::load(include_bytes!("../borders/1.bin"))),
+];
 
-const FORMAT_VERSION: u8 = 1;
 /// Each memo stays within about 20 MB.
 const MOST_GAP_TABLES: usize = 8_192;
 const MOST_PAIRS_OF_ENDS: usize = 65_536;
@@ -27,6 +30,7 @@ const ALL_MIXED: u8 = 0b10_10_10_10;
 pub struct Borders {
     bytes: &'static [u8],
     hash: Hash,
+    pub(crate) grid: Grid,
     countries: Vec<Country>,
     /// The mixed cells, breadth first. The first of them are the countries' roots.
     cells: &'static [u8],
@@ -48,8 +52,10 @@ impl Borders {
     }
 
     fn load(bytes: &'static [u8]) -> Self {
-        let [FORMAT_VERSION, low, high, rest @ ..] = bytes else {
-            panic!("an embedded border set has an unknown format")
+        let (grid, low, high, rest) = match bytes {
+            [1, low, high, rest @ ..] => (Grid::new(GEOCENTRIC, 12), low, high, rest),
+            [2, low, high, rest @ ..] => (Grid::new(MERIDIONAL, 13), low, high, rest),
+            _ => panic!("an embedded border set has an unknown format"),
         };
         let count = u16::from_le_bytes([*low, *high]);
         let (codes, cells) = rest.split_at(2 * usize::from(count));
@@ -64,6 +70,7 @@ impl Borders {
         Self {
             bytes,
             hash: Hash::of_parts(&[bytes]),
+            grid,
             countries,
             cells,
             first_quarter,
@@ -80,6 +87,11 @@ impl Borders {
     /// The SHA-256 of the set's file.
     pub fn hash(&self) -> Hash {
         self.hash
+    }
+
+    /// A lower bound on every real path between two points, on the globe that this set is drawn on.
+    pub fn distance(&self, from: Point, to: Point) -> AtLeast {
+        self.grid.globe.distance(from, to)
     }
 
     /// Every country with a region, in order of code.

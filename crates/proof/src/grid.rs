@@ -1,14 +1,19 @@
-//! The grid that regions are drawn on: squares of latitude and longitude, each cut into four, twelve times over.
+//! The grid that regions are drawn on: squares of latitude and longitude, each cut into four, a dozen times or more.
 
 use std::f64::consts::PI;
-use std::sync::LazyLock;
 
-use crate::sphere::{AXES_SQUARED, Angle, Cap, Direction};
+use crate::globe::Globe;
+use crate::sphere::{Angle, Cap, Direction};
 
-/// The level of the smallest cells, which are 0.088° (under 10 km) on a side.
-const DEPTH: u8 = 12;
-/// Steps in a full turn. Every cell's edges and middle lie on a step.
-const STEPS: usize = 2 << DEPTH;
+/// The cells of a globe, down to some level.
+pub struct Grid {
+    pub globe: Globe,
+    /// The level of the smallest cells.
+    pub depth: u8,
+    /// At each step, of which every cell's edges and middle lie on one.
+    latitudes: Vec<Angle>,
+    longitudes: Vec<Angle>,
+}
 
 /// A square 360° / 2^level on a side. Rows count from the south pole, and columns from 180° W.
 #[derive(Debug, Clone, Copy)]
@@ -18,26 +23,36 @@ pub struct Cell {
     column: u16,
 }
 
-struct Steps {
-    latitudes: Vec<Angle>,
-    longitudes: Vec<Angle>,
-}
-
-static ANGLES: LazyLock<Steps> = LazyLock::new(|| {
-    let at = |step: usize, first: f64| Angle::from_degrees(first + step as f64 * (360.0 / STEPS as f64));
-    Steps {
-        latitudes: (0..=STEPS / 2).map(|step| at(step, -90.0).geocentric()).collect(),
-        longitudes: (0..STEPS).map(|step| at(step, -180.0)).collect(),
+impl Grid {
+    pub fn new(globe: Globe, depth: u8) -> Self {
+        let steps: usize = 2 << depth;
+        let at = |step: usize, first: f64| Angle::from_degrees(first + step as f64 * (360.0 / steps as f64));
+        let latitudes = (0..=steps / 2).map(|step| at(step, -90.0).scaled(globe.tangent_scale)).collect();
+        Self { globe, depth, latitudes, longitudes: (0..steps).map(|step| at(step, -180.0)).collect() }
     }
-});
+
+    /// A cap that holds a cell, which must not be the root.
+    ///
+    /// Walk from the middle to any point, straight in the globe's latitude and in longitude. That goes north or south
+    /// by at most half a side over the tangent's scale, and east or west by at most half of the widest parallel's
+    /// length.
+    pub fn cap(&self, cell: Cell) -> Cap {
+        let (latitudes, steps, scale) = (&self.latitudes, self.longitudes.len(), self.globe.tangent_scale);
+        let half_side = 1 << (self.depth - cell.level);
+        let middle = |index: u16| (2 * usize::from(index) + 1) * half_side;
+        let row = middle(cell.row);
+        let widest = latitudes[(steps / 4).clamp(row - half_side, row + half_side)].cos;
+        let diagonal = (1.0 / (scale * scale) + widest * widest).sqrt();
+        Cap {
+            centre: Direction::new(latitudes[row], self.longitudes[middle(cell.column)]),
+            radius: half_side as f64 * (2.0 * PI / steps as f64) * diagonal,
+        }
+    }
+}
 
 impl Cell {
     /// Its southern half is the whole Earth, and its northern half is nothing.
     pub const ROOT: Self = Self { level: 0, row: 0, column: 0 };
-
-    pub fn is_smallest(self) -> bool {
-        self.level == DEPTH
-    }
 
     /// The quarters that are on the Earth: south-west, south-east, north-west, north-east.
     pub fn quarters(self) -> impl Iterator<Item = Self> {
@@ -54,39 +69,28 @@ impl Cell {
         let (west, south) = (f64::from(self.column) * side - 180.0, f64::from(self.row) * side - 90.0);
         [west, south, west + side, south + side]
     }
-
-    /// A cap that holds the cell, which must not be the root.
-    ///
-    /// Walk from the middle to any point, straight in geocentric latitude and in longitude. That goes north or south
-    /// by at most half a side over `AXES_SQUARED`, and east or west by at most half of the widest parallel's length.
-    pub fn cap(self) -> Cap {
-        let Steps { latitudes, longitudes } = &*ANGLES;
-        let half_side = 1 << (DEPTH - self.level);
-        let middle = |index: u16| (2 * usize::from(index) + 1) * half_side;
-        let row = middle(self.row);
-        let widest = latitudes[(STEPS / 4).clamp(row - half_side, row + half_side)].cos;
-        let diagonal = (1.0 / (AXES_SQUARED * AXES_SQUARED) + widest * widest).sqrt();
-        Cap {
-            centre: Direction::new(latitudes[row], longitudes[middle(self.column)]),
-            radius: half_side as f64 * (2.0 * PI / STEPS as f64) * diagonal,
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Point;
+    use crate::globe::{GEOCENTRIC, MERIDIONAL};
 
     #[test]
     fn a_cap_holds_its_cell() {
-        for level in 1..=DEPTH {
+        let grids = [Grid::new(GEOCENTRIC, 12), Grid::new(MERIDIONAL, 13)];
+        for (grid, level) in grids.iter().flat_map(|grid| (1..=grid.depth).map(move |level| (grid, level))) {
             let side = 360.0 / f64::from(1u16 << level);
             for row in 0..1 << (level - 1) {
-                let cap = Cell { level, row, column: 1 }.cap();
+                let cap = grid.cap(Cell { level, row, column: 1 });
                 for (north, east) in (0..25).map(|i| (f64::from(i / 5) / 4.0, f64::from(i % 5) / 4.0)) {
                     let (lat, lon) = ((f64::from(row) + north) * side - 90.0, (1.0 + east) * side - 180.0);
-                    assert!(cap.centre.angle(Point::from_degrees(lat, lon).unwrap().direction()) <= cap.radius);
+                    // Not a `Point`, whose rounding could put a corner outside its cell.
+                    let inside = Direction::new(
+                        Angle::from_degrees(lat).scaled(grid.globe.tangent_scale),
+                        Angle::from_degrees(lon),
+                    );
+                    assert!(cap.centre.angle(inside) <= cap.radius);
                 }
             }
         }

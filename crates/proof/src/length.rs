@@ -3,7 +3,7 @@
 use std::iter::Sum;
 use std::ops::{Add, Sub};
 
-use crate::{LEAST_MARGIN_PPM, MOST_MARGIN_PPM, Reason, SPEED_M_PER_S, sphere};
+use crate::{LEAST_MARGIN_PPM, MOST_MARGIN_PPM, Reason, SPEED_M_PER_S};
 
 /// Whole metres that a real length is never under.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,9 +18,9 @@ impl AtLeast {
     /// The way to a set with nothing in it: longer than any signal travels in a time that can be written down.
     pub const ENDLESS: Self = Self(1 << 48);
 
-    /// Gives up any floating-point error, then rounds down. A negative angle becomes zero.
-    pub(crate) fn of_angle(radians: f64) -> Self {
-        Self(((radians - sphere::ROUNDING) * sphere::RADIUS_M) as u64)
+    /// A negative length becomes zero.
+    pub(crate) fn rounded_down(metres: f64) -> Self {
+        Self(metres as u64)
     }
 
     pub fn metres(self) -> u64 {

@@ -5,6 +5,7 @@
 
 mod borders;
 mod country;
+mod globe;
 mod grid;
 mod length;
 mod memo;

@@ -7,7 +7,8 @@ use alibi_base::BadInput;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::sphere::{Angle, Direction};
+use crate::globe::GEOCENTRIC;
+use crate::sphere::Angle;
 use crate::{AtLeast, AtMost};
 
 const UNITS_PER_DEGREE: f64 = 1e7;
@@ -45,23 +46,20 @@ impl Point {
         f64::from(self.lon_e7) / UNITS_PER_DEGREE
     }
 
-    /// A lower bound on every real path to the other point, within 0.6% of the WGS84 geodesic.
+    /// A lower bound on every real path to the other point, within 0.6% of the WGS84 geodesic. Proofs use
+    /// [`crate::Borders::distance`].
     pub fn distance(self, other: Self) -> AtLeast {
-        AtLeast::of_angle(self.direction().angle(other.direction()))
+        GEOCENTRIC.distance(self, other)
     }
 
     /// The geodesic's length to within 0.25% either way. For predictions, never for proofs.
     pub fn approx_distance_m(self, other: Self) -> f64 {
-        self.direction().angle(other.direction()) * MEAN_RADIUS_M
+        GEOCENTRIC.direction(self).angle(GEOCENTRIC.direction(other)) * MEAN_RADIUS_M
     }
 
     /// The unit vector from the Earth's centre, for callers that compare very many pairs by dot product.
     pub fn unit_vector(self) -> [f64; 3] {
-        self.direction().0
-    }
-
-    pub(crate) fn direction(self) -> Direction {
-        Direction::new(Angle::from_degrees(self.lat()).geocentric(), Angle::from_degrees(self.lon()))
+        GEOCENTRIC.direction(self).0
     }
 }
 

@@ -7,7 +7,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 
 use crate::grid::Cell;
-use crate::sphere::{Cap, RADIUS_M};
+use crate::sphere::Cap;
 use crate::{AtLeast, Borders, Disc, Point};
 
 /// How far a country's region reaches beyond its cells. It allows for errors in the maps and for territorial seas.
@@ -38,16 +38,21 @@ struct Entry {
 
 impl<'a> Regions<'a> {
     pub(crate) fn new(borders: &'a Borders, roots: Vec<u32>, areas: &[Disc]) -> Self {
-        // Projection shortens every way, so all of a disc falls within this cap.
-        let cap = |area: &Disc| Cap { centre: area.centre.direction(), radius: f64::from(area.radius_m) / RADIUS_M };
+        // The globe lengthens no way, so all of a disc falls within this cap.
+        let globe = borders.grid.globe;
+        let cap = |area: &Disc| Cap {
+            centre: globe.direction(area.centre),
+            radius: f64::from(area.radius_m) / globe.radius_m,
+        };
         Self { borders, roots, areas: areas.iter().map(cap).collect() }
     }
 
     /// The whole way from one point to another that touches any of the regions. It is never under
-    /// [`Point::distance`], and for a set it is exactly the least of its members'.
+    /// [`Borders::distance`], and for a set it is exactly the least of its members'.
     pub fn detour(&self, from: Point, to: Point) -> AtLeast {
-        let (from, to) = (from.direction(), to.direction());
-        let floor = AtLeast::of_angle(from.angle(to));
+        let globe = self.borders.grid.globe;
+        let (from, to) = (globe.direction(from), globe.direction(to));
+        let floor = globe.length(from.angle(to));
         self.least(floor, u64::MAX, |cap| cap.least_way_through(from, to)).unwrap_or(AtLeast::ENDLESS)
     }
 
@@ -63,21 +68,22 @@ impl<'a> Regions<'a> {
 
     /// The gap, unless it is over `most_m`.
     pub(crate) fn gap_within(&self, point: Point, most_m: u64) -> Option<AtLeast> {
-        let from = point.direction();
+        let from = self.borders.grid.globe.direction(point);
         self.least(AtLeast::ZERO, most_m, |cap| from.angle(cap.centre) - cap.radius)
     }
 
     /// The least length over the regions, given one that holds everywhere and a way to bound it in a cap. The search
     /// gives up once the answer is known to be over `most_m`.
     fn least(&self, floor: AtLeast, most_m: u64, least_in: impl Fn(Cap) -> f64) -> Option<AtLeast> {
-        let tighten = |known: AtLeast, cap| known.max(AtLeast::of_angle(least_in(cap)));
+        let grid = &self.borders.grid;
+        let tighten = |known: AtLeast, cap| known.max(grid.globe.length(least_in(cap)));
         let root = |length, extent| Entry { length, cell: Cell::ROOT, extent };
         let mut queue = BinaryHeap::with_capacity(128);
         queue.extend(self.roots.iter().map(|&index| root(floor, Extent::Mixed(index))));
         queue.extend((0..).zip(&self.areas).map(|(index, &area)| root(tighten(floor, area), Extent::Area(index))));
         loop {
             let Entry { length, cell, extent } = queue.pop().filter(|least| least.length.metres() <= most_m)?;
-            if cell.is_smallest() {
+            if cell.level == grid.depth {
                 return Some(length);
             }
             for (quarter, cell) in cell.quarters().enumerate() {
@@ -90,16 +96,17 @@ impl<'a> Regions<'a> {
 
     /// What an extent has in one of its cell's quarters, if anything, and a cap around that.
     fn narrow(&self, extent: Extent, quarter: usize, cell: Cell) -> Option<(Extent, Cap)> {
+        let grid = &self.borders.grid;
         let extent = match extent {
             Extent::Full => extent,
             Extent::Mixed(index) => self.borders.quarter(index, quarter)?,
             Extent::Area(index) => {
-                let cap = cell.cap();
+                let cap = grid.cap(cell);
                 return cap.may_meet(self.areas[index as usize]).then_some((extent, cap));
             }
         };
-        let Cap { centre, radius } = cell.cap();
-        Some((extent, Cap { centre, radius: radius + SURROUND_M / RADIUS_M }))
+        let Cap { centre, radius } = grid.cap(cell);
+        Some((extent, Cap { centre, radius: radius + SURROUND_M / grid.globe.radius_m }))
     }
 }
 

@@ -1,16 +1,12 @@
-//! The one model of the Earth: WGS84 points, projected from the centre onto a sphere below the deepest sea floor.
+//! Geometry on the unit sphere.
 //!
-//! Projecting onto a sphere from outside never lengthens a path, so an angle here times [`RADIUS_M`] is a lower bound
-//! on any real way between two points. Only `+ − × ÷ √` are used. IEEE 754 rounds those correctly and Rust never fuses
-//! them, so every platform gets the same bits, which the system's `sin` and `atan` would not give.
+//! Only `+ − × ÷ √` are used. IEEE 754 rounds those correctly and Rust never fuses them, so every platform gets the
+//! same bits, which the system's `sin` and `atan` would not give.
 
 use std::f64::consts::{FRAC_PI_2, PI};
 
-pub const RADIUS_M: f64 = 6_345_000.0;
 /// Radians (6 mm) that exceed all the floating-point error behind any angle computed here, a hundred times over.
 pub const ROUNDING: f64 = 1e-9;
-/// (b/a)² of WGS84: the tangent of a geocentric latitude over that of the geodetic one.
-pub const AXES_SQUARED: f64 = 0.993_305_620_009_858_7;
 
 /// A unit vector from the Earth's centre.
 #[derive(Debug, Clone, Copy)]
@@ -93,9 +89,9 @@ impl Angle {
         Self { sin: 2.0 * sin * cos, cos: cos * cos - sin * sin }
     }
 
-    /// The latitude, seen from the Earth's centre, of a point at this geodetic latitude.
-    pub fn geocentric(self) -> Self {
-        let sin = self.sin * AXES_SQUARED;
+    /// The angle whose tangent is this many times as large.
+    pub fn scaled(self, tangent_scale: f64) -> Self {
+        let sin = self.sin * tangent_scale;
         let length = (sin * sin + self.cos * self.cos).sqrt();
         Self { sin: sin / length, cos: self.cos / length }
     }

@@ -41,7 +41,7 @@ impl Terms {
         };
         let first_reaching = |length| margin.longest_short_of(length).map_or(0, |time_us| time_us.saturating_add(1));
 
-        let direct: Vec<AtLeast> = legs().map(|(from, to)| from.centre.distance(to.centre)).collect();
+        let direct: Vec<AtLeast> = legs().map(|(from, to)| borders.distance(from.centre, to.centre)).collect();
         let straight: AtLeast = direct.iter().copied().sum();
         let too_slow_us = if policy.never_once() {
             let regions = borders.regions(policy)?;

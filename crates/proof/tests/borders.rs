@@ -10,8 +10,12 @@ fn holds(code: &str, point: Point) -> bool {
 
 #[test]
 fn every_released_set_is_still_here_unchanged() {
-    let first: Hash = "79b7da11004ec180d97d276f1f040e88a6b8b118ebc3d7b403cf85d2a2e1184f".parse().unwrap();
-    assert_eq!(Borders::by_hash(&first).unwrap().countries().len(), 250);
+    for hash in [
+        "79b7da11004ec180d97d276f1f040e88a6b8b118ebc3d7b403cf85d2a2e1184f",
+        "e8942c396d77d4f32996d6ede78d94e1a0ff6c27370bb494c2b3e4da1ca155a4",
+    ] {
+        assert_eq!(Borders::by_hash(&hash.parse().unwrap()).unwrap().countries().len(), 250);
+    }
     assert!(Borders::by_hash(&Hash::ZERO).is_none());
 }
 

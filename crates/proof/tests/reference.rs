@@ -177,6 +177,8 @@ fn distances_are_lower_bounds_within_six_parts_in_a_thousand() {
         let b = wander(random, a, 2.1e7);
         let (ours, real) = (a.distance(b).metres() as f64, geodesic(a, b));
         assert!(ours <= real && ours >= real * 0.994 - 2.0, "{a} to {b}: {ours} and {real}");
+        let proved = Borders::current().distance(a, b).metres() as f64;
+        assert!(proved <= real && proved >= real * 0.9965 - 2.0, "{a} to {b}: {proved} and {real}");
         assert!((a.approx_distance_m(b) - real).abs() <= real * 0.0025 + 0.01, "{a} to {b}");
     }
 }

@@ -156,13 +156,24 @@ fn terms_are_the_same_to_the_bit_on_every_platform_and_in_every_release() {
     let place = |i: u32| {
         Point::from_degrees(f64::from(i * 7_919 % 1_800) / 10.0 - 90.0, f64::from(i * 6_007 % 3_600) / 10.0 - 180.0)
     };
-    let borders =
-        Borders::by_hash(&"79b7da11004ec180d97d276f1f040e88a6b8b118ebc3d7b403cf85d2a2e1184f".parse().unwrap()).unwrap();
-    let digest = (0..500).fold(Hash::ZERO, |digest, i| {
-        let [a, b, c, area] = [0, 1, 2, 3].map(|k| Disc::coarse(place(4 * i + k).unwrap()));
-        let policy = Policy { areas: vec![area], ..Policy::new([borders.countries()[i as usize % 250]], i % 10 == 0) };
-        let detour_m = borders.regions(&policy).unwrap().detour(a.centre, c.centre).metres();
-        Hash::of("terms", &(digest, detour_m, Terms::new(borders, &policy, a, &[b], c).unwrap()))
-    });
-    assert_eq!(digest.to_string(), "868d1a1ceedb773a1ab42dbb7952a8f2cef0742f49582e22a5eb9d48b650f932");
+    for (set, pinned) in [
+        (
+            "79b7da11004ec180d97d276f1f040e88a6b8b118ebc3d7b403cf85d2a2e1184f",
+            "868d1a1ceedb773a1ab42dbb7952a8f2cef0742f49582e22a5eb9d48b650f932",
+        ),
+        (
+            "e8942c396d77d4f32996d6ede78d94e1a0ff6c27370bb494c2b3e4da1ca155a4",
+            "0ecae5097f6571cda0099b07be1763064ae94778aad141db3e003a5f30d8ef69",
+        ),
+    ] {
+        let borders = Borders::by_hash(&set.parse().unwrap()).unwrap();
+        let digest = (0..500).fold(Hash::ZERO, |digest, i| {
+            let [a, b, c, area] = [0, 1, 2, 3].map(|k| Disc::coarse(place(4 * i + k).unwrap()));
+            let policy =
+                Policy { areas: vec![area], ..Policy::new([borders.countries()[i as usize % 250]], i % 10 == 0) };
+            let detour_m = borders.regions(&policy).unwrap().detour(a.centre, c.centre).metres();
+            Hash::of("terms", &(digest, detour_m, Terms::new(borders, &policy, a, &[b], c).unwrap()))
+        });
+        assert_eq!(digest.to_string(), pinned);
+    }
 }

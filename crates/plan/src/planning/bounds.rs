@@ -84,7 +84,7 @@ impl Geometry {
         let key = (bounds.policy, from.min(to), from.max(to));
         self.legs.get(&key).unwrap_or_else(|| {
             let detour_m = forbidden.detour(key.1.centre, key.2.centre).metres();
-            let direct_m = from.centre.distance(to.centre).metres();
+            let direct_m = Borders::current().distance(from.centre, to.centre).metres();
             let extra_m = detour_m.saturating_sub(direct_m);
             let straight_m = 2.0 * (direct_m as f32 - from.radius_m as f32 - to.radius_m as f32);
             let leg =
