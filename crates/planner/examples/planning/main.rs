@@ -28,6 +28,12 @@ struct Arguments {
     load: f64,
     #[arg(long, default_value_t = 7)]
     seed: u64,
+    /// The scored time, in place of the world's own.
+    #[arg(long)]
+    duration_s: Option<f64>,
+    /// How late a packet usually is, as on a busy machine. The ceiling does not allow for it.
+    #[arg(long, default_value_t = 0.0)]
+    late_us: f64,
     /// Keep only this many clients, and those of a breaking story.
     #[arg(long)]
     clients: Option<usize>,
@@ -51,8 +57,9 @@ enum Task {
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { task, world, scale, load, seed, clients, pings, herding, no_landmarks } = Arguments::parse();
-    let mut world = alibi_world::generate(&world, &Options { scale, load, seed, pings, ..Options::default() })?;
+    let Arguments { task, world, scale, load, seed, duration_s, late_us, clients, pings, herding, no_landmarks } =
+        Arguments::parse();
+    let mut world = alibi_world::generate(&world, &Options { scale, load, seed, duration_s, pings, short: false })?;
     for client in world.clients.iter_mut().skip(clients.unwrap_or(usize::MAX)).filter(|client| !client.story) {
         client.per_minute = 0.0;
     }
@@ -60,6 +67,6 @@ fn main() -> anyhow::Result<()> {
     let settings = Settings { herding, landmarks: !no_landmarks };
     match task {
         Task::Costs => costs::measure(&world, settings),
-        Task::Rehearse => rehearsal::run(&world, settings),
+        Task::Rehearse => rehearsal::run(&world, settings, late_us),
     }
 }

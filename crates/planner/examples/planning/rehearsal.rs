@@ -1,6 +1,7 @@
 //! Every client's real chooser against one real planner, with the world's links, jitter, queues, liars and spoilers.
 //! Of its events, only changes of rate and relays that leave take place.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use crate::uplink::Uplink;
 /// How long the surveyors have worked when the clients start, and over how long those do.
 const HEAD_START_S: u64 = 5;
 const STARTS_WITHIN: Duration = Duration::from_secs(5);
+/// How long an offer waits for a circuit.
+const PATIENCE_US: i64 = 10_000_000;
 
 struct Player<'a> {
     client: &'a Client,
@@ -28,6 +31,8 @@ struct Player<'a> {
     factor: f64,
     /// When it next acts, unless it has a circuit.
     due: Stamp,
+    /// When the offers that wait were made.
+    waiting_us: VecDeque<i64>,
 }
 
 enum State {
@@ -55,8 +60,9 @@ struct Rehearsal<'a> {
     tally: Tally,
 }
 
-pub fn run(world: &World, settings: Settings) -> anyhow::Result<()> {
-    let (stage, planning) = (Stage::new(world, settings.herding)?, Planning::new(settings));
+pub fn run(world: &World, settings: Settings, late_us: f64) -> anyhow::Result<()> {
+    let (mut stage, planning) = (Stage::new(world, settings.herding)?, Planning::new(settings));
+    stage.late_us = late_us;
     let mut play = Rehearsal { stage, planning, hostile: world.hostile_relays(), tally: Tally::default() };
     play.stage.survey_for(HEAD_START_S);
     let player = |(client, seed)| {
@@ -67,6 +73,7 @@ pub fn run(world: &World, settings: Settings) -> anyhow::Result<()> {
             state: State::Working,
             factor: 1.0,
             due,
+            waiting_us: VecDeque::new(),
         }
     };
     let mut players: Vec<Player> = world.clients.iter().zip(0..).map(player).collect();
@@ -83,14 +90,15 @@ pub fn run(world: &World, settings: Settings) -> anyhow::Result<()> {
         play.stage.step();
         for (index, player) in players.iter_mut().enumerate().filter(|(_, player)| player.client.per_minute > 0.0) {
             play.act(player);
+            let offered_us = step * STEP.as_micros() as i64;
             let expected = player.factor * player.client.per_minute / 60.0 * STEP.as_secs_f64();
             for _ in 0..(expected + play.stage.random.random::<f64>()) as u32 {
-                let (outcome, offered_us) = (play.offer(player), step * STEP.as_micros() as i64);
-                play.tally.offered(player.client, offered_us, outcome);
+                player.waiting_us.push_back(offered_us);
                 // The judge is told only of the offer, from which it works out the ceiling.
                 let (policy, outcome) = (player.client.policy, Outcome::Refused);
                 judge.trip(&Trip { client: index, policy, outcome, reason: None, offered_us, sent: None });
             }
+            play.dispatch(player, offered_us);
         }
     }
     for player in &players {
@@ -225,10 +233,20 @@ impl Rehearsal<'_> {
         })
     }
 
+    /// Sends or refuses the offers that wait, unless the client is still looking for a circuit.
+    fn dispatch(&mut self, player: &mut Player, now_us: i64) {
+        while let Some(&offered_us) = player.waiting_us.front()
+            && (!matches!(player.state, State::Working) || now_us - offered_us > PATIENCE_US)
+        {
+            let outcome = self.offer(player);
+            self.tally.offered(player.client, offered_us, outcome);
+            player.waiting_us.pop_front();
+        }
+    }
+
     /// An error is why the round trip was not Proved.
     fn offer(&mut self, player: &mut Player) -> Result<(), String> {
         let circuit = match &mut player.state {
-            // A real client would hold the offer for its next circuit.
             State::Working => return Err("Waiting".into()),
             State::Refusing(cause) => return Err(cause.clone()),
             State::Sending(circuit) => circuit,

@@ -19,6 +19,9 @@ pub const STEP: Duration = Duration::from_millis(20);
 const STEPS_PER_SECOND: u64 = 50;
 /// Timings and feedback reach the map in batches, as in a planner.
 const STEPS_PER_BATCH: u64 = 25;
+/// On a busy machine this share of packets is also held for this many times the usual lateness, on average.
+const STALLED_SHARE: f64 = 0.005;
+const STALL: f64 = 40.0;
 const ANCHOR_RADIUS_M: u32 = 1000;
 
 /// Nodes are numbered as the world's relays, and then its endpoints.
@@ -31,6 +34,7 @@ pub struct Stage<'a> {
     pub random: SmallRng,
     pub challenges: u64,
     pub feedback: Vec<Feedback>,
+    pub late_us: f64,
     links: Links,
     surveyors: Vec<(usize, Surveyor)>,
     steps: u64,
@@ -91,6 +95,7 @@ impl<'a> Stage<'a> {
             random,
             challenges: 0,
             feedback: Vec::new(),
+            late_us: 0.0,
             links,
             surveyors,
             steps: 0,
@@ -127,10 +132,12 @@ impl<'a> Stage<'a> {
         self.links.plain(from, to).delay_us + self.links.plain(to, from).delay_us
     }
 
-    /// What jitter adds to this many packets in a row.
+    /// What jitter and lateness add to this many packets in a row.
     pub fn jitter_us(&mut self, packets: usize) -> f64 {
-        let product: f64 = (0..packets).map(|_| 1.0 - self.random.random::<f64>()).product();
-        -product.ln() * self.world.settings.network.jitter_ms * 1e3
+        let mut draw = || -(0..packets).map(|_| 1.0 - self.random.random::<f64>()).product::<f64>().ln();
+        let usual_us = draw() * self.world.settings.network.jitter_ms * 1e3 + draw() * self.late_us;
+        let stalled = self.random.random_bool(STALLED_SHARE * packets as f64);
+        usual_us - f64::from(stalled) * (1.0 - self.random.random::<f64>()).ln() * STALL * self.late_us
     }
 
     /// Lets [`STEP`] pass, and has the surveyors do what falls due.

@@ -35,7 +35,7 @@ impl Tally {
     pub fn offered(&mut self, client: &Client, at_us: i64, outcome: Result<(), String>) {
         let Ok(second) = usize::try_from(at_us.div_euclid(1_000_000)) else { return };
         let seconds = &mut self.seconds[usize::from(client.story)];
-        seconds.resize(second + 1, [0; 2]);
+        seconds.resize(seconds.len().max(second + 1), [0; 2]);
         seconds[second] = [seconds[second][0] + u64::from(outcome.is_ok()), seconds[second][1] + 1];
         let kind = if client.policy.never_twice { 1 + usize::from(!client.policy.never.is_empty()) } else { 0 };
         match outcome {
