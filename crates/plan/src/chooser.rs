@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::allowance::{Allowance, Expense};
 use crate::guards::Guards;
 use crate::patience::Patience;
-use crate::trial::{AMPLE_US, GOOD_US, Trial, clamp};
+use crate::trial::{AMPLE_US, Trial, clamp, tightness};
 use crate::{Answer, Cause, Feedback, Goal, Herding, Outcome, Ping, Plan, Probing, Refusal, RelayId, Request, Route};
 
 /// Circuits tried from one plan before a new one is asked for.
@@ -304,7 +304,7 @@ impl Chooser {
             let last = self.tried.last().map_or(&[][..], |relays| &relays[1..]);
             let rank = |(relays, route): &(Triple, Route)| {
                 let shared = relays.iter().filter(|id| last.contains(id)).count();
-                (clamp(route.slack_us) < GOOD_US, self.memory.guards.reluctance(relays[0]), shared)
+                (tightness(route), self.memory.guards.reluctance(relays[0]), shared)
             };
             let best = usable.iter().map(rank).min()?;
             usable.retain(|route| rank(route) == best);

@@ -9,9 +9,7 @@ pub(crate) const AMPLE_US: i32 = 4_000;
 /// Slack at which about one round trip in a hundred fails.
 pub(crate) const GOOD_US: i32 = 2_000;
 /// With less slack than this, so many round trips fail that a refusal serves the reporter better.
-pub(crate) const LEAST_US: i32 = 300;
-/// Each failed circuit lowers the slack that the next must show by this much.
-const CONCESSION_US: i32 = 300;
+pub(crate) const LEAST_US: i32 = 150;
 /// One leg has a quarter of a round trip's links, hence half its jitter, so its slack counts double.
 pub(crate) const LEG_WORTH: i32 = 2;
 /// Slack past this makes no difference to anything.
@@ -20,6 +18,7 @@ pub(crate) const ENDLESS_US: i32 = 100_000_000;
 const DOUBT_US: i32 = 600;
 /// A circuit that misses its limit by this much was not merely mispredicted.
 const LATE_US: i32 = 2_000;
+const NOTICEABLE_US: u32 = 400;
 const FEW_PROBES: usize = 3;
 const MOST_PROBES: usize = 8;
 
@@ -44,10 +43,11 @@ pub(crate) struct Trial {
 }
 
 impl Trial {
-    /// A circuit should show the slack that was predicted for it, but less will do once others have failed.
+    /// A circuit should show half the slack that was predicted for it, and half as much again for each failure: the
+    /// planner picks the best-looking of many noisy figures, and the next circuit would disappoint as much.
     pub fn new(route: &Route, failures: u32) -> Self {
-        let hoped_us = clamp(route.slack_us).min(GOOD_US + CONCESSION_US);
-        let wanted_us = (hoped_us - CONCESSION_US * (1 + clamp(failures).min(100))).max(LEAST_US);
+        let hoped_us = (clamp(route.slack_us) / 2).min(GOOD_US);
+        let wanted_us = hoped_us.unbounded_shr(failures).max(LEAST_US);
         Self { wanted_us, crowded: route.crowded, slacks_us: Vec::new() }
     }
 
@@ -76,6 +76,11 @@ impl Trial {
             Probing::Again
         }
     }
+}
+
+/// Zero for a route with good slack, and one more for each step short of that which a reporter would notice.
+pub(crate) fn tightness(route: &Route) -> u32 {
+    (GOOD_US as u32).saturating_sub(route.slack_us).div_ceil(NOTICEABLE_US)
 }
 
 pub(crate) fn clamp(time_us: u32) -> i32 {

@@ -121,10 +121,6 @@ impl Links {
         self.neighbours.get(&area).into_iter().flatten().copied()
     }
 
-    pub fn is_measured(&self, from: &Spot, to: &Spot) -> bool {
-        self.measured.contains_key(&pair(from, to))
-    }
-
     /// Notes a sample, unless it is faster than light in fibre or a surveyor's word outranks it.
     pub fn measure(&mut self, from: &Spot, to: &Spot, rtt_us: f32, source: Source, at_s: u32) {
         let span_us = from.floor_us(to) + OVERHEAD_US;

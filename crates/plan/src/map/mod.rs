@@ -145,13 +145,15 @@ impl Map {
         if let Some(pings_us) = feedback.pings_us {
             (0..2).for_each(|hop| self.pinged(feedback.relays[hop], feedback.relays[hop + 1], &pings_us[hop..]));
         }
-        // Blame goes mostly to a relay that is already suspected, which spares the honest ones beside it.
-        let priors = feedback.relays.map(|id| self.nodes.get(&id).map_or(1.0, |node| BASE_SUSPICION + node.suspicion));
+        // Blame goes mostly to a relay that is already suspected, which spares the honest ones beside it. A landmark
+        // spoils nothing on purpose, and its surveyors see whatever else is wrong with it.
+        let prior = |node: &Node| if node.entry.is_anchor() { 0.0 } else { BASE_SUSPICION + node.suspicion };
+        let priors = feedback.relays.map(|id| self.node(id).map_or(1.0, prior));
         // A crowd explains a failure too. A spoiler that pleads one gives up as much of its room as it saves in blame.
         let crowded = feedback.relays.iter().filter_map(|&id| self.node(id)).filter(|node| node.is_crowded());
         let unexplained = crowded.map(|node| node.room(Herding::Combined)).fold(1.0, f32::min);
         for (id, prior) in feedback.relays.iter().zip(priors) {
-            let Some(node) = self.nodes.get_mut(id) else { continue };
+            let Some(node) = self.nodes.get_mut(id).filter(|node| !node.entry.is_anchor()) else { continue };
             match feedback.outcome {
                 Outcome::Good => node.blame(0.0),
                 Outcome::Spoiled => node.blame(unexplained * prior / priors.iter().sum::<f32>()),

@@ -18,8 +18,8 @@ pub(crate) fn ticks(time_us: f32) -> Ticks {
     (time_us / TICK_US as f32 + 0.5) as Ticks
 }
 
-/// A place is this many to a degree, so no relay is more than 20 km from the middle of its own.
-const CELLS_PER_DEGREE: f64 = 4.0;
+/// A place is this many to a degree, so no relay is more than 5 km from the middle of its own.
+const CELLS_PER_DEGREE: f64 = 16.0;
 /// This bounds the tables. A relay that would need one more place joins the nearest.
 const MOST_PLACES: usize = 2048;
 

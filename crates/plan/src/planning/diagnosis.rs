@@ -27,7 +27,7 @@ fn lasting_cause(ladder: &Ladder) -> Cause {
     if !ladder.has_a_way() {
         return Cause::NoWayAround;
     }
-    let adds_us = setting.last_mile_us();
+    let adds_us = setting.last_mile_us(Outlook::Hopeful);
     if adds_us > NOTABLE_LAST_MILE_US {
         let wired = scene.with_first(setting.unpinged_links(scene.toward.outlook, 0.0));
         if Ladder::new(&wired).all_shapes(CHEAP_CLASSES).any(|shape| fits(&shape, LEAST_SLACK)) {

@@ -44,7 +44,7 @@ impl<'a> Lane<'_, 'a> {
         let setting = self.scene().setting;
         let (map, herding) = (setting.map, setting.settings.herding);
         let places = self.next_places(chosen, budget);
-        let mut proposals: Vec<(i32, &Node)> = match self.landmark_at(chosen.len()) {
+        let mut proposals: Vec<(i32, &Node)> = match self.shape.landmark_at(chosen.len()) {
             Some(landmark) => vec![(places.first()?.0, landmark)],
             None => {
                 let volunteers = |index: usize| &map.places.all()[places[index].1].volunteers;

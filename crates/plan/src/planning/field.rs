@@ -143,6 +143,11 @@ impl<'f, 'a> Shape<'f, 'a> {
         self.landmarks[0].map_or(!entry.entry.is_anchor(), |landmark| landmark.id() == entry.id())
     }
 
+    /// The landmark that must take this hop.
+    pub fn landmark_at(&self, hop: usize) -> Option<&'a Node> {
+        self.landmarks[hop]
+    }
+
     pub fn lane(self) -> Lane<'f, 'a> {
         let (field, [after_entry, after_middle, after_exit]) = (self.field, &self.field.scene.onward.after);
         let by_way_of = |hop: usize, landmark: &Node, after: &[Ticks]| -> Vec<Ticks> {
@@ -168,11 +173,6 @@ impl<'a> Lane<'_, 'a> {
         self.shape.field.scene
     }
 
-    /// The landmark that must take this hop.
-    pub fn landmark_at(&self, hop: usize) -> Option<&'a Node> {
-        self.shape.landmarks[hop]
-    }
-
     /// The places where the hop after these could be within a budget. Each comes with the least RTT by way of it, not
     /// counting what that hop's relay adds.
     pub fn next_places(&self, chosen: &[&Node], budget: i32) -> Vec<(i32, usize)> {
@@ -184,7 +184,7 @@ impl<'a> Lane<'_, 'a> {
         }
         let (after, left) = (&*self.after[hop], capped(budget - spent));
         let least = |place: usize| (spent + i32::from(links[place]) + i32::from(after[place]), place);
-        match self.landmark_at(hop) {
+        match self.shape.landmark_at(hop) {
             Some(landmark) => Vec::from_iter(Some(least(landmark.place)).filter(|&(least, _)| least <= budget)),
             None => field
                 .sums(hop, links, after)
@@ -197,7 +197,8 @@ impl<'a> Lane<'_, 'a> {
 
     /// Whether a relay can follow these, adding no more than `spare`.
     pub fn admits(&self, chosen: &[&Node], next: &Node, spare: i32) -> bool {
-        let mut others = chosen.iter().copied().chain((chosen.len() + 1..3).filter_map(|hop| self.landmark_at(hop)));
+        let mut others =
+            chosen.iter().copied().chain((chosen.len() + 1..3).filter_map(|hop| self.shape.landmark_at(hop)));
         self.shape.field.toll_of(chosen.len(), next) <= capped(spare) && others.all(|other| apart(next, other))
     }
 }

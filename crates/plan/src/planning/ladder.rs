@@ -1,6 +1,7 @@
 //! Trading slack for choice: circuits are drawn with as much slack as still leaves several to draw from.
 
 use std::cell::OnceCell;
+use std::ops::RangeInclusive;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -15,14 +16,18 @@ use crate::Herding;
 use crate::map::{Node, TICK_US};
 use crate::trial::{LEAST_US, LEG_WORTH};
 
-/// The slack of each level, in microseconds.
-const LEVELS_US: [i32; 9] = [10_000, 6_000, 4_000, 3_000, 2_200, 1_600, 1_100, 700, LEAST_US];
-/// The last level whose circuits almost always prove. Down to it, a circuit with no landmark is preferred.
-const SAFE: usize = 3;
+/// The slack of each level, in microseconds. The steps shrink as each comes to matter more.
+const LEVELS_US: [i32; 14] =
+    [16_000, 10_000, 6_000, 4_400, 3_500, 3_000, 2_400, 1_900, 1_500, 1_200, 900, 650, 400, LEAST_US];
+/// The last level whose circuits prove even when hosts are busy. Down to it, fewer landmarks beat more slack.
+const ROOMY: usize = 2;
+/// The last level whose circuits almost always prove. Down to it, one landmark beats two.
+const SAFE: usize = 5;
+pub(super) const ROOMY_SLACK: i32 = LEVELS_US[ROOMY] / TICK_US;
 pub(super) const SAFE_SLACK: i32 = LEVELS_US[SAFE] / TICK_US;
 pub(super) const LEAST_SLACK: i32 = LEAST_US / TICK_US;
 /// Above this level, a plan's circuits share no relay. Below it, few relays may fit at all.
-const SHARING: usize = 2;
+const SHARING: usize = 3;
 
 const WANTED_ROUTES: usize = 5;
 /// With this many, it is not worth taking a landmark or giving up safety for more.
@@ -76,13 +81,11 @@ impl<'a> Ladder<'a> {
 
     /// Circuits for the request, the better first.
     pub fn descend(&self, random: &mut impl Rng) -> Vec<Forecast<'a>> {
-        let safe = Class::ALL.into_iter().flat_map(|class| (0..=SAFE).map(move |level| (level, class)));
-        let tight = (SAFE + 1..LEVELS_US.len()).flat_map(|level| Class::ALL.map(|class| (level, class)));
         let setting = self.scene.setting;
         let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
         guards.retain(|guard| guard.entry.endpoint_name().is_none() && setting.allows(guard));
         let (mut routes, mut lowest) = (Vec::new(), Class::ALL.map(|_| None));
-        for (level, class) in safe.chain(tight) {
+        for (level, class) in rungs() {
             // The lowest level has the loosest limits on the legs, so its shapes rule most rungs out.
             let lowest = lowest[class as usize].get_or_insert_with(|| self.shapes(LEVELS_US.len() - 1, class));
             let mut shapes: Vec<Shape> = lowest.iter().copied().filter(|shape| fits(shape, slack(level))).collect();
@@ -92,17 +95,35 @@ impl<'a> Ladder<'a> {
             if setting.settings.herding != Herding::Fastest && !shapes.is_empty() {
                 draw_rung(&shapes, level, &mut guards, &mut routes, random);
             }
-            let thorough = setting.settings.herding == Herding::Fastest || level >= SAFE;
+            let thorough = setting.settings.herding == Herding::Fastest || is_landing(level);
             if thorough && routes.is_empty() {
                 routes = search::fastest(&shapes, slack(level), WANTED_ROUTES);
             }
-            let content = level >= SAFE && routes.len() >= ENOUGH_ROUTES;
+            let content = is_landing(level) && routes.len() >= ENOUGH_ROUTES;
             if content || routes.len() >= WANTED_ROUTES && guards.is_empty() {
                 break;
             }
         }
         routes
     }
+}
+
+/// The levels and classes in the order of preference.
+fn rungs() -> impl Iterator<Item = (usize, Class)> {
+    let by_class = |classes: &'static [Class], levels: RangeInclusive<usize>| {
+        classes.iter().flat_map(move |&class| levels.clone().map(move |level| (level, class)))
+    };
+    let few = &[Class::Direct, Class::Middle, Class::Outer];
+    let tight = (SAFE + 1..LEVELS_US.len()).flat_map(|level| Class::ALL.map(|class| (level, class)));
+    by_class(few, 0..=ROOMY)
+        .chain(by_class(few, ROOMY + 1..=SAFE))
+        .chain(by_class(&[Class::Pair], 0..=SAFE))
+        .chain(tight)
+}
+
+/// Whether the next rung may be of another class, so that this one should miss nothing.
+fn is_landing(level: usize) -> bool {
+    level == ROOMY || level >= SAFE
 }
 
 fn slack(level: usize) -> i32 {

@@ -20,7 +20,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::bounds::Geometry;
-use self::ladder::{LEAST_SLACK, Ladder, SAFE_SLACK};
+use self::ladder::{Ladder, ROOMY_SLACK, SAFE_SLACK};
 use self::scene::{Forecast, Scene};
 use self::setting::Setting;
 use crate::map::{Map, Node, Outlook, TICK_US};
@@ -76,9 +76,9 @@ impl Planning {
             return Err(self.cause(&ladder, random));
         }
         let routes = ladder.descend(random);
-        let best = routes.iter().map(|route| route.slack).max().unwrap_or(0);
-        if best < SAFE_SLACK && setting.request.may_scout {
-            let scouts = scouting::scouts(&sure, best + LEAST_SLACK);
+        let best = routes.iter().map(|route| route.slack).max();
+        if best < Some(SAFE_SLACK) && setting.request.may_scout {
+            let scouts = scouting::scouts(&sure, best);
             if !scouts.is_empty() {
                 return Ok(Answer::Scout(scouts));
             }
@@ -96,7 +96,7 @@ impl Planning {
 /// The routes that were drawn, and then others through the same relays, so that one dead relay spoils few of them.
 fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
     let drawn = &drawn[..drawn.len().min(MOST_RELAYS / 3)];
-    let least_slack = drawn.iter().map(|route| route.slack).fold(SAFE_SLACK, i32::min);
+    let least_slack = drawn.iter().map(|route| route.slack).fold(ROOMY_SLACK, i32::min);
     let mut routes = drawn.to_vec();
     for shift in 1..drawn.len().pow(2) {
         for first in 0..drawn.len() {

@@ -65,7 +65,7 @@ impl<'a> Search<'a> {
             if least > self.budget(&lane.shape) || self.steps > MOST_STEPS {
                 break;
             }
-            let nodes = match lane.landmark_at(chosen.len()) {
+            let nodes = match lane.shape.landmark_at(chosen.len()) {
                 Some(landmark) => vec![landmark],
                 None => self.shortlists.entry(place).or_insert_with(|| shortlist(setting, place)).clone(),
             };

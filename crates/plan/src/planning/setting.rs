@@ -109,9 +109,11 @@ impl<'a> Setting<'a> {
         })
     }
 
-    /// What the client's own connection seems to add to every link.
-    pub fn last_mile_us(&self) -> f32 {
-        let excess = |(node, rtt_us): (&Node, f32)| rtt_us - self.map.links.rtts_us(&self.ends[0], &node.spot)[2];
+    /// What the client's own connection adds to every link. The slower its pinged links are taken to be, the less.
+    pub fn last_mile_us(&self, outlook: Outlook) -> f32 {
+        let pinged_links = if outlook == Outlook::Sure { Outlook::Lucky } else { Outlook::Sure };
+        let link_us = |to: &Spot| self.map.links.rtts_us(&self.ends[0], to)[pinged_links as usize];
+        let excess = |(node, rtt_us): (&Node, f32)| rtt_us - link_us(&node.spot);
         self.pings_us().map(excess).reduce(f32::min).unwrap_or(0.0).max(0.0)
     }
 
@@ -123,7 +125,7 @@ impl<'a> Setting<'a> {
 
     /// The RTT from the client to each place, going by its own pings wherever it has any.
     pub fn first_links(&self, outlook: Outlook) -> Vec<Ticks> {
-        let (places, mut first) = (&self.map.places, self.unpinged_links(outlook, self.last_mile_us()));
+        let (places, mut first) = (&self.map.places, self.unpinged_links(outlook, self.last_mile_us(outlook)));
         let usual_us = |to: &Spot| self.map.links.usual_us(&self.ends[0], to)[Outlook::Hopeful as usize];
         // A relay can only add delay, so the fastest ping into an area is written last.
         let mut pings: Vec<_> = self.pings_us().map(|(node, rtt_us)| (node, rtt_us - usual_us(&node.spot))).collect();

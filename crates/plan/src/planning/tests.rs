@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
+use super::ladder::LEAST_SLACK;
 use super::*;
 use crate::tests::{ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, survey, volunteer};
 use crate::{Heard, RelayId, Timing};
@@ -111,13 +112,18 @@ fn plans_match_brute_force_over_all_triples() {
         if all.is_empty() {
             all = brute_force(&planning, &map, &request, Outlook::Hopeful);
         }
-        let is_direct = |ids: &[RelayId; 3]| ids.iter().all(|&id| !map.node(id).unwrap().entry.is_anchor());
-        let safe_and_direct = all.iter().filter(|(ids, (_, slack))| is_direct(ids) && *slack >= SAFE_SLACK);
+        // Only a roomy circuit with one landmark comes before a safe one with none.
+        let landmarks = |ids: &[RelayId; 3]| ids.iter().filter(|&&id| map.node(id).unwrap().entry.is_anchor()).count();
+        let is_direct = |ids: &[RelayId; 3]| landmarks(ids) == 0;
+        let has_room = all.iter().any(|(ids, (_, slack))| landmarks(ids) < 2 && *slack >= ROOMY_SLACK);
+        let safe = if has_room { ROOMY_SLACK } else { SAFE_SLACK };
+        let safe_and_direct = all.iter().filter(|(ids, (_, slack))| is_direct(ids) && *slack >= safe);
         let least_safe_rtt = safe_and_direct.map(|(_, &(rtt, _))| rtt).min();
 
         let offered = planned(&planning, &map, &request, random);
         assert_eq!(offered.is_empty(), all.is_empty(), "seed {seed}");
         assert!(offered.iter().all(|(ids, times)| all.get(ids) == Some(times)), "seed {seed}");
+        assert!(!has_room || offered.values().any(|&(_, slack)| slack >= ROOMY_SLACK), "seed {seed}");
         assert!(least_safe_rtt.is_none() || offered.keys().any(is_direct), "seed {seed}");
         if least_safe_rtt.is_some() && herding == Herding::Fastest && !request.goal.policy.never_twice {
             assert_eq!(offered.values().map(|it| it.0).min(), least_safe_rtt, "seed {seed}");
