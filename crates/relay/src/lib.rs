@@ -7,6 +7,7 @@ mod config;
 mod hook;
 mod month;
 mod node;
+mod pages;
 mod scope;
 mod status;
 mod uplink;
@@ -24,5 +25,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
 
 /// Runs a relay whose packets all pass a hook.
 pub fn run_with(home: &Home, hook: impl Hook) -> anyhow::Result<()> {
-    node::Node::start(home, hook)?.run()
+    let node = node::Node::start(home, hook)?;
+    if let Err(error) = pages::release_code() {
+        tracing::debug!(%error, "the code that started the relay stays resident");
+    }
+    node.run()
 }
