@@ -4,7 +4,7 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering};
 
 /// The environment variable that holds a [`Seam`].
 pub const VARIABLE: &str = "ALIBI_SEAM";
@@ -43,13 +43,13 @@ impl Seam {
         Some(Self { wire: wire.parse().ok()?, lanes, own: own.parse().ok()? })
     }
 
-    /// Attaches a socket to one lane for good, so that its packets stay in order. Sockets take turns.
+    /// Attaches a socket to a lane. Sockets take turns.
     pub(crate) fn attach(self, bound: SocketAddr) -> Attachment {
         static SOCKETS: AtomicUsize = AtomicUsize::new(0);
         let ip = Some(ipv4(bound.ip())).filter(|ip| !ip.is_unspecified()).unwrap_or(self.own);
         let turn = ip.to_bits() as usize + SOCKETS.fetch_add(1, Ordering::Relaxed);
         let port = self.wire.port() + (turn % usize::from(self.lanes)) as u16;
-        Attachment { lane: SocketAddrV4::new(*self.wire.ip(), port).into(), own: SocketAddrV4::new(ip, bound.port()) }
+        Attachment { wire: *self.wire.ip(), lane_port: port.into(), own: SocketAddrV4::new(ip, bound.port()) }
     }
 }
 
@@ -60,13 +60,20 @@ impl fmt::Display for Seam {
 }
 
 /// One socket's end of the seam.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 pub(crate) struct Attachment {
-    pub lane: SocketAddr,
+    wire: Ipv4Addr,
+    /// A QUIC socket keeps its lane, so that its packets stay in order. Any other answers through the lane that last
+    /// delivered to it, which for a relay is the one on its own core.
+    lane_port: AtomicU16,
     own: SocketAddrV4,
 }
 
 impl Attachment {
+    pub fn lane(&self) -> SocketAddr {
+        (self.wire, self.lane_port.load(Ordering::Relaxed)).into()
+    }
+
     /// The frame for a packet that leaves at `sent_ns`.
     pub fn frame(&self, kind: Kind, peer: SocketAddr, local: Option<IpAddr>, sent_ns: u64) -> Frame {
         let from = SocketAddrV4::new(local.map_or(*self.own.ip(), ipv4), self.own.port());
@@ -75,10 +82,13 @@ impl Attachment {
 
     /// The packet in a datagram from the wire. A clock frame takes effect here.
     pub fn open<'a>(&self, sender: SocketAddr, datagram: &'a [u8]) -> Option<(Frame, &'a [u8])> {
-        let (frame, bytes, _) = Frame::read(datagram).filter(|_| sender.ip().to_canonical() == self.lane.ip())?;
+        let (frame, bytes, _) = Frame::read(datagram).filter(|_| sender.ip().to_canonical() == self.wire)?;
         if frame.kind == Kind::Clock {
             crate::clock::adjust(frame.tag as i64, frame.sent_ns as i64);
             return None;
+        }
+        if frame.kind == Kind::Packet {
+            self.lane_port.store(sender.port(), Ordering::Relaxed);
         }
         Some((frame, bytes))
     }

@@ -4,31 +4,37 @@
 //! its two ends truly are, never delivers one early, and keeps the true route of every tagged cell. It leaves the
 //! lengths of ways to a [`Physics`], and knows nothing of what packets hold.
 
+mod held;
 mod lane;
 mod ledger;
 mod links;
 mod node;
-mod post;
 mod tag;
 mod trail;
 mod trunk;
+mod usher;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::process::Child;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use alibi_net::seam::{Frame, Seam};
+use alibi_net::seam::{Frame, Kind, Seam};
 use alibi_net::udp::Waker;
+use held::{Held, Parcel};
 use lane::Lane;
 pub use lane::Traffic;
 use ledger::Ledger;
 pub use node::{Node, NodeId, Place};
 use parking_lot::Mutex;
+use rustix::process::Pid;
 pub use tag::{EXTRA_COPY, SPOILED, TAG_BITS};
 pub use trail::{Crossing, Trail};
+use usher::{Guest, Usher};
 
 /// What it takes to get from one place to another.
 pub trait Physics: Send + Sync + 'static {
@@ -55,18 +61,27 @@ pub struct Way {
 pub struct Settings {
     /// Where the first lane listens. The others take the ports after it.
     pub address: SocketAddrV4,
-    /// For each lane, the core that it keeps to, if any.
-    pub lanes: Vec<Option<usize>>,
+    /// A lane polls on each of these cores. With none, there is one lane, which sleeps between packets.
+    pub cores: Vec<usize>,
     pub seed: u64,
     /// Where each host's wire hears from the others. It is empty if the run has one host.
     pub hosts: Vec<SocketAddr>,
     pub host: usize,
 }
 
+impl Settings {
+    fn lanes(&self) -> u16 {
+        self.cores.len().max(1) as u16
+    }
+}
+
 /// A running wire. Dropping it stops its threads.
 pub struct Wire {
     shared: Arc<Shared>,
-    lanes: Vec<(Waker, JoinHandle<()>)>,
+    threads: Vec<JoinHandle<()>>,
+    lanes: Vec<Waker>,
+    /// There is one if the lanes poll.
+    usher: Option<Sender<(NodeId, Guest)>>,
 }
 
 /// What the lanes have in common.
@@ -77,42 +92,68 @@ struct Shared {
     physics: Arc<dyn Physics>,
     /// Counts calls of [`Wire::reroute`].
     routing: AtomicU32,
-    /// For each lane, how often it has emptied its socket.
-    rounds: Vec<AtomicU64>,
+    /// One for each lane.
+    desks: Vec<Desk>,
+    /// For each lane, the way to hand it a packet.
+    trays: Vec<Sender<Parcel>>,
     ledger: Ledger,
-    traffic: Mutex<Traffic>,
     stopping: AtomicBool,
+}
+
+/// What other threads need of one lane. It has its cache lines to itself, since the lane writes here at every turn.
+#[derive(Default)]
+#[repr(align(128))]
+struct Desk {
+    /// How often it has emptied its socket.
+    rounds: AtomicU64,
+    traffic: Mutex<Traffic>,
 }
 
 impl Wire {
     /// Starts the lanes. A node's id is its index in `nodes`.
     pub fn start(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> io::Result<Self> {
         let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
+        let (held, trays): (Vec<_>, _) = (0..settings.lanes()).map(|_| Held::new()).unzip();
         let shared = Arc::new(Shared {
             by_address: addresses.collect(),
-            rounds: settings.lanes.iter().map(|_| AtomicU64::new(0)).collect(),
+            desks: (0..settings.lanes()).map(|_| Desk::default()).collect(),
+            trays,
             settings,
             nodes,
             physics,
             routing: AtomicU32::new(0),
             ledger: Ledger::default(),
-            traffic: Mutex::default(),
             stopping: AtomicBool::new(false),
         });
-        let mut wire = Self { shared, lanes: Vec::new() };
+        let mut wire = Self { shared, threads: Vec::new(), lanes: Vec::new(), usher: None };
         let mut trunks = trunk::Trunk::open_all(&wire.shared.settings)?;
-        for index in 0..wire.shared.settings.lanes.len() as u16 {
-            let core = wire.shared.settings.lanes[usize::from(index)];
-            let (lane, waker) = Lane::open(wire.shared.clone(), index, trunks.pop())?;
-            wire.lanes.push((waker, std::thread::Builder::new().name("wire".into()).spawn(move || lane.run(core))?));
+        for (index, held) in (0u16..).zip(held) {
+            let (lane, waker) = Lane::open(wire.shared.clone(), index, held, trunks.pop())?;
+            wire.lanes.push(waker);
+            wire.threads.push(std::thread::Builder::new().name("wire".into()).spawn(move || lane.run())?);
+        }
+        if !wire.shared.settings.cores.is_empty() {
+            let (shared, (door, arrivals)) = (wire.shared.clone(), mpsc::channel());
+            let run = move || Usher::new(&shared).run(&arrivals);
+            wire.threads.push(std::thread::Builder::new().name("usher".into()).spawn(run)?);
+            wire.usher = Some(door);
         }
         Ok(wire)
     }
 
     /// The seam for a process that runs the given node.
     pub fn seam(&self, node: NodeId) -> Seam {
-        let Settings { address, lanes, .. } = &self.shared.settings;
-        Seam { wire: *address, lanes: lanes.len() as u16, own: self.node(node).address() }
+        let settings = &self.shared.settings;
+        Seam { wire: settings.address, lanes: settings.lanes(), own: self.node(node).address() }
+    }
+
+    /// If the lanes poll, lets a relay's process that has just started share their cores.
+    pub fn seat(&self, relay: NodeId, process: &Child) {
+        if let Some(door) = &self.usher
+            && let Some(guest) = Guest::find(Pid::from_child(process))
+        {
+            door.send((relay, guest)).expect("the usher runs for as long as the wire does");
+        }
     }
 
     pub fn node(&self, id: NodeId) -> &Node {
@@ -129,7 +170,7 @@ impl Wire {
     pub fn catch_up(&self) -> io::Result<()> {
         let address = self.shared.settings.address;
         let nudge = UdpSocket::bind((*address.ip(), 0))?;
-        for (port, rounds) in (address.port()..).zip(&self.shared.rounds) {
+        for (port, Desk { rounds, .. }) in (address.port()..).zip(&self.shared.desks) {
             // The round under way may have begun before this call.
             let wanted = rounds.load(Ordering::SeqCst) + 2;
             while rounds.load(Ordering::SeqCst) < wanted {
@@ -157,25 +198,32 @@ impl Wire {
         self.shared.ledger.sweep(alibi_net::clock::raw_ns().saturating_sub(age.as_nanos() as u64), wanted);
     }
 
-    /// What has passed so far. A busy lane reports ten times a second.
+    /// What has passed so far. A busy lane reports every few milliseconds.
     pub fn traffic(&self) -> Traffic {
-        *self.shared.traffic.lock()
+        let mut sum = Traffic::default();
+        self.shared.desks.iter().for_each(|desk| sum.add(*desk.traffic.lock()));
+        sum
     }
 }
 
 impl Drop for Wire {
     fn drop(&mut self) {
         self.shared.stopping.store(true, Ordering::SeqCst);
-        for (waker, thread) in self.lanes.drain(..) {
-            waker.wake();
-            thread.join().expect("a lane doesn't panic");
-        }
+        self.lanes.iter().for_each(Waker::wake);
+        self.threads.drain(..).for_each(|thread| thread.join().expect("the wire's threads don't panic"));
     }
 }
 
 impl Shared {
     fn node(&self, id: NodeId) -> &Node {
         &self.nodes[id as usize]
+    }
+
+    /// The lane that should deliver a frame, unless the given one will do. Only a relay's packet loop shares a lane's
+    /// core, and it speaks no QUIC.
+    fn other_lane(&self, frame: &Frame, own: u16) -> Option<&Sender<Parcel>> {
+        let lane = self.node(*self.by_address.get(frame.to.ip())?).seat.lane()?;
+        (lane != own && frame.kind == Kind::Packet).then(|| &self.trays[usize::from(lane)])
     }
 
     /// The two nodes that a frame runs between, if both still have those addresses and nothing is cut.

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use crate::ledger::Hop;
 use crate::node::Site;
 use crate::tag::Mark;
-use crate::{NodeId, Shared, Way};
+use crate::{Node, NodeId, Shared, Way};
 
 /// Past this many links a lane starts afresh. Its table has room for them from the start, since growing it would
 /// stop the lane for milliseconds.
@@ -28,9 +28,10 @@ struct Link {
     last_quic_ns: u64,
 }
 
-/// When a packet arrives, and with which tag.
+/// When a packet arrives, on which host, and with which tag.
 pub(crate) struct Passage {
     pub due_ns: u64,
+    pub host: usize,
     pub tag: u64,
 }
 
@@ -51,7 +52,7 @@ impl Links {
         let (from, to) = nearest_ends(shared, from, to);
         let (jitter, luck) = (-(1.0 - self.random.random::<f64>()).ln(), self.random.random::<f64>());
         let link = self.link(shared, from, to)?;
-        let (relayed, lost) = (shared.node(to.0).is_relay(), luck < link.way.loss);
+        let (host, relayed, lost) = (shared.node(to.0).host, shared.node(to.0).is_relay(), luck < link.way.loss);
 
         let mark = Mark::read(frame.tag);
         let mut page = mark.payload().map(|cell| (cell, shared.ledger.page(cell.trip, frame.sent_ns)));
@@ -71,7 +72,7 @@ impl Links {
         }
 
         let Some((cell, page)) = &mut page else {
-            return (!lost).then(|| Passage { due_ns, tag: Mark::Other(relayed.then_some(to.1)).tag() });
+            return (!lost).then(|| Passage { due_ns, host, tag: Mark::Other(relayed.then_some(to.1)).tag() });
         };
         if !sender.is_relay() {
             cell.cell = page.next_cell(from.0);
@@ -83,7 +84,7 @@ impl Links {
         if !relayed && (reached.is_some() || !sender.is_relay()) {
             page.arrive(cell, due_ns);
         }
-        Some(Passage { due_ns, tag: if relayed { Mark::Payload(cell).tag() } else { cell.trip } })
+        Some(Passage { due_ns, host, tag: if relayed { Mark::Payload(cell).tag() } else { cell.trip } })
     }
 
     fn link(&mut self, shared: &Shared, from: End, to: End) -> Option<&mut Link> {
@@ -102,21 +103,21 @@ impl Links {
     }
 }
 
-/// Whether a frame that is due can be delivered. If it reaches a relay at a site that the relay no longer answers that
-/// peer from, the relay is told, so that no answer of any kind beats light.
-pub(crate) fn lands(shared: &Shared, frame: &Frame, due_ns: u64) -> bool {
-    let Some((from, to)) = shared.ends(frame) else { return false };
+/// The node that a frame which is due can be delivered to. If it reaches a relay at a site that the relay no longer
+/// answers that peer from, the relay is told, so that no answer of any kind beats light.
+pub(crate) fn lands<'a>(shared: &'a Shared, frame: &Frame, due_ns: u64) -> Option<&'a Node> {
+    let (from, to) = shared.ends(frame)?;
     let relay = shared.node(to);
     let split = !shared.settings.hosts.is_empty();
     if !relay.is_relay() || !(split || relay.is_eventful()) {
-        return true;
+        return Some(relay);
     }
     let reached = match Mark::read(frame.tag) {
         Mark::Other(site) => site,
         Mark::Payload(cell) => shared.ledger.page(cell.trip, due_ns).site_reached(cell, to),
     };
     let (_, (_, answers_from)) = nearest_ends(shared, from, to);
-    reached.filter(|&site| site != answers_from).is_none_or(|site| relay.hear_at(site, due_ns))
+    reached.filter(|&site| site != answers_from).is_none_or(|site| relay.hear_at(site, due_ns)).then_some(relay)
 }
 
 /// The sites that a link joins: where a node has a twin, the pair that lies closest.

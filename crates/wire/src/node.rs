@@ -7,6 +7,8 @@ use std::time::Duration;
 use alibi_net::clock;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use crate::usher::Seat;
+
 /// A node's index in the list that the wire was started with.
 pub type NodeId = u32;
 /// Latitude and longitude, in degrees.
@@ -23,6 +25,7 @@ const ROUND_THE_EARTH_NS: u64 = 200_000_000;
 #[derive(Debug)]
 pub struct Node {
     pub(crate) host: usize,
+    pub(crate) seat: Seat,
     /// The address that it starts with, and one for each time that it will travel.
     addresses: Vec<Ipv4Addr>,
     /// Packets a second, for a relay.
@@ -53,7 +56,15 @@ impl Node {
     /// A node on the host with the given index. Only a relay has a `capacity`.
     pub fn new(host: usize, addresses: Vec<Ipv4Addr>, place: Place, capacity: Option<f64>) -> Self {
         let state = RwLock::new(State { places: vec![place], ..State::default() });
-        Self { host, addresses, capacity, state, eventful: AtomicBool::new(false), free_at_ns: AtomicU64::new(0) }
+        Self {
+            host,
+            seat: Seat::default(),
+            addresses,
+            capacity,
+            state,
+            eventful: AtomicBool::new(false),
+            free_at_ns: AtomicU64::new(0),
+        }
     }
 
     pub fn address(&self) -> Ipv4Addr {

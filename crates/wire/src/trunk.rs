@@ -13,10 +13,11 @@ use alibi_base::codec;
 use alibi_net::clock;
 use alibi_net::seam::Frame;
 use alibi_net::udp::{self, Inbox, Socket};
+use rustix::net::{SendFlags, sendto};
 
 use crate::ledger::Page;
 use crate::tag::{Mark, Payload};
-use crate::{Settings, Shared, post};
+use crate::{Settings, Shared};
 
 /// Packets for one host share a datagram up to this length. A smaller MTU fragments it.
 const BUNDLE_BYTES: usize = 24_000;
@@ -84,7 +85,7 @@ impl Trunk {
             let bundles = vec![Bundle::default(); settings.hosts.len()];
             Ok(Self { inbound, outbound, id: rand::random(), bundles, leads: Default::default() })
         };
-        Socket::bind_group_behind(own, settings.lanes.len(), None)?.into_iter().map(open).collect()
+        Socket::bind_group_behind(own, settings.lanes().into(), None)?.into_iter().map(open).collect()
     }
 
     /// Queues a frame with its packet for the given host.
@@ -108,15 +109,14 @@ impl Trunk {
 
     /// Sends the bundles that have waited long enough.
     pub fn flush(&mut self, shared: &Shared) {
-        let (now_ns, mut datagrams) = (clock::raw_ns(), Vec::new());
+        let now_ns = clock::raw_ns();
         for (bundle, &to) in self.bundles.iter_mut().zip(&shared.settings.hosts) {
             if bundle.leave_by_ns.take_if(|leave_by_ns| *leave_by_ns <= now_ns).is_some() {
                 let mut datagram = codec::encode(&(self.id, now_ns));
                 datagram.append(&mut bundle.packets);
-                datagrams.push((to, datagram));
+                let _lost = sendto(&self.outbound, &datagram, SendFlags::DONTWAIT, &to);
             }
         }
-        post::send_all(&self.outbound, datagrams.iter().map(|(to, datagram)| (*to, &datagram[..])));
     }
 
     /// Notes the trails in what other hosts sent, and hands over each packet with the time at which it is due.

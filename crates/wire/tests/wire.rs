@@ -1,11 +1,14 @@
 //! Real sockets behind a real wire, on a line where a degree of longitude takes a millisecond.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_wire::{EXTRA_COPY, Node, NodeId, Physics, Place, SPOILED, Settings, Way, Wire};
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const NODES: u8 = 5;
@@ -38,13 +41,18 @@ fn free_port() -> SocketAddrV4 {
 
 impl Lab {
     fn start(count: usize) -> Self {
+        Self::polling_on(&[], count)
+    }
+
+    fn polling_on(cores: &[usize], count: usize) -> Self {
         let hosts: Vec<SocketAddr> = (0..count).filter(|_| count > 1).map(|_| free_port().into()).collect();
         let node = |n: u8| {
             let capacity = (1..=3).contains(&n).then_some(1e6);
             Node::new(usize::from(n) % count, vec![address(n), address(n + NODES)], [0.0, n.into()], capacity)
         };
         let wire = |host| {
-            let settings = Settings { address: free_port(), lanes: vec![None], seed: 1, hosts: hosts.clone(), host };
+            let settings =
+                Settings { address: free_port(), cores: cores.to_vec(), seed: 1, hosts: hosts.clone(), host };
             Wire::start(settings, (0..NODES).map(node).collect(), Arc::new(Line)).unwrap()
         };
         let wires: Vec<_> = (0..count).map(wire).collect();
@@ -95,6 +103,30 @@ fn a_round_trip_is_never_early_and_its_client_s_host_knows_its_routes() {
     for hosts in [1, 3] {
         let lab = Lab::start(hosts);
         assert!((1..20).all(|tag| lab.round_trip(tag) >= Duration::from_millis(8)));
+        assert_eq!(lab.longitudes(7), [[[0.0, 1.0]], [[1.0, 2.0]], [[2.0, 3.0]], [[3.0, 4.0]]]);
+    }
+}
+
+#[test]
+fn polling_lanes_seat_relays_on_their_cores_and_hand_packets_to_each_other_in_time() {
+    let cores_of = |process| {
+        let allowed = sched_getaffinity(process).unwrap();
+        (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect::<Vec<_>>()
+    };
+    let cores: Vec<_> = cores_of(None).into_iter().cycle().take(2).collect();
+    for hosts in [1, 2] {
+        let lab = Lab::polling_on(&cores, hosts);
+        for relay in 1..=3 {
+            let mut stand_in = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+            lab.wires[relay as usize % hosts].seat(relay, &stand_in);
+            let start = Instant::now();
+            while !matches!(cores_of(Some(Pid::from_child(&stand_in)))[..], [core] if cores.contains(&core)) {
+                assert!(start.elapsed() < PATIENCE);
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            stand_in.wait().unwrap();
+        }
+        assert!((1..8).all(|tag| lab.round_trip(tag) >= Duration::from_millis(8)));
         assert_eq!(lab.longitudes(7), [[[0.0, 1.0]], [[1.0, 2.0]], [[2.0, 3.0]], [[3.0, 4.0]]]);
     }
 }

@@ -64,6 +64,9 @@ pub struct Wire {
     pub dropped: u64,
     pub mean_late_us: f64,
     pub over_a_millisecond_late: u64,
+    /// The part of the wire's CPU time in which its lanes polled and found nothing.
+    #[serde(default)]
+    pub spare_s: f64,
 }
 
 impl Measured {
@@ -84,6 +87,7 @@ impl Measured {
             dropped: grew(|traffic| traffic.dropped),
             mean_late_us: grew(|traffic| traffic.late_ns) as f64 / 1e3 / delivered.max(1) as f64,
             over_a_millisecond_late: grew(|traffic| traffic.over_a_millisecond_late),
+            spare_s: grew(|traffic| traffic.spare_ns) as f64 / 1e9,
         };
         Self { hosts: 1, roles: last.roles.iter().map(role).collect(), wire, ..Self::default() }
     }
@@ -107,6 +111,7 @@ impl Measured {
             dropped: self.wire.dropped + other.wire.dropped,
             mean_late_us: (late_us(&self.wire) + late_us(&other.wire)) / delivered.max(1) as f64,
             over_a_millisecond_late: self.wire.over_a_millisecond_late + other.wire.over_a_millisecond_late,
+            spare_s: self.wire.spare_s + other.wire.spare_s,
         };
         self.crashed.extend(other.crashed);
         self.events_without_a_leader += other.events_without_a_leader;
@@ -131,13 +136,15 @@ impl Measured {
         let proving = self.proving_s.map_or("never".into(), |seconds| format!("after {seconds:.1} s"));
         let mut text = format!(
             "ready after {:.1} s, proving {proving}\ncores: {roles}\n\
-             wire: {:.0} packets/s, {:.0}% of them payload, {:.0} µs late on average, {} over 1 ms late, {} dropped\n",
+             wire: {:.0} packets/s, {:.0}% of them payload, {:.0} µs late on average, {} over 1 ms late, {} dropped, \
+             {:.2} cores spare\n",
             self.ready_s,
             wire.delivered as f64 / duration_s,
             100.0 * wire.payload as f64 / wire.delivered.max(1) as f64,
             wire.mean_late_us,
             wire.over_a_millisecond_late,
             wire.dropped,
+            wire.spare_s / duration_s,
         );
         self.crashed.iter().for_each(|node| text += &format!("crashed: {node}\n"));
         text

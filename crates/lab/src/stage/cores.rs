@@ -1,20 +1,25 @@
-//! Which cores the wire and the relays run on.
+//! Which cores each part of a run gets.
 //!
-//! Left to itself, Linux puts a woken relay on its waker's core, where it then waits behind the wire while other cores
-//! idle. So under load each lane has a core to itself, and each relay stays on one of the others.
+//! Under load the wire's lanes take some cores, and share them with the relays alone. On the others, what is on a round
+//! trip's path goes before what is not.
 
 use std::io;
-use std::process::Child;
+use std::process::{Child, Command};
 use std::sync::LazyLock;
 
-use alibi_wire::NodeId;
-use rustix::process::Pid;
+use nix::sys::personality::{self, Persona};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use thread_priority::{
+    NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy, thread_native_id,
+};
 
-/// What one of the wire's lanes carries with time to spare.
+/// What a lane and its relays carry with time to spare.
 const ROUND_TRIPS_A_LANE: f64 = 800.0;
-/// Past this, more lanes cost more in wake-ups than they carry.
-const CORES_A_LANE: usize = 4;
+/// The most of the cores that the lanes take. Waiting for a CPU is in a round trip's timing at a relay, but hardly at its
+/// ends, which go by when packets arrived.
+const LANES_SHARE: f64 = 9.0 / 16.0;
+/// With fewer cores than this, none can be given to polling.
+const FEWEST_CORES: usize = 5;
 
 /// How many cores this process was started with.
 pub fn cores() -> usize {
@@ -23,33 +28,39 @@ pub fn cores() -> usize {
 }
 
 pub struct Seating {
-    /// Each lane's core, if it has one.
-    pub lanes: Vec<Option<usize>>,
-    others: Vec<usize>,
+    /// Each lane's core. It is empty if one lane can carry the run, which is then left to the scheduler, so that many
+    /// such runs can share a machine.
+    pub cores: Vec<usize>,
 }
 
 impl Seating {
-    /// Moves this thread, and so all that it starts later, off the lanes' cores. A run that one lane can carry is
-    /// left to the scheduler, so that many such runs can share a machine.
+    /// Moves this thread, and so all that it starts later, off the lanes' cores.
     pub fn take(round_trips_per_s: f64) -> io::Result<Self> {
-        let lanes = (1 + (round_trips_per_s / ROUND_TRIPS_A_LANE) as usize).min(cores().div_ceil(CORES_A_LANE));
-        if lanes == 1 {
-            return Ok(Self { lanes: vec![None], others: Vec::new() });
+        let lanes = (1.0 + round_trips_per_s / ROUND_TRIPS_A_LANE).min(cores() as f64 * LANES_SHARE) as usize;
+        if lanes <= 1 || cores() < FEWEST_CORES {
+            return Ok(Self { cores: Vec::new() });
         }
         let mut allowed = sched_getaffinity(None)?;
-        let mut own: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-        let others = own.split_off(lanes);
-        own.iter().for_each(|&core| allowed.unset(core));
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).take(lanes).collect();
+        cores.iter().for_each(|&core| allowed.unset(core));
         sched_setaffinity(None, &allowed)?;
-        Ok(Self { lanes: own.into_iter().map(Some).collect(), others })
+        // With its code at the same addresses in every relay, what a core's branch predictor learns from one serves the
+        // next. A sandbox may forbid this, which only costs time.
+        let _forbidden = personality::set(Persona::ADDR_NO_RANDOMIZE);
+        Ok(Self { cores })
     }
 
-    pub fn seat_relay(&self, id: NodeId, relay: &Child) -> io::Result<()> {
-        // Drawn, since a host's ids may all be alike modulo the number of cores.
-        let turn = alibi_world::draw([id.into()]) * self.others.len() as f64;
-        let Some(&seat) = self.others.get(turn as usize) else { return Ok(()) };
-        let mut core = CpuSet::new();
-        core.set(seat);
-        Ok(sched_setaffinity(Some(Pid::from_child(relay)), &core)?)
+    /// Starts a node that is on no round trip's path. Under load any other thread takes the core from it at once.
+    pub fn start_behind(&self, command: &mut Command) -> io::Result<Child> {
+        if self.cores.is_empty() {
+            return command.spawn();
+        }
+        // A process takes its policy from the thread that starts it, and only a privileged thread can change back.
+        let start = || {
+            let last = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+            let _forbidden = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, last);
+            command.spawn()
+        };
+        std::thread::scope(|scope| scope.spawn(start).join().expect("starting a process doesn't panic"))
     }
 }

@@ -87,8 +87,8 @@ impl Stage {
         let seating = Seating::take(per_second / (spread.hosts - spread.replica_hosts) as f64)?;
         let cast = Cast::new(&world, secret, &block, spread)?;
         let earth = Arc::new(Earth::new(&world, &cast).map_err(BadInput::new)?);
-        let lanes = seating.lanes.clone();
-        let settings = alibi_wire::Settings { address: block.wire(), lanes, seed: world.settings.seed, hosts, host };
+        let cores = seating.cores.clone();
+        let settings = alibi_wire::Settings { address: block.wire(), cores, seed: world.settings.seed, hosts, host };
         let wire = Wire::start(settings, wire_nodes(&world, &cast), earth.clone()).context("cannot start the wire")?;
         ensure!(wire.seam(cast.runner(host)).enter(), "a process can run only one network");
 
@@ -170,10 +170,13 @@ impl Stage {
     pub fn launch(&self, id: NodeId) -> anyhow::Result<()> {
         let member = self.cast.member(id);
         if !self.processes.is_running(id) {
-            let child = self.node_command(id)?.spawn().with_context(|| format!("cannot start {}", member.name))?;
-            if matches!(member.part, Part::Relay(_)) {
-                self.seating.seat_relay(id, &child)?;
-            }
+            let mut command = self.node_command(id)?;
+            let child = match member.part {
+                Part::Relay(_) => command.spawn().inspect(|relay| self.wire.seat(id, relay)),
+                Part::Endpoint(_) => command.spawn(),
+                _ => self.seating.start_behind(&mut command),
+            };
+            let child = child.with_context(|| format!("cannot start {}", member.name))?;
             self.processes.adopt(id, member.part.role(), child);
         }
         Ok(())

@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quinn_udp::RecvMeta;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recvfrom};
 
 use super::Socket;
 use crate::seam::Frame;
@@ -67,6 +69,18 @@ impl Inbox {
         self.packets.clear();
     }
 
+    /// Reads one datagram from the wire. Its frame says all that the kernel's notes beside it would.
+    pub(super) fn fill_with_frame(&mut self, socket: &Socket) -> io::Result<bool> {
+        let (length, _, sender) = match recvfrom(&socket.socket, &mut self.buffer[..SLOT_BYTES], RecvFlags::empty()) {
+            Err(Errno::AGAIN | Errno::INTR) => return Ok(false),
+            received => received?,
+        };
+        let mut meta = RecvMeta::default();
+        meta.addr = sender.ok_or(Errno::NOTCONN)?.try_into()?;
+        self.add(socket, &meta, 0..length);
+        Ok(true)
+    }
+
     /// Reads up to `N` trains of packets.
     pub(super) fn fill<const N: usize>(&mut self, socket: &Socket) -> io::Result<bool> {
         let mut metas = [RecvMeta::default(); N];
@@ -88,7 +102,7 @@ impl Inbox {
     fn add(&mut self, socket: &Socket, meta: &RecvMeta, at: Range<usize>) {
         // A train has one stamp, which may be its first packet's.
         let stamped = meta.timestamp.filter(|_| at.len() == meta.len);
-        let Some(seam) = socket.seam else {
+        let Some(seam) = &socket.seam else {
             let peer = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
             return self.packets.push(Packet { peer, local: meta.dst_ip, tag: 0, at, stamped });
         };

@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
 use quinn_udp::Transmit;
+use rustix::net::{SendFlags, sendto};
 
 use super::Socket;
 use crate::clock;
@@ -40,7 +41,7 @@ impl Outbox {
     }
 
     pub(super) fn flush(&mut self, socket: &Socket) {
-        match socket.seam {
+        match &socket.seam {
             _ if self.is_empty() => {}
             Some(seam) => self.send_frames(socket, seam),
             None => self.send_trains(socket),
@@ -63,18 +64,19 @@ impl Outbox {
         }
     }
 
-    fn send_frames(&mut self, socket: &Socket, seam: Attachment) {
+    fn send_frames(&mut self, socket: &Socket, seam: &Attachment) {
         let sent_ns = clock::raw_ns();
+        let send = |frames: &[u8]| _ = sendto(&socket.socket, frames, SendFlags::empty(), &seam.lane());
         self.train.clear();
         for Packet { peer, local, tag, at } in &self.packets {
             if self.train.len() + at.len() > TRAIN_BYTES {
-                transmit(socket, seam.lane, None, None, &self.train);
+                send(&self.train);
                 self.train.clear();
             }
             let frame = Frame { tag: *tag, ..seam.frame(Kind::Packet, *peer, *local, sent_ns) };
             frame.write(&self.bytes[at.clone()], &mut self.train);
         }
-        transmit(socket, seam.lane, None, None, &self.train);
+        send(&self.train);
     }
 }
 
