@@ -58,11 +58,25 @@ impl<'a> Lane<'_, 'a> {
             }
         };
         proposals.retain(|&(least, node)| self.admits(chosen, node, budget - least));
-        let weight = |&(_, node): &(i32, &Node)| {
-            node.room(herding) * node.trust(herding) * map.operator_weight(node) * favour(node)
+        let weight = |node: &Node| {
+            let merit = node.room(herding) * node.trust(herding) * map.operator_weight(node) * favour(node);
+            merit * self.prospects(chosen, node, budget)
         };
-        let (_, node) = *proposals.choose_weighted(random, weight).ok()?;
+        let by_weight = WeightedIndex::new(proposals.iter().map(|(_, node)| weight(node))).ok()?;
+        let (_, node) = proposals[by_weight.sample(random)];
         // Being the only relay that fits must not save a suspect, while a circuit with less slack could avoid it.
         (random.random::<f32>() >= node.suspicion && setting.allows(node)).then_some(node)
+    }
+
+    /// Roughly how many circuits go on by way of this relay. One that is already beside the endpoint can be followed only
+    /// by its neighbours, who would otherwise get far more than their share.
+    fn prospects(&self, chosen: &[&Node], next: &Node, budget: i32) -> f32 {
+        let volunteers = (chosen.len() + 1..3).take_while(|&hop| self.shape.landmark_at(hop).is_none()).count();
+        if volunteers == 0 {
+            return 1.0;
+        }
+        let (counts, way) = (&self.scene().setting.supply.counts, [chosen, &[next]].concat());
+        let followers: u32 = self.next_places(&way, budget).iter().map(|&(_, place)| counts[place]).sum();
+        (followers as f32).powi(volunteers as i32)
     }
 }
