@@ -48,6 +48,13 @@ pub enum Refusal {
     Closed,
 }
 
+impl Refusal {
+    /// Whether the relays that could prove are full.
+    pub(crate) fn is_busy(&self) -> bool {
+        matches!(self, Self::Plan(refusal) if refusal.cause == alibi_plan::Cause::Busy)
+    }
+}
+
 impl From<alibi_plan::Cause> for Refusal {
     fn from(cause: alibi_plan::Cause) -> Self {
         Self::Plan(cause.into())

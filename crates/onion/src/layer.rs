@@ -25,6 +25,8 @@ pub enum Note {
     Refused(Cause),
     /// The next hop rejected the circuit.
     Rejected(Cause),
+    /// This relay is overloaded, and asks the client to take its payload elsewhere.
+    Crowded,
 }
 
 /// The layers of one kind of cell.

@@ -5,12 +5,12 @@ use alibi_base::Stamp;
 use crate::Herding;
 
 /// A relay admits circuits until a packet waits this long on average. Six such waits leave most proofs standing.
-const ADMIT_WAIT_US: f32 = 400.0;
+const ADMIT_WAIT_US: f32 = 550.0;
 /// At this wait, circuits already admitted have sped up, and some must go for the rest to prove.
-const SHED_WAIT_US: f32 = 800.0;
+const SHED_WAIT_US: f32 = 1_100.0;
 /// The least and most shares of its capacity at which a relay stops admitting, and starts shedding.
-const ADMIT_SHARES: (f32, f32) = (0.55, 0.85);
-const SHED_SHARES: (f32, f32) = (0.7, 0.93);
+const ADMIT_SHARES: (f32, f32) = (0.2, 0.85);
+const SHED_SHARES: (f32, f32) = (0.35, 0.93);
 /// The time constant of the measured rate, and of the count of circuits that is behind it.
 const RATE_SECONDS: f32 = 0.5;
 /// The least packets a second expected of a new circuit.
@@ -19,8 +19,8 @@ const LEAST_SHARE: f32 = 4.0;
 /// alone seldom gets there, and a surge does so before the queue has spoiled every circuit.
 const EXCESS_PACKETS: f32 = 32.0;
 const EXCESS_SECONDS: f32 = 0.01;
-/// The excess that closing one circuit is taken to cure, so that shedding stops as soon as the load fits.
-const RELIEF_PACKETS: f32 = 6.0;
+/// The excess that shedding one circuit is taken to cure, so that shedding stops as soon as the load fits.
+const RELIEF_PACKETS: f32 = 3.0;
 
 /// The mean wait of packets that come at random to a link that sends `capacity` a second (the M/D/1 queue).
 pub(crate) fn wait_us(load: f32, capacity: f32) -> f32 {
@@ -84,15 +84,15 @@ impl Admission {
         admitted
     }
 
-    /// Whether to close one of the `open` circuits now. It is best to close the one that the latest cell belongs to,
-    /// which picks circuits in proportion to their load.
+    /// Whether to drop the cell in hand and shed its circuit, which is one of the `open` ones. That holds the uplink to
+    /// its shedding load at once, and picks circuits in proportion to their load.
     pub fn shed(&mut self, now: Stamp, open: usize) -> bool {
         self.age(now);
         let shed = self.enforced && open > 1 && self.is_over(1.0);
         if shed {
             self.excess -= RELIEF_PACKETS;
         }
-        self.open = (open - usize::from(shed)) as f32;
+        self.open = open as f32;
         shed
     }
 
@@ -127,7 +127,7 @@ mod tests {
 
     use super::*;
 
-    /// Offers a circuit every 10 ms to a relay of 1,000 packets a second, which is full at 550. Returns the highest and
+    /// Offers a circuit every 10 ms to a relay of 1,000 packets a second, which is full at 524. Returns the highest and
     /// last loads.
     fn crowd(herding: Herding, per_circuit: impl Fn(u64) -> f32) -> (f32, f32) {
         let mut admission = Admission::new(1000, herding);

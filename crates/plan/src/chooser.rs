@@ -12,13 +12,16 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use crate::allowance::{Allowance, Expense};
 use crate::guards::Guards;
-use crate::patience::Patience;
+use crate::patience::{Patience, Service, Setback};
 use crate::trial::{AMPLE_US, Trial, clamp, tightness};
-use crate::{Answer, Cause, Feedback, Goal, Herding, Outcome, Ping, Plan, Probing, Refusal, RelayId, Request, Route};
+use crate::{
+    Answer, Cause, Ending, Feedback, Goal, Herding, Outcome, Ping, Plan, Probing, Refusal, RelayId, Request, Route,
+    Step,
+};
 
-/// Circuits tried from one plan before a new one is asked for.
+/// Circuits tried from one plan before a new one is asked for. Asking costs more packets than being turned away, so a
+/// circuit that finds a relay full counts only every second time.
 const TRIES_PER_PLAN: u32 = 3;
 /// The chance that a route is passed over for the next.
 const PASS_OVER: f64 = 0.25;
@@ -27,6 +30,8 @@ const SHUN_FULL: Duration = Duration::from_secs(3);
 const SHUN_DEAD: Duration = Duration::from_secs(30);
 /// Payload is held through a wait this short, and refused during a longer one.
 const LONGEST_QUIET_WAIT: Duration = Duration::from_secs(1);
+/// In a crowd the first few waits are longer, and most of them still end in a circuit.
+const LONGEST_QUIET_WAIT_IN_A_CROWD: Duration = Duration::from_secs(4);
 const SCOUTING_ROUNDS: u32 = 3;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
 /// The few that came from circuits alone are forgotten after each.
@@ -36,36 +41,6 @@ const GOOD_SPELL: u32 = 20;
 const MOST_FEEDBACK: usize = 8;
 
 type Triple = [RelayId; 3];
-
-/// What a client without a circuit should do next.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Step {
-    /// Send this to the endpoint, over any circuit, and call [`Chooser::answered`].
-    Ask(Request),
-    /// Send each relay two survey challenges, give the times to [`Chooser::scouted`], and when all have answered
-    /// or 500 ms have passed call [`Chooser::next`].
-    Scout(Vec<Peer>),
-    /// Build through entry, middle and exit, then probe and call [`Chooser::probed`]. If `ping` is set, ping each hop
-    /// beside each probe and call [`Chooser::pinged`]. Call [`Chooser::ended`] if it fails at any time.
-    Build { hops: Box<[Entry; 3]>, ping: bool },
-    /// Hold payload, and call [`Chooser::next`] then.
-    Wait(Stamp),
-    /// Refuse payload, and call [`Chooser::next`] at `until`.
-    Refuse { refusal: Refusal, until: Stamp },
-}
-
-/// Why a circuit ended. Hops count from 0 at the entry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Ending {
-    /// A relay refused it, or shed it.
-    Full { hop: u8 },
-    /// It could not be built or fell silent, at this hop if that is known.
-    Broken { hop: Option<u8> },
-    /// It passed its count of Unproved round trips. These three relays are never drawn together again.
-    Stopped,
-    /// The client closed it for reasons of its own.
-    Closed,
-}
 
 /// What is worth keeping across restarts, for one [`Goal`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +69,6 @@ pub struct Chooser {
     scouting_rounds: u32,
     pings: Vec<Ping>,
     patience: Patience,
-    allowance: Allowance,
     feedback: Vec<Feedback>,
 }
 
@@ -104,7 +78,7 @@ struct Attempt {
     route: Route,
     trial: Trial,
     pings_us: [Option<u32>; 3],
-    in_use: bool,
+    in_use_since: Option<Stamp>,
     proved: u32,
 }
 
@@ -126,7 +100,6 @@ impl Chooser {
             scouting_rounds: 0,
             pings: Vec::new(),
             patience: Patience::default(),
-            allowance: Allowance::default(),
             feedback: Vec::new(),
         }
     }
@@ -145,16 +118,13 @@ impl Chooser {
         self.attempt = None;
         self.shunned.retain(|&(_, until)| now < until);
         match self.pending.take() {
-            Some(step @ (Step::Wait(until) | Step::Refuse { until, .. })) if now < until => {
+            Some(step @ (Step::Wait(until) | Step::Pause(until) | Step::Refuse { until, .. })) if now < until => {
                 return self.pending.insert(step).clone();
             }
-            Some(step @ Step::Scout(_)) => {
-                self.allowance.spend(now, Expense::Scouting);
-                return step;
-            }
+            Some(step @ Step::Scout(_)) => return step,
             _ => {}
         }
-        let drawn = if self.tries_left > 0 { self.draw(now) } else { None };
+        let drawn = if self.tries_left > 0 { self.draw() } else { None };
         drawn.unwrap_or_else(|| Step::Ask(self.request(self.scouting_rounds < SCOUTING_ROUNDS)))
     }
 
@@ -214,57 +184,78 @@ impl Chooser {
         match probing {
             Probing::Again => {}
             Probing::Use => {
-                attempt.in_use = true;
+                attempt.in_use_since = Some(now);
+                let crowded = attempt.route.crowded;
                 self.memory.guards.adopt(entry);
                 self.report(Outcome::Good);
                 self.patience.accepted();
                 // One failure of a circuit that worked is met from the plan in hand.
                 self.tries_left = self.tries_left.max(1);
-                if self.tried.len() >= TRIES_PER_PLAN as usize || self.refresh_at.is_none() {
+                if crowded {
+                    // A new plan would cost the crowd three cells, and be stale before it was needed.
+                    self.tries_left = TRIES_PER_PLAN;
+                } else if self.tried.len() >= TRIES_PER_PLAN as usize || self.refresh_at.is_none() {
                     self.refresh_at = Some(now);
                 }
             }
-            Probing::Drop => self.fail(now, false),
+            Probing::Drop => {
+                let setback = if attempt.trial.was_late() { Setback::Late } else { Setback::Unfit };
+                self.blame(false);
+                self.back_off(now, setback, false);
+            }
         }
         probing
+    }
+
+    /// Whether a relay of the present circuit is thought to be busy.
+    pub fn is_crowded(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.route.crowded)
     }
 
     /// Counts a Proved round trip on the present circuit.
     pub fn proved(&mut self) {
         let Some(attempt) = &mut self.attempt else { return };
         attempt.proved = attempt.proved.saturating_add(1);
-        self.allowance.earn();
         if attempt.proved == GOOD_SPELL {
             self.memory.guards.forgive(attempt.relays[0]);
-            self.patience.did_well();
         }
     }
 
-    /// Takes the end of the present circuit. It is not needed after [`Probing::Drop`].
-    pub fn ended(&mut self, now: Stamp, ending: Ending) {
-        let Some(mut relays) = self.attempt.as_ref().map(|attempt| attempt.relays) else { return };
+    /// Takes the end of the present circuit, and how many of its round trips were Unproved or are still unanswered. It
+    /// is not needed after [`Probing::Drop`].
+    pub fn ended(&mut self, now: Stamp, ending: Ending, lost: u32) {
+        let Some(&Attempt { mut relays, route, in_use_since, proved, .. }) = self.attempt.as_ref() else { return };
+        let service = in_use_since.map(|since| Service { time: now.at_least_since(since), proved, lost });
+        service.into_iter().for_each(|service| self.patience.served(service));
         let mut shun = |hop: u8, time| self.shunned.extend(relays.get(usize::from(hop)).map(|&id| (id, now + time)));
-        match ending {
+        let setback = match ending {
             Ending::Full { hop } => {
                 shun(hop, SHUN_FULL);
-                self.allowance.refund();
+                // The entry may be lying about the next hop, to be tried again with another.
+                self.memory.guards.strike(relays[0]);
+                self.tries_left += self.patience.failures() % 2;
                 // Whatever the plan says, there is a crowd now.
                 self.memory.plan.iter_mut().flat_map(|plan| &mut plan.routes).for_each(|route| route.crowded = true);
-
-                self.back_off(now, Cause::Busy);
+                if service.is_some() { Setback::Shed } else { Setback::Full }
             }
             Ending::Broken { hop } => {
                 hop.into_iter().for_each(|hop| shun(hop, SHUN_DEAD));
-                self.fail(now, true);
+                self.blame(true);
+                Setback::Unfit
             }
             Ending::Stopped => {
                 relays.sort_unstable();
                 self.stopped.insert(relays);
-                self.fail(now, false);
+                self.blame(false);
+                // One that passed its probes has slowed down since.
+                if service.is_some() && !route.crowded { Setback::Late } else { Setback::Unfit }
             }
-            Ending::Closed => self.tried.retain(|tried| *tried != relays),
-        }
-        self.attempt = None;
+            Ending::Closed => {
+                self.tried.retain(|tried| *tried != relays);
+                return self.attempt = None;
+            }
+        };
+        self.back_off(now, setback, service.is_some_and(|service| service.is_barren()));
     }
 
     /// What the planners should hear. It is not urgent, and may be lost.
@@ -294,7 +285,7 @@ impl Chooser {
         plan.routes.iter().filter_map(named).filter(allowed).collect()
     }
 
-    fn draw(&mut self, now: Stamp) -> Option<Step> {
+    fn draw(&mut self) -> Option<Step> {
         let mut usable = self.usable();
         let plan = self.memory.plan.as_ref()?;
         let (relays, route) = if plan.herding == Herding::Fastest {
@@ -314,12 +305,11 @@ impl Chooser {
         };
         let hops = Box::new(plan.hops(&route)?.map(Entry::clone));
         let trial = Trial::new(&route, self.patience.failures());
-        self.attempt = Some(Attempt { relays, route, trial, pings_us: [None; 3], in_use: false, proved: 0 });
-        self.allowance.spend(now, if route.crowded { Expense::CrowdedCircuit } else { Expense::Circuit });
+        self.attempt = Some(Attempt { relays, route, trial, pings_us: [None; 3], in_use_since: None, proved: 0 });
         self.tried.push(relays);
         self.tries_left -= 1;
         let doubtful = clamp(route.slack_us) < AMPLE_US || self.patience.failures() > 0;
-        Some(Step::Build { hops, ping: doubtful && !route.crowded && !self.patience.is_hopeful() })
+        Some(Step::Build { hops, ping: doubtful && !route.crowded && !self.patience.has_credit() })
     }
 
     fn note_ping(&mut self, relay: RelayId, rtt_us: u32) {
@@ -339,35 +329,34 @@ impl Chooser {
         self.feedback.push(Feedback { relays: attempt.relays, outcome, pings_us });
     }
 
-    fn fail(&mut self, now: Stamp, broke: bool) {
+    /// Holds the present circuit's failure against its entry, and tells the planners.
+    fn blame(&mut self, broke: bool) {
         let Some(attempt) = &self.attempt else { return };
-        let blamed = broke || clamp(attempt.route.slack_us) >= AMPLE_US;
-        // One that passed its probes and was then stopped has slowed down since.
-        if !broke && (attempt.trial.was_late() || attempt.in_use && !attempt.route.crowded) {
-            self.allowance.spend(now, Expense::Lateness);
-        }
+        let spoiled = broke || clamp(attempt.route.slack_us) >= AMPLE_US;
         self.memory.guards.strike(attempt.relays[0]);
-        self.report(if blamed { Outcome::Spoiled } else { Outcome::Tight });
-        self.attempt = None;
-        self.back_off(now, Cause::ProbesFail);
+        self.report(if spoiled { Outcome::Spoiled } else { Outcome::Tight });
     }
 
-    fn back_off(&mut self, now: Stamp, cause: Cause) {
-        let (wait, refuses) = self.patience.failed().unwrap_or_default();
-        let owed = self.allowance.wait(now);
-        let (wait, refuses) = (wait.max(owed), refuses || owed > LONGEST_QUIET_WAIT);
-        if !wait.is_zero() {
-            let until = now + self.jittered(wait);
-            self.pending =
-                Some(if refuses { Step::Refuse { refusal: cause.into(), until } } else { Step::Wait(until) });
-        }
+    fn back_off(&mut self, now: Stamp, setback: Setback, barren: bool) {
+        let wait = self.patience.set_back(setback, barren);
+        let until = now + self.jittered(wait);
+        let (cause, longest_quiet) = match self.is_crowded() || matches!(setback, Setback::Full | Setback::Shed) {
+            true => (Cause::Busy, LONGEST_QUIET_WAIT_IN_A_CROWD),
+            false => (Cause::ProbesFail, LONGEST_QUIET_WAIT),
+        };
+        self.attempt = None;
+        self.pending = Some(match (wait <= longest_quiet, barren) {
+            (true, _) => Step::Wait(until),
+            (false, true) => Step::Pause(until),
+            (false, false) => Step::Refuse { refusal: cause.into(), until },
+        });
     }
 
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
-        let wait = self.patience.refused(&refusal.cause).max(self.allowance.wait(now));
+        let wait = self.patience.refused(&refusal.cause);
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
 
-        if self.scouting_rounds == 0 || self.patience.refusals().is_multiple_of(REFUSALS_PER_SCOUTING) {
+        if self.scouting_rounds == 0 || self.patience.refusals().max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = (Vec::new(), 0);
         }
         self.tries_left = 0;

@@ -5,7 +5,6 @@
 
 mod admission;
 mod advice;
-mod allowance;
 mod chooser;
 mod guards;
 mod herding;
@@ -13,15 +12,17 @@ mod map;
 mod patience;
 mod planning;
 mod refusal;
+mod step;
 mod trial;
 
 pub use admission::Admission;
 pub use advice::{Answer, Feedback, Goal, Heard, Outcome, Ping, Plan, RelayId, Request, Route, Timing};
-pub use chooser::{Chooser, Ending, Memory, Step};
+pub use chooser::{Chooser, Memory};
 pub use herding::Herding;
 pub use map::{Area, Map};
 pub use planning::{Planning, Settings};
 pub use refusal::{Cause, Refusal};
+pub use step::{Ending, Step};
 pub use trial::Probing;
 
 #[cfg(test)]

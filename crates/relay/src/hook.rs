@@ -79,8 +79,11 @@ impl<H: Hook> Host for Hooked<'_, H> {
         load
     }
 
+    fn sheds(&mut self, now: Stamp, circuits: usize) -> bool {
+        self.uplink.sheds(now, circuits)
+    }
+
     fn passing(&mut self, cell: Passing<'_>) -> bool {
-        self.uplink.latest_circuit = Some(cell.circuit);
         self.hook.passing(self.uplink.now, cell)
     }
 }

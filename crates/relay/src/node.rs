@@ -154,9 +154,6 @@ impl<H: Hook> Node<H> {
         if self.is_resting() {
             return self.relay.clear();
         }
-        if let Some(circuit) = self.uplink.circuit_to_shed(self.relay.circuit_count()) {
-            self.relay.shed(now, circuit, &mut self.uplink);
-        }
         self.uplink.local = None;
         self.relay.tick(now);
         self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });

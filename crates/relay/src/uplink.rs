@@ -8,7 +8,7 @@ use alibi_net::udp::Outbox;
 use alibi_onion::client::Cause;
 use alibi_onion::relay::{Application, Host};
 use alibi_onion::survey::Load;
-use alibi_onion::{LinkId, Outgoing, Pacer};
+use alibi_onion::{Outgoing, Pacer};
 use alibi_plan::Admission;
 use serde::{Deserialize, Serialize};
 
@@ -41,13 +41,11 @@ pub struct Uplink {
     pub now: Stamp,
     /// The address at which the datagram in hand arrived. What it causes leaves from there.
     pub local: Option<IpAddr>,
-    /// The circuit of the latest cell.
-    pub latest_circuit: Option<LinkId>,
     admission: Admission,
     /// How many of the packets sent the admission rule has been told of, and the rate that it made of them.
     metered: u64,
     pub packets_per_s: u32,
-    /// While it sheds, every packet is metered at once.
+    /// While it sheds, it asks the admission rule about every cell.
     shedding: bool,
     pub totals: Totals,
     pub offered_per_s: u32,
@@ -63,7 +61,6 @@ impl Uplink {
             outbox: Outbox::default(),
             now: Stamp::default(),
             local: None,
-            latest_circuit: None,
             admission: Admission::new(config.offered_per_s(), config.herding),
             metered: 0,
             packets_per_s: 0,
@@ -78,19 +75,6 @@ impl Uplink {
     fn meter(&mut self) {
         self.admission.sent(self.now, (self.totals.packets_sent - self.metered) as usize);
         (self.metered, self.packets_per_s) = (self.totals.packets_sent, self.admission.load(self.now));
-    }
-
-    /// The circuit to close, if the relay is overloaded. The latest cell's picks them in proportion to their load.
-    pub fn circuit_to_shed(&mut self, open: usize) -> Option<LinkId> {
-        let lot = if self.shedding { 1 } else { (self.offered_per_s / LOTS_PER_S).clamp(1, LARGEST_LOT) };
-        if self.totals.packets_sent - self.metered < lot.into() {
-            return None;
-        }
-        self.meter();
-        let circuit = self.latest_circuit.take().filter(|_| self.admission.shed(self.now, open));
-        self.shedding = circuit.is_some();
-        self.totals.circuits_refused += u64::from(self.shedding);
-        circuit
     }
 
     pub fn count(&mut self, datagram: &[u8]) {
@@ -127,6 +111,16 @@ impl Host for Uplink {
         }
         self.totals.circuits_admitted += 1;
         Ok(())
+    }
+
+    fn sheds(&mut self, now: Stamp, circuits: usize) -> bool {
+        let lot = (self.offered_per_s / LOTS_PER_S).clamp(1, LARGEST_LOT);
+        if self.shedding || self.totals.packets_sent - self.metered >= lot.into() {
+            self.meter();
+            self.shedding = self.admission.shed(now, circuits);
+            self.totals.circuits_refused += u64::from(self.shedding);
+        }
+        self.shedding
     }
 
     fn load(&mut self, _: Stamp) -> Load {

@@ -37,13 +37,12 @@ const RTT_PER_KM: Duration = Duration::from_micros(30);
 impl Core {
     /// Takes steps toward a circuit until one has to be waited for.
     pub(super) fn choose(&mut self, turn: &mut Turn) {
-        while self.wants_circuit(turn) && self.take_step(turn) {}
+        while self.wants_circuit() && self.take_step(turn) {}
         self.choosing.release_challenges(turn);
     }
 
-    fn wants_circuit(&mut self, turn: &mut Turn) -> bool {
-        let paused = self.session.as_mut().and_then(|session| session.paused(turn)).is_some();
-        !paused && self.watch.expired().is_none() && (self.phase == super::Phase::Open || !self.waiting.is_empty())
+    fn wants_circuit(&self) -> bool {
+        self.watch.expired().is_none() && (self.phase == super::Phase::Open || !self.waiting.is_empty())
     }
 
     /// Returns whether anything changed.
@@ -87,10 +86,15 @@ impl Core {
                 Stage::Scouting { challenges, until: turn.after(SCOUT_WAIT) }
             }
             Step::Build { hops, ping } => {
-                self.choosing.refusal = None;
+                // In a crowd most tries are turned away, so offers are not held, nor the lease renewed, for each.
+                self.choosing.refusal.take_if(|refusal| !refusal.is_busy());
                 Stage::Drawn { hops, ping }
             }
             Step::Wait(until) => Stage::Until(until),
+            Step::Pause(until) => {
+                self.choosing.refusal = self.session.as_ref().map(|session| Refusal::Paused(session.last_reason));
+                Stage::Until(until)
+            }
             Step::Refuse { refusal, until } => {
                 self.choosing.refusal = Some(Refusal::Plan(refusal));
                 Stage::Until(until)
@@ -202,7 +206,7 @@ impl Core {
         let Some(mut circuit) = lane.and_then(|lane| Circuit::build(&route, Some(lane), &profile.identity, turn))
         else {
             let ending = if stopped { Ending::Stopped } else { Ending::Broken { hop: None } };
-            self.choosing.chooser()?.ended(turn.now, ending);
+            self.choosing.chooser()?.ended(turn.now, ending, 0);
             return Some(Stage::Free);
         };
         self.pace.into_iter().for_each(|gap| circuit.wire.set_pace(gap));
@@ -229,6 +233,7 @@ impl Core {
             Probing::Again => return,
             Probing::Use => {
                 circuit.role = Role::Active;
+                self.choosing.refusal = None;
                 self.choosing.keep(turn);
             }
             Probing::Drop => {
@@ -244,14 +249,10 @@ impl Core {
         let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.is_chosen()) else {
             return;
         };
-        if let (Some(session), Some(lane)) = (&mut self.session, &circuit.lane)
-            && ending != Ending::Closed
-        {
-            session.circuit_failed(lane, turn);
-        }
+        let lost = self.session.as_ref().zip(circuit.lane.as_ref()).map_or(0, |(session, lane)| session.lost_on(lane));
         circuit.retire();
         self.choosing.enter(Stage::Free);
-        self.choosing.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, ending));
+        self.choosing.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, ending, lost));
     }
 
     pub(super) fn send_feedback(&mut self, turn: &mut Turn) {

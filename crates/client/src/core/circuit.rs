@@ -60,7 +60,6 @@ pub struct Lane {
     /// What the lease of this edition says of them.
     vouched: Cell<(u64, Option<bool>)>,
     pub flights: HashMap<Trip, Flight>,
-    pub proved: u32,
     pub cells_per_s: u32,
     pub probes: Probes,
 }
@@ -110,7 +109,6 @@ impl Lane {
             anchors,
             vouched: Cell::default(),
             flights: HashMap::default(),
-            proved: 0,
             cells_per_s,
             probes,
         })

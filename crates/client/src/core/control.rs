@@ -16,8 +16,8 @@ use super::outbox::Chance;
 use super::payload::timings;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
-use crate::Event;
 use crate::store::Slot;
+use crate::{Event, Refusal};
 
 const CONTACTS_WAIT: Duration = Duration::from_secs(5);
 
@@ -69,6 +69,8 @@ impl Core {
                     chooser.pinged(hop as u8, micros(rtt));
                 }
             }
+            WireEvent::Crowded { hop } if circuit.is_chosen() => self.leave(Left::Full { hop: hop as u8 }, turn),
+            WireEvent::Crowded { .. } => {}
             WireEvent::Control(bytes) => {
                 circuit.heard_endpoint(turn.now);
                 codec::decode(&bytes).into_iter().for_each(|message| self.hear(index, message, turn));
@@ -189,7 +191,9 @@ impl Core {
         let chosen = self.circuits.iter().find(|circuit| circuit.is_chosen());
         let lane = chosen.and_then(|circuit| circuit.lane.as_ref());
         let for_payload = self.choosing.goal().is_some() && self.choosing.refusal.is_none();
-        let due = self.leases.is_due(for_payload, riding, turn);
+        // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.
+        let queueing = self.choosing.refusal.as_ref().is_some_and(Refusal::is_busy);
+        let due = if queueing { self.leases.is_doubted() } else { self.leases.is_due(for_payload, riding, turn) };
         if !due && lane.is_some_and(|lane| lane.vouched(&self.leases).is_some()) {
             return self.leases.suffices();
         }

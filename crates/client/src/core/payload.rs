@@ -13,7 +13,7 @@ use super::circuit::{Flight, Role};
 use super::outbox::Mark;
 use super::session::Session;
 use super::turn::{Action, Shared, Turn};
-use super::{Core, Phase, Status};
+use super::{Core, Phase, Status, backlog};
 use crate::{Event, Expiry, Flush, Offer, Refusal};
 
 /// How long an offer waits for a circuit, a lease or room before it is refused.
@@ -53,9 +53,8 @@ impl Core {
     }
 
     /// What makes waiting pointless.
-    fn bar(&mut self, turn: &mut Turn) -> Option<Refusal> {
-        let paused = self.session.as_mut().and_then(|session| session.paused(turn));
-        self.watch.expired().map(Refusal::Position).or(paused.map(Refusal::Paused)).or(self.choosing.refusal.clone())
+    fn bar(&self) -> Option<Refusal> {
+        self.watch.expired().map(Refusal::Position).or(self.choosing.refusal.clone())
     }
 
     /// The circuit on which payload may leave now, or what is being waited for.
@@ -92,7 +91,7 @@ impl Core {
     /// Sends or refuses the offers that wait. Returns whether any was sent.
     pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
         self.prepare_to_die(turn);
-        let bar = self.bar(turn);
+        let bar = self.bar();
         let clearance = bar.clone().map_or_else(|| self.clearance(turn), Err);
         self.report(&clearance, bar.is_some(), turn);
         if clearance.is_err() {
@@ -100,8 +99,8 @@ impl Core {
         }
         let mut sent = false;
         while let Some((offer, until)) = self.waiting.pop_front() {
-            let cause = match &clearance.clone().map(|index| (index, self.cells_per_s(index))) {
-                Ok((_, cells_per_s)) if !self.backlog.may_send(*cells_per_s, turn) => Refusal::Congested,
+            let cause = match &clearance.clone().map(|index| (index, self.catch_up_gap(index))) {
+                Ok((_, gap)) if !self.backlog.may_send(*gap, turn) => Refusal::Congested,
                 Ok((index, _)) => {
                     let circuit = &mut self.circuits[*index];
                     match (
@@ -130,8 +129,10 @@ impl Core {
         sent
     }
 
-    fn cells_per_s(&self, circuit: usize) -> u32 {
-        self.circuits[circuit].lane.as_ref().map_or(0, |lane| lane.cells_per_s)
+    fn catch_up_gap(&self, circuit: usize) -> Duration {
+        let cells_per_s = self.circuits[circuit].lane.as_ref().map_or(0, |lane| lane.cells_per_s);
+        let crowded = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_crowded());
+        backlog::gap(cells_per_s, crowded, self.waiting.len())
     }
 
     fn report(&mut self, clearance: &Result<usize, Refusal>, barred: bool, turn: &mut Turn) {
@@ -216,7 +217,6 @@ impl Core {
         );
         match verdict {
             Verdict::Proved => {
-                lane.proved = lane.proved.saturating_add(1);
                 self.choosing
                     .chooser()
                     .filter(|_| circuit.role == Role::Active)

@@ -1,10 +1,9 @@
 //! A session's numbering, and its count of Unproved round trips on each circuit (P6).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
-use alibi_base::{Identity, PublicKey, Stamp, codec};
+use alibi_base::{Identity, PublicKey, codec};
 use alibi_proof::Reason;
 use alibi_receipts::{ClaimId, Run, SessionId, UNKNOWN_COUNT};
 use foldhash::HashMap;
@@ -13,13 +12,6 @@ use super::circuit::Lane;
 use super::outbox::Sealed;
 use super::turn::{Action, Turn};
 use crate::store::Slot;
-
-/// Circuits in a row that may fail, having proved little, before the session pauses.
-const FAILURES_BEFORE_PAUSE: u32 = 3;
-/// A failed circuit did well enough if it proved this many round trips for each Unproved one.
-const FAIR_RATIO: u32 = 2;
-const FIRST_PAUSE: Duration = Duration::from_secs(4);
-const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
 pub struct Session {
     pub record: alibi_receipts::Session,
@@ -30,9 +22,8 @@ pub struct Session {
     last_context: Option<Arc<Sealed>>,
     /// By the relays in key order, so that neither a rebuild nor another order of them starts a new count.
     unproved: HashMap<[PublicKey; 3], u32>,
-    last_reason: Reason,
-    failures: u32,
-    pause: Option<(Stamp, Reason)>,
+    /// Why the latest Unproved round trip was.
+    pub last_reason: Reason,
     will: Option<Will>,
 }
 
@@ -56,8 +47,6 @@ impl Session {
             last_context: None,
             unproved,
             last_reason: Reason::TimedOut,
-            failures: 0,
-            pause: None,
             will: None,
         }
     }
@@ -112,21 +101,8 @@ impl Session {
         self.count(relays) > self.max_unproved && !planted(Fault::PayloadAfterCount)
     }
 
-    /// Takes a circuit that was stopped or broke. Whoever lets probes pass, and then diverts or swallows payload,
-    /// would otherwise get a few round trips from every new circuit, for ever.
-    pub fn circuit_failed(&mut self, lane: &Lane, turn: &mut Turn) {
-        let lost = self.count(lane.context.relays()).max(u32::from(!lane.flights.is_empty()));
-        if lane.proved >= lost.max(1).saturating_mul(FAIR_RATIO) {
-            self.failures = 0;
-        } else if lost > 0 {
-            self.failures += 1;
-            let pause = |doublings| (turn.back_off(FIRST_PAUSE, doublings, LONGEST_PAUSE), self.last_reason);
-            self.pause = self.failures.checked_sub(FAILURES_BEFORE_PAUSE).map(pause);
-        }
-    }
-
-    pub fn paused(&mut self, turn: &mut Turn) -> Option<Reason> {
-        self.pause.take_if(|(until, _)| turn.reached(*until));
-        self.pause.map(|(_, reason)| reason)
+    /// The round trips that a circuit has lost. Those in flight count as one, lest a relay swallow them unnoticed.
+    pub fn lost_on(&self, lane: &Lane) -> u32 {
+        self.count(lane.context.relays()).max(u32::from(!lane.flights.is_empty()))
     }
 }

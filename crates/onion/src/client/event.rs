@@ -48,6 +48,11 @@ pub enum Event {
         hop: usize,
         rtt: Duration,
     },
+    /// A relay is overloaded, and will close the circuit unless its payload stops. Replies and control messages may
+    /// still pass.
+    Crowded {
+        hop: usize,
+    },
     Control(Vec<u8>),
     /// The circuit's last event, after every round trip's. Transmit once more, then drop it.
     Closed(Ending),

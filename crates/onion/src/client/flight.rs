@@ -250,6 +250,13 @@ impl Flight {
         }
     }
 
+    /// Puts off its next query, which would only add to the queue that it asked about.
+    pub fn hush(&mut self, until: Stamp) {
+        if matches!(self.awaiting, Awaiting::Reply | Awaiting::Status) {
+            self.wait(Awaiting::Reply, self.due.max(until));
+        }
+    }
+
     /// Marks a loss, and ends the flight unless payload may be sent again.
     fn may_recover(&mut self, shared: &mut Shared) -> bool {
         self.spoil(Flaw::Lost, shared);

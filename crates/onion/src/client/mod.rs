@@ -30,6 +30,8 @@ const CONFIRM_DELAY: Duration = Duration::from_millis(20);
 const IDLE_MARGIN: Duration = Duration::from_secs(30);
 /// A probe's time-out, as a multiple of the time after which a cell is late.
 const PROBE_GRACES: u32 = 5;
+/// The least time for which nothing is asked about late replies, once a relay has said that it is overloaded.
+const HUSH: Duration = Duration::from_secs(3);
 /// Requests tell the endpoint the gap in 16 bits of microseconds.
 const LONGEST_GAP: Duration = Duration::from_micros(u16::MAX as u64);
 
@@ -286,6 +288,11 @@ impl ClientCircuit {
             let (_, sent) = self.pings[hop].sent.take_if(|(ours, _)| *ours == value)?;
             self.shared.events.push_back(Event::Pong { hop, rtt: now.at_most_since(sent) });
         }
+        if note == Note::Crowded {
+            let until = now + HUSH.mul_f32(self.rng.random_range(1.0..2.0));
+            self.flights.iter_mut().for_each(|flight| flight.hush(until));
+            self.shared.events.push_back(Event::Crowded { hop });
+        }
         build::ending(hop, note).map(|ending| self.end(ending))
     }
 
@@ -308,8 +315,10 @@ impl ClientCircuit {
     fn end(&mut self, ending: Ending) {
         if !self.is_over() {
             self.each_flight(|flight, shared| flight.fail(Flaw::Closed, shared));
+            // An entry that has dropped the circuit would only spend another packet on saying so.
+            let dropped = matches!(ending, Ending::Hop { hop: 0, cause } if cause != Cause::Silent);
             self.shared.events.push_back(Event::Closed(ending));
-            self.state = State::Closing;
+            self.state = if dropped { State::Closed } else { State::Closing };
         }
     }
 }

@@ -1,6 +1,7 @@
 //! One circuit at a relay.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use alibi_base::Stamp;
 use rand::rngs::StdRng;
@@ -18,10 +19,15 @@ use crate::{CELL_BYTES, Direction, IDLE_TIMEOUT, LinkId, Outgoing, Purpose, RELA
 
 /// How often one create may come, which is more often than a client sends it.
 const MAX_CREATES: u8 = 16;
+/// How often a client is asked to leave before its circuit is closed, and the time that it gets for its last replies
+/// and claims.
+const WARNINGS: u8 = 2;
+const GRACE: Duration = Duration::from_secs(3);
 
 /// What a circuit borrows from its relay for one step.
 pub struct Context<'a, H> {
     pub now: Stamp,
+    pub circuits: usize,
     pub host: &'a mut H,
     pub waiting: &'a mut WaitingRoom,
     pub rng: &'a mut StdRng,
@@ -40,6 +46,9 @@ pub struct Circuit {
     layer: Channel,
     /// When the client was last heard.
     heard: Stamp,
+    warnings: u8,
+    /// The end of the grace that follows a warning.
+    spared_until: Stamp,
     /// Kept until the client's first cell, which shows that the create came from where it seemed to.
     building: Option<Box<Building>>,
 }
@@ -66,6 +75,8 @@ impl Circuit {
             onward,
             layer: opened.layer,
             heard: now,
+            warnings: 0,
+            spared_until: now,
             building: Some(building.into()),
         })
     }
@@ -128,7 +139,18 @@ impl Circuit {
         Some(())
     }
 
-    pub fn destroy(&mut self, host: &mut impl Host) -> Fate {
+    /// Asks the client to leave, and closes the circuit of one that stays.
+    #[cold]
+    fn shed(&mut self, cx: &mut Context<'_, impl Host>) -> Option<Fate> {
+        if self.warnings == WARNINGS {
+            self.tell_client(cx.host, Note::Refused(Cause::Busy), 0);
+            return Some(self.destroy(cx.host));
+        }
+        (self.warnings, self.spared_until) = (self.warnings + 1, cx.now + GRACE);
+        self.tell_client(cx.host, Note::Crowded, 0).map(|()| Fate::Lives)
+    }
+
+    fn destroy(&mut self, host: &mut impl Host) -> Fate {
         if let Some(link) = &mut self.onward.link {
             link.signal(Signal::Destroy, &mut |packet| host.send(packet));
         }
@@ -169,6 +191,9 @@ impl Circuit {
             let note = CELL.unwrap(cell, self.depth, &mut self.layer)?;
             (self.heard, self.building) = (cx.now, None);
             match note {
+                Note::Pass if cx.now >= self.spared_until && cx.host.sheds(cx.now, cx.circuits) => {
+                    return self.shed(cx);
+                }
                 Note::Pass => {}
                 Note::Ping(_) => return self.tell_client(cx.host, note, tag).map(|()| Fate::Lives),
                 _ => return None,

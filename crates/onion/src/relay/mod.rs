@@ -33,6 +33,11 @@ pub trait Host {
     /// What to tell a surveyor. The relay fills in the count of circuits.
     fn load(&mut self, now: Stamp) -> Load;
 
+    /// Whether to drop the client's cell that is in hand, and shed its circuit, which is one of this many.
+    fn sheds(&mut self, _now: Stamp, _circuits: usize) -> bool {
+        false
+    }
+
     /// Shows a cell that is being relayed, and says whether it goes on. With [`Relay::inject`], this gives a
     /// test all the power of someone who holds the relay's keys.
     fn passing(&mut self, _cell: Passing<'_>) -> bool {
@@ -148,14 +153,6 @@ impl Relay {
         });
     }
 
-    /// Closes a circuit, and tells its client that this relay is too busy.
-    pub fn shed(&mut self, now: Stamp, circuit: LinkId, host: &mut impl Host) {
-        self.visit(now, circuit, host, |circuit, cx| {
-            circuit.tell_client(cx.host, Note::Refused(Cause::Busy), 0);
-            Some(circuit.destroy(cx.host))
-        });
-    }
-
     /// Forgets every circuit. Their clients learn of it when they next send.
     pub fn clear(&mut self) {
         self.circuits.clear();
@@ -215,8 +212,9 @@ impl Relay {
         host: &mut H,
         step: impl FnOnce(&mut Circuit, &mut Context<'_, H>) -> Option<Fate>,
     ) -> bool {
+        let circuits = self.circuits.len();
         let Some(circuit) = self.circuits.get_mut(&id) else { return false };
-        let mut cx = Context { now, host, waiting: &mut self.waiting, rng: &mut self.gate.rng };
+        let mut cx = Context { now, circuits, host, waiting: &mut self.waiting, rng: &mut self.gate.rng };
         if step(circuit, &mut cx) == Some(Fate::Ends) {
             self.onward.remove(&circuit.onward_id());
             self.circuits.remove(&id);

@@ -1,7 +1,7 @@
 //! Building and ending circuits, and learning which hop failed.
 
 use alibi_onion::client::{Cause, Ending, Event, Flaw};
-use alibi_onion::{ClientCircuit, IDLE_TIMEOUT, LinkId, MAX_GREETING_BYTES, SendError};
+use alibi_onion::{ClientCircuit, IDLE_TIMEOUT, MAX_GREETING_BYTES, SendError};
 
 use crate::network::*;
 
@@ -105,13 +105,31 @@ fn a_hop_that_forgot_the_circuit_ends_it_at_the_next_cell() {
 }
 
 #[test]
+fn a_shed_client_is_warned_and_then_spared_while_it_finishes() {
+    let mut net = Network::open(8, false);
+    net.refusing = Some(2);
+    let dropped = net.send(request(400, 400), 1);
+    net.run(ms(ONE_RTT));
+    assert_eq!(net.events.last(), Some(&Event::Crowded { hop: 1 }));
+    let (packets, spared) = (net.log.len(), net.send(request(400, 400), 2));
+    net.run(ms(2_500));
+    assert!(net.outcome(spared).is_ok());
+    assert_eq!(net.log.len() - packets, 8, "the dropped cell was asked about too soon");
+    net.refusing = None;
+    net.run(ms(5_000));
+    assert_eq!(net.outcome(dropped), Err(Flaw::Lost));
+}
+
+#[test]
 fn any_party_can_close_a_circuit_and_every_table_empties() {
     type Close = fn(&mut Network);
     let shed: Close = |net| {
         net.trip(4, 0).unwrap();
-        let circuit = LinkId::of(&net.log.iter().find(|packet| packet.to == 2).unwrap().bytes).unwrap();
-        let now = net.now(2);
-        net.at_relay(2, |relay, owner| relay.shed(now, circuit, owner));
+        net.refusing = Some(2);
+        while net.client.is_open() {
+            net.send(request(4, 0), 1);
+            net.run(ms(1_000));
+        }
     };
     let closers: [(Close, Ending); 4] = [
         (|net| net.client.close(), Ending::Local),

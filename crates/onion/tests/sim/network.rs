@@ -343,6 +343,10 @@ impl Host for Owner<'_> {
         if self.refuses { Err(Cause::Busy) } else { Ok(()) }
     }
 
+    fn sheds(&mut self, _: Stamp, _: usize) -> bool {
+        self.refuses
+    }
+
     fn load(&mut self, _: Stamp) -> Load {
         Load { packets_per_s: u32::MAX, circuits: 0 }
     }

@@ -27,7 +27,7 @@ impl Client {
             match self.chooser.next(self.now) {
                 Step::Ask(request) => self.chooser.answered(self.now, network.as_mut().map(|it| it.answer(&request))),
                 Step::Build { hops, .. } => return Ok(hops.map(|hop| hop.key)),
-                Step::Wait(until) => self.now = until,
+                Step::Wait(until) | Step::Pause(until) => self.now = until,
                 Step::Refuse { refusal, until } => {
                     self.now = until;
                     return Err(refusal.cause);
@@ -56,7 +56,7 @@ fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
     while let Some(Ok(mut relays)) = std::iter::repeat_with(|| client.build(None)).find(not_a_wait) {
         relays.sort();
         assert!(used.insert(relays) && client.probe(20_000));
-        client.chooser.ended(client.now, Ending::Stopped);
+        client.chooser.ended(client.now, Ending::Stopped, 4);
     }
     assert!(used.len() > 20, "{}", used.len());
     assert_eq!(client.build(None), Err(Cause::NoPlanner));
@@ -73,7 +73,7 @@ fn a_client_keeps_to_three_entries_through_many_failures() {
             client.chooser.answered(client.now, Some(network.answer(&request)));
         }
         (0..30).for_each(|_| client.chooser.proved());
-        client.chooser.ended(client.now, Ending::Stopped);
+        client.chooser.ended(client.now, Ending::Stopped, 4);
     }
     assert_eq!(entries.len(), 3);
 }
@@ -91,6 +91,22 @@ fn circuits_with_too_little_slack_are_dropped_ever_more_slowly() {
     assert!((20..60).contains(&tries), "{tries}");
 }
 
+#[test]
+fn a_client_in_a_crowd_tries_a_few_times_and_then_twice_a_minute() {
+    let (mut network, mut client) = (Iberia::new(|_, _| {}), Client::new(Memory::default(), 1));
+    let mut tries_s = Vec::new();
+    while client.now < Stamp::default() + Duration::from_secs(600) {
+        match client.build(Some(&mut network)) {
+            Ok(_) => {
+                tries_s.push(client.now.at_least_since(Stamp::default()).as_secs());
+                client.chooser.ended(client.now, Ending::Full { hop: 1 }, 0);
+            }
+            Err(cause) => assert_eq!(cause, Cause::Busy),
+        }
+    }
+    assert!(tries_s[3] < 5 && (20..32).contains(&tries_s.len()), "{tries_s:?}");
+}
+
 /// The planner hears nothing here, so only the client's own rules stand in the way.
 #[test]
 fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {
@@ -104,7 +120,7 @@ fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {
             if entry && exit || !(entry || middle || exit) {
                 return entry;
             }
-            client.chooser.ended(client.now, Ending::Stopped);
+            client.chooser.ended(client.now, Ending::Stopped, 4);
         }
     };
     let caught = (0..10_000).filter(|&seed| settle(seed)).count();

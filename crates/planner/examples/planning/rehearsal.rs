@@ -144,6 +144,7 @@ impl Rehearsal<'_> {
             }
             Step::Build { hops, ping } => self.build(player, &hops, ping),
             Step::Wait(until) => player.due = until,
+            Step::Pause(until) => (player.state, player.due) = (State::Refusing("Paused".into()), until),
             Step::Refuse { refusal, until } => {
                 let cause = format!("{:?}", refusal.cause).chars().take_while(char::is_ascii_alphabetic).collect();
                 (player.state, player.due) = (State::Refusing(cause), until);
@@ -161,7 +162,7 @@ impl Rehearsal<'_> {
         let rtt = Duration::from_micros(circuit.links_us.iter().sum::<f64>() as u64);
         (player.state, player.due) = (State::Working, self.stage.now + rtt);
         if let Some(ending) = self.ending(circuit.relays, |uplink, now| !uplink.admission.admit(now, uplink.circuits)) {
-            return chooser.ended(self.stage.now, ending);
+            return chooser.ended(self.stage.now, ending, 0);
         }
         let probing = loop {
             let mut reach_us = 0.0;
@@ -260,7 +261,7 @@ impl Rehearsal<'_> {
         ending = ending.or((circuit.unproved > player.client.max_unproved).then_some(Ending::Stopped));
         if let Some(ending) = ending {
             circuit.relays.iter().for_each(|&relay| self.stage.uplinks[relay].circuits -= 1);
-            player.chooser.ended(self.stage.now, ending);
+            player.chooser.ended(self.stage.now, ending, circuit.unproved);
             player.state = State::Working;
         }
         Err(UNPROVED.into())
