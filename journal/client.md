@@ -24,7 +24,7 @@ commit, and tells the endpoint how much of that time the notice may still wait f
 or more data cells in the time left lets its run grow, and otherwise takes the first cell.
 
 Packets on all four links for each round trip, leases included, with Poisson arrivals on virtual time
-(`cargo test -p alibi-client claims_ride -- --nocapture`). Eight is the floor, and sending each claim at once is 16.
+(`cargo test -p alibi-client ride_on -- --nocapture`). Eight is the floor, and sending each claim at once is 16.
 
 | Round trips a second | Packets a round trip | Claims a run |
 |---|---|---|
