@@ -67,6 +67,8 @@ enum Awaiting {
     Stragglers,
     /// Acks, holds or the trailer, after the whole reply; then it finishes without.
     Timings,
+    /// Only the trailer, for as much longer as the endpoint may keep it; then it finishes without.
+    Trailer,
 }
 
 /// A frame without payload that waits to be sent.
@@ -199,9 +201,6 @@ impl Flight {
         }
         self.wait(if self.reply.is_whole() { Awaiting::Timings } else { Awaiting::Reply }, now + shared.grace());
         if self.reply.is_whole() && !self.is_probe() {
-            if self.lack(shared) == Some(Flaw::NoTrailer) {
-                self.wait(Awaiting::Timings, self.due + shared.trailer_wait);
-            }
             shared.events.push_back(Event::Replied { trip: self.trip, reply: self.reply.take() });
         }
     }
@@ -234,7 +233,10 @@ impl Flight {
             return;
         }
         match self.awaiting {
-            Awaiting::Timings => self.fail(self.lack(shared).unwrap_or(Flaw::TimedOut), shared),
+            Awaiting::Timings if !self.is_probe() && self.lack(shared) == Some(Flaw::NoTrailer) => {
+                self.wait(Awaiting::Trailer, self.due + shared.trailer_wait);
+            }
+            Awaiting::Timings | Awaiting::Trailer => self.fail(self.lack(shared).unwrap_or(Flaw::TimedOut), shared),
             _ if now >= self.expires => self.fail(Flaw::TimedOut, shared),
             Awaiting::Turn => {}
             Awaiting::Reply | Awaiting::Status => {

@@ -93,6 +93,10 @@ fn a_trailer_waits_for_the_next_reply_unless_it_brings_bad_news() {
     assert_eq!(trip(&mut net), (4, 18));
     assert!(net.outcome(3).unwrap().exit_rtt_us >= Some(8000));
 
+    net.link = Box::new(|_| Vec::new());
+    for (bytes, reply_bytes) in [(3000, 200), (200, 4000), (1500, 1500)] {
+        assert!(net.trip(bytes, reply_bytes).is_ok(), "{bytes} and {reply_bytes} bytes");
+    }
     net.drop_nth(0, |packet| packet.purpose == Purpose::Ack && packet.to == ENDPOINT);
     assert_eq!(net.trip(400, 400), Err(Flaw::NoTrailer));
 }
