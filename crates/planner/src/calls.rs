@@ -1,5 +1,6 @@
 //! What a planner serves.
 
+use alibi_base::PublicKey;
 use alibi_plan::{Answer, Feedback, Request, Timing};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
@@ -22,12 +23,26 @@ impl Call for Tell {
     type Reply = ();
 }
 
-/// The reply is a number that the planner drew when it started.
+/// The reply changes whenever any planner starts.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Survey(pub Vec<Timing>);
 
 impl Call for Survey {
     const NAME: &str = "planner.survey";
+    const MAX_REQUEST: usize = 4 << 20;
+    type Reply = u64;
+}
+
+/// What another planner was told. The reply is a number that this one drew when it started.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// By surveyor.
+    pub surveys: Vec<(PublicKey, Vec<Timing>)>,
+    pub feedback: Vec<Feedback>,
+}
+
+impl Call for News {
+    const NAME: &str = "planner.news";
     const MAX_REQUEST: usize = 4 << 20;
     type Reply = u64;
 }

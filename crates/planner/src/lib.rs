@@ -5,6 +5,7 @@
 
 mod calls;
 mod desk;
+mod hub;
 mod node;
 mod planners;
 

@@ -12,8 +12,9 @@ use alibi_rpc::Node;
 use tokio::time::MissedTickBehavior;
 
 use crate::Config;
-use crate::calls::{Ask, Survey, Tell};
+use crate::calls::{Ask, News, Survey, Tell};
 use crate::desk::Desk;
+use crate::hub::Hub;
 
 struct Planner(Arc<Desk>);
 
@@ -54,16 +55,23 @@ impl Planner {
         };
         let desk = self.0.clone();
         node.serve(allow(), move |_, Ask(request)| answer(desk.clone(), request));
-        let desk = self.0.clone();
+        let all = Hub::start(node.clone(), directory.clone());
+        let (desk, hub) = (self.0.clone(), all.clone());
         node.serve(allow(), move |_, Tell(feedback)| {
-            desk.note(move |map| feedback.iter().for_each(|feedback| map.heard(feedback)));
+            hub.feedback(&feedback);
+            take(&desk, News { surveys: Vec::new(), feedback });
             std::future::ready(())
         });
-        let (desk, start) = (self.0.clone(), rand::random());
+        let (desk, hub) = (self.0.clone(), all.clone());
         node.serve(allow(), move |surveyor, Survey(timings)| {
-            metrics::counter!("alibi_planner_timings_total").increment(timings.len() as u64);
-            desk.note(move |map| map.surveyed(&surveyor, &timings));
-            std::future::ready(start)
+            hub.timings(surveyor, &timings);
+            take(&desk, News { surveys: vec![(surveyor, timings)], feedback: Vec::new() });
+            std::future::ready(hub.all_starts())
+        });
+        let desk = self.0.clone();
+        node.serve(allow(), move |_, news: News| {
+            take(&desk, news);
+            std::future::ready(all.start)
         });
     }
 
@@ -103,6 +111,14 @@ impl Planner {
             });
         }
     }
+}
+
+fn take(desk: &Desk, News { surveys, feedback }: News) {
+    metrics::counter!("alibi_planner_timings_total").increment(surveys.iter().map(|(_, some)| some.len() as u64).sum());
+    desk.note(move |map| {
+        surveys.iter().for_each(|(surveyor, timings)| map.surveyed(surveyor, timings));
+        feedback.iter().for_each(|feedback| map.heard(feedback));
+    });
 }
 
 async fn answer(desk: Arc<Desk>, request: Request) -> Option<Answer> {

@@ -1,4 +1,4 @@
-//! Calling the planners: one for a plan, and all of them with what was measured.
+//! Calling the planners: the goal's for a plan, and a hub, which tells the rest, with what was measured.
 
 use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
@@ -10,16 +10,18 @@ use alibi_plan::{Answer, Feedback, Goal, Request, Timing};
 use alibi_rpc::{Call, Node};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
 
 use crate::calls::{Ask, Survey, Tell};
 
 /// Long enough for a new connection from the far side of the world.
-const TIMEOUT: Duration = Duration::from_millis(1500);
+pub(crate) const TIMEOUT: Duration = Duration::from_millis(1500);
 const FEEDBACK_EVERY: Duration = Duration::from_millis(250);
 const MOST_WAITING_FEEDBACK: usize = 16_000;
 /// A planner that failed a call is not asked for plans for this long, or until it answers another.
 const AVOID_FOR: Duration = Duration::from_secs(10);
+
+/// So many planners share the work of passing news on, while they answer.
+const HUBS: usize = 3;
 
 /// The planners that the roster lists. Clones share one state.
 #[derive(Clone)]
@@ -30,7 +32,8 @@ struct Shared {
     directory: Follower,
     feedback: Mutex<Vec<Feedback>>,
     failed_at: Mutex<HashMap<PublicKey, Instant>>,
-    starts: Mutex<HashMap<PublicKey, u64>>,
+    /// The latest reply to a survey.
+    starts: Mutex<Option<u64>>,
 }
 
 /// The planners in the order in which to ask them about a goal, by rendezvous hashing. When one joins or dies, only
@@ -74,9 +77,8 @@ impl Planners {
     /// Gives a surveyor's timings to every planner. Returns whether one of them has started since it was last given
     /// any, and so knows none of the earlier ones.
     pub async fn survey(&self, timings: Vec<Timing>) -> bool {
-        let replies = self.0.call_all(Survey(timings)).await;
-        let mut starts = self.0.starts.lock();
-        replies.into_iter().filter(|&(planner, start)| starts.insert(planner, start) != Some(start)).count() > 0
+        let starts = self.0.call_hub(&Survey(timings)).await;
+        starts.is_some_and(|starts| self.0.starts.lock().replace(starts) != Some(starts))
     }
 }
 
@@ -94,25 +96,34 @@ impl Shared {
         reply
     }
 
-    async fn call_all<C: Call>(self: &Arc<Self>, call: C) -> Vec<(PublicKey, C::Reply)> {
-        let (call, planners) = (Arc::new(call), self.directory.view().roster.planners());
-        let each = |planner: Peer| {
-            let (shared, call) = (self.clone(), call.clone());
-            async move { Some((planner.key, shared.call(planner, &*call).await?)) }
-        };
-        JoinSet::from_iter(planners.into_iter().map(each)).join_all().await.into_iter().flatten().collect()
+    /// Calls this node's hub, or failing that the next planner that answers.
+    async fn call_hub<C: Call>(&self, call: &C) -> Option<C::Reply> {
+        let mut planners = self.directory.view().roster.planners();
+        let hubs = planners.len().min(HUBS);
+        planners[..hubs].rotate_left(usize::from(self.node.peer().key.0[0]).checked_rem(hubs)?);
+        planners.retain(|planner| !self.is_avoided(planner));
+        for planner in planners {
+            if let Some(reply) = self.call(planner, call).await {
+                return Some(reply);
+            }
+        }
+        None
     }
 }
 
-/// While a planner is avoided this calls even with nothing to say, and so notices at once when it is back.
+/// This also calls each avoided planner with nothing to say, and so notices at once when it is back.
 async fn pass_on_feedback(shared: Weak<Shared>) {
     loop {
         tokio::time::sleep(FEEDBACK_EVERY).await;
         let Some(shared) = shared.upgrade() else { return };
         let feedback = std::mem::take(&mut *shared.feedback.lock());
         let planners = shared.directory.view().roster.planners();
-        if !feedback.is_empty() || planners.iter().any(|planner| shared.is_avoided(planner)) {
-            tokio::spawn(async move { shared.call_all(Tell(feedback)).await });
+        for planner in planners.into_iter().filter(|planner| shared.is_avoided(planner)) {
+            let shared = shared.clone();
+            tokio::spawn(async move { shared.call(planner, &Tell(Vec::new())).await });
+        }
+        if !feedback.is_empty() {
+            tokio::spawn(async move { shared.call_hub(&Tell(feedback)).await });
         }
     }
 }
