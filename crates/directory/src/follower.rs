@@ -19,7 +19,8 @@ use crate::{Error, Finding, Learned, Recalled, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
-const REMEMBERED_SNAPSHOTS: usize = 4096;
+/// Several minutes' worth. Older ones are fetched again.
+const REMEMBERED_SNAPSHOTS: usize = 512;
 const WAITING_UPDATES: usize = 1024;
 
 /// Clones share one copy, which never moves backwards. It stops following when the last is dropped.

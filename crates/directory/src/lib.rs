@@ -10,6 +10,7 @@ mod history;
 mod listing;
 mod memory;
 mod node;
+mod reads;
 mod registry;
 mod state;
 mod view;

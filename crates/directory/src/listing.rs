@@ -161,6 +161,13 @@ impl Listing {
         self.records.iter().map(|(key, record)| (*key, record.standing(key, roster)))
     }
 
+    /// Whether the next snapshot's anchors would differ from the view's.
+    pub fn changes_anchors(&self, view: &View) -> bool {
+        let entry = |node: &Member| self.records.get(&node.key)?.entry(&node.key, &view.roster).ok();
+        let wanted: Vec<Entry> = view.roster.nodes().filter_map(entry).filter(Entry::is_anchor).collect();
+        !wanted.iter().eq(view.anchors.entries())
+    }
+
     /// The snapshot that should follow the view's, unless it would list the same.
     pub fn next_snapshot(&self, view: &View, signing_key: &Identity) -> Option<Delta> {
         let wanted: BTreeMap<PublicKey, Entry> = self

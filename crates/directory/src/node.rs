@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Home, Identity, PublicKey};
 use alibi_records::Network;
@@ -15,13 +15,17 @@ use crate::calls::{
     ChangeRoster, Feed, Follow, GetDeltas, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember, Report,
 };
 use crate::history::History;
+use crate::reads::Reads;
 use crate::registry;
 use crate::state::{Command, State};
 
 /// The least time between snapshots.
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a follower's call waits for news. Its lease is renewed this often.
-const FOLLOW_WAIT: Duration = Duration::from_secs(1);
+/// The same, if only volunteers have changed. Every follower hears of each snapshot, and every client stores its number.
+const VOLUNTEERS_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a follower's call waits for news. Its lease is renewed at least this often. It is longer than
+/// `VOLUNTEERS_INTERVAL`, so that under churn one call does for both.
+const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
 const DELTAS_A_CALL: u64 = 256;
 
 /// A replica's `node.toml`. Its addresses are in `network.toml`.
@@ -53,7 +57,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let options = Options { data: home.data(), members: network.directory_peers(), operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         registry::start(own.registry, &signing_key, &node, &network, replica.clone())?;
-        Server { node, replica: replica.clone(), network: Arc::new(network) }.serve_all();
+        Server { node, replica: replica.clone(), network: Arc::new(network), reads: Arc::default() }.serve_all();
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
         publish(&replica, &signing_key).await
@@ -70,19 +74,24 @@ async fn found(replica: &Replica<State>, founders: Vec<Member>) {
 
 /// While this replica leads, signs a snapshot whenever the list should change.
 async fn publish(replica: &Replica<State>, signing_key: &Identity) -> ! {
-    let mut published_for = None;
+    let (mut published_for, mut volunteers_due) = (None, Instant::now());
     loop {
         tokio::time::sleep(PUBLISH_INTERVAL).await;
         let Ok(term) = replica.leading() else { continue };
         let next = replica.local(|state| {
             let now = Some((term, state.listing.position(), state.view.position));
-            (now, (now != published_for).then(|| state.listing.next_snapshot(&state.view, signing_key)).flatten())
+            let due = now != published_for
+                && (volunteers_due <= Instant::now() || state.listing.changes_anchors(&state.view));
+            due.then(|| (now, state.listing.next_snapshot(&state.view, signing_key)))
         });
         match next {
-            // If the proposal fails, the next turn makes it again.
-            Ok((_, Some(delta))) => drop(replica.propose(&Command::Publish(Box::new(delta))).await),
-            Ok((now, None)) => published_for = now,
-            Err(_) => {}
+            // If the proposal fails, a later turn makes it again.
+            Ok(Some((_, Some(delta)))) => {
+                volunteers_due = Instant::now() + VOLUNTEERS_INTERVAL - PUBLISH_INTERVAL / 2;
+                drop(replica.propose(&Command::Publish(Box::new(delta))).await);
+            }
+            Ok(Some((now, None))) => published_for = now,
+            Ok(None) | Err(_) => {}
         }
     }
 }
@@ -92,6 +101,7 @@ struct Server {
     node: Node,
     replica: Replica<State>,
     network: Arc<Network>,
+    reads: Arc<Reads>,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -180,6 +190,7 @@ impl Server {
     }
 
     async fn follow(self, caller: PublicKey, Follow { after, wait }: Follow) -> Result<Feed, Unavailable> {
+        let arrived = Instant::now();
         if wait {
             let mut applied = self.replica.applied();
             let news = async {
@@ -188,7 +199,8 @@ impl Server {
             drop(tokio::time::timeout(FOLLOW_WAIT, news).await);
         }
         let with_people = self.allows(Callers::Gatekeepers, &caller);
-        self.replica.read(|state| state.feed(after, with_people)).await
+        self.reads.confirm(&self.replica, arrived).await?;
+        self.replica.local(|state| state.feed(after, with_people))
     }
 
     /// Gives `read` the files and the newest snapshot's number.

@@ -14,7 +14,7 @@ pub struct View {
     /// How many events led here.
     pub position: u64,
     /// Reporters and editors are in it only for endpoints, logs and the operator.
-    pub roster: Roster,
+    pub roster: Arc<Roster>,
     /// `None` until the first snapshot.
     pub head: Option<SignedHead>,
     pub anchors: Arc<Anchors>,
@@ -38,10 +38,11 @@ impl View {
         self.position += 1;
         match event {
             Event::Roster { enrolled, removed } => {
+                let roster = Arc::make_mut(&mut self.roster);
                 for key in removed {
-                    self.roster.remove(key);
+                    roster.remove(key);
                 }
-                enrolled.iter().cloned().for_each(|member| self.roster.insert(member));
+                enrolled.iter().cloned().for_each(|member| roster.insert(member));
             }
             Event::Snapshot(delta) => {
                 for key in &delta.dropped {
@@ -62,7 +63,7 @@ impl View {
         let mut roster = Roster::default();
         self.roster.nodes().cloned().for_each(|node| roster.insert(node));
         let (anchors, entries) = (self.anchors.clone(), self.entries.clone());
-        Self { position: self.position, roster, head: self.head, anchors, entries }
+        Self { position: self.position, roster: Arc::new(roster), head: self.head, anchors, entries }
     }
 }
 

@@ -38,6 +38,19 @@ pub fn path(leaves: &[Hash], index: usize) -> Vec<Hash> {
     siblings
 }
 
+/// The root and every leaf's [`path`], for the work of the root alone.
+pub fn root_and_paths(leaves: &[Hash]) -> (Hash, Vec<Vec<Hash>>) {
+    if leaves.len() < 2 {
+        return (root(leaves), vec![Vec::new(); leaves.len()]);
+    }
+    let (left, right) = leaves.split_at(split(leaves.len() as u64) as usize);
+    let [(left, mut paths), (right, mut right_paths)] = [left, right].map(root_and_paths);
+    paths.iter_mut().for_each(|path| path.push(right));
+    right_paths.iter_mut().for_each(|path| path.push(left));
+    paths.append(&mut right_paths);
+    (node_hash(&left, &right), paths)
+}
+
 /// The root that a leaf and its path lead to, or `None` if the path does not fit that place in such a tree.
 pub fn root_from_path(leaf: Hash, index: u64, size: u64, path: &[Hash]) -> Option<Hash> {
     if index >= size {
@@ -65,6 +78,7 @@ mod tests {
             let leaves: Vec<Hash> = (0..size).map(|n| leaf_hash(&n.to_be_bytes())).collect();
             for (index, leaf) in leaves.iter().enumerate() {
                 let siblings = path(&leaves, index);
+                assert_eq!(root_and_paths(&leaves).1[index], siblings);
                 for place in 0..=size {
                     let holds = root_from_path(*leaf, place, size, &siblings) == Some(root(&leaves));
                     assert_eq!(holds, place == index as u64);

@@ -204,8 +204,9 @@ impl From<Vec<Entry>> for Anchors {
     fn from(mut entries: Vec<Entry>) -> Self {
         entries.sort_by_key(|entry| entry.key);
         let leaves: Vec<Hash> = entries.iter().map(Entry::leaf).collect();
-        let prove = |(index, entry)| ProvenAnchor { entry, index: index as u32, path: merkle::path(&leaves, index) };
-        Self { proven: entries.into_iter().enumerate().map(prove).collect(), root: merkle::root(&leaves) }
+        let (root, paths) = merkle::root_and_paths(&leaves);
+        let prove = |((entry, path), index)| ProvenAnchor { entry, index, path };
+        Self { proven: entries.into_iter().zip(paths).zip(0..).map(prove).collect(), root }
     }
 }
 

@@ -7,6 +7,10 @@ use alibi_base::{PublicKey, Stamp};
 use alibi_plan::Area;
 use foldhash::HashMap;
 
+/// A turn comes between these shares of its period.
+const EARLIEST: f32 = 0.75;
+const LATEST: f32 = 1.25;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Task {
     Node(PublicKey),
@@ -35,9 +39,16 @@ impl Schedule {
         self.by(now + period.mul_f32(rand::random()), task);
     }
 
+    /// The same, unless it is already due within that period. Drawing again would only ever bring it forward.
+    pub fn once_within(&mut self, now: Stamp, period: Duration, task: Task) {
+        if self.due.get(&task).is_none_or(|due| *due > now + period.mul_f32(LATEST)) {
+            self.within(now, period, task);
+        }
+    }
+
     /// The same, after about one period. The jitter keeps a relay from knowing when to be on its best behaviour.
     pub fn after(&mut self, now: Stamp, period: Duration, task: Task) {
-        self.by(now + period.mul_f32(rand::random_range(0.75..1.25)), task);
+        self.by(now + period.mul_f32(rand::random_range(EARLIEST..LATEST)), task);
     }
 
     pub fn next(&self) -> Option<Stamp> {

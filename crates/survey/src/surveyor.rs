@@ -37,6 +37,9 @@ const MISSES_FOR_SILENCE: u32 = 2;
 /// A relay is watched closely above this share of its capacity, or when it answers this much later than it can.
 const BUSY_SHARE: f32 = 0.4;
 const LATE_US: u32 = 3_000;
+/// Late answers earn at most one extra challenge in this time. When many are late the cause is seldom theirs, and more
+/// challenges would add to it.
+const LATE_GAP: Duration = Duration::from_millis(100);
 /// After a pause, overdue challenges are spread out, since a burst would queue and spoil its own timings.
 const MOST_AT_ONCE: usize = 16;
 
@@ -52,13 +55,26 @@ pub struct Surveyor {
     waiting: HashMap<u64, (PublicKey, Stamp)>,
     expiries: VecDeque<(Stamp, u64)>,
     last_answer: Stamp,
+    /// Until when the extra challenges for late answers are used up.
+    late_turn: Stamp,
     timings: Vec<Timing>,
 }
 
 impl Surveyor {
     pub fn new(own: PublicKey) -> Self {
-        let (targets, schedule, conflicts, waiting, expiries, last_answer, timings) = Default::default();
-        Self { own, sweep: LANDMARK_SWEEP, targets, schedule, conflicts, waiting, expiries, last_answer, timings }
+        let (targets, schedule, conflicts, waiting, expiries, last_answer, late_turn, timings) = Default::default();
+        Self {
+            own,
+            sweep: LANDMARK_SWEEP,
+            targets,
+            schedule,
+            conflicts,
+            waiting,
+            expiries,
+            last_answer,
+            late_turn,
+            timings,
+        }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
@@ -135,15 +151,16 @@ impl Surveyor {
         (target.misses, target.least_rtt_us) = (0, target.least_rtt_us.min(rtt_us));
         let heard = if target.watched { Heard::Near { rtt_us, load } } else { Heard::Far { rtt_us } };
         self.timings.push(Timing { node: RelayId::from(&key), heard });
-        if target.watched
-            && (load as f32 > BUSY_SHARE * target.capacity as f32 || rtt_us - target.least_rtt_us > LATE_US)
-        {
+        if target.watched && load as f32 > BUSY_SHARE * target.capacity as f32 {
+            self.schedule.after(sent, CLOSELY, Task::Node(key));
+        } else if target.watched && rtt_us - target.least_rtt_us > LATE_US && self.late_turn <= now + CLOSELY {
+            self.late_turn = self.late_turn.max(now) + LATE_GAP;
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
         if self.conflicts.timed(now, own, target, rtt_us) {
             // It may be this surveyor that is misplaced, and the other anchors can tell.
             for &anchor in self.targets.surveyors.keys() {
-                self.schedule.within(now, EAGER_ANCHOR_PERIOD, Task::Node(anchor));
+                self.schedule.once_within(now, EAGER_ANCHOR_PERIOD, Task::Node(anchor));
             }
         }
     }
@@ -163,12 +180,12 @@ impl Surveyor {
     fn plan_first_visit(&mut self, now: Stamp, key: PublicKey) {
         let Some(target) = self.targets.assign(&self.own, &key).cloned() else { return };
         if let Some(period) = self.node_period(&target) {
-            self.schedule.within(now, period, Task::Node(key));
+            self.schedule.once_within(now, period, Task::Node(key));
         }
         let area = target.place.centre.into();
         // Each area is planned once, by its first volunteer.
         if let Some(neighbourhood) = self.targets.areas.get(&area).filter(|it| it.volunteers[0] == key) {
-            self.schedule.within(now, self.area_period(neighbourhood.visits), Task::Area(area));
+            self.schedule.once_within(now, self.area_period(neighbourhood.visits), Task::Area(area));
         }
     }
 
@@ -199,12 +216,14 @@ impl Surveyor {
             Some(if eager { period / 2 } else { period }.max(CLOSELY))
         } else {
             let period = if eager { EAGER_ANCHOR_PERIOD } else { ANCHOR_PERIOD };
-            (target.is_anchor && target.peer.key != self.own).then_some(period)
+            let shared = || period * self.targets.sharers(&self.own) * self.targets.sharers(&target.peer.key);
+            (target.is_anchor && target.peer.key != self.own).then(shared)
         }
     }
 
     fn area_period(&self, visits: u32) -> Duration {
-        (self.sweep[usize::from(visits >= EAGER_VISITS)] * self.targets.areas.len() as u32).max(CLOSELY)
+        let alone = (self.sweep[usize::from(visits >= EAGER_VISITS)] * self.targets.areas.len() as u32).max(CLOSELY);
+        alone * self.targets.sharers(&self.own)
     }
 
     fn missed(&mut self, now: Stamp, key: PublicKey, sent: Stamp) {

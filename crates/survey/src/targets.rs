@@ -19,6 +19,7 @@ pub(crate) struct Target {
     /// A volunteer's has no radius.
     pub place: Disc,
     pub is_anchor: bool,
+    pub is_endpoint: bool,
     pub capacity: u32,
     pub watched: bool,
     pub visits: u32,
@@ -39,6 +40,8 @@ pub(crate) struct Targets {
     pub areas: HashMap<Area, Neighbourhood>,
     /// The direction of each from the Earth's centre.
     pub surveyors: BTreeMap<PublicKey, [f64; 3]>,
+    /// How many endpoint instances each area has. They share the work of one, since they share its links.
+    instances: HashMap<Area, u32>,
 }
 
 impl Targets {
@@ -60,12 +63,16 @@ impl Targets {
             circuit_key: entry.circuit_key,
             place,
             is_anchor: entry.is_anchor(),
+            is_endpoint: entry.endpoint_name().is_some(),
             capacity: entry.capacity,
             watched: false,
             visits: 0,
             misses: 0,
             least_rtt_us: u32::MAX,
         };
+        if target.is_endpoint {
+            *self.instances.entry(place.centre.into()).or_default() += 1;
+        }
         self.nodes.insert(entry.key, target);
         true
     }
@@ -74,12 +81,21 @@ impl Targets {
         let Some(target) = self.nodes.remove(key) else { return };
         self.surveyors.remove(key);
         let area = target.place.centre.into();
+        if let Some(count) = self.instances.get_mut(&area).filter(|_| target.is_endpoint) {
+            *count -= 1;
+        }
         if let Some(neighbourhood) = self.areas.get_mut(&area) {
             neighbourhood.volunteers.retain(|other| other != key);
             if neighbourhood.volunteers.is_empty() {
                 self.areas.remove(&area);
             }
         }
+    }
+
+    /// Among how many a node's part in timing far links is shared.
+    pub fn sharers(&self, key: &PublicKey) -> u32 {
+        let endpoint = self.nodes.get(key).filter(|target| target.is_endpoint);
+        endpoint.map_or(1, |target| self.instances[&target.place.centre.into()])
     }
 
     /// Decides whether this surveyor watches a node. All surveyors rank themselves alike, and so need not confer.

@@ -35,7 +35,7 @@ impl Directory {
     fn enrol(&mut self, number: u8, role: Role) {
         let member = Member { key: node(number).public(), name: "name".into(), role };
         self.listing.enrolled(&member);
-        self.view.roster.insert(member);
+        Arc::make_mut(&mut self.view.roster).insert(member);
     }
 
     fn find(&mut self, number: u8, start: u8, fault: Fault) {

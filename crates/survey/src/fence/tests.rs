@@ -84,7 +84,11 @@ impl Scene {
         let (mut view, mut entries) = (View::default(), Vec::new());
         for (Peer { key, address }, anchor) in (0..).map(peer).zip(&self.anchors) {
             let surveyed = Disc::new(anchor.surveyed, 1000);
-            view.roster.insert(Member { key, name: String::new(), role: Role::Landmark { surveyed } });
+            Arc::make_mut(&mut view.roster).insert(Member {
+                key,
+                name: String::new(),
+                role: Role::Landmark { surveyed },
+            });
             entries.extend(anchor.listed_run.map(|run| {
                 let (circuit_key, kind) = (CircuitKey([run; 32]), Kind::Landmark { surveyed });
                 Entry { key, address, circuit_key, operator: key, capacity: 1, kind }
