@@ -9,21 +9,23 @@ use std::time::Duration;
 use alibi_base::{BadInput, Identity, PublicKey, Stamp};
 use alibi_directory::{Follower, Update};
 use alibi_net::clock;
-use alibi_net::udp::{Inbox, Outbox, Socket};
-use alibi_onion::survey::Answer;
+use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
+use alibi_onion::survey::{Answer, Challenge};
 use alibi_planner::Planners;
 use alibi_records::Network;
 use alibi_records::registration::Hold;
 use alibi_rpc::Node;
 use tokio::runtime::Handle;
 use tokio::sync::broadcast::error::TryRecvError;
+use tokio::task::JoinHandle;
 
 use crate::keeper::Keeper;
 use crate::surveyor::Surveyor;
 use crate::vetting::vet;
 
 /// Challenges that fall due within this time share one wake-up.
-const TICK: Duration = Duration::from_millis(10);
+const TICK: Duration = Duration::from_millis(40);
+const OVERDUE_TICK: Duration = Duration::from_millis(10);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 struct Driver {
@@ -33,6 +35,7 @@ struct Driver {
     planners: Planners,
     runtime: Handle,
     planner_started: Arc<AtomicBool>,
+    reporting: Option<JoinHandle<()>>,
 }
 
 /// Surveys for ever, as a landmark does beside its relay.
@@ -56,6 +59,7 @@ pub fn start(key: PublicKey, node: Node, directory: Follower, hold: Hold) -> io:
         directory,
         runtime: Handle::current(),
         planner_started: Arc::default(),
+        reporting: None,
     };
     let survey =
         move || driver.run(key, hold).unwrap_or_else(|error| tracing::error!(%error, "the survey has stopped"));
@@ -65,20 +69,28 @@ pub fn start(key: PublicKey, node: Node, directory: Follower, hold: Hold) -> io:
 impl Driver {
     fn run(mut self, key: PublicKey, hold: Hold) -> io::Result<()> {
         vet(key, hold.claimed, &self.socket, &self.directory, &self.runtime)?;
-        let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+        let (mut inbox, mut outbox, mut arrivals) = (Inbox::default(), Outbox::default(), Arrivals::new()?);
         let mut updates = self.directory.subscribe();
         let mut keeper = Keeper::start(key, hold, self.directory.clone(), self.runtime.clone());
         self.follow(Update::Reset, &mut keeper);
         let (mut polled, mut reported) = (Stamp::default(), Stamp::default());
         loop {
             let report_due = reported + REPORT_EVERY;
-            let due = self.surveyor.deadline().into_iter().fold(keeper.deadline(), Stamp::min).max(polled + TICK);
+            let due = [self.surveyor.deadline(), Some(keeper.fence.deadline())]
+                .into_iter()
+                .flatten()
+                .fold(report_due, Stamp::min);
+            // What the last turn left over goes soon, or the tick would cap a busy surveyor's rate.
+            let due = if due < polled { polled + OVERDUE_TICK } else { due.max(polled + TICK) };
             self.socket.receive(&mut inbox, Some(due.at_least_since(clock::now())))?;
-            let now = clock::now();
-            for answer in inbox.datagrams().filter_map(|datagram| Answer::decode(datagram.bytes)) {
-                self.surveyor.answered(now, &answer);
-                keeper.fence.answered(now, &answer);
+            let reading = arrivals.read();
+            for datagram in inbox.datagrams() {
+                if let (arrived, Some(answer)) = (reading.arrival(&datagram), Answer::decode(datagram.bytes)) {
+                    self.surveyor.answered(arrived, &answer);
+                    keeper.fence.answered(arrived, &answer);
+                }
             }
+            let now = reading.now;
             if now < due {
                 continue;
             }
@@ -94,12 +106,16 @@ impl Driver {
                 reported = now;
             }
             keeper.confer(now);
+            self.send(keeper.poll(clock::now()), &mut outbox);
             polled = clock::now();
-            for (address, challenge) in keeper.poll(polled).into_iter().chain(self.surveyor.poll(polled)) {
-                outbox.push(address, None, 0, &challenge.encode());
-            }
-            self.socket.send(&mut outbox);
+            let challenges = self.surveyor.poll(polled);
+            self.send(challenges, &mut outbox);
         }
+    }
+
+    fn send(&self, challenges: Vec<(SocketAddr, Challenge)>, outbox: &mut Outbox) {
+        challenges.iter().for_each(|(address, challenge)| outbox.push(*address, None, 0, &challenge.encode()));
+        self.socket.send(outbox);
     }
 
     fn follow(&mut self, update: Update, keeper: &mut Keeper) {
@@ -125,13 +141,14 @@ impl Driver {
             let (planners, started) = (self.planners.clone(), self.planner_started.clone());
             self.runtime.spawn(async move { started.fetch_or(planners.survey(timings).await, Ordering::Relaxed) });
         }
-        if !findings.is_empty() {
+        // Findings stay until they are acted on, so one call at a time loses none, and spares a struggling directory.
+        if !findings.is_empty() && self.reporting.as_ref().is_none_or(JoinHandle::is_finished) {
             let directory = self.directory.clone();
-            self.runtime.spawn(async move {
+            self.reporting = Some(self.runtime.spawn(async move {
                 if let Err(error) = directory.report(findings).await {
                     tracing::warn!(%error, "cannot report contradicted places");
                 }
-            });
+            }));
         }
     }
 }

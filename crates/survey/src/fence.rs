@@ -23,8 +23,9 @@ use crate::witness::{SILENCE, Witness};
 const GOOD_FOR: Duration = Duration::from_secs(8);
 /// A site is asked again this long after a prompt answer. One of the many tries that follow is then enough.
 const RENEW_AFTER: Duration = Duration::from_secs(2);
-/// How often to call [`Fence::poll`].
-pub(crate) const RETRY: Duration = Duration::from_millis(100);
+/// Sites that are due within this time are asked together, which saves wake-ups.
+const TOGETHER: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(100);
 /// The tries thin out once a site has been overdue for this long.
 const EAGER_FOR: Duration = Duration::from_secs(20);
 
@@ -75,6 +76,7 @@ pub(crate) struct Fence {
     sites: Vec<Site>,
     /// The latest moment at which the anchor is known to have been in its place.
     confirmed: Option<Stamp>,
+    due: Stamp,
     /// The oldest first: nonce, witness and when it left.
     waiting: VecDeque<(u64, PublicKey, Stamp)>,
 }
@@ -82,7 +84,7 @@ pub(crate) struct Fence {
 impl Fence {
     pub fn new(now: Stamp, own: PublicKey, run: CircuitKey, claimed: Point, recalled: Recalled) -> Self {
         let (learns, witnesses, sites, confirmed, waiting) = Default::default();
-        Self { own, run, claimed, started: now, recalled, learns, witnesses, sites, confirmed, waiting }
+        Self { own, run, claimed, started: now, recalled, learns, witnesses, sites, confirmed, due: now, waiting }
     }
 
     /// Takes the directory's memory. Call [`Self::follow`] next.
@@ -109,6 +111,7 @@ impl Fence {
             self.witnesses.insert(peer.key, witness);
             places.push((self.claimed.approx_distance_m(surveyed.centre), surveyed.centre, peer.key));
         }
+        self.due = Stamp::default();
         places.sort_by(|a, b| a.0.total_cmp(&b.0));
         self.sites.clear();
         for (_, place, key) in places {
@@ -117,6 +120,11 @@ impl Fence {
                 None => self.sites.push(Site::new(self.claimed, place, key)),
             }
         }
+    }
+
+    /// When to call [`Self::poll`].
+    pub fn deadline(&self) -> Stamp {
+        self.due
     }
 
     /// Weighs the answers so far, and returns the challenges that are due. They must leave no earlier than `now`.
@@ -137,6 +145,9 @@ impl Fence {
                 challenges.push((witness.peer.address, Challenge { node: key, nonce }));
             }
         }
+        let renewals = self.sites.iter().filter_map(|site| site.renewal(now, self.started, &self.witnesses));
+        let quiet = challenges.is_empty() && now < self.confirmed_until();
+        self.due = (now + RETRY).max(if quiet { renewals.fold(now + RENEW_AFTER, Stamp::min) } else { now });
         challenges
     }
 
@@ -224,12 +235,23 @@ impl Site {
         if members.clone().next().is_none() {
             Voice::Unknown
         } else if members.clone().any(|witness| !witness.is_silent(now) || doubted && witness.objects()) {
-            Voice::Heard { prompt: members.filter_map(|witness| witness.prompt).max() }
+            Voice::Heard { prompt: self.prompt(all) }
         } else if members.any(|witness| witness.listed.is_some() && (doubted || !witness.is_lost(now))) {
             Voice::Silent
         } else {
             Voice::Gone
         }
+    }
+
+    fn prompt(&self, all: &HashMap<PublicKey, Witness>) -> Option<Stamp> {
+        self.remembered(all).filter_map(|witness| witness.prompt).max()
+    }
+
+    /// When its word needs renewing, unless it has none to give or is long overdue.
+    fn renewal(&self, now: Stamp, started: Stamp, all: &HashMap<PublicKey, Witness>) -> Option<Stamp> {
+        self.remembered(all).next().filter(|_| self.consulted)?;
+        let prompt = self.prompt(all);
+        (now < prompt.unwrap_or(started) + EAGER_FOR).then(|| prompt.map_or(now, |prompt| prompt + RENEW_AFTER))
     }
 
     /// The members to challenge: those not yet timed, and one of the others in turn if the site's word is getting old.
@@ -239,8 +261,8 @@ impl Site {
         let untimed = |key: &&PublicKey| all[*key].needs_timing() && (rested || !all[*key].is_silent(now));
         let mut due: Vec<_> = self.members.iter().filter(|_| self.wanted && learns).filter(untimed).copied().collect();
 
-        let prompt = self.remembered(all).filter_map(|witness| witness.prompt).max();
-        let old = prompt.is_none_or(|prompt| prompt + RENEW_AFTER <= now);
+        let prompt = self.prompt(all);
+        let old = prompt.is_none_or(|prompt| prompt + RENEW_AFTER <= now + TOGETHER);
         // A site that is usually prompt gets time to answer before it is asked again.
         let usual_us = self.remembered(all).filter_map(|witness| witness.remembered_us).min();
         let answered = |asked: Stamp| asked + Duration::from_micros(usual_us.unwrap_or(0).into()) <= now;

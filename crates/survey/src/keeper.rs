@@ -10,8 +10,9 @@ use alibi_onion::survey::Challenge;
 use alibi_records::registration::Hold;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::task::JoinHandle;
 
-use crate::fence::{Fence, RETRY};
+use crate::fence::Fence;
 
 /// The least time between calls to the directory.
 const CALL_EVERY: Duration = Duration::from_millis(500);
@@ -28,7 +29,7 @@ pub(crate) struct Keeper {
     outdated: bool,
     call: Option<oneshot::Receiver<Recalled>>,
     called: Stamp,
-    polled: Stamp,
+    reporting: Option<JoinHandle<bool>>,
     lapsed: bool,
 }
 
@@ -47,7 +48,7 @@ impl Keeper {
         };
         let mut fence = Fence::new(clock::now(), key, hold.run, hold.claimed, recalled);
         fence.follow(&directory.view());
-        let (called, polled) = Default::default();
+        let (called, reporting) = Default::default();
         Self {
             fence,
             key,
@@ -58,7 +59,7 @@ impl Keeper {
             outdated: false,
             call: None,
             called,
-            polled,
+            reporting,
             lapsed: false,
         }
     }
@@ -72,22 +73,17 @@ impl Keeper {
         }
     }
 
-    pub fn deadline(&self) -> Stamp {
-        self.polled + RETRY
-    }
-
     /// The challenges that are due. They must leave no earlier than `now`.
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
-        if now < self.deadline() {
+        if now < self.fence.deadline() {
             return Vec::new();
         }
-        self.polled = now;
         let challenges = self.fence.poll(now);
         self.hold.footing.confirm_until(self.fence.confirmed_until());
         challenges
     }
 
-    /// Does what can wait until the challenges have left.
+    /// Exchanges news with the directory.
     pub fn confer(&mut self, now: Stamp) {
         match self.call.as_mut().map(oneshot::Receiver::try_recv) {
             Some(Ok(recalled)) => {
@@ -129,11 +125,12 @@ impl Keeper {
             (true, false) => tracing::info!("this node's place is confirmed again"),
             _ => {}
         }
-        if lapsed && (news || self.directory.view().anchors.get(&self.key).is_some()) {
+        let idle = self.reporting.as_ref().is_none_or(JoinHandle::is_finished);
+        if lapsed && (news || idle && self.directory.view().anchors.get(&self.key).is_some()) {
             let runs = self.fence.last_run().into_iter().chain([self.hold.run]);
             let findings = runs.map(|circuit_key| Finding { key: self.key, circuit_key, fault: Fault::Unconfirmed });
             let (findings, directory) = (findings.collect(), self.directory.clone());
-            self.runtime.spawn(async move { directory.report(findings).await });
+            self.reporting = Some(self.runtime.spawn(async move { directory.report(findings).await.is_ok() }));
         }
     }
 }

@@ -100,11 +100,11 @@ impl Scene {
     /// Returns for how many tenths of a second the place was confirmed. `added_us` is given the count of answers.
     fn run(&mut self, seconds: u32, added_us: impl Fn(u64) -> u64) -> usize {
         let (view, mut answers) = (self.view(), 0);
+        self.fence.follow(&view);
         let step = |_: &u32| {
             self.now = self.now + RETRY;
-            self.fence.recall(self.recalled());
-            self.fence.follow(&view);
-            for (_, Challenge { node, nonce }) in self.fence.poll(self.now) {
+            let challenges = if self.fence.deadline() <= self.now { self.fence.poll(self.now) } else { Vec::new() };
+            for (_, Challenge { node, nonce }) in challenges {
                 let other = &self.anchors[usize::from(node.0[0])];
                 if other.alive {
                     answers += 1;
@@ -115,7 +115,12 @@ impl Scene {
                     self.fence.answered(self.now + Duration::from_micros(rtt_us + added_us(answers)), &answer);
                 }
             }
-            self.memory.extend(self.fence.learned().rtts_us);
+            let learned = self.fence.learned().rtts_us;
+            if !learned.is_empty() {
+                self.memory.extend(learned);
+                self.fence.recall(self.recalled());
+                self.fence.follow(&view);
+            }
             self.now < self.fence.confirmed_until()
         };
         (0..seconds * 10).filter(step).count()
