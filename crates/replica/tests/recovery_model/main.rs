@@ -23,15 +23,19 @@ const THREE: Group = Group {
 };
 const FIVE: Group = Group { size: 5, asks: 4, candidates: 2, restarts: 1, ..THREE };
 
-fn assert_holds(group: Group) {
+fn search(group: Group) -> CheckerBuilder<Group> {
     let threads = std::thread::available_parallelism().unwrap().get().min(4);
-    let checker = group.checker().threads(threads).symmetry_fn(State::sorted).spawn_dfs().join();
+    group.checker().threads(threads).symmetry_fn(State::sorted)
+}
+
+fn assert_holds(group: Group) {
+    let checker = search(group).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 fn assert_breaks(group: Group, property: &'static str) {
-    let checker = group.checker().finish_when(HasDiscoveries::AnyOf(BTreeSet::from([property]))).spawn_bfs().join();
+    let checker = search(group).finish_when(HasDiscoveries::AnyOf(BTreeSet::from([property]))).spawn_dfs().join();
     println!("{:?}", checker.assert_any_discovery(property).into_actions());
 }
 
@@ -55,15 +59,15 @@ fn deep_five_replicas_and_two_restarts() {
 /// Sorting may skip only states that are renumberings of others.
 #[test]
 fn a_sorted_search_meets_every_kind_of_state() {
-    let kinds_met = |search: CheckerBuilder<Group>| {
+    let kinds_met = |builder: CheckerBuilder<Group>| {
         let (recorder, states) = StateRecorder::new_with_accessor();
-        search.visitor(recorder).spawn_dfs().join();
+        builder.visitor(recorder).spawn_dfs().join();
         states().iter().map(State::least_renumbering).collect::<BTreeSet<_>>()
     };
     for group in
         [Group { candidates: 2, restarts: 1, ..THREE }, Group { terms: 1, restarts: 1, backups: true, ..THREE }]
     {
-        assert!(kinds_met(group.checker()) == kinds_met(group.checker().symmetry_fn(State::sorted)));
+        assert!(kinds_met(group.checker()) == kinds_met(search(group)));
     }
 }
 
