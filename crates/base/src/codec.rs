@@ -16,6 +16,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types encode infallibly")
 }
 
+/// Appends a value's encoding.
+pub fn encode_into<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    postcard::to_io(value, bytes).expect("our types encode infallibly");
+}
+
 /// Decodes exactly one value; trailing bytes are an error.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match decode_prefix(bytes)? {

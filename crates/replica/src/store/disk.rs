@@ -4,8 +4,8 @@
 //! works: after a failed `fsync` the kernel may have dropped the pages, but writing them again makes them dirty again.
 
 use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -105,9 +105,16 @@ impl Disk {
 
     /// Durably puts bytes at an offset of a file, making it if need be.
     pub fn write_at(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_parts_at(path, offset, &[bytes])
+    }
+
+    /// The same for bytes that lie apart in memory.
+    pub fn write_parts_at(&self, path: &Path, offset: u64, parts: &[impl AsRef<[u8]>]) -> io::Result<()> {
         self.persist(|| {
-            let file = File::options().write(true).create(true).truncate(false).open(path)?;
-            file.write_all_at(bytes, offset)?;
+            let mut file = BufWriter::new(File::options().write(true).create(true).truncate(false).open(path)?);
+            file.seek(SeekFrom::Start(offset))?;
+            parts.iter().try_for_each(|part| file.write_all(part.as_ref()))?;
+            let file = file.into_inner()?;
             file.sync_data()?;
             // Whoever writes a file's start also makes its name durable.
             if offset == 0 { path.parent().map_or(Ok(()), sync) } else { Ok(()) }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use parking_lot::RwLock;
 
 use super::blocks::{self, Extent, Piece};
@@ -33,14 +34,14 @@ struct OpenFile {
     extent: Extent,
     /// The stored bytes that are on disk. Whatever the disk holds beyond them is never read.
     on_disk: u64,
-    /// The stored bytes that follow those.
-    unwritten: Vec<u8>,
+    /// The stored bytes that follow those, each append's by where they end. A save shares them, and copies nothing.
+    unwritten: BTreeMap<u64, Bytes>,
 }
 
 /// The files at one moment, with what must be written to make that moment durable.
 pub(crate) struct Capture {
     extents: BTreeMap<String, Extent>,
-    unwritten: Vec<(String, u64, Vec<u8>)>,
+    unwritten: Vec<(String, u64, Vec<Bytes>)>,
 }
 
 impl Files {
@@ -57,7 +58,12 @@ impl Files {
             }
         };
         let offset = file.extent.len;
-        file.extent.append(bytes, &mut file.unwritten);
+        if !bytes.is_empty() {
+            let end = blocks::stored_len(offset + bytes.len() as u64);
+            let mut stored = Vec::with_capacity((end - blocks::stored_len(offset)) as usize);
+            file.extent.append(bytes, &mut stored);
+            file.unwritten.insert(end, stored.into());
+        }
         offset
     }
 
@@ -108,19 +114,20 @@ impl Files {
     pub(crate) fn capture(&self) -> Capture {
         let table = self.0.table.read();
         let grown = table.iter().filter(|(_, file)| !file.unwritten.is_empty());
+        let parts = |file: &OpenFile| file.unwritten.values().cloned().collect();
         Capture {
             extents: table.iter().map(|(name, file)| (name.clone(), file.extent)).collect(),
-            unwritten: grown.map(|(name, file)| (name.clone(), file.on_disk, file.unwritten.clone())).collect(),
+            unwritten: grown.map(|(name, file)| (name.clone(), file.on_disk, parts(file))).collect(),
         }
     }
 
     /// Makes a capture durable, and returns its extents. No reset or other flush may come between the two.
     pub(crate) fn flush(&self, capture: Capture) -> io::Result<BTreeMap<String, Extent>> {
-        for (name, offset, bytes) in capture.unwritten {
-            self.0.disk.write_at(&self.0.disk.files().join(&name), offset, &bytes)?;
+        for (name, offset, parts) in capture.unwritten {
+            self.0.disk.write_parts_at(&self.0.disk.files().join(&name), offset, &parts)?;
             if let Some(file) = self.0.table.write().get_mut(&name) {
-                file.unwritten = file.unwritten.split_off(bytes.len());
-                file.on_disk += bytes.len() as u64;
+                file.on_disk += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+                file.unwritten = file.unwritten.split_off(&(file.on_disk + 1));
             }
         }
         Ok(capture.extents)
@@ -157,13 +164,12 @@ impl Files {
         }
         let blocks = extent.blocks(range);
         let place = extent.stored(&blocks);
-        let mut stored = vec![0; (place.end - place.start) as usize];
-        let (from_disk, from_memory) =
-            stored.split_at_mut((file.on_disk.clamp(place.start, place.end) - place.start) as usize);
-        from_memory
-            .copy_from_slice(&file.unwritten[place.start.saturating_sub(file.on_disk) as usize..][..from_memory.len()]);
+        let on_disk = (file.on_disk.clamp(place.start, place.end) - place.start) as usize;
+        let mut stored = Vec::with_capacity((place.end - place.start) as usize);
+        stored.resize(on_disk, 0);
+        file.copy_unwritten(place.start + on_disk as u64..place.end, &mut stored);
         drop(table);
-        let read = blocks::read_stored(&self.0.disk.files().join(name), place.start, from_disk);
+        let read = blocks::read_stored(&self.0.disk.files().join(name), place.start, &mut stored[..on_disk]);
         Ok((extent, blocks, read.and_then(|()| extent.decode(&stored))))
     }
 
@@ -194,6 +200,18 @@ impl Files {
 
 impl OpenFile {
     fn saved(extent: Extent) -> Self {
-        Self { extent, on_disk: blocks::stored_len(extent.len), unwritten: Vec::new() }
+        Self { extent, on_disk: blocks::stored_len(extent.len), unwritten: BTreeMap::new() }
+    }
+
+    /// Appends a range of the stored bytes that are not yet on disk.
+    fn copy_unwritten(&self, mut range: Range<u64>, to: &mut Vec<u8>) {
+        for (&end, part) in self.unwritten.range(range.start + 1..) {
+            if range.is_empty() {
+                break;
+            }
+            let start = end - part.len() as u64;
+            to.extend_from_slice(&part[(range.start - start) as usize..(range.end.min(end) - start) as usize]);
+            range.start = end;
+        }
     }
 }

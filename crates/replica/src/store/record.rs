@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const VERSION: u32 = 1;
+const HEAD_BYTES: usize = 2 * size_of::<u32>();
 
 /// The start of a file.
 pub fn header() -> Vec<u8> {
@@ -19,11 +20,12 @@ pub fn header() -> Vec<u8> {
 }
 
 pub fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    let body = codec::encode(value);
+    let start = bytes.len();
+    bytes.extend([0; HEAD_BYTES]);
+    codec::encode_into(bytes, value);
+    let (head, body) = bytes[start..].split_at_mut(HEAD_BYTES);
     let len = u32::try_from(body.len()).expect("commands and blobs are far below 4 GiB").to_le_bytes();
-    bytes.extend(len);
-    bytes.extend(checksum(len, &body));
-    bytes.extend(body);
+    head.copy_from_slice([len, checksum(len, body)].as_flattened());
 }
 
 /// A file's records up to the first torn or damaged one, and whether that was all of the file.
