@@ -52,7 +52,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         return Err(BadInput::new("network.toml does not list signing.key under `snapshot_keys`").into());
     }
     let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
-    tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(async {
+    alibi_replica::runtime()?.block_on(async {
         let node = Node::bind(&identity, own.address)?;
         let options = Options { data: home.data(), members: network.directory_peers(), operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;

@@ -8,7 +8,7 @@ use alibi_directory::Follower;
 use alibi_receipts::Day;
 use alibi_records::Network;
 use alibi_records::roster::Role;
-use alibi_replica::{Options, Replica, Unavailable};
+use alibi_replica::{Options, Replica, Unavailable, runtime};
 use alibi_rpc::Node;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -25,8 +25,6 @@ use crate::store::Limits;
 const CREATE_TIME: Duration = Duration::from_secs(30);
 const ROSTER_POLL: Duration = Duration::from_millis(20);
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
-/// Checking signatures and reading files have threads of their own, so these only move bytes.
-const ASYNC_THREADS: usize = 4;
 
 /// A replica's shard, address and peers are in the directory's roster, so it has nothing to set.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -40,29 +38,10 @@ pub fn create(home: &Home) -> anyhow::Result<()> {
 
 /// Runs a replica until the process ends.
 pub fn run(home: &Home) -> anyhow::Result<()> {
-    #[cfg(target_env = "gnu")]
-    std::thread::spawn(return_freed_memory);
     runtime()?.block_on(async {
         let _server = Server::start(home).await?;
         std::future::pending().await
     })
-}
-
-/// glibc keeps each thread's heap at the largest that it ever was. Batches pass through many threads, so without this
-/// a busy leader's memory keeps creeping up.
-#[cfg(target_env = "gnu")]
-#[allow(unsafe_code)]
-fn return_freed_memory() {
-    const INTERVAL: Duration = Duration::from_secs(10);
-    loop {
-        std::thread::sleep(INTERVAL);
-        // SAFETY: it takes no pointer, and locks each heap while it works on it.
-        unsafe { libc::malloc_trim(0) };
-    }
-}
-
-fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(ASYNC_THREADS).enable_all().build()
 }
 
 pub(crate) fn today() -> Day {
