@@ -14,7 +14,9 @@ impl Hash {
 
     /// The digest of the parts, one after another.
     pub fn of_parts(parts: &[&[u8]]) -> Self {
-        Self(parts.iter().fold(Sha256::new(), Digest::chain_update).finalize().into())
+        let mut hasher = Sha256::new();
+        parts.iter().for_each(|part| hasher.update(part));
+        Self(hasher.finalize().into())
     }
 
     /// The digest of a value's encoding. The domain keeps equal bytes of different types apart.

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_receipts::{NotSaved, Saved};
+use alibi_receipts::{Context, NotSaved, Saved, with_encoding};
 use alibi_replica::{Replica, Unavailable};
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -18,8 +18,10 @@ use crate::machine::{Append, Command, Log, Outcome};
 
 /// The most runs between arrival and answer: about a second of one core's signature checks.
 const MOST_WAITING: usize = 65_536;
-/// With the call that overfills it, a batch of the largest runs and contexts still fits in one command.
-const FULL: usize = 2 * Submit::MOST;
+/// With the call that overfills it, a batch of the largest runs still leaves room in one command for its contexts.
+const FULL: usize = 8 * Submit::MOST;
+/// Usual contexts for a whole batch. Past this, a run is told to come again with its context.
+const CONTEXTS_BYTES: usize = 2 << 20;
 const PACE: Pace = Pace { gather: Duration::from_millis(50), step: Duration::from_millis(2), full: FULL };
 /// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
 const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
@@ -124,14 +126,38 @@ impl Worker {
         judged: Vec<Result<Judged, NotSaved>>,
     ) -> Result<(Vec<Result<(), NotSaved>>, Append), Unavailable> {
         let day = crate::node::today();
-        let mut attached = HashSet::default();
+        let (mut attached, mut bytes) = (HashSet::default(), 0);
+        let fits = |context: &&Context| {
+            bytes += with_encoding(context, <[u8]>::len);
+            bytes <= CONTEXTS_BYTES
+        };
         let contexts = self.replica.local(|log| {
             let circuits = judged.iter().flatten().map(|judged| &judged.circuit);
             let lacking = circuits.filter(|it| !log.has_context(day, &it.hash()) && attached.insert(it.hash()));
-            lacking.map(|circuit| circuit.context().clone()).collect()
+            lacking.map(|circuit| circuit.context()).take_while(fits).cloned().collect()
         })?;
         let mut append = Append { day, contexts, runs: Vec::with_capacity(judged.len()) };
         let mut push = |judged: Judged| append.runs.push((judged.run, judged.verdicts));
         Ok((judged.into_iter().map(|judged| judged.map(&mut push)).collect(), append))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::{Hash, Signature, codec};
+    use alibi_proof::{Reason, Timings, Verdict};
+    use alibi_receipts::{Body, Claim, Day, MAX_CLAIMS, Run};
+
+    use super::*;
+
+    #[test]
+    fn the_largest_batch_fits_in_one_command() {
+        let measured = Ok(Timings { rtt_us: u32::MAX, entry_rtt_us: Some(u32::MAX), exit_rtt_us: Some(u32::MAX) });
+        let claim = Claim { seq: u64::MAX, snapshot: u64::MAX, lease_age_ms: u32::MAX, measured };
+        let run =
+            Run { context: Hash::ZERO, body: Body::Claims(vec![claim; MAX_CLAIMS]), signature: Signature([0; 64]) };
+        let runs = vec![(run, vec![Verdict::Unproved(Reason::TooSlow); MAX_CLAIMS]); FULL + Submit::MOST];
+        let command = Command::Append(Append { day: Day(u16::MAX), contexts: Vec::new(), runs });
+        assert!(codec::encode(&command).len() + CONTEXTS_BYTES < alibi_replica::MAX_COMMAND);
     }
 }

@@ -36,9 +36,12 @@ fn short_hash(domain: &str, value: &impl serde::Serialize) -> [u8; 16] {
 /// Lends a value's encoding. Every run is encoded several times on every replica, so the buffer is used again.
 pub fn with_encoding<T>(value: &impl serde::Serialize, read: impl FnOnce(&[u8]) -> T) -> T {
     thread_local!(static BUFFER: std::cell::Cell<Vec<u8>> = Default::default());
-    let mut bytes = postcard::to_io(value, BUFFER.take()).expect("our types encode infallibly");
-    let result = read(&bytes);
-    bytes.clear();
+    let mut bytes = BUFFER.take();
+    let len = postcard::to_slice(value, &mut bytes).map(|used| used.len()).unwrap_or_else(|_| {
+        bytes = alibi_base::codec::encode(value);
+        bytes.len()
+    });
+    let result = read(&bytes[..len]);
     BUFFER.set(bytes);
     result
 }

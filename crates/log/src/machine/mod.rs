@@ -12,7 +12,7 @@ use alibi_replica::{Files, Machine};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::calls::{Refusal, Retain};
+use crate::calls::{Refusal, Retain, Stored};
 use crate::store::{Dictionaries, Limits, Recent, Segment, StoredTree, View, Writer};
 use crate::{Filter, Totals};
 
@@ -128,15 +128,14 @@ impl Log {
 
     fn save_once(&mut self, record: Record, offered: &mut HashMap<Hash, Context>) -> Result<Saved, NotSaved> {
         let (id, hash) = (record.run.id(), record.run.context);
-        // A verdict depends only on the run, its context and snapshots that never change, so a retry's is the same.
-        let saved = Saved::committed(id, record.verdicts.clone());
         if self.recent.contains(&id) {
             self.state.totals.retries += 1;
-            return Ok(saved);
+            // A verdict depends only on the run, its context and snapshots that never change, so a retry's is the same.
+            return Ok(Saved::committed(id, record.verdicts));
         }
         let context = match self.writer.number(&hash) {
             Some(number) => number,
-            // It is missing only if a segment began after the leader looked.
+            // It is missing only if a segment began after the leader looked, or the command had no room for it.
             None => self.writer.add_context(offered.remove(&hash).ok_or(NotSaved::NeedContext)?, hash),
         };
         let State { tree, segments, open, totals, .. } = &mut self.state;
@@ -146,8 +145,9 @@ impl Log {
         self.recent.insert(tree.size(), id);
         tree.push(&self.files, record.leaf());
         totals.count(&record);
-        self.writer.push(segments.last_mut().expect("a segment is open"), record, context);
-        Ok(saved)
+        let stored = Stored::new(record, context);
+        self.writer.push(segments.last_mut().expect("a segment is open"), &stored);
+        Ok(Saved::committed(id, stored.verdicts))
     }
 
     /// Whether there is an open segment with room for records of this day.

@@ -3,7 +3,7 @@
 use std::io;
 
 use alibi_base::Hash;
-use alibi_receipts::{Context, Record, with_encoding};
+use alibi_receipts::{Context, with_encoding};
 use alibi_replica::Files;
 
 use super::parts::Numbering;
@@ -34,10 +34,10 @@ impl Writer {
         self.numbering.add(context, hash, &mut self.parts)
     }
 
-    pub fn push(&mut self, segment: &mut Segment, record: Record, context: u32) {
+    pub fn push(&mut self, segment: &mut Segment, record: &Stored) {
         segment.receipts += record.verdicts.len() as u64;
         segment.leaves.end += 1;
-        with_encoding(&Stored::new(record, context), |bytes| self.runs.extend_from_slice(bytes));
+        with_encoding(record, |bytes| self.runs.extend_from_slice(bytes));
         if segment.leaves.end.is_multiple_of(TILE_LEAVES) {
             let end = u32::try_from(segment.runs_bytes + self.runs.len() as u64).expect("a segment is far under 4 GiB");
             self.tiles.extend(end.to_le_bytes());
