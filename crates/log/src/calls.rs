@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alibi_base::{Hash, Signature};
-use alibi_proof::Verdict;
-use alibi_receipts::{Body, Checkpoint, Context, Day, NotSaved, Record, Run, Saved};
+use alibi_receipts::{Body, Checkpoint, Context, Day, NotSaved, Record, Run, Saved, Verdicts};
 use alibi_records::snapshot::{Anchors, SignedHead};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -122,7 +121,7 @@ pub struct Page {
 pub struct Stored {
     pub context: u32,
     pub body: Body,
-    pub verdicts: Vec<Verdict>,
+    pub verdicts: Verdicts,
     pub signature: Signature,
 }
 

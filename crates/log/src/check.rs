@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use alibi_base::Hash;
 use alibi_directory::Follower;
-use alibi_proof::Verdict;
-use alibi_receipts::{Circuit, Circuits, Context, NotSaved, Run, check_signatures};
+use alibi_receipts::{Circuit, Circuits, Context, NotSaved, Run, Verdicts, check_signatures};
 use alibi_records::snapshot::Anchors;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
@@ -18,7 +17,7 @@ const MOST_FETCHES: usize = 256;
 pub struct Judged {
     pub circuit: Arc<Circuit>,
     pub run: Run,
-    pub verdicts: Vec<Verdict>,
+    pub verdicts: Verdicts,
 }
 
 pub struct Checker {
@@ -87,12 +86,14 @@ impl Checker {
             return Err(NotSaved::Malformed);
         }
         // Every claim is tried, so that all the snapshots that are missing get fetched together.
-        let verdicts = run.claims().iter().map(|claim| {
+        let verdicts = run.claims().iter().filter_map(|claim| {
             let anchors = snapshots.entry(claim.snapshot).or_insert_with(|| self.anchors(claim.snapshot));
             anchors.as_ref().map(|anchors| circuit.judge(claim, |key| anchors.get(key)))
         });
-        let verdicts: Vec<Option<Verdict>> = verdicts.collect();
-        let verdicts = verdicts.into_iter().collect::<Option<_>>().ok_or(NotSaved::Lagging)?;
+        let verdicts: Verdicts = verdicts.collect();
+        if verdicts.len() < run.claims().len() {
+            return Err(NotSaved::Lagging);
+        }
         Ok(Judged { circuit, run, verdicts })
     }
 

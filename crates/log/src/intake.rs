@@ -154,9 +154,12 @@ mod tests {
     fn the_largest_batch_fits_in_one_command() {
         let measured = Ok(Timings { rtt_us: u32::MAX, entry_rtt_us: Some(u32::MAX), exit_rtt_us: Some(u32::MAX) });
         let claim = Claim { seq: u64::MAX, snapshot: u64::MAX, lease_age_ms: u32::MAX, measured };
-        let run =
-            Run { context: Hash::ZERO, body: Body::Claims(vec![claim; MAX_CLAIMS]), signature: Signature([0; 64]) };
-        let runs = vec![(run, vec![Verdict::Unproved(Reason::TooSlow); MAX_CLAIMS]); FULL + Submit::MOST];
+        let run = Run {
+            context: Hash::ZERO,
+            body: Body::Claims(vec![claim; MAX_CLAIMS].into()),
+            signature: Signature([0; 64]),
+        };
+        let runs = vec![(run, vec![Verdict::Unproved(Reason::TooSlow); MAX_CLAIMS].into()); FULL + Submit::MOST];
         let command = Command::Append(Append { day: Day(u16::MAX), contexts: Vec::new(), runs });
         assert!(codec::encode(&command).len() + CONTEXTS_BYTES < alibi_replica::MAX_COMMAND);
     }

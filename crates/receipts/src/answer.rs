@@ -3,18 +3,18 @@
 use alibi_proof::Verdict;
 use serde::{Deserialize, Serialize};
 
-use crate::RunId;
+use crate::{RunId, Verdicts};
 
 /// A run is on a majority of its shard's disks. Only the log's state machine makes one, as it applies a committed entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
     run: RunId,
-    verdicts: Vec<Verdict>,
+    verdicts: Verdicts,
 }
 
 impl Saved {
     /// For the log's state machine, and tests that play it.
-    pub fn committed(run: RunId, verdicts: Vec<Verdict>) -> Self {
+    pub fn committed(run: RunId, verdicts: Verdicts) -> Self {
         Self { run, verdicts }
     }
 

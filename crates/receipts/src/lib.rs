@@ -22,8 +22,8 @@ pub use context::{Anchor, Context, Hop, MAX_CONTEXT_BYTES, MAX_LABEL_BYTES, Sess
 pub use day::Day;
 pub use export::{Closing, Evidence, Line, Listing, Logged, Place, Receipt};
 pub use judge::{Circuit, Circuits};
-pub use record::Record;
-pub use run::{Body, Claim, ClaimId, MAX_CLAIMS, Run, RunId, UNKNOWN_COUNT};
+pub use record::{Record, Verdicts};
+pub use run::{Body, Claim, ClaimId, Claims, MAX_CLAIMS, Run, RunId, UNKNOWN_COUNT};
 pub use signatures::{ClientKey, Unconfirmed, check_signatures};
 pub use verify::{Flaw, Verified, Verifier};
 

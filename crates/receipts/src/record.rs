@@ -4,10 +4,14 @@ use alibi_base::Hash;
 use alibi_proof::Verdict;
 use alibi_records::merkle;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Claim, Day, Run};
 
 const FORMAT: u8 = 1;
+
+/// One for each claim of a run. This many take no more room than a pointer to them would.
+pub type Verdicts = SmallVec<[Verdict; 16]>;
 
 /// A run, with what the log added to it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,8 +19,7 @@ pub struct Record {
     /// When the log saved it.
     pub day: Day,
     pub run: Run,
-    /// One for each claim.
-    pub verdicts: Vec<Verdict>,
+    pub verdicts: Verdicts,
 }
 
 impl Record {

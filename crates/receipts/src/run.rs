@@ -3,6 +3,7 @@
 use alibi_base::{Hash, Identity, Signature};
 use alibi_proof::{Reason, Timings};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{SessionId, with_encoding};
 
@@ -11,6 +12,9 @@ pub const MAX_CLAIMS: usize = 64;
 /// A closing count that says only that its session exists: the client died, and cannot know how much it had sent.
 pub const UNKNOWN_COUNT: u64 = u64::MAX;
 const PURPOSE: &str = "alibi run 1";
+
+/// Most runs have one claim, which then needs no allocation on any replica.
+pub type Claims = SmallVec<[Claim; 1]>;
 
 /// A signed statement under one context. Once signed it is resent unchanged: a retry is known by its bytes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +28,7 @@ pub struct Run {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
     /// From 1 to [`MAX_CLAIMS`], by rising `seq`. They need not be consecutive.
-    Claims(Vec<Claim>),
+    Claims(Claims),
     /// The session is over, and its claims are those numbered `0..count`, unless that is [`UNKNOWN_COUNT`].
     Close { count: u64 },
 }
@@ -64,7 +68,7 @@ impl Run {
     /// Signs claims, in any order, of the context with this hash. There must be from 1 to [`MAX_CLAIMS`].
     pub fn sign(client: &Identity, context: Hash, mut claims: Vec<Claim>) -> Self {
         claims.sort_unstable_by_key(|claim| claim.seq);
-        let run = Self::with_body(client, context, Body::Claims(claims));
+        let run = Self::with_body(client, context, Body::Claims(claims.as_slice().into()));
         assert!(run.is_well_formed(), "a run holds 1 to {MAX_CLAIMS} distinct claims");
         run
     }

@@ -131,7 +131,7 @@ fn receipt_messages() -> (Vec<u8>, Vec<u8>) {
     let measured = Ok(Timings { rtt_us: 50_000, entry_rtt_us: Some(5000), exit_rtt_us: Some(5000) });
     let claim = Claim { seq: 100_000, snapshot: 100_000, lease_age_ms: 20_000, measured };
     let run = Run::sign(&Identity::generate(), Hash::ZERO, vec![claim]);
-    let saved = Down::Saved(Saved::committed(run.id(), vec![Verdict::Proved]));
+    let saved = Down::Saved(Saved::committed(run.id(), vec![Verdict::Proved].into()));
     (codec::encode(&Up::Claims(Claims { context: None, run, answer_within_ms: 900 })), codec::encode(&saved))
 }
 

@@ -60,9 +60,9 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     room.save(&good).await;
 
     let mut forged = reporter.run(room.snapshot, [false]);
-    forged.run.body = Body::Claims(vec![reporter.claim(room.snapshot, true).0]);
+    forged.run.body = Body::Claims(vec![reporter.claim(room.snapshot, true).0].into());
     let mut repeating = reporter.run(room.snapshot, [true]);
-    repeating.run.body = Body::Claims(vec![repeating.run.claims()[0]; 2]);
+    repeating.run.body = Body::Claims(vec![repeating.run.claims()[0]; 2].into());
     let changed = |change: fn(&mut Context)| {
         let mut other = reporter.clone();
         other.change(change);

@@ -33,7 +33,8 @@ fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::E
     };
     let claim = Claim { seq: 0, snapshot: 1, lease_age_ms: 0, measured: Ok(timings) };
     let run = Run::sign(&client, context.hash(), vec![claim]);
-    let (mut record, mut anchors) = (Record { day: Day(1), run, verdicts: vec![Verdict::Proved] }, vec![endpoint]);
+    let (mut record, mut anchors) =
+        (Record { day: Day(1), run, verdicts: vec![Verdict::Proved].into() }, vec![endpoint]);
     lie(&mut record, &mut anchors);
 
     let anchors = Arc::new(Anchors::from(anchors));
@@ -58,7 +59,7 @@ fn the_logs_word_alone_proves_nothing() {
     assert_eq!(verdicts(SLOW, |_, _| ()), [Some(too_slow.clone()), Some(too_slow)]);
 
     let hurry = |record: &mut Record, _: &mut _| {
-        record.run.body = Body::Claims(vec![Claim { measured: Ok(FAST), ..record.run.claims()[0] }]);
+        record.run.body = Body::Claims(vec![Claim { measured: Ok(FAST), ..record.run.claims()[0] }].into());
     };
     assert_eq!(verdicts(SLOW, hurry), [Some(Flaw::Signature), Some(Flaw::Signature)]);
 

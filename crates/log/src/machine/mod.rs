@@ -5,9 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use alibi_base::{Hash, PublicKey, codec};
-use alibi_proof::Verdict;
 use alibi_receipts::tree::TreeHead;
-use alibi_receipts::{Context, Day, NotSaved, Record, Run, Saved};
+use alibi_receipts::{Context, Day, NotSaved, Record, Run, Saved, Verdicts};
 use alibi_replica::{Files, Machine};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -31,7 +30,7 @@ pub struct Append {
     pub day: Day,
     /// Those that the open segment lacked when the leader looked.
     pub contexts: Vec<Context>,
-    pub runs: Vec<(Run, Vec<Verdict>)>,
+    pub runs: Vec<(Run, Verdicts)>,
 }
 
 #[derive(Debug)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::mpsc;
 
 use alibi_base::{Identity, Signature};
-use alibi_proof::{Borders, Disc, Policy, Timings};
+use alibi_proof::{Borders, Disc, Policy, Timings, Verdict};
 use alibi_receipts::tree::Nodes;
 use alibi_receipts::{Anchor, Body, Circuits, Claim, Hop, Session, check_signatures};
 use alibi_records::snapshot::CircuitKey;
@@ -69,7 +69,7 @@ fn run(context: &Context, rng: &mut StdRng) -> Run {
     let leg = context.policy.never_twice.then_some(2_000);
     let measured = Ok(Timings { rtt_us: 60_000, entry_rtt_us: leg, exit_rtt_us: leg });
     let claim = Claim { seq: rng.random_range(0..100_000), snapshot: 1_000_000, lease_age_ms: 20_000, measured };
-    Run { context: context.hash(), body: Body::Claims(vec![claim]), signature: Signature(rng.random()) }
+    Run { context: context.hash(), body: Body::Claims(vec![claim].into()), signature: Signature(rng.random()) }
 }
 
 fn append(log: &Log, day: Day, runs: &[(Context, Run)]) -> Command {
@@ -78,7 +78,7 @@ fn append(log: &Log, day: Day, runs: &[(Context, Run)]) -> Command {
     Command::Append(Append {
         day,
         contexts,
-        runs: runs.iter().map(|(_, run)| (run.clone(), vec![Verdict::Proved])).collect(),
+        runs: runs.iter().map(|(_, run)| (run.clone(), [Verdict::Proved][..].into())).collect(),
     })
 }
 
