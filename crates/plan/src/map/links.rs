@@ -9,7 +9,7 @@ use super::recent::Recent;
 const RADIAN_US: f32 = 63_755.0;
 /// What even the shortest link takes. Adding it keeps a short link's pace from being mostly noise.
 const OVERHEAD_US: f32 = 500.0;
-/// How far a link's mean time lies above the low sample that stands for it.
+/// How far a link's mean time usually lies above the low sample that stands for it.
 const JITTER_US: f32 = 125.0;
 /// No prediction is under this share of the floor, since no fibre is that much faster than 2/3 c.
 pub(crate) const LEAST_PACE: f32 = 0.97;
@@ -107,7 +107,7 @@ impl Links {
     pub fn rtts_us(&self, from: &Spot, to: &Spot) -> [f32; 3] {
         let Some(Measured { paces, .. }) = self.measured.get(&pair(from, to)) else { return self.usual_us(from, to) };
         let (least, span_us) = (paces.least(), from.floor_us(to) + OVERHEAD_US);
-        [least, least, paces.steady()].map(|pace| pace * span_us + JITTER_US)
+        [least, least, paces.steady()].map(|pace| pace * span_us + paces.unseen_jitter_us())
     }
 
     /// The same, going by length alone.

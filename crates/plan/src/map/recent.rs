@@ -25,15 +25,20 @@ impl Recent {
         self.samples[..newest.min(self.count.into())].iter().copied().reduce(f32::min).unwrap_or(0.0)
     }
 
+    /// How far the mean of a link's times lies above [`Self::steady`], given the usual jitter and this many samples.
+    pub fn unseen_jitter_us(&self) -> f32 {
+        [0.0, 0.0, 150.0, 200.0, 100.0, 150.0][usize::from(self.count)]
+    }
+
     pub fn least(&self) -> f32 {
         self.least_of(KEPT)
     }
 
     /// Noise and hostile relays mostly add time, so the truth is near the least. Taking the second least, once there
-    /// are three, also ignores one sample from a relay that is nearer than it claims.
+    /// are four, also ignores one sample from a relay that is nearer than it claims.
     pub fn steady(&self) -> f32 {
         let mut sorted = self.samples;
         sorted[..self.count.into()].sort_unstable_by(f32::total_cmp);
-        sorted[usize::from(self.count >= 3)]
+        sorted[usize::from(self.count >= 4)]
     }
 }

@@ -25,12 +25,16 @@ const ROOMY: usize = 2;
 const SAFE: usize = 5;
 pub(super) const ROOMY_SLACK: i32 = LEVELS_US[ROOMY] / TICK_US;
 pub(super) const SAFE_SLACK: i32 = LEVELS_US[SAFE] / TICK_US;
+/// With less, a circuit fails too often to be worth a gamble on links that nobody has measured.
+pub(super) const FAIR_SLACK: i32 = 1_200 / TICK_US;
 pub(super) const LEAST_SLACK: i32 = LEAST_US / TICK_US;
 /// Above this level, a plan's circuits share no relay. Below it, few relays may fit at all.
 const SHARING: usize = 3;
 
 const WANTED_ROUTES: usize = 5;
-/// With this many, it is not worth taking a landmark or giving up safety for more.
+/// A session never returns to three relays that it has stopped, and tight circuits are stopped often.
+const WANTED_TIGHT_ROUTES: usize = 16;
+/// With this many that need no landmark, it is not worth taking one or giving up safety for more.
 const ENOUGH_ROUTES: usize = 2;
 const DRAWS_PER_RUNG: usize = 10;
 const DRAWS_PER_GUARD: usize = 3;
@@ -99,8 +103,9 @@ impl<'a> Ladder<'a> {
             if thorough && routes.is_empty() {
                 routes = search::fastest(&shapes, slack(level), WANTED_ROUTES);
             }
-            let content = is_landing(level) && routes.len() >= ENOUGH_ROUTES;
-            if content || routes.len() >= WANTED_ROUTES && guards.is_empty() {
+            let direct = routes.iter().filter(|route| route.hops.iter().all(|node| !node.entry.is_anchor()));
+            let content = (level == ROOMY || level == SAFE) && direct.count() >= ENOUGH_ROUTES;
+            if content || routes.len() >= wanted(level) && (is_landing(level) || guards.is_empty()) {
                 break;
             }
         }
@@ -124,6 +129,10 @@ fn rungs() -> impl Iterator<Item = (usize, Class)> {
 /// Whether the next rung may be of another class, so that this one should miss nothing.
 fn is_landing(level: usize) -> bool {
     level == ROOMY || level >= SAFE
+}
+
+fn wanted(level: usize) -> usize {
+    if level > SAFE { WANTED_TIGHT_ROUTES } else { WANTED_ROUTES }
 }
 
 fn slack(level: usize) -> i32 {
@@ -151,11 +160,11 @@ fn draw_rung<'a>(
             if planned.any(|other| other.entry.operator == node.entry.operator) { repeat_favour } else { 1.0 }
         };
         let drawn = lane.draw(guard, slack(level), favour, random)?;
-        routes.iter().all(|route| route.ids() != drawn.ids()).then(|| routes.push(drawn))
+        routes.iter().all(|route| !route.has_relays_of(&drawn)).then(|| routes.push(drawn))
     };
     guards.retain(|&guard| (0..DRAWS_PER_GUARD).all(|_| add(Some(guard), routes).is_none()));
     for _ in 0..DRAWS_PER_RUNG {
-        if routes.len() < WANTED_ROUTES {
+        if routes.len() < wanted(level) {
             add(None, routes);
         }
     }

@@ -16,11 +16,12 @@ mod setting;
 mod shapes;
 
 use alibi_proof::Reason;
+use foldhash::HashSet;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::bounds::Geometry;
-use self::ladder::{Ladder, ROOMY_SLACK, SAFE_SLACK};
+use self::ladder::{FAIR_SLACK, Ladder, ROOMY_SLACK, SAFE_SLACK};
 use self::scene::{Forecast, Scene};
 use self::setting::Setting;
 use crate::map::{Map, Node, Outlook, TICK_US};
@@ -87,17 +88,23 @@ impl Planning {
             return Ok(Answer::Plan(assemble(&sure, &routes)));
         }
         let hopeful = Scene::new(setting, Outlook::Hopeful);
-        let ladder = Ladder::new(&hopeful);
-        let routes = ladder.descend(random);
+        let mut routes = Ladder::new(&hopeful).descend(random);
+        routes.retain(|route| route.slack >= FAIR_SLACK);
         if routes.is_empty() { Err(self.cause(&ladder, random)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
     }
 }
 
 /// The routes that were drawn, and then others through the same relays, so that one dead relay spoils few of them.
 fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
-    let drawn = &drawn[..drawn.len().min(MOST_RELAYS / 3)];
+    let mut named = HashSet::default();
+    let has_room = |route: &&Forecast| {
+        named.extend(route.ids());
+        named.len() <= MOST_RELAYS
+    };
+    let drawn = &drawn[..drawn.iter().take_while(has_room).count()];
     let least_slack = drawn.iter().map(|route| route.slack).fold(ROOMY_SLACK, i32::min);
     let mut routes = drawn.to_vec();
+    let drawn = &drawn[..drawn.len().min(MOST_RELAYS / 3)];
     for shift in 1..drawn.len().pow(2) {
         for first in 0..drawn.len() {
             let from = [first, first + shift, first + shift + shift / drawn.len()];

@@ -65,6 +65,11 @@ impl Forecast<'_> {
     pub fn ids(&self) -> [RelayId; 3] {
         self.hops.map(Node::id)
     }
+
+    /// In any order, as a session counts them.
+    pub fn has_relays_of(&self, other: &Self) -> bool {
+        self.ids().iter().all(|id| other.ids().contains(id))
+    }
 }
 
 pub(super) fn apart(one: &Node, other: &Node) -> bool {

@@ -4,7 +4,7 @@ use alibi_base::Peer;
 use foldhash::{HashMap, HashSet};
 
 use super::field::Shape;
-use super::ladder::{Ladder, fits};
+use super::ladder::{FAIR_SLACK, Ladder, fits};
 use super::scene::Scene;
 use super::search;
 use super::shapes::Class;
@@ -21,8 +21,8 @@ const LEAST_DOUBT: i32 = 400 / TICK_US;
 
 /// One relay in each of the areas where a fast first link is likeliest to beat the best slack so far.
 ///
-/// A ping shows the client's address. So a landmark is named only if no volunteer is near it and no circuit is sure,
-/// when the client's next step would be to try it as an entry.
+/// A ping shows the client's address. So a landmark is named only if no volunteer is near it and no fair circuit is sure,
+/// when it may well become the entry.
 pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
     let (setting, map, slack) = (sure.setting, sure.setting.map, best.unwrap_or(0) + WORTH_SCOUTING);
     let lucky = sure.with_first(setting.first_links(Outlook::Lucky));
@@ -63,7 +63,7 @@ pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
         let area = Some(map.places.all()[place].spot.area).filter(|area| !covered.contains(area))?;
         let mut near = [place].into_iter().chain(map.places.in_area(area).iter().copied());
         let volunteer = near.find_map(|place| search::shortlist(setting, place).first().copied());
-        let node = volunteer.or(landmark.filter(|_| best.is_none()))?;
+        let node = volunteer.or(landmark.filter(|_| best < Some(FAIR_SLACK)))?;
         covered.insert(area).then(|| node.entry.peer())
     };
     places.into_iter().filter_map(scout).take(MOST_SCOUTS).collect()

@@ -111,6 +111,7 @@ fn plans_match_brute_force_over_all_triples() {
         let mut all = brute_force(&planning, &map, &request, Outlook::Sure);
         if all.is_empty() {
             all = brute_force(&planning, &map, &request, Outlook::Hopeful);
+            all.retain(|_, &mut (_, slack)| slack >= FAIR_SLACK);
         }
         // Only a roomy circuit with one landmark comes before a safe one with none.
         let landmarks = |ids: &[RelayId; 3]| ids.iter().filter(|&&id| map.node(id).unwrap().entry.is_anchor()).count();
