@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p alibi-planner --example planning -- costs`
 
+mod best;
 mod costs;
 mod rehearsal;
 mod stage;

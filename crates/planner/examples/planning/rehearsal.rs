@@ -108,7 +108,12 @@ pub fn run(world: &World, settings: Settings, late_us: f64) -> anyhow::Result<()
     }
     let seconds = play.stage.now.at_least_since(Stamp::default()).as_secs();
     println!("survey: {} challenges a second", play.stage.challenges / seconds);
-    play.tally.print(&Report::new(world, &judge.finish(), Costs::default())?);
+    let report = Report::new(world, &judge.finish(), Costs::default())?;
+    play.tally.print(&report);
+    for (slack_us, share) in crate::best::shares(&play.stage) {
+        let of_ceiling = 100.0 * share * report.offered as f64 / report.provable as f64;
+        println!("a circuit with over {slack_us} µs of slack exists for {of_ceiling:.1}% of the ceiling");
+    }
     Ok(())
 }
 

@@ -132,6 +132,11 @@ impl<'a> Stage<'a> {
         self.links.plain(from, to).delay_us + self.links.plain(to, from).delay_us
     }
 
+    /// There and back to each of these places, with jitter at its mean.
+    pub fn mean_links_us(&self, from: Place, places: &[Place]) -> Vec<f64> {
+        places.iter().map(|&to| self.link_us(from, to) + 2e3 * self.world.settings.network.jitter_ms).collect()
+    }
+
     /// What jitter and lateness add to this many packets in a row.
     pub fn jitter_us(&mut self, packets: usize) -> f64 {
         let mut draw = || -(0..packets).map(|_| 1.0 - self.random.random::<f64>()).product::<f64>().ln();
