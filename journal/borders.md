@@ -30,3 +30,15 @@ jurisdiction, and the docs say so.
 **Shared city names.** Taking the largest of several towns with one name is convenient, but it would put someone in
 London, Ontario 5,900 km from where she is, and her proofs would be worthless. A shared name is an error that lists the
 choices.
+
+## Open sea
+
+The first measure missed a cost, since it had no landmarks and few routes in Asia. Cutting the outlines of the twelve most avoided countries to 0.15° from
+Natural Earth's land, which would be unsound, raised [what any planner could prove](share.md) by half a point of the ceiling. Most of that came from a few
+corners: the Northern Marianas reached 9° toward the Philippines, which cost Manila and Hong Kong 7 to 9 ms under "never US", and Kaliningrad's cost Oslo 0.7 ms.
+
+A cut by distance from the shore loses islands. So the second set instead leaves out eight named boxes of deep sea, from country-coder's outlines only.
+No land of Natural Earth's, no outlying point and no town of 500 people lies within 0.16° of one, and the tool refuses a box that touches Natural Earth's land.
+The 30 km are still added around what is left.
+
+With finer cells, 45 of the points that are wrongly labelled South Africa fall outside its region, where 36 did. All are inside Lesotho.

@@ -56,9 +56,9 @@ clients at the margin mostly go a long way round, so that 0.4% of 20,000 km is 0
 | **Tangent scaled by (b/a)^1.5, onto 6,356 km** | 0.18% to 0.35% | Two constants change, and the proof is four lines |
 | True geodesics on a shrunken ellipsoid | 0.18% | Not built: caps and their slope bound need a sphere |
 
-The second border set has that globe, and the same outlines on cells half as wide (227 KB). Together they raised the rehearsed share from 90.9% to 91.5%
+The second border set has that globe, and cells half as wide (226 KB). Together they raised the rehearsed share from 90.9% to 91.5%
 (four seeds, scale 0.1, `--late-us 50`); they were not measured apart. The million cases again found no bound too long, and the shortfall less 1% went
-from −155 to −220 km at the median. The first set's pinned digest did not change. No outline was trimmed: [that loses islands](borders.md).
+from −155 to −221 km at the median. The first set's pinned digest did not change. It also [leaves out some open sea](borders.md#open-sea).
 
 The test that a cap holds its cell failed on the finer grid. It rounded the cell's corners to a `Point`, a centimetre outside a cap that is nearly
 exact at the poles. With exact corners it passes on both grids.

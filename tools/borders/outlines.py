@@ -39,6 +39,17 @@ UNCODED_BY_COUNTRY_CODER = {"Northern Cyprus": "CY", "Bir Tawil": "EG SD"}
 # Outlines that reach a thousand kilometres into empty ocean, and how many degrees from Natural Earth's land all
 # their islands lie within (model-labelled). Elsewhere trimming would lose islands and gain few proofs.
 NEAR_SHORE = {"Contiguous United States": 1.25, "Alaska": 2.5, "Hawaii": 3.0}
+# West, south, east and north of stretches of deep sea with no land, which outlines reach far into (model-labelled).
+OPEN_SEA = {
+    "Philippine Sea": (132, 10.5, 143.5, 19.5),
+    "Gdansk Deep": (18, 55, 19.5, 55.9),
+    "Bay of Bengal": (84, 8, 91.3, 15),
+    "Arabian Sea": (66, 8, 70.8, 14),
+    "West of Australia": (86, -40, 111.5, -15),
+    "South of Nova Scotia": (-68, 35, -45, 42),
+    "East of Newfoundland": (-51, 42, -45, 58),
+    "East of Honshu": (148, 36, 160, 42.5),
+}
 
 
 def features(geojson: Path) -> Any:
@@ -85,6 +96,9 @@ class Land:
         """Must follow Natural Earth, whose shores it trims to."""
         self.sovereigns.update(territories(path))
         shore = self.outline("US").simplify(0.01)
+        sea = shapely.union_all([shapely.box(*sides) for sides in OPEN_SEA.values()])
+        if any(sea.intersects(part) for parts in self.parts.values() for part in parts):
+            raise ValueError("Natural Earth has land in the open sea")
         for feature in features(path):
             about = feature["properties"]
             if feature["geometry"]:
@@ -93,7 +107,7 @@ class Land:
                 shape = shapely.geometry.shape(feature["geometry"])
                 if about["nameEn"] in NEAR_SHORE:
                     shape &= shore.buffer(NEAR_SHORE[about["nameEn"]])
-                self.add(named & CODES, shape)
+                self.add(named & CODES, shapely.make_valid(shape) - sea)
 
     def add_claims(self) -> None:
         """Gives each row's box to the countries under `also`, keeping only the part in `drawn_in`, if any is named."""

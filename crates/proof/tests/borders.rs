@@ -12,7 +12,7 @@ fn holds(code: &str, point: Point) -> bool {
 fn every_released_set_is_still_here_unchanged() {
     for hash in [
         "79b7da11004ec180d97d276f1f040e88a6b8b118ebc3d7b403cf85d2a2e1184f",
-        "e8942c396d77d4f32996d6ede78d94e1a0ff6c27370bb494c2b3e4da1ca155a4",
+        "1b49e7c8823f13fe418aa9ca2f6de770b04359eccfbd99756f725819a3b4ddc2",
     ] {
         assert_eq!(Borders::by_hash(&hash.parse().unwrap()).unwrap().countries().len(), 250);
     }

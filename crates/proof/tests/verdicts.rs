@@ -162,8 +162,8 @@ fn terms_are_the_same_to_the_bit_on_every_platform_and_in_every_release() {
             "868d1a1ceedb773a1ab42dbb7952a8f2cef0742f49582e22a5eb9d48b650f932",
         ),
         (
-            "e8942c396d77d4f32996d6ede78d94e1a0ff6c27370bb494c2b3e4da1ca155a4",
-            "0ecae5097f6571cda0099b07be1763064ae94778aad141db3e003a5f30d8ef69",
+            "1b49e7c8823f13fe418aa9ca2f6de770b04359eccfbd99756f725819a3b4ddc2",
+            "e6092749e2da8c96605d57135cb3f2f47a756c69bbb0f4630da47791db177abc",
         ),
     ] {
         let borders = Borders::by_hash(&set.parse().unwrap()).unwrap();
