@@ -66,12 +66,16 @@ pub fn typed(input: &[u8]) -> bool {
         b'o' => policy(&PolicyText { only: list, ..PolicyText::default() }),
         b'a' => policy(&PolicyText { alliances: list, ..never_twice }),
         b'm' => policy(&PolicyText { margin: Some(text.to_owned()), ..never_twice }),
-        b'p' => locate(text).is_ok(),
         b'd' => text.parse::<Day>().inspect(|day| assert_eq!(day.to_string().parse().ok(), Some(*day))).is_ok(),
         b'k' => text.parse::<PublicKey>().is_ok() && text.parse::<Hash>().is_ok(),
         b'i' => text.parse::<Invitation>().is_ok(),
         _ => false,
     }
+}
+
+/// It is apart from the rest of what people type, since searching the cities is slow.
+pub fn place(input: &[u8]) -> bool {
+    std::str::from_utf8(input).is_ok_and(|text| locate(text).is_ok())
 }
 
 /// Whatever is accepted is a policy that the proof takes.

@@ -66,6 +66,11 @@ pub const TARGETS: &[Target] = &[
     Target { name: "inbox", run: files::inbox, seeds: samples::uploads },
     Target { name: "export", run: files::export, seeds: samples::exports },
     Target { name: "typed", run: files::typed, seeds: samples::typed },
+    Target {
+        name: "place",
+        run: files::place,
+        seeds: || ["Portland, OR, US", "-33.9,18.4", "48°51′24.5″N 2°21′08″E"].map(Vec::from).into(),
+    },
     Target { name: "geojson", run: files::geojson, seeds: || vec![samples::stored("area.json")] },
     Target { name: "settings", run: files::settings, seeds: samples::settings },
 ];

@@ -165,15 +165,7 @@ pub fn exports() -> Vec<Vec<u8>> {
 }
 
 pub fn typed() -> Vec<Vec<u8>> {
-    let typed = [
-        "nru, {BY};United Kingdom",
-        "oEU + Türkiye",
-        "aspies=14 eyes",
-        "m4.5%",
-        "pPortland, OR, US",
-        "p-33.9,18.4",
-        "d2026-02-28",
-    ];
+    let typed = ["nru, {BY};United Kingdom", "oEU + Türkiye", "aspies=14 eyes", "m4.5%", "d2026-02-28"];
     let others = [format!("k{}", Hash::ZERO), format!("i{}", text("invitation.txt"))];
     typed.map(String::from).into_iter().chain(others).map(String::into_bytes).collect()
 }

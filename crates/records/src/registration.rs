@@ -287,3 +287,21 @@ impl Registrar {
 fn jittered(wait: Duration) -> Duration {
     wait.mul_f64(rand::random_range(1.0..1.5))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_of_another_version_is_told_which_side_is_older() {
+        let request = Request { nonce: 7, registration: None };
+        assert_eq!(Request::decode(&request.encode()), Some(Ok(request.clone())));
+        for (change, told) in [(1, Mismatch::Older), (-1, Mismatch::Newer)] {
+            let mut bytes = request.encode();
+            bytes[1..REQUEST_BYTES - 1].fill(0xff);
+            bytes[REQUEST_BYTES - 1] = bytes[REQUEST_BYTES - 1].wrapping_add_signed(change);
+            let refusal = Answer::Standing { nonce: 7, standing: Standing::Version(told) };
+            assert_eq!(Request::decode(&bytes), Some(Err(refusal)));
+        }
+    }
+}
