@@ -12,10 +12,6 @@ use tokio::time::{Instant, sleep_until};
 use crate::pace::{CELL_BYTES, Pace};
 use crate::{Count, Tally};
 
-/// The service time that the window allows for. All that is in flight on a circuit that dies goes Unproved.
-const USUAL_HOLD: Duration = Duration::from_millis(60);
-/// Cells in flight beyond what the pace calls for.
-const SPARE_CELLS: usize = 96;
 /// Timers fire late by about this much, which a turn may make up.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// Cells leave a little faster than turns are given, so that small round trips never queue long behind bulk.
@@ -84,7 +80,7 @@ impl Line {
             return Turn { line: self.clone(), cells: 0 };
         }
         let (cells, mut due) = (bytes.div_ceil(CELL_BYTES), self.0.gate.lock().await);
-        let has_room = |flow: &Flow| flow.cells_in_flight < flow.pace.window(USUAL_HOLD) + SPARE_CELLS;
+        let has_room = |flow: &Flow| flow.cells_in_flight < flow.pace.window();
         drop(self.0.flow.subscribe().wait_for(has_room).await);
         if Instant::now() < *due {
             self.0.flow.send_modify(|flow| flow.pace.held_back());
@@ -121,14 +117,18 @@ impl Line {
         count.received_bytes = reply.as_ref().map_or(0, |reply| reply.cargo().len() as u64);
         let refused = matches!(reply, Err(NoReply::Refused(_)));
         self.0.tally.send_modify(|tally| tally.pending.received_bytes += count.received_bytes);
+        if reply.is_ok() && count.bytes() >= BULK_BYTES {
+            self.change_pace(|pace| pace.replied(began.elapsed()));
+        }
         answer.send(reply).ok();
         if refused {
             return self.0.tally.send_modify(|tally| tally.pending -= count);
         }
         let Ok((mut verdict, timings)) = trip.verdict.await else { return };
         if count.bytes() >= BULK_BYTES {
-            self.change_pace(|pace| match timings.filter(|_| verdict.is_proved()) {
-                Some(timings) => pace.proved(began, Duration::from_micros(timings.rtt_us.into()), Instant::now()),
+            self.change_pace(|pace| match timings.map(|timings| Duration::from_micros(timings.rtt_us.into())) {
+                Some(rtt) if verdict.is_proved() => pace.proved(began, rtt, Instant::now()),
+                Some(_) => pace.late(began, Instant::now()),
                 None => pace.unproved(began, Instant::now()),
             });
         }

@@ -28,6 +28,15 @@ const EPOCHS_TO_SEE: u32 = 4;
 const RISE_LIMITS: (f64, f64) = (0.01, 0.2);
 /// Under the rate that any circuit starts at, it rises at least this fast: most falls that deep come of a stall.
 const RECOVERY: f64 = 0.1;
+/// The window allows for this many times the usual wait for a reply beyond the RTT, and for no more than the longest.
+const WAIT_ALLOWANCE: f64 = 1.25;
+const LONGEST_WAIT: Duration = Duration::from_millis(80);
+/// The usual wait is an average over about this many replies.
+const WAITS_AVERAGED: u32 = 16;
+/// Cells in flight beyond what the pace calls for.
+const SPARE_CELLS: usize = 32;
+/// After this many round trips in a row that met no queue, a late one is taken for a stall and not for a queue.
+const CALM: u32 = 3;
 const FALL_AT_QUEUE: f64 = 0.8;
 const FALL_AT_UNPROVED: f64 = 0.6;
 
@@ -39,6 +48,10 @@ pub struct Pace {
     allowance: Duration,
     /// The best time of a bulk round trip on this circuit. That is its worst cell's, so no probe's would do.
     unqueued: Duration,
+    /// How much longer than the RTT a bulk reply usually takes: its cells' turns, and the service's time.
+    wait: Duration,
+    /// How many of the latest bulk round trips met no queue.
+    calm: u32,
     epoch: Epoch,
 }
 
@@ -60,7 +73,16 @@ impl Epoch {
 impl Pace {
     pub fn new(now: Instant) -> Self {
         let (rtt, allowance, unqueued) = (Duration::ZERO, USUAL_QUEUE, Duration::MAX);
-        Self { rate: FIRST_RATE, ceiling: FIRST_RATE, rtt, allowance, unqueued, epoch: Epoch::new(now) }
+        Self {
+            rate: FIRST_RATE,
+            ceiling: FIRST_RATE,
+            rtt,
+            allowance,
+            unqueued,
+            wait: LONGEST_WAIT,
+            calm: 0,
+            epoch: Epoch::new(now),
+        }
     }
 
     pub fn change_circuit(&mut self, outlook: &Outlook, now: Instant) {
@@ -75,9 +97,17 @@ impl Pace {
         Duration::from_secs_f64(1.0 / self.rate)
     }
 
-    /// The cells that keep the circuit busy at this pace, if a reply may be held for `hold`.
-    pub fn window(&self, hold: Duration) -> usize {
-        (self.rate * (self.rtt + hold).as_secs_f64()) as usize
+    /// The cells that keep the circuit busy at this pace, and few more: a stall or a dead relay spoils all that is
+    /// in flight, and all that leaves before the window is full.
+    pub fn window(&self) -> usize {
+        let flight = self.rtt + self.wait.mul_f64(WAIT_ALLOWANCE).min(LONGEST_WAIT);
+        (self.rate * flight.as_secs_f64()) as usize + SPARE_CELLS
+    }
+
+    /// Takes the time from a bulk round trip's turn to its reply.
+    pub fn replied(&mut self, took: Duration) {
+        let wait = took.saturating_sub(self.rtt).min(LONGEST_WAIT);
+        self.wait = (self.wait * (WAITS_AVERAGED - 1) + wait) / WAITS_AVERAGED;
     }
 
     /// Notes that the pace, and nothing else, made bulk wait. An unused pace does not rise.
@@ -87,6 +117,7 @@ impl Pace {
 
     /// Takes the time of a Proved bulk round trip.
     pub fn proved(&mut self, began: Instant, rtt: Duration, now: Instant) {
+        self.calm = if rtt.saturating_sub(self.unqueued) <= self.allowance { self.calm.saturating_add(1) } else { 0 };
         if began < self.epoch.began {
             return;
         }
@@ -113,7 +144,19 @@ impl Pace {
         self.set(self.rate * factor, now);
     }
 
+    /// Takes a bulk round trip that came back whole, but too late.
+    ///
+    /// Slowing down for a stall would only keep each piece in flight for longer, for the next stall to spoil. If the
+    /// cause was a queue after all, the next round trip is late too.
+    pub fn late(&mut self, began: Instant, now: Instant) {
+        if self.calm >= CALM {
+            self.set(self.rate, now);
+        }
+        self.unproved(began, now);
+    }
+
     pub fn unproved(&mut self, began: Instant, now: Instant) {
+        self.calm = 0;
         if began >= self.epoch.began {
             self.set(self.rate * FALL_AT_UNPROVED, now);
         }
@@ -141,6 +184,8 @@ pub fn forecast(outlook: &Outlook, bytes: u64) -> [Duration; 2] {
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;
+
+    use rand::prelude::*;
 
     use super::*;
 
@@ -176,6 +221,56 @@ mod tests {
         }
     }
 
+    /// Sends 200 MB on a 14 ms circuit with 7.5 ms to spare, which stalls at random, `gap` apart on average, and is
+    /// replaced at every fourth late piece. Returns the time taken, and how many pieces were late.
+    fn stalling(stall: Duration, gap: Duration, seed: u64) -> (Duration, u32) {
+        let (start, rng, ms) = (Instant::now(), &mut StdRng::seed_from_u64(seed), Duration::from_millis);
+        let (rtt, limit) = (ms(14), Duration::from_micros(21_500));
+        let outlook = Outlook { rtt, max_rtt: Some(limit), landmarks: 0, cells_per_s: 10_000 };
+        let (mut pace, mut flying, mut now, mut stalls_at, mut late) =
+            (Pace::new(start), VecDeque::new(), start, start, 0);
+        pace.change_circuit(&outlook, now);
+        for _ in 0..6_128 {
+            while let Some(&(began, took, ended)) = flying.front()
+                && (ended <= now || flying.len() * PIECE_CELLS as usize >= pace.window())
+            {
+                (now, _) = (now.max(ended), flying.pop_front());
+                pace.replied(ended - began);
+                if took <= limit {
+                    pace.proved(began, took, now);
+                    continue;
+                }
+                pace.late(began, now);
+                late += 1;
+                if late % 4 == 0 {
+                    pace.change_circuit(&outlook, now);
+                }
+            }
+            while stalls_at + stall < now {
+                stalls_at += stall + gap.mul_f64(-rng.random::<f64>().ln());
+            }
+            let (sent, jitter) = (now + pace.gap() * PIECE_CELLS, Duration::from_micros(rng.random_range(700..2_000)));
+            let delay = if stalls_at < sent + rtt { stall.min(stalls_at + stall - now) } else { Duration::ZERO };
+            flying.push_back((now, rtt + jitter + delay, sent + rtt + jitter + delay + ms(2)));
+            pace.held_back();
+            now = sent;
+        }
+        (now - start, late)
+    }
+
+    #[test]
+    fn stalls_do_not_drag_the_pace_down() {
+        for (stall_ms, gap_s, most_s, most_late) in
+            [(12, 10, 55, 25), (12, 1, 110, 230), (100, 10, 55, 45), (100, 1, 130, 480)]
+        {
+            let runs = (0..20).map(|seed| stalling(Duration::from_millis(stall_ms), Duration::from_secs(gap_s), seed));
+            let (time, late) = runs.fold((Duration::ZERO, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1));
+            let (time_s, late) = (time.as_secs() / 20, late / 20);
+            println!("{stall_ms} ms every {gap_s} s: {time_s} s, and {late} late pieces");
+            assert!(time_s < most_s && late < most_late);
+        }
+    }
+
     #[test]
     fn it_recovers_from_a_long_stall_and_from_a_path_that_has_lengthened() {
         let (mut now, ms) = (Instant::now(), Duration::from_millis);
@@ -189,6 +284,31 @@ mod tests {
             pace.held_back();
             pace.proved(began, ms(19), now);
             assert!(now - start < Duration::from_secs(10), "{pace:?}");
+        }
+    }
+
+    #[test]
+    fn a_stall_leaves_the_pace_alone_and_a_queue_slows_it() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let mut pace = Pace::new(start);
+        (0..CALM).for_each(|_| pace.proved(start, ms(15), start));
+        (0..5).for_each(|_| pace.late(start, start + ms(50)));
+        assert_eq!(pace.rate, FIRST_RATE);
+        pace.late(start + ms(60), start + ms(100));
+        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_UNPROVED);
+
+        let mut pace = Pace::new(start);
+        [15, 20, 25, 30].into_iter().for_each(|growing| pace.proved(start, ms(growing), start));
+        pace.late(start, start + ms(50));
+        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_UNPROVED);
+    }
+
+    #[test]
+    fn the_window_follows_the_wait_for_replies_up_to_a_limit() {
+        let mut pace = Pace::new(Instant::now());
+        for (took_ms, cells) in [(20, 82), (5_000, 192)] {
+            (0..200).for_each(|_| pace.replied(Duration::from_millis(took_ms)));
+            assert!(pace.window().abs_diff(cells) <= 1, "{}", pace.window());
         }
     }
 
