@@ -25,6 +25,29 @@ one built. The test's model has a 40 ms circuit whose relay claims far more than
 | 6,000 cells/s, 12 ms | The same | 86% | 7.8 ms |
 | 12,000 cells/s, 100 ms | The same | 83% | 31 ms |
 
+**It slowed down for stalls.** A 200 MB file from Madrid sometimes left a few hundred kB Unproved. The pace's own queue was
+not the cause: with 21.5 ms allowed, pieces took 15.3 ms at the median and 17 ms at p99, and a run on a quiet host lost none.
+The losses came in runs in which a sleeping thread beside the test woke 5 ms or more late.
+
+But the pace made them worse. A stall spoils every piece in flight, and a slower piece is in flight for longer, so each cut
+invited the next. With every relay frozen for 100 ms about once a second, 27 MB took 392 s. And the window allowed 60 ms and
+three pieces beyond the RTT, which all left into the stall. The test's model sends 200 MB (means of 20 seeds; seconds, then
+late pieces; `cargo test -p alibi-transfer stalls -- --nocapture`):
+
+| Version | 12 ms every 10 s | 12 ms every second | 100 ms every 10 s | 100 ms every second |
+|---|---|---|---|---|
+| Any late piece cuts the pace | 48, 16 | 157, 267 | 50, 75 | 218, 797 |
+| A window that follows the wait for replies | 48, 15 | 170, 280 | 49, 29 | 258, 606 |
+| No cut after three pieces that met no queue | 46, 13 | 81, 195 | 48, 63 | 87, 678 |
+| **Both** | 48, 17 | 81, 195 | 49, 31 | 93, 367 |
+
+Real processes agree, through much noise from their host. With those 100 ms freezes, 20 MB took 11 and 14 s and lost 43 and 59
+pieces, where the old pace had lost 65 of its first 239 after a minute. With 12 ms freezes the runs overlap: 9 to 13 s against
+10 to 31 s. In the host's worst minutes both versions sank to the floor, since steady jitter looks like a queue.
+
+A first draft forgave a late piece after any Proved ones. A relay a little too slow could then have ended circuit after
+circuit without the pace ever falling.
+
 ## What is left
 
 A piece is 32 cells, and one late or lost cell makes it Unproved. Smaller pieces would lose fewer bytes at a stall but

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
+use alibi_base::Home;
 use serde_json::Value;
 
 use crate::common::{Network, Ran, THIS_BUILD, VOLUNTEERS, eventually, own_ip};
@@ -93,21 +94,37 @@ fn a_network_is_upgraded_one_node_at_a_time_under_traffic() {
         [&old, &new].iter().for_each(|sender| sender.gets_through(&format!("after {name} is upgraded")));
     }
 
-    let sent: Vec<_> = [old, new].into_iter().flat_map(Sender::stop).collect();
-    for editor in [THIS_BUILD.into(), released] {
-        network.program = editor;
-        all_that_was_said_is_true(&network, &sent);
+    let (old, new) = (old.stop(), new.stop());
+    for reporter in ["old", "new"] {
+        network.run(&["doctor", "--home", reporter]).ok();
     }
+    all_that_was_said_is_true(&network, "old", &old);
+    all_that_was_said_is_true(&network, "new", &new);
+    // An editor on the release checks all that it could before. Of the rest, she is at least told what to do.
+    network.program = released;
+    all_that_was_said_is_true(&network, "old", &old);
+    match audit(&network, "new") {
+        refused if refused.err.contains("use a newer release") => refused.fails(1, "border set"),
+        _ => all_that_was_said_is_true(&network, "new", &new),
+    }
+
     let mut outcomes = BTreeMap::<_, usize>::new();
-    for (message, ran) in &sent {
+    for (message, ran) in old.iter().chain(&new) {
         let said = if ran.code == Some(0) { "delivered, Proved and saved" } else { ran.err.trim() };
         *outcomes.entry((message.split('-').next().unwrap(), said)).or_default() += 1;
     }
     outcomes.iter().for_each(|((client, said), count)| println!("{count:6} from the {client} client: {said}"));
 }
 
-fn all_that_was_said_is_true(network: &Network, sent: &[(String, Ran)]) {
-    let audit = network.run(&["audit", "--home", "edna", "--export", "all.jsonl"]);
+/// Exports one reporter's receipts to `all.jsonl`.
+fn audit(network: &Network, reporter: &str) -> Ran {
+    let key = Home::new(network.path(reporter)).identity().unwrap().public().to_string();
+    fs::write(network.path("all.jsonl"), "").unwrap();
+    network.run(&["audit", "--home", "edna", "--reporter", &key, "--export", "all.jsonl"])
+}
+
+fn all_that_was_said_is_true(network: &Network, reporter: &str, sent: &[(String, Ran)]) {
+    let audit = audit(network, reporter);
     assert!(!audit.out.contains("rewritten"), "{audit:?}");
     network.run(&["verify", "all.jsonl", "--network", "edna/network.toml"]).ok();
     let receipt = |line| serde_json::from_str::<Value>(line).unwrap();
@@ -120,8 +137,8 @@ fn all_that_was_said_is_true(network: &Network, sent: &[(String, Ran)]) {
         let is_true = match ran.code {
             Some(0) => copies == 1 && verdicts == ["proved"],
             Some(1) if ran.err.contains("nothing was sent") => copies == 0 && verdicts.is_empty(),
-            Some(1) if ran.err.contains("delivered, but") => copies == 1,
-            Some(1) => copies <= 1,
+            Some(1) if ran.err.contains("delivered, but") => copies == 1 && verdicts.len() == 1,
+            Some(1) => copies <= 1 && verdicts.len() == 1,
             _ => false,
         };
         assert!(is_true, "{message}: {copies} copies and receipts {verdicts:?}, after {ran:?}");
