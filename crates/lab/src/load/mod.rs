@@ -80,8 +80,9 @@ impl<'a> Crews<'a> {
     pub fn launch(&mut self, id: NodeId) -> anyhow::Result<()> {
         let ramp = self.ramp();
         let (stage, crew) = (self.stage, self.crews.get_mut(&id).context("no such crew")?);
-        let mut child =
-            stage.command(id)?.args(["lab", "crew"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut command = stage.command(id)?;
+        command.args(["lab", "crew"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = stage.seating.ahead(|| command.spawn())?;
         let (mut output, news) = (BufReader::new(child.stdout.take().context("piped")?), self.news.clone());
         std::thread::spawn(
             move || while talk::read(&mut output).is_some_and(|some| news.send(Input::News(some)).is_ok()) {},

@@ -4,11 +4,11 @@
 //! trip's path goes before what is not.
 
 use std::io;
-use std::process::{Child, Command};
 use std::sync::LazyLock;
 
 use nix::sys::personality::{self, Persona};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::process::setpriority_process;
+use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 use thread_priority::{
     NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy, thread_native_id,
 };
@@ -20,6 +20,8 @@ const ROUND_TRIPS_A_LANE: f64 = 800.0;
 const LANES_SHARE: f64 = 9.0 / 16.0;
 /// With fewer cores than this, none can be given to polling.
 const FEWEST_CORES: usize = 5;
+/// Enough to take a core at once on waking, and little enough to leave others a tenth of a full one.
+const AHEAD_NICE: i32 = -10;
 
 /// How many cores this process was started with.
 pub fn cores() -> usize {
@@ -50,17 +52,27 @@ impl Seating {
         Ok(Self { cores })
     }
 
+    /// Starts the processes or threads of something on a round trip's path. In life it would have a machine to itself,
+    /// so under load it goes before the judge and the landmarks' surveys, if the user may ask for that.
+    pub fn ahead<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
+        self.start(|| _ = setpriority_process(Some(gettid()), AHEAD_NICE), start)
+    }
+
     /// Starts a node that is on no round trip's path. Under load any other thread takes the core from it at once.
-    pub fn start_behind(&self, command: &mut Command) -> io::Result<Child> {
+    pub fn behind<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
+        let last = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+        self.start(|| _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, last), start)
+    }
+
+    /// What a thread starts takes its priority, and only a privileged thread can change back.
+    fn start<T: Send>(&self, take_rank: impl FnOnce() + Send, start: impl FnOnce() -> T + Send) -> T {
         if self.cores.is_empty() {
-            return command.spawn();
+            return start();
         }
-        // A process takes its policy from the thread that starts it, and only a privileged thread can change back.
-        let start = || {
-            let last = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
-            let _forbidden = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, last);
-            command.spawn()
+        let ranked = || {
+            take_rank();
+            start()
         };
-        std::thread::scope(|scope| scope.spawn(start).join().expect("starting a process doesn't panic"))
+        std::thread::scope(|scope| scope.spawn(ranked).join().expect("starting a node doesn't panic"))
     }
 }

@@ -66,7 +66,7 @@ pub struct Stage {
     /// Plain services that endpoints list beside the lab's own, by their ports on 127.0.0.1.
     pub local_services: &'static [(&'static str, u16)],
     herding: Herding,
-    seating: Seating,
+    pub(crate) seating: Seating,
     logs: PathBuf,
     data: PathBuf,
     _block: Block,
@@ -173,8 +173,8 @@ impl Stage {
             let mut command = self.node_command(id)?;
             let child = match member.part {
                 Part::Relay(_) => command.spawn().inspect(|relay| self.wire.seat(id, relay)),
-                Part::Endpoint(_) => command.spawn(),
-                _ => self.seating.start_behind(&mut command),
+                Part::Endpoint(_) => self.seating.ahead(|| command.spawn()),
+                _ => self.seating.behind(|| command.spawn()),
             };
             let child = child.with_context(|| format!("cannot start {}", member.name))?;
             self.processes.adopt(id, member.part.role(), child);

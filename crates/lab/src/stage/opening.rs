@@ -86,7 +86,7 @@ impl Stage {
             Some((member.at(SERVICE_PORT), Duration::from_secs_f64(self.world.endpoints[index].service_ms / 1e3)))
         };
         let services: Vec<_> = self.cast.on_host(self.host).filter_map(|(_, member)| service(member)).collect();
-        super::echo::start(&services, &self.served).context("cannot start the echo service")?;
+        self.seating.ahead(|| super::echo::start(&services, &self.served)).context("cannot start the echo service")?;
         self.own(|part| self.starts_up(part)).into_iter().rev().par_bridge().try_for_each(|id| self.launch(id))
     }
 
