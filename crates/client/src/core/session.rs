@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Identity, PublicKey, codec};
+use alibi_plan::RelayId;
 use alibi_proof::Reason;
 use alibi_receipts::{ClaimId, Run, SessionId, UNKNOWN_COUNT};
 use foldhash::HashMap;
@@ -20,8 +21,8 @@ pub struct Session {
     sent: u64,
     /// The context of the latest round trip, under which the closing count is signed.
     last_context: Option<Arc<Sealed>>,
-    /// By the relays in key order, so that neither a rebuild nor another order of them starts a new count.
-    unproved: HashMap<[PublicKey; 3], u32>,
+    /// By [`circuit_name`].
+    unproved: HashMap<[RelayId; 3], u32>,
     /// Why the latest Unproved round trip was.
     pub last_reason: Reason,
     will: Option<Will>,
@@ -34,6 +35,14 @@ pub struct Session {
 struct Will {
     slot: Slot,
     durable: bool,
+}
+
+/// The relays in order, so that neither a rebuild nor another order of them starts a new count. A session keeps every
+/// count, so names are short: two circuits that shared one would only stop sooner.
+fn circuit_name(relays: [PublicKey; 3]) -> [RelayId; 3] {
+    let mut name = relays.each_ref().map(RelayId::from);
+    name.sort_unstable();
+    name
 }
 
 impl Session {
@@ -86,15 +95,13 @@ impl Session {
         self.last_context.take().map(|context| (context, self.sent))
     }
 
-    pub fn count_unproved(&mut self, mut relays: [PublicKey; 3], reason: Reason) {
-        relays.sort_unstable();
-        *self.unproved.entry(relays).or_default() += 1;
+    pub fn count_unproved(&mut self, relays: [PublicKey; 3], reason: Reason) {
+        *self.unproved.entry(circuit_name(relays)).or_default() += 1;
         self.last_reason = reason;
     }
 
-    fn count(&self, mut relays: [PublicKey; 3]) -> u32 {
-        relays.sort_unstable();
-        self.unproved.get(&relays).copied().unwrap_or(0)
+    fn count(&self, relays: [PublicKey; 3]) -> u32 {
+        self.unproved.get(&circuit_name(relays)).copied().unwrap_or(0)
     }
 
     pub fn has_stopped(&self, relays: [PublicKey; 3]) -> bool {
