@@ -89,7 +89,32 @@ A profile that follows one process puts a fifth of its time in `finish_task_swit
 
 ## What the tail is made of
 
-TAIL
+Each slow reply was split by where its cells had stayed, from the wire's own stamps. With polling lanes, and as a share of all replies,
+those over 5 ms were:
+
+| Cause | Share | |
+|---|---|---|
+| The offer waited for a new circuit | 0.1% to 0.4% | Real. Refusing it would hide the wait, and cost a proof. |
+| A hostile relay was on the circuit, and held or dropped cells | 0.1% to 0.5% | Real, but not the product's delay. |
+| A thread waited for a core, or the whole machine stood still | 0.3% to 3% | Comes in bursts of 10 to 300 ms. |
+| A crew closed all its sessions at the end of the load | 0.4% of a 15 s run | The lab's doing. They now close one by one. |
+
+The measure also counts the injected jitter and queueing of doorbells and tokens, which carry no tag. A never-twice reply therefore
+shows 1.4 ms at the median, where a never-once reply shows 0.4.
+
+The first guess was that handshakes and geometry stood in front of replies. They do not: a crew has about two passes a second
+of over 1 ms, and an endpoint fewer. A trace of the scheduler showed the ends waiting behind the judge, the landmarks' surveys and a
+kernel thread. Four remedies took turns every 2 s inside one run, so that they met the same noise:
+
+| Crews, endpoints' threads and services | Replies over 5 ms in the median turn, on two machines |
+|---|---|
+| As any other thread | 0.6%, 1.3% |
+| With a time slice of 0.1 ms | 0.6%, 1.1% |
+| **At nice -15** | 0.3%, 0.5% |
+| Real-time, round robin | 0.4%, 4.7% |
+
+The lab now starts them at nice -10, which leaves a full core's other threads a tenth. An endpoint does not raise its own threads,
+since under overload they would starve its calls to the log and its survey. Keeping idle cores polling made no clear difference.
 
 ## A lone message
 
