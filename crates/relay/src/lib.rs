@@ -26,8 +26,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
 /// Runs a relay whose packets all pass a hook.
 pub fn run_with(home: &Home, hook: impl Hook) -> anyhow::Result<()> {
     let node = node::Node::start(home, hook)?;
-    if let Err(error) = pages::release_code() {
-        tracing::debug!(%error, "the code that started the relay stays resident");
+    if let Err(error) = pages::release() {
+        tracing::debug!(%error, "what the relay needed to start stays resident");
     }
     node.run()
 }
