@@ -43,7 +43,7 @@ impl Seam {
         Some(Self { wire: wire.parse().ok()?, lanes, own: own.parse().ok()? })
     }
 
-    /// Attaches a socket to a lane. Sockets take turns.
+    /// Attaches a socket to one lane, so that its packets stay in order. Sockets take turns.
     pub(crate) fn attach(self, bound: SocketAddr) -> Attachment {
         static SOCKETS: AtomicUsize = AtomicUsize::new(0);
         let ip = Some(ipv4(bound.ip())).filter(|ip| !ip.is_unspecified()).unwrap_or(self.own);
@@ -63,8 +63,6 @@ impl fmt::Display for Seam {
 #[derive(Debug)]
 pub(crate) struct Attachment {
     wire: Ipv4Addr,
-    /// A QUIC socket keeps its lane, so that its packets stay in order. Any other answers through the lane that last
-    /// delivered to it, which for a relay is the one on its own core.
     lane_port: AtomicU16,
     own: SocketAddrV4,
 }
@@ -72,6 +70,11 @@ pub(crate) struct Attachment {
 impl Attachment {
     pub fn lane(&self) -> SocketAddr {
         (self.wire, self.lane_port.load(Ordering::Relaxed)).into()
+    }
+
+    /// Sends through the lane that has just delivered. For a relay that is the one on its own core.
+    pub fn answer_through(&self, lane: SocketAddr) {
+        self.lane_port.store(lane.port(), Ordering::Relaxed);
     }
 
     /// The frame for a packet that leaves at `sent_ns`.
@@ -86,9 +89,6 @@ impl Attachment {
         if frame.kind == Kind::Clock {
             crate::clock::adjust(frame.tag as i64, frame.sent_ns as i64);
             return None;
-        }
-        if frame.kind == Kind::Packet {
-            self.lane_port.store(sender.port(), Ordering::Relaxed);
         }
         Some((frame, bytes))
     }

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recvfrom};
 
 use super::Socket;
-use crate::seam::Frame;
+use crate::seam::{Attachment, Frame};
 
 pub(super) const SLOTS: usize = 32;
 /// The kernel may join a peer's packets up to this length. Pages that it never writes take no memory.
@@ -70,7 +70,7 @@ impl Inbox {
     }
 
     /// Reads one datagram from the wire. Its frame says all that the kernel's notes beside it would.
-    pub(super) fn fill_with_frame(&mut self, socket: &Socket) -> io::Result<bool> {
+    pub(super) fn fill_with_frame(&mut self, socket: &Socket, seam: &Attachment) -> io::Result<bool> {
         let (length, _, sender) = match recvfrom(&socket.socket, &mut self.buffer[..SLOT_BYTES], RecvFlags::empty()) {
             Err(Errno::AGAIN | Errno::INTR) => return Ok(false),
             received => received?,
@@ -78,6 +78,9 @@ impl Inbox {
         let mut meta = RecvMeta::default();
         meta.addr = sender.ok_or(Errno::NOTCONN)?.try_into()?;
         self.add(socket, &meta, 0..length);
+        if !self.packets.is_empty() {
+            seam.answer_through(meta.addr);
+        }
         Ok(true)
     }
 

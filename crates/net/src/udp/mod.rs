@@ -123,7 +123,10 @@ impl Socket {
     pub fn doze(&self, inbox: &mut Inbox, timeout: Duration) -> io::Result<bool> {
         inbox.clear();
         self.block_for_ms((timeout.min(LONGEST_DOZE).as_millis() as u32).next_power_of_two())?;
-        if self.seam.is_some() { inbox.fill_with_frame(self) } else { inbox.fill::<1>(self) }
+        match &self.seam {
+            Some(seam) => inbox.fill_with_frame(self, seam),
+            None => inbox.fill::<1>(self),
+        }
     }
 
     /// Zero means not at all.
