@@ -65,7 +65,6 @@ pub struct Wire {
     pub mean_late_us: f64,
     pub over_a_millisecond_late: u64,
     /// The part of the wire's CPU time in which its lanes polled and found nothing.
-    #[serde(default)]
     pub spare_s: f64,
 }
 
