@@ -12,21 +12,46 @@ All in `crates/replica/tests/recovery_model`, with stateright.
 | Ask nobody | Loses a committed entry. |
 | Ask a majority (1 of 2 others, or 3 of 4) | Loses a committed entry, in 12 and 18 steps. With five: a follower acknowledges an entry, is emptied, and asks everyone but the leader. The leader commits with that copy, and the follower is elected without it. |
 | Ask everyone, once | Safe, but can stay down: two restarted replicas take their floor from an uncommitted entry, then its only holder loses it. No log can reach the floor. |
-| **Ask everyone, and again while there is no leader** | Safe, and from every state a fault-free schedule commits again. |
+| Ask everyone, and again while there is no leader | Safe for three replicas, and from every state a fault-free schedule commits again. With five and two lost disks it loses a committed entry. |
+| **The same, with all answers following one moment** | Safe and live in every search below. |
 
-The searches of the chosen rule:
+## The loss that a random walk missed
+
+The fourth rule passed a random walk of 20 million steps, and an exhaustive search of five replicas with two restarts did not end. No rule names
+a replica, so the search now keeps one state of those that differ only in numbering. That cut five replicas with one restart from 4.1 million
+states to 0.39 million, and the search with two found this in six minutes:
+
+1. B votes for A in term 2, and loses its disk. It asks C, D and E, which are still in term 1, where C leads.
+2. A wins with B's forgotten vote and E's, commits with D and E, and loses its disk too.
+3. B asks A, and ends its survey in term 1. It accepts C's entry, which C then commits over A's.
+
+The real survey kept asking, so it needed D and E to be cut off from B as well. But it kept only each peer's latest answer, and accepted any mix of ages.
+
+| Cure | Why not, or why |
+|---|---|
+| Refuse answers from recovering replicas | A group that lost power could never start. |
+| Ask everyone twice | Not searched. On paper a third loss defeats it: A recovers from E after its second answer, and E is emptied before its own. |
+| A random number for each start, in the answer | Right, but it changes a message that old and new replicas must share during an upgrade. |
+| **Tell a restart by the QUIC connection** | The same knowledge with no new message. A needless redial only costs another round. |
+
+A start now takes one more round of questions, a tenth of a second, and needs all the others up at once, where each at some time was enough.
+
+## The searches of the chosen rule
+
+States are counted up to numbering. The longest takes 32 CPU-minutes.
 
 | Replicas | Terms | Restarts | Also | States |
 |---|---|---|---|---|
-| 3 | 2 | 2 | | 0.7 million |
-| 3 | 3 | 2 | a second entry in a term | 36 million |
-| 3 | 2 | 4 | a second entry in a term | 60 million |
-| 3 | 2 | 2 | a message that outlives its sender, and real rollbacks | 66 million |
-| 5 | 2 | 1 | two candidates | 4.1 million |
+| 3 | 2 | 2 | | 0.1 million |
+| 3 | 3 | 2 | a second entry in a term | 4.9 million |
+| 3 | 2 | 4 | a second entry in a term | 6.0 million |
+| 3 | 2 | 2 | a message that outlives its sender, and real rollbacks | 9.4 million |
+| 5 | 2 | 1 | any two candidates | 0.39 million |
+| 5 | 2 | 2 | any two candidates | 75 million |
 | 5 | 6 | 5 | all of those | a random walk of 20 million steps |
 
-An exhaustive search of five replicas with two restarts did not end in seven minutes. The model has fixed members: changes of members, and the
-survey's choice of whom to ask, are tested only on real processes.
+Five replicas with three restarts, or with late messages, have only the random walk, which has been shown to miss things. The model has fixed members:
+changes of members, and the survey's choice of whom to ask, are tested only on real processes.
 
 The first liveness check gave a false alarm. It let only the longest log stand, and that replica had a floor which the others had not.
 
