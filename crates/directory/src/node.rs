@@ -27,6 +27,8 @@ const VOLUNTEERS_INTERVAL: Duration = Duration::from_secs(1);
 /// `VOLUNTEERS_INTERVAL`, so that under churn one call does for both.
 const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
 const DELTAS_A_CALL: u64 = 256;
+/// Only saves and whole views are larger, and those are rare.
+const REUSED_BYTES: i32 = 128 << 10;
 
 /// A replica's `node.toml`. Its addresses are in `network.toml`.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -52,7 +54,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         return Err(BadInput::new("network.toml does not list signing.key under `snapshot_keys`").into());
     }
     let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
-    alibi_replica::runtime()?.block_on(async {
+    alibi_replica::runtime(REUSED_BYTES)?.block_on(async {
         let node = Node::bind(&identity, own.address)?;
         let options = Options { data: home.data(), members: network.directory_peers(), operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;

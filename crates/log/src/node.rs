@@ -25,6 +25,8 @@ use crate::store::Limits;
 const CREATE_TIME: Duration = Duration::from_secs(30);
 const ROSTER_POLL: Duration = Duration::from_millis(20);
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough for a usual batch at full speed.
+const REUSED_BYTES: i32 = 4 << 20;
 
 /// A replica's shard, address and peers are in the directory's roster, so it has nothing to set.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -33,12 +35,12 @@ pub struct Config {}
 
 /// Formats one replica of a new shard, whose replicas must all be in the roster.
 pub fn create(home: &Home) -> anyhow::Result<()> {
-    runtime()?.block_on(Server::create(home))
+    runtime(REUSED_BYTES)?.block_on(Server::create(home))
 }
 
 /// Runs a replica until the process ends.
 pub fn run(home: &Home) -> anyhow::Result<()> {
-    runtime()?.block_on(async {
+    runtime(REUSED_BYTES)?.block_on(async {
         let _server = Server::start(home).await?;
         std::future::pending().await
     })

@@ -8,9 +8,12 @@ use tokio::runtime::{Builder, Runtime};
 const ASYNC_THREADS: usize = 4;
 
 /// The runtime for a process that serves a replica. Call it once: it also sets how the process frees memory.
-pub fn runtime() -> io::Result<Runtime> {
+///
+/// A buffer of over `reused_bytes` goes back to the system as soon as it is freed. Each thread may keep twice that.
+#[cfg_attr(not(target_env = "gnu"), allow(unused_variables))]
+pub fn runtime(reused_bytes: i32) -> io::Result<Runtime> {
     #[cfg(target_env = "gnu")]
-    return_freed_memory();
+    return_freed_memory(reused_bytes);
     Builder::new_multi_thread().worker_threads(ASYNC_THREADS).enable_all().build()
 }
 
@@ -18,15 +21,12 @@ pub fn runtime() -> io::Result<Runtime> {
 /// sees freed. Batches pass through many threads, so left alone, a replica's memory creeps up for hours.
 #[cfg(target_env = "gnu")]
 #[allow(unsafe_code)]
-fn return_freed_memory() {
-    /// A larger buffer goes back to the system as soon as it is freed.
-    const LARGEST_ON_A_HEAP: i32 = 4 << 20;
-    const SLACK_A_HEAP: i32 = 8 << 20;
+fn return_freed_memory(reused_bytes: i32) {
     const TRIM_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
     // SAFETY: these take no pointers, and lock the heaps that they work on.
     unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, LARGEST_ON_A_HEAP);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, SLACK_A_HEAP);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, reused_bytes);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * reused_bytes);
     }
     std::thread::spawn(|| {
         loop {
