@@ -52,7 +52,8 @@ afresh to a new host. A node with no remembered time is taken at the operator's 
 - **Least of many.** A site is asked again 2 s after a prompt answer, and then ten times a second. One prompt answer in sixty keeps the
   anchor going. That is what the 8 s window buys; a shorter one would trade it for suspensions under load.
 - **The node stops itself.** Being dropped from the snapshot is not enough: a lease lasts 30 s, and the node may be cut off from the
-  directory. Its threads ignore cells once the confirmation has run out, so a stalled survey fails safe too.
+  directory. Its threads ignore cells once the confirmation has run out, so a stalled survey fails safe too. It has itself dropped only
+  5 s later, since that ends its circuits, and a starved machine gave a lapse of half a second.
 - **Silence.** At first a listed witness that was silent counted against the anchor. A dead anchor stays listed for 45 s, so in a small
   network one death would have stopped the bureau. Now a running anchor gives a witness up after 4 s, and only a starting or lapsed one
   waits for the directory.

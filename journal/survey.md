@@ -28,3 +28,31 @@ conflicts, and it reports itself. When two conflict only with each other, both g
 operator enrols it again, and it is the only choice that cannot keep the wrong one.
 
 A test on virtual time holds each of these cases. What the survey missed is in [moved-anchors](moved-anchors.md).
+
+## What grew faster than the network
+
+To count the fixed cost, `fenwater` was run with all but 20 of its clients deleted, for 30 s of warm-up and 40 s, on 8 cores.
+The quick first sweeps are still going then. Cores are those of all nodes and the lab's wire.
+
+| Relays, endpoint instances, planners | Before | After |
+|---|---|---|
+| 6,064, 15, 3 | 9,280 packets a second, 1.5 cores | 9,840, 1.5 cores |
+| 10,230, 75, 30 | 36,500, 5.1 cores; up in 75 s | 18,600, 3.9 cores; up in 22 s |
+| 18,184, 75, 30 | Not run. With 225 instances the directory lost its quorum, and the network never came up. | 21,400, 5.3 cores; up in 46 s |
+
+The guess had been that timings were the burden, since every planner takes them all. They are a few thousand a second. What grew
+with the square of the network was calls:
+
+- **Every surveyor and endpoint called every planner.** Now one planner passes the news on, in batches.
+- **Every follower's call had its own quorum read**, up to four times a second. A read that began after the call arrived is as good, so
+  they share one, and volunteers' changes are published once a second. Planners stop offering a silent relay before it is dropped, so
+  the later snapshot costs no circuit.
+- **Instances of one endpoint each swept the world**, and timed each other's links. They now share one instance's work.
+- **Findings were sent every 500 ms whether or not the last had been answered**, and each call retried for 10 s. That is what kept a
+  slow directory down: one start logged 60,000 failed reports.
+
+At 6,000 relays nothing was gained overall: the savings paid for anchors [confirming their places](moved-anchors.md). Two thirds
+of what is left is challenges and answers, 4,600 pairs a second at first and 2,900 later. Watching a quarter less often, with a quicker
+second try, would find a dead relay as soon. It was not built, since it would save about a tenth of a core in 32 and give the planners older loads.
+
+Each endpoint still holds the whole roster. Asking the directory at each handshake would put it on every circuit's path.

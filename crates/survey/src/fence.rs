@@ -165,9 +165,9 @@ impl Fence {
         self.confirmed.map_or(Stamp::default(), |confirmed| confirmed + GOOD_FOR)
     }
 
-    /// Whether it has had its time to confirm the place, and failed.
-    pub fn has_lapsed(&self, now: Stamp) -> bool {
-        self.confirmed.unwrap_or(self.started) + GOOD_FOR <= now
+    /// When it will have had its time to confirm the place, and failed.
+    pub fn lapse(&self) -> Stamp {
+        self.confirmed.unwrap_or(self.started) + GOOD_FOR
     }
 
     pub fn last_run(&self) -> Option<CircuitKey> {

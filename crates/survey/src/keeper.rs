@@ -16,6 +16,8 @@ use crate::fence::Fence;
 
 /// The least time between calls to the directory.
 const CALL_EVERY: Duration = Duration::from_millis(500);
+/// A lapsed anchor already ignores cells. Dropping it also ends its circuits, so a brief lapse is spared that.
+const DROP_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Keeper {
     pub fence: Fence,
@@ -113,9 +115,9 @@ impl Keeper {
         }
     }
 
-    /// Has a node whose place is unconfirmed dropped, under whichever of its runs the directory last heard from.
+    /// Has a node whose place stays unconfirmed dropped, under whichever of its runs the directory last heard from.
     fn note_lapse(&mut self, now: Stamp) {
-        let lapsed = self.fence.has_lapsed(now);
+        let lapsed = self.fence.lapse() <= now;
         let news = std::mem::replace(&mut self.lapsed, lapsed) != lapsed;
         match (news, lapsed) {
             (true, true) => tracing::error!(
@@ -125,8 +127,12 @@ impl Keeper {
             (true, false) => tracing::info!("this node's place is confirmed again"),
             _ => {}
         }
-        let idle = self.reporting.as_ref().is_none_or(JoinHandle::is_finished);
-        if lapsed && (news || idle && self.directory.view().anchors.get(&self.key).is_some()) {
+        if news {
+            self.reporting = None;
+        }
+        let listed = self.directory.view().anchors.get(&self.key).is_some();
+        let unsaid = self.reporting.as_ref().is_none_or(|last| last.is_finished() && listed);
+        if unsaid && self.fence.lapse() + DROP_AFTER <= now {
             let runs = self.fence.last_run().into_iter().chain([self.hold.run]);
             let findings = runs.map(|circuit_key| Finding { key: self.key, circuit_key, fault: Fault::Unconfirmed });
             let (findings, directory) = (findings.collect(), self.directory.clone());
