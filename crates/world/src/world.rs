@@ -98,6 +98,18 @@ impl World {
         }
     }
 
+    /// For each client, the most round trips a second that the events ever have it offer.
+    pub fn peak_rates(&self) -> Vec<f64> {
+        let mut factors = vec![1.0_f64; self.clients.len()];
+        for event in &self.events {
+            if let Action::Rate { client, factor } = event.action {
+                let changed = client.map_or(0..factors.len(), |client| client..client + 1);
+                factors[changed].iter_mut().for_each(|most| *most = most.max(factor));
+            }
+        }
+        self.clients.iter().zip(factors).map(|(client, factor)| client.per_minute * factor / 60.0).collect()
+    }
+
     /// For each relay, whether it ever lies, delays, misbehaves, sneaks or shares its keys.
     pub fn hostile_relays(&self) -> Vec<bool> {
         let by_row = |relay: &Relay| {

@@ -153,14 +153,14 @@ pub fn reporter(stage: &Stage, index: usize) -> Reporter {
 
 /// Every host's crews: their clients in order, their host, and whether the one client must have a process to itself.
 fn deal(stage: &Stage) -> Vec<(Vec<usize>, usize, bool)> {
-    let (clients, alone) = (&stage.world.clients, loners(&stage.world));
+    let (rates, alone) = (stage.world.peak_rates(), loners(&stage.world));
     let host = |client: usize| stage.cast.member(stage.cast.client(client)).host;
-    let mut crews: Vec<_> = (0..clients.len()).filter(|&n| alone[n]).map(|n| (vec![n], host(n), true)).collect();
+    let mut crews: Vec<_> = (0..rates.len()).filter(|&n| alone[n]).map(|n| (vec![n], host(n), true)).collect();
     let mut by_host = BTreeMap::<_, Vec<_>>::new();
-    (0..clients.len()).filter(|&n| !alone[n]).for_each(|n| by_host.entry(host(n)).or_default().push(n));
+    (0..rates.len()).filter(|&n| !alone[n]).for_each(|n| by_host.entry(host(n)).or_default().push(n));
     for (host, mut sharing) in by_host {
-        sharing.sort_by(|&a, &b| clients[b].per_minute.total_cmp(&clients[a].per_minute));
-        let per_second = sharing.iter().map(|&n| clients[n].per_minute).sum::<f64>() / 60.0;
+        sharing.sort_by(|&a, &b| rates[b].total_cmp(&rates[a]));
+        let per_second = sharing.iter().map(|&n| rates[n]).sum::<f64>();
         let count = ((per_second / ROUND_TRIPS_A_CREW) as usize).max(sharing.len() / CLIENTS_A_CREW) + 1;
         for first in 0..count.min(sharing.len()) {
             let mut dealt: Vec<_> = sharing.iter().copied().skip(first).step_by(count).collect();

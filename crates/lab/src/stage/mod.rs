@@ -83,7 +83,7 @@ impl Stage {
         };
         let (host, hosts) = split.map_or((0, Vec::new()), |split| (split.host, split.hosts.clone()));
         let spread = split.map_or(Split::ALONE, Split::spread);
-        let per_second = world.clients.iter().map(|client| client.per_minute).sum::<f64>() / 60.0;
+        let per_second = world.peak_rates().iter().sum::<f64>();
         let seating = Seating::take(per_second / (spread.hosts - spread.replica_hosts) as f64)?;
         let cast = Cast::new(&world, secret, &block, spread)?;
         let earth = Arc::new(Earth::new(&world, &cast).map_err(BadInput::new)?);
