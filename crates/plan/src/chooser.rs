@@ -199,7 +199,11 @@ impl Chooser {
                 }
             }
             Probing::Drop => {
-                let setback = if attempt.trial.was_late() { Setback::Late } else { Setback::Unfit };
+                let setback = match (attempt.trial.was_late(), attempt.route.crowded) {
+                    (true, true) => Setback::Full,
+                    (true, false) => Setback::Late,
+                    (false, _) => Setback::Unfit,
+                };
                 self.blame(false);
                 self.back_off(now, setback, false);
             }
@@ -233,7 +237,7 @@ impl Chooser {
                 shun(hop, SHUN_FULL);
                 // The entry may be lying about the next hop, to be tried again with another.
                 self.memory.guards.strike(relays[0]);
-                self.tries_left += self.patience.failures() % 2;
+                self.tries_left += self.patience.turnings_away() % 2;
                 // Whatever the plan says, there is a crowd now.
                 self.memory.plan.iter_mut().flat_map(|plan| &mut plan.routes).for_each(|route| route.crowded = true);
                 if service.is_some() { Setback::Shed } else { Setback::Full }

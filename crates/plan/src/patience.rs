@@ -58,12 +58,18 @@ pub(crate) struct Patience {
     strain: f32,
     /// Since a circuit last passed its probes.
     failures: u32,
+    turnings_away: u32,
     refusals: u32,
 }
 
 impl Patience {
+    /// The circuits that failed for any reason but a lack of room.
     pub fn failures(&self) -> u32 {
         self.failures
+    }
+
+    pub fn turnings_away(&self) -> u32 {
+        self.turnings_away
     }
 
     pub fn refusals(&self) -> u32 {
@@ -77,7 +83,7 @@ impl Patience {
 
     /// A circuit passed its probes.
     pub fn accepted(&mut self) {
-        (self.search, self.failures, self.refusals) = (0.0, 0, 0);
+        *self = Self { strain: self.strain, ..Self::default() };
     }
 
     /// A circuit that was accepted has ended.
@@ -90,11 +96,13 @@ impl Patience {
 
     /// Counts a setback, which may have ended a barren circuit, and returns the wait.
     pub fn set_back(&mut self, setback: Setback, barren: bool) -> Duration {
+        // The doublings of each kind, and the least and longest waits. Those who are shed send their last claims about
+        // two seconds later, and their next tries should not meet those.
         let (search, strain, least_s, longest_s) = match setback {
             Setback::Unfit => (1.0, 0.0, 0, 20),
             Setback::Late => (1.0, 1.5, 0, 25),
-            Setback::Full => (1.25, 0.75, u64::from(self.failures > 0), 30),
-            Setback::Shed => (1.25, 0.75, 2, 30),
+            Setback::Full => (1.25, 0.75, if self.search > 0.0 { 2 } else { 0 }, 30),
+            Setback::Shed => (1.25, 0.75, 3, 30),
         };
         let (search, strain, longest_s) = match barren {
             // The third in a row brings the first pause, and each later one doubles it.
@@ -103,7 +111,10 @@ impl Patience {
             false => (search, strain, longest_s),
         };
         let [least, longest] = [least_s, longest_s].map(Duration::from_secs);
-        self.failures += 1;
+        match setback {
+            Setback::Unfit | Setback::Late => self.failures += 1,
+            Setback::Full | Setback::Shed => self.turnings_away += 1,
+        }
         // Once the wait is at its longest, more strain would only take longer to work off.
         if self.wait() < longest {
             (self.search, self.strain) = (self.search + search, self.strain + strain);

@@ -51,9 +51,9 @@ impl Trial {
         Self { wanted_us, crowded: route.crowded, slacks_us: Vec::new() }
     }
 
-    /// Whether even its best probe was well over the limit, and not for a crowd that the planner knew of.
+    /// Whether even its best probe was well over the limit.
     pub fn was_late(&self) -> bool {
-        !self.crowded && self.slacks_us.last().is_some_and(|best| (1 - ENDLESS_US..-LATE_US).contains(best))
+        self.slacks_us.last().is_some_and(|best| (1 - ENDLESS_US..-LATE_US).contains(best))
     }
 
     /// Counts a probe, which has no timings if it was lost.

@@ -48,8 +48,8 @@ pub enum Event {
         hop: usize,
         rtt: Duration,
     },
-    /// A relay is overloaded, and will close the circuit unless its payload stops. Replies and control messages may
-    /// still pass.
+    /// A relay is overloaded, and will close the circuit unless its payload stops. Control messages still pass, and so
+    /// do replies that are not late.
     Crowded {
         hop: usize,
     },

@@ -252,11 +252,10 @@ impl Flight {
         }
     }
 
-    /// Puts off its next query, which would only add to the queue that it asked about.
-    pub fn hush(&mut self, until: Stamp) {
-        if matches!(self.awaiting, Awaiting::Reply | Awaiting::Status) {
-            self.wait(Awaiting::Reply, self.due.max(until));
-        }
+    /// Has it time out when it would have asked after its reply. Through an overloaded relay, queries and their answers
+    /// would only add to the queue.
+    pub fn hush(&mut self) {
+        self.expires = self.expires.min(self.due);
     }
 
     /// Marks a loss, and ends the flight unless payload may be sent again.

@@ -30,8 +30,6 @@ const CONFIRM_DELAY: Duration = Duration::from_millis(20);
 const IDLE_MARGIN: Duration = Duration::from_secs(30);
 /// A probe's time-out, as a multiple of the time after which a cell is late.
 const PROBE_GRACES: u32 = 5;
-/// The least time for which nothing is asked about late replies, once a relay has said that it is overloaded.
-const HUSH: Duration = Duration::from_secs(3);
 /// Requests tell the endpoint the gap in 16 bits of microseconds.
 const LONGEST_GAP: Duration = Duration::from_micros(u16::MAX as u64);
 
@@ -289,8 +287,7 @@ impl ClientCircuit {
             self.shared.events.push_back(Event::Pong { hop, rtt: now.at_most_since(sent) });
         }
         if note == Note::Crowded {
-            let until = now + HUSH.mul_f32(self.rng.random_range(1.0..2.0));
-            self.flights.iter_mut().for_each(|flight| flight.hush(until));
+            self.flights.iter_mut().for_each(Flight::hush);
             self.shared.events.push_back(Event::Crowded { hop });
         }
         build::ending(hop, note).map(|ending| self.end(ending))

@@ -114,10 +114,8 @@ fn a_shed_client_is_warned_and_then_spared_while_it_finishes() {
     let (packets, spared) = (net.log.len(), net.send(request(400, 400), 2));
     net.run(ms(2_500));
     assert!(net.outcome(spared).is_ok());
-    assert_eq!(net.log.len() - packets, 8, "the dropped cell was asked about too soon");
-    net.refusing = None;
-    net.run(ms(5_000));
-    assert_eq!(net.outcome(dropped), Err(Flaw::Lost));
+    assert_eq!(net.outcome(dropped), Err(Flaw::TimedOut));
+    assert_eq!(net.log.len() - packets, 8, "the dropped cell was asked about");
 }
 
 #[test]

@@ -104,7 +104,7 @@ fn a_client_in_a_crowd_tries_a_few_times_and_then_twice_a_minute() {
             Err(cause) => assert_eq!(cause, Cause::Busy),
         }
     }
-    assert!(tries_s[3] < 5 && (20..32).contains(&tries_s.len()), "{tries_s:?}");
+    assert!(tries_s[3] < 7 && (20..32).contains(&tries_s.len()), "{tries_s:?}");
 }
 
 /// The planner hears nothing here, so only the client's own rules stand in the way.
