@@ -31,7 +31,8 @@ pub(super) struct Bounds {
     pub direct: i32,
     /// The ways to meet never-twice, each a limit on the entry leg and on the exit leg.
     pub ways: Vec<[i32; 2]>,
-    policy: Hash,
+    /// Of all in its policy that a leg depends on.
+    forbidden: Hash,
     metres_per_tick: f32,
 }
 
@@ -76,12 +77,13 @@ impl Geometry {
                 .or(ways.is_empty().then_some(Cause::SameCountry));
             let metres_per_tick = policy.check()?.reach(1_000_000).metres() as f32 / 1e6 * TICK_US as f32;
             let direct = terms.max_rtt_us().map_or(UNLIMITED, limit);
-            Ok(Arc::new(Bounds { hopeless, direct, ways, policy: hash, metres_per_tick }))
+            let forbidden = Hash::of("alibi plan regions", &(&policy.never, &policy.areas, policy.margin_ppm));
+            Ok(Arc::new(Bounds { hopeless, direct, ways, forbidden, metres_per_tick }))
         })
     }
 
     pub fn leg(&self, bounds: &Bounds, forbidden: &Regions, from: Disc, to: Disc) -> Leg {
-        let key = (bounds.policy, from.min(to), from.max(to));
+        let key = (bounds.forbidden, from.min(to), from.max(to));
         self.legs.get(&key).unwrap_or_else(|| {
             let detour_m = forbidden.detour(key.1.centre, key.2.centre).metres();
             let direct_m = Borders::current().distance(from.centre, to.centre).metres();

@@ -50,7 +50,7 @@ impl Planning {
         let forgiving = Request { shunned: Vec::new(), ..setting.request.clone() };
         let busy = (setting.supply.some_crowded || forgiving != *setting.request)
             && Setting::new(&self.geometry, idle, setting.map, &forgiving).is_ok_and(|idle| {
-                !Ladder::new(&Scene::new(&idle, ladder.scene.toward.outlook)).descend(random).is_empty()
+                !Ladder::new(&Scene::new(&idle, ladder.scene.toward.outlook)).descend(LEAST_SLACK, random).is_empty()
             });
         if busy { Cause::Busy } else { lasting_cause(ladder) }
     }

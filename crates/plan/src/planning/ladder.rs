@@ -23,10 +23,11 @@ const LEVELS_US: [i32; 14] =
 const ROOMY: usize = 2;
 /// The last level whose circuits almost always prove. Down to it, one landmark beats two.
 const SAFE: usize = 5;
+/// The last level that is worth a gamble on links that nobody has measured.
+const FAIR: usize = 9;
 pub(super) const ROOMY_SLACK: i32 = LEVELS_US[ROOMY] / TICK_US;
 pub(super) const SAFE_SLACK: i32 = LEVELS_US[SAFE] / TICK_US;
-/// With less, a circuit fails too often to be worth a gamble on links that nobody has measured.
-pub(super) const FAIR_SLACK: i32 = 1_200 / TICK_US;
+pub(super) const FAIR_SLACK: i32 = LEVELS_US[FAIR] / TICK_US;
 pub(super) const LEAST_SLACK: i32 = LEAST_US / TICK_US;
 /// Above this level, a plan's circuits share no relay. Below it, few relays may fit at all.
 const SHARING: usize = 3;
@@ -83,15 +84,16 @@ impl<'a> Ladder<'a> {
         classes.iter().flat_map(|&class| self.shapes(LEVELS_US.len() - 1, class))
     }
 
-    /// Circuits for the request, the better first.
-    pub fn descend(&self, random: &mut impl Rng) -> Vec<Forecast<'a>> {
+    /// Circuits from the levels with at least this much slack. The better come first.
+    pub fn descend(&self, least: i32, random: &mut impl Rng) -> Vec<Forecast<'a>> {
         let setting = self.scene.setting;
         let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
         guards.retain(|guard| guard.entry.endpoint_name().is_none() && setting.allows(guard));
         let (mut routes, mut lowest) = (Vec::new(), Class::ALL.map(|_| None));
-        for (level, class) in rungs() {
+        let last = LEVELS_US.iter().rposition(|level_us| level_us / TICK_US >= least).unwrap_or(0);
+        for (level, class) in rungs().filter(|&(level, _)| level <= last) {
             // The lowest level has the loosest limits on the legs, so its shapes rule most rungs out.
-            let lowest = lowest[class as usize].get_or_insert_with(|| self.shapes(LEVELS_US.len() - 1, class));
+            let lowest = lowest[class as usize].get_or_insert_with(|| self.shapes(last, class));
             let mut shapes: Vec<Shape> = lowest.iter().copied().filter(|shape| fits(shape, slack(level))).collect();
             if setting.request.goal.policy.never_twice && !shapes.is_empty() {
                 shapes = self.shapes(level, class).into_iter().filter(|shape| fits(shape, slack(level))).collect();

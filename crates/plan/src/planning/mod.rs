@@ -21,7 +21,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::bounds::Geometry;
-use self::ladder::{FAIR_SLACK, Ladder, ROOMY_SLACK, SAFE_SLACK};
+use self::ladder::{FAIR_SLACK, LEAST_SLACK, Ladder, ROOMY_SLACK, SAFE_SLACK};
 use self::scene::{Forecast, Scene};
 use self::setting::Setting;
 use crate::map::{Map, Node, Outlook, TICK_US};
@@ -76,7 +76,7 @@ impl Planning {
         if !ladder.has_a_way() {
             return Err(self.cause(&ladder, random));
         }
-        let routes = ladder.descend(random);
+        let routes = ladder.descend(LEAST_SLACK, random);
         let best = routes.iter().map(|route| route.slack).max();
         if best < Some(SAFE_SLACK) && setting.request.may_scout {
             let scouts = scouting::scouts(&sure, best);
@@ -88,8 +88,7 @@ impl Planning {
             return Ok(Answer::Plan(assemble(&sure, &routes)));
         }
         let hopeful = Scene::new(setting, Outlook::Hopeful);
-        let mut routes = Ladder::new(&hopeful).descend(random);
-        routes.retain(|route| route.slack >= FAIR_SLACK);
+        let routes = Ladder::new(&hopeful).descend(FAIR_SLACK, random);
         if routes.is_empty() { Err(self.cause(&ladder, random)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
     }
 }

@@ -3,7 +3,12 @@
 use super::bounds::Leg;
 use super::setting::{Setting, floor};
 
-use crate::map::Node;
+use crate::map::{Node, TICK_US};
+
+/// The proof allows a leg under 0.95 of what straight fibre takes, which is this share of its floor.
+const EARNED_OF_FLOOR: f32 = 0.98;
+/// What the way between two places' middles may lack of that between their landmarks.
+const OFF_CENTRE: i32 = 125 / TICK_US;
 
 /// The kinds of circuit, the most preferred first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,9 +69,9 @@ impl<'a> Setting<'a> {
             for &(last, finish, from_last) in &finishes {
                 let two = first.id() != last.id();
                 if two == (class == Class::Pair) {
-                    // The leg between two landmarks is costly to work out, and can earn no more than its floor.
+                    // The leg between two landmarks is costly to work out, so what it earns is first bounded.
                     let between = floor(&first.spot, &last.spot);
-                    let most = start.then(finish).limit() + between;
+                    let most = start.then(finish).limit() + if two { most_earned(between) } else { 0 };
                     let landmarks = [Some(first), two.then_some(last)];
                     chains.push(Chain { landmarks, most, floors: [to_first, between, from_last] });
                 }
@@ -75,4 +80,8 @@ impl<'a> Setting<'a> {
         chains.retain(|chain| chain.might_leave(0));
         chains
     }
+}
+
+fn most_earned(floor: i32) -> i32 {
+    (EARNED_OF_FLOOR * floor as f32) as i32 + OFF_CENTRE
 }

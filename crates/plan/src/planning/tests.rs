@@ -8,7 +8,6 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::ladder::LEAST_SLACK;
 use super::*;
 use crate::tests::{ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, survey, volunteer};
 use crate::{Heard, RelayId, Timing};
