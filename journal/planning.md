@@ -42,6 +42,8 @@ one client's last mile, or its lie, mislead its neighbours.
 
 ## The share of the ceiling
 
+These are the first release's figures. [share.md](share.md) accounts for the whole gap, and has what changed.
+
 On virtual time, seed 7, 4,000 of `fenwater`'s clients and all its relays:
 
 | Rule | Of the ceiling | Of those sent |

@@ -53,7 +53,7 @@ struct Arguments {
 enum Task {
     /// The CPU time of plans and of changes, and the throughput of several planners.
     Costs,
-    /// The share that would prove if no process ran late and no link were hijacked.
+    /// The share that would prove if no link were hijacked, and the most that any planner could prove.
     Rehearse,
 }
 
