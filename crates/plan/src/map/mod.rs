@@ -29,6 +29,8 @@ const VOLUNTEER_GRACE_S: u32 = 5;
 const ANCHOR_GRACE_S: u32 = 45;
 /// A relay with more delay than this says nothing useful about its links.
 const CLEAN_DELAY_US: f32 = 1_000.0;
+/// A link may be slower than most by this many times the spread among links of its length.
+const SPREADS: f32 = 2.0;
 
 /// The suspicion that even a blameless relay starts with, when blame is shared out.
 const BASE_SUSPICION: f32 = 0.05;
@@ -125,10 +127,13 @@ impl Map {
                     (rtt_us as f32, node.delay_us(Herding::Combined) < CLEAN_DELAY_US && !node.is_crowded())
                 }
                 Heard::Near { rtt_us, load } => {
-                    // A relay that is alone in its area sets that link's time, so it is also held to the usual one.
-                    let [.., usual_us] = self.links.usual_us(&from, &to);
+                    // A volunteer that is alone in its area sets that link's time, so it is also held to the slowest
+                    // that such a link plausibly is. A slow link taken for delay would count against all its others.
+                    let [fast_us, _, slow_us] = self.links.usual_us(&from, &to);
+                    let slowest_us =
+                        if node.entry.is_anchor() { f32::MAX } else { slow_us + SPREADS * (slow_us - fast_us) };
                     let [.., link_us] = self.links.rtts_us(&from, &to);
-                    node.answered(rtt_us as f32 - link_us.min(usual_us), load);
+                    node.answered(rtt_us as f32 - link_us.min(slowest_us), load);
                     (rtt_us as f32, !node.is_crowded())
                 }
             };

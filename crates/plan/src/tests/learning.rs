@@ -114,3 +114,16 @@ fn a_landmark_leads_around_a_country_and_is_used_only_then() {
     network.planning = Planning::new(Settings { landmarks: false, ..Settings::default() });
     assert_eq!(refusal(network.answer(&request)).cause, Cause::NoWayAround);
 }
+
+#[test]
+fn a_remote_landmark_with_slow_links_is_still_the_only_entry_in_reach() {
+    let (almaty, bishkek) = ((43.24, 76.89), (42.5, 72.3));
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&landmark(200, almaty));
+    let slow =
+        Timing { node: id(200), heard: Heard::Near { rtt_us: 4 * fibre_us(point(PARIS), point(almaty)), load: 0 } };
+    network.map.surveyed(&key(ENDPOINT), &[slow; 5]);
+    let answer = network.answer(&Request::new(goal(bishkek, &[], true)));
+    let Answer::Plan(plan) = answer else { panic!("{answer:?}") };
+    assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap()[0].key == key(200)));
+}
