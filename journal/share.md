@@ -1,0 +1,61 @@
+# Where the ceiling's last tenth goes
+
+**Problem.** `fenwater` proved 86% to 88% of [the ceiling](../docs/judge.md#the-ceiling), and the aim is 92%. Nobody knew how much of the gap could be closed.
+
+## The account
+
+A search over the true links found each client's best circuit under ever more of the product's rules. Its last step is kept, as the closing lines of
+`planning -- rehearse`. The figures are points of the ceiling, weighted by load, for the first release. Scale 1 is a sample of 8,000 clients.
+
+| Lost because | Scale 0.1, seed 7 | Seed 8 | Scale 1, seed 7 |
+|---|---|---|---|
+| The ceiling takes volunteers as waypoints, and uses hostile ones | 2.0 | 1.6 | 3.0 |
+| Discs and the sphere; for never-twice, regions too | 1.4 | 1.8 | 2.1 |
+| Never-once regions hold claims, territories, sea and whole cells | 1.3 | 1.2 | 1.4 |
+| A circuit keeps one volunteer | 0.4 | 1.1 | 0.1 |
+| **So a planner who knew every link could reach** | **94.9** | **94.3** | **93.3** |
+| of which have under 1 ms of slack | 4.0 | 2.8 | 2.8 |
+
+Never-once is three quarters of the ceiling and four fifths of that loss; never-twice loses 0.4 to 1.0, and both together 0.3 to 0.8.
+Jitter alone varies a round trip by 0.6 ms, so a circuit with under about 0.3 ms of slack fails a third of the time, and a session pauses on those. Each
+millisecond that hosts add then costs three points. On seed 7 with 0.8 ms added, the first release lost 2.2 more points among clients who had over 1.5 ms: links not
+found, and circuits given up. Hijacks and hostile relays cost about 0.3.
+
+Blinding the search to every link between two volunteers changed nothing (at most 0.1). The only unknown link that matters is the client's own.
+
+## What was tried
+
+Rehearsed at scale 0.1 for 40 s, as the mean of seeds 7 to 10, which are the ones tuned on. One seed varies by half a point between runs.
+
+| Change | Effect | Kept |
+|---|---|---|
+| Scout for circuits with a landmark at either end too, ranked by the luck that they need; places of 1/16°; a last mile bounded from both sides | 88.6 to 90.2 with 0.8 ms added, together with the next row | Yes |
+| Three landmarks in a circuit | About 1 point of that, mostly around Africa | No. The cooperative would carry a whole circuit, and Alibi promises to hide a reporter's address from it. |
+| [A closer globe and finer cells](geometry.md#a-second-globe-and-finer-cells) | +0.6 | Yes |
+| [Less open sea](borders.md#open-sea) | +0.1 to +0.3 | Yes |
+| Up to sixteen tight circuits in a plan | Nothing on virtual time; with real processes, clients with 1 to 2 ms were refused 0.5 points where they had been 1.3, on a quieter run | Yes |
+| Never gamble on unmeasured links | +0.1 to +0.4 in each of four worlds, and 7% to 16% fewer circuits | Only gambles that leave 1.2 ms. A new planner or a tiny network has few measured links. |
+| Gamble on the median link, assume the 60th percentile, or scout under 4.5 ms | Nothing | No |
+| One landmark with 6 ms before none with 3 ms; a top level of 16 ms; a trial that wants half the predicted slack | Not measured apart. It is for busy hosts, where probes came 2 to 4 ms late. Circuits with a landmark rose from 34% to 39%. | Yes |
+| Take no slow link for a relay's own delay | See below | Yes |
+
+Two faults showed only in single clients' traces. A session never returns to three relays that it has stopped, and the planner kept offering the same two
+circuits, so a busy client was soon refused for good. And on real pings a remote landmark, whose links to its neighbours are all slow, was taken to add tens of
+milliseconds itself. That ruled out the only entry for never-twice from much of Asia.
+
+**Wrong guesses.** That finding fast links between relays mattered; and that a search which looks better on predictions is better: a prediction is the best
+of many noisy figures, and real circuits near the limit came 0.1 to 0.5 ms slower on a quiet machine.
+
+## What is left
+
+With no lateness at all the rehearsal is within about two points of the perfect planner, and those are clients with under 0.5 ms of slack. Serving them would
+send payload that fails half the time. At scale 1 on seed 11 the perfect planner itself reaches 92.5%, and 91.3% with 0.5 ms to spare.
+
+More would need a change of design. None of these was built.
+
+| Idea | Why not |
+|---|---|
+| More landmarks, or other sites | It changes the world that is measured, ceiling included |
+| Landmarks time their own legs, so that each leg pays only for its own bends | It could pass the ceiling, but it is another inequality and another receipt |
+| A smaller disc for the client, worth up to 0.14 ms | It says more of where she is |
+| A count of Unproved round trips that fades | P6 says that they add up. So a busy client at the margin uses up its few circuits, and a long run proves less than a short one. |
