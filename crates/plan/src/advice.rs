@@ -17,7 +17,7 @@ impl From<&PublicKey> for RelayId {
     }
 }
 
-/// What a plan is for. Clients in one coarse disc share it, and it decides which planner answers.
+/// What a plan is for. Clients in one coarse disc share it. Its disc and countries decide which planner answers.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Goal {
     pub client: Disc,

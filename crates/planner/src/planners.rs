@@ -39,7 +39,8 @@ struct Shared {
 /// The planners in the order in which to ask them about a goal, by rendezvous hashing. When one joins or dies, only
 /// the goals for which it comes first change hands.
 pub fn ranked(goal: &Goal, mut planners: Vec<Peer>) -> Vec<Peer> {
-    let goal = Hash::of("alibi planner goal", goal);
+    // Most of the geometry is the client's ways to the landmarks, which its goals share whatever their endpoint.
+    let goal = Hash::of("alibi planner goal", &(goal.client, &goal.policy.never));
     planners.sort_by_cached_key(|planner| Reverse(Hash::of_parts(&[&goal.0, &planner.key.0])));
     planners
 }
