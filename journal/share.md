@@ -41,10 +41,14 @@ Rehearsed at scale 0.1 for 40 s, as the mean of seeds 7 to 10, which are the one
 
 Two faults showed only in single clients' traces. A session never returns to three relays that it has stopped, and the planner kept offering the same two
 circuits, so a busy client was soon refused for good. And on real pings a remote landmark, whose links to its neighbours are all slow, was taken to add tens of
-milliseconds itself. That ruled out the only entry for never-twice from much of Asia.
+milliseconds itself. That ruled out the only entry for never-twice from much of Asia. Mending it raised one hard seed (21) from 79.6% to 84.1% with real
+processes; the rehearsal gained less, from 80.6% to 80.9%, where the first release had 75.4%.
 
 **Wrong guesses.** That finding fast links between relays mattered; and that a search which looks better on predictions is better: a prediction is the best
 of many noisy figures, and real circuits near the limit came 0.1 to 0.5 ms slower on a quiet machine.
+
+These changes made planning a third dearer, and four planners fell to 3.4 times one. A quarter of the work is a client's ways to the landmarks, which
+its goals for other endpoints share, so goals now go to planners by disc and countries alone.
 
 ## What is left
 

@@ -75,8 +75,6 @@ impl<'a> Lane<'_, 'a> {
         if volunteers == 0 {
             return 1.0;
         }
-        let (counts, way) = (&self.scene().setting.supply.counts, [chosen, &[next]].concat());
-        let followers: u32 = self.next_places(&way, budget).iter().map(|&(_, place)| counts[place]).sum();
-        (followers as f32).powi(volunteers as i32)
+        (self.followers(&[chosen, &[next]].concat(), budget) as f32).powi(volunteers as i32)
     }
 }

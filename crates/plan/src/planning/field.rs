@@ -177,11 +177,7 @@ impl<'a> Lane<'_, 'a> {
     /// counting what that hop's relay adds.
     pub fn next_places(&self, chosen: &[&Node], budget: i32) -> Vec<(i32, usize)> {
         let (field, hop) = (self.shape.field, chosen.len());
-        let (mut links, mut spent) = (field.first.as_slice(), 0);
-        for (hop, node) in chosen.iter().enumerate() {
-            spent += i32::from(links[node.place]) + i32::from(field.toll_of(hop, node));
-            links = field.scene.row(node.place);
-        }
+        let (spent, links) = self.so_far(chosen);
         let (after, left) = (&*self.after[hop], capped(budget - spent));
         let least = |place: usize| (spent + i32::from(links[place]) + i32::from(after[place]), place);
         match self.shape.landmark_at(hop) {
@@ -193,6 +189,24 @@ impl<'a> Lane<'_, 'a> {
                 .map(|(place, _)| least(place))
                 .collect(),
         }
+    }
+
+    /// How many volunteers are at [`Self::next_places`]. A draw asks this often, and it is one vectorised pass.
+    pub fn followers(&self, chosen: &[&Node], budget: i32) -> u32 {
+        let (field, hop, (spent, links)) = (self.shape.field, chosen.len(), self.so_far(chosen));
+        let (sums, left) = (field.sums(hop, links, &self.after[hop]), capped(budget - spent));
+        sums.zip(&field.scene.setting.supply.counts).map(|(sum, &count)| u32::from(sum <= left) * count).sum()
+    }
+
+    /// What a round trip spends up to the last of these hops, and the links from there.
+    fn so_far(&self, chosen: &[&Node]) -> (i32, &[Ticks]) {
+        let field = self.shape.field;
+        let (mut spent, mut links) = (0, field.first.as_slice());
+        for (hop, node) in chosen.iter().enumerate() {
+            spent += i32::from(links[node.place]) + i32::from(field.toll_of(hop, node));
+            links = field.scene.row(node.place);
+        }
+        (spent, links)
     }
 
     /// Whether a relay can follow these, adding no more than `spare`.
