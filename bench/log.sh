@@ -3,7 +3,7 @@
 #
 #   bench/log.sh PATH_TO_ETCD [OPTIONS]     (--help lists the options; CPUS picks the cores)
 #
-# For etcd: apt-get download etcd-server && dpkg -x etcd-server_*.deb etcd, then pass etcd/usr/bin/etcd.
+# For etcd (Debian 13 has 3.5): apt-get download etcd-server && dpkg -x etcd-server_*.deb etcd, then pass etcd/usr/bin/etcd.
 set -euo pipefail
 etcd=$(realpath -e "${1:?usage: bench/log.sh PATH_TO_ETCD [OPTIONS]}")
 shift

@@ -1,29 +1,35 @@
 # The log's CPU, latency and memory
 
 The aims were ten times etcd's saved records per CPU-second, 200,000 receipts a second on one shard, and audits at
-100,000 receipts a second a core. Figures are from `bench/log.sh` on a quiet 8-core EPYC virtual machine that also ran
+100,000 receipts a second a core. Figures are from `bench/log.sh` on an 8-core EPYC virtual machine that also ran
 the load, unless they say otherwise. CPU is that of all three replicas.
 
 ## Signatures are the floor
 
-Only the leader checks them. Microseconds a signature, on a busy 32-core machine:
+Only the leader checks them. Microseconds a signature, with every key different:
 
-| Batch | 1 | 16 | 256 | 1,024 | 4,096 |
-|---|---|---|---|---|---|
-| Every key different | 40 | 19.5 | 16.8 | 15.1 | 14.7 |
-| 4 to a key | 40 | 12.2 | 10.0 | 8.9 | 8.2 |
-| 64 to a key | 40 | 10.3 | 7.9 | 7.1 | 6.4 |
+| Batch | 64 | 256 | 1,024 | 4,096 |
+|---|---|---|---|---|
+| ed25519-zebra | 15.0 | 14.8 | 13.8 | 13.5 |
+| ed25519-dalek, with keys unpacked beforehand | 10.9 | 11.1 | 10.4 | 10.0 |
+| ed25519-zebra, AVX-512 | 11.8 | 10.6 | 10.7 | 10.6 |
+| **ed25519-dalek, unpacked keys, AVX-512** | 8.1 | 7.3 | 7.4 | 7.2 |
+| The batch equation written out over curve25519-dalek, likewise | 8.3 | 7.0 | 7.3 | 7.1 |
 
-We use ed25519-zebra, because it merges a key's terms and because its batch and single checks always agree. I expected
-much of curve25519-dalek's AVX-512 backend. It took a single check from 40 to 31 µs, and a batch of 1,024 from 15.1 to
-15.7, so it is not used. About two fifths of a batch's time is decompressing points, which no backend speeds up.
+Unpacking a point takes 3.4 µs, and no backend speeds it up. A key need be unpacked only once, but zebra's batch takes only bytes.
+dalek's batch takes ready keys and has a stricter equation, so it serves as a short cut: what it passes holds under ZIP 215, and
+after a failure zebra checks each signature alone. Our own equation would gain 4% at most, which is no reason to own one.
 
+A first trial of the AVX-512 backend, on a busy machine, showed no gain in a batch (15.1 against 15.7 µs), and it was wrongly
+dropped. It needs a compiler flag, which is in `.cargo/config.toml`. `cargo install --git` does not read that file, and gets the second row.
+
+Where one key repeats, zebra merges its terms and wins: 6.4 µs at 64 to a key, without AVX-512. So each batch goes to the library that suits it.
 A leader's batch has nearly all different keys. An auditor can sort, so her pages are large: going from 66,000 runs a
 page to about 170,000 took the audit from 98,000–111,000 to 114,000–120,000 receipts per CPU-second.
 
 ## Against etcd
 
-Three runs each. etcd is Debian's 3.4.23 with 300-byte values.
+The first figures, three runs each, were against Debian's 3.4.23 with 300-byte values:
 
 | Load | Saved a second | Per CPU-second | Times etcd's single puts |
 |---|---|---|---|
@@ -35,10 +41,34 @@ Three runs each. etcd is Debian's 3.4.23 with 300-byte values.
 | 8 | 1.0–1.3 million | 190,000–234,000 | 26 |
 | 64 | 2.8–3.2 million | 549,000–619,000 | 76 |
 
-Ten times is missed on the real mix, and met from between 2 and 4 claims a run. It would allow 19 µs a run for all three
-replicas, and a signature takes most of that. The way to avoid the cost is longer runs. But a slow client would then need
-cells of its own to send them in time, and eight relay wake-ups cost far more than one signature. The benchmark's mix is
-a model of the client's timers; a lab run gave 1.72 claims a run, a little kinder.
+The way to avoid the cost is longer runs. But a slow client would then need cells of its own to send them in time, and eight relay
+wake-ups cost far more than one signature. The benchmark's mix is a model of the client's timers; a lab run gave 1.72 claims a run, a
+little kinder. So the mix stayed, and the cost of a run had to fall.
+
+Other tenants moved one build's figure between 57,000 and 78,000, and etcd's with it. So each step was judged against etcd in the same run, or
+by the profile's total over its time in signatures. Few of these differences are much above that measure's noise of about 4%.
+
+| Step | Result |
+|---|---|
+| The start, against 3.4.23 | 6.2 times etcd |
+| Unpacked keys and AVX-512, against 3.5.16 from here on | 8.0 and 8.2 times |
+| Batches of 4,096 at full speed, saves that copy nothing, and link-time optimisation | 9.2 and 9.5 times |
+| A short run's claims and verdicts inline | 5% to 9% less CPU in three pairs |
+| All of those, on three new seeds | 10.8, 9.5 and 10.6 times |
+| Touching a batch's table entries first, so that cache misses overlap | No gain; dropped |
+| Checking a batch 256 runs at a time, to stay in cache | No gain; dropped |
+| One or two async threads for four | Within the noise; dropped |
+| mimalloc | What it saved in allocating, the first touch of each object paid |
+| One glibc heap for all threads | A sixth more CPU, and a third less throughput |
+| Huge pages for the heap | More kernel time |
+
+Signatures are now two fifths of the CPU. Most of the rest is cache misses, copies and SHA-256, on each of three replicas.
+
+## Reading the log back
+
+An editor read one shard after another, so the 120 hosts of a split run all queued at shard 0 while the other shards idled. She now reads up
+to 16 at once, and counts their pages in turn, which keeps an export's order repeatable. On one host the time is the recheck itself: 2.85 million
+receipts took 6.3 s on the four cores that the wire left free. The judge's own thread took about 0.3 µs a receipt, so it was left alone.
 
 ## Commits
 
@@ -51,18 +81,28 @@ urgent claim is saved in 1.3 to 2.6 ms at the median, against etcd's 0.8 to 2.7.
 
 ## Memory
 
-Everything that the log keeps is bounded, so I expected flat memory. Over 40 million receipts at full speed it was not.
-Resident MB of the leader:
+Everything that the log keeps was bounded, so I expected flat memory. But in an hour at a tenth of the load the log's replicas grew by half, and so
+did the directory's. There were two kinds of cause, and no leak.
 
-| Receipts so far | 6 million | 15 million | 27 million | 40 million |
-|---|---|---|---|---|
-| glibc | 546 | 659 | 733 | 796 |
-| mimalloc, preloaded | 287 | 315 | 367 | 342 |
-| glibc, `malloc_trim` every 10 s | 469 | 601 | 662 | 673 |
+**Bounds that take hours to reach.**
 
-Batches pass through many threads, and glibc keeps each one's heap at its peak. mimalloc also saved up to a tenth of the
-CPU, but an allocator is chosen for the whole program, and it added 8 MB to an idle replica; thousands of relays run the
-same program. So the log trims. That is the lesser cure: the leader stayed between 652 and 689 MB over the last 15
-million receipts, which is twice what it needs, and no run was long enough to show that it stays there. The likely cause
-is that cached circuits, which live long, pin pages among each batch's short-lived objects. At `fenwater`'s own rate a
-replica used about 120 MB after 10 s.
+| What | Was | Is |
+|---|---|---|
+| The leader's circuits | The last 100,000, open or not | Those used in the last 90 to 180 s |
+| Old Raft entries | 8 MiB, and 256 MiB for a follower that is down | Also at most one save, and 16 saves |
+| Recent runs' hashes, 18 MB | Full after 800,000 runs | The same, since it decides what is stored. That is two minutes at full load. |
+| The open segment's contexts | Dropped with the segment | The same |
+
+**The allocator's slack.** I first blamed cached circuits for pinning pages, and called `malloc_trim` every 10 s, which helped little. The larger cause was
+that each save cloned a buffer of up to 16 MiB, on whichever thread was free. Freeing such a buffer makes glibc raise the slack that it allows at the top of
+every thread's heap, and `malloc_trim` does not touch that. Now a save shares the appended pieces, and the slack is fixed. Resident MB at full speed:
+
+| | Leader | Followers |
+|---|---|---|
+| glibc alone, 15 to 40 million receipts | 659 rising to 796 | |
+| With `malloc_trim`, 10 to 45 million | 514 to 609 | 166 rising to 270 |
+| Saves that copy nothing, 5 to 20 million | 229 to 285 | 96 to 153 |
+| And fixed slack | 212 to 280 | 81 to 134 |
+
+What is left rises and falls with each segment. mimalloc was flat too, at 287 to 367 MB for the leader, but an allocator is chosen for the whole
+program, it added 8 MB to an idle process, and thousands of relays run the same program.
