@@ -4,7 +4,7 @@ In `surge`, a tenth of the clients go to four times their rate, and can prove on
 largest then dies, and the story asks for 70% of what the rest can send. A client in Johannesburg has about 6.5 ms of
 slack.
 
-## The designs
+## The first comparison
 
 Seed 11, which was not tuned on. Each cell is the story's Proved share, and then its worst ten seconds.
 
@@ -25,12 +25,11 @@ because `spare` takes a busy relay's word for its queue, so a relay could hide a
 
 At scale 0.25 the story's relays send about 1,400 packets a second each, and must stop at 55% to keep queues short. With
 relays nearer their full-scale size (`--scale 0.12 --load 2.1`), `combined` proved 85%, and 75% in the worst ten
-seconds. The aim of 80% in every ten seconds is met only in rehearsal.
+seconds. The aim of 80% in every ten seconds was met only in rehearsal.
 
 At three times the relays' capacity, goodput over ten seconds stayed between 4,328 and 4,580 a second in rehearsal, and
-between 1,349 and 1,695 with real processes (80% of its best, with 12% of the capacity lost when the largest died). It
-does not collapse, but the real figure is only 37% of the bare packet capacity at worst. The excess is refused by
-circuit and not shared: clients that have a circuit keep all of their rate.
+between 1,349 and 1,695 with real processes (80% of its best, with 12% of the capacity lost when the largest died). Later
+runs with smaller relays did collapse: [shedding.md](shedding.md) has the causes and the cure.
 
 ## What failed on the way
 
@@ -48,3 +47,22 @@ The rehearsal said 96% while real processes gave 35% to 55%, on differing small 
 Pacing alone changed nothing that could be seen (47%, then 40% on a busier machine). The last two rows took the same
 world to 73%. The rehearsal holds no offers back and sends no control cells, so it flatters every design; use it to rank
 them and not to forecast.
+
+## Hostile ends
+
+With half the relays hostile, 17.2% of circuits had a hostile entry and exit, where the judge predicted 3.8% (`hostile`, scale
+0.05, seed 7). The guess was that spoilers were steering clients. They were not. The prediction draws from all eligible capacity,
+and at that scale the landmarks have 9.6 million packets a second to the volunteers' 4.3, yet plans keep them off the ends (2.6% of
+ends). Hostile relays had 53.7% of the volunteers' capacity, which predicts 28.8%.
+
+| Kind of relay | Of the volunteers | Of circuits' volunteer ends |
+|---|---|---|
+| Honest | 50% | 57% |
+| Claims 10 to 1,000 times its capacity | 5% | 6.2% |
+| Claims a far place; a near one | 10%; 5% | 0; 2.5% |
+| Adds delay | 5% | 2.1% |
+| Sneaks or twins | 10% | 10.4% |
+| Spoils circuits | 15% | 22%, since each of its circuits is soon replaced and counted again |
+
+Reading the chooser did show one gap, which no lab relay uses: an entry could say that the next hop was full until the client
+came back with one of its friends, and never be held to account. A circuit that finds no room now counts against its entry too.

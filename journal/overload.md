@@ -24,6 +24,22 @@ It did hurt `surge` at first: the story's share fell from 69% to between 53% and
 carry to between 26% and 37%. Clients were paying for circuits that full relays had turned away, which cost the network almost nothing.
 With those refunded, two runs gave 69% and 58 to 62%, as without the budget.
 
+## One back-off for three
+
+That left three waits on top of each other: the back-off, the budget, and the session's pause after circuits that lost their payload.
+They shared one idea, that a brief success must not clear the record. So there is now one count of doublings, in two parts: what the
+search cost, which a circuit's acceptance clears, and strain, which only good service works off. Time alone works off nothing after a
+circuit that lost its payload, or a reporter who sends once a minute would never be paused.
+
+On `fenwater` at scale 0.25 on 8 cores, from cold, when that was just beyond the machine: 40% of the ceiling and 4,797 a second after a
+minute, against 29% and 3,188 with the three (one run each, and the second lost more time to other tenants). Once the wire and the ends were
+faster, the same world proved 5,459 a second in its first four seconds and about 5,800 from then on.
+
+Well beyond the machine it still collapses. At scale 0.33 on 8 cores the rate fell to nothing for 20 to 40 s, and the run proved 9% of the
+ceiling. The wire ran 0.4 s late, so circuits broke, and 3,000 bootstrap circuits a second were dialled, each with its repeats. Capping the
+dialler's wait at 30 s and not 5 gave 11%; with much longer waits for a second late or broken circuit too, 10% and 16%. Neither was kept, since
+both slow a lone reporter's recovery. Relays admit by their uplink, and nothing admits by CPU, which is what ran out.
+
 # Between hosts
 
 The first run of scale 1 on six 8-core hosts had a median reply overhead of 35 ms, and the guess was that one datagram for each
