@@ -32,12 +32,13 @@ first ten seconds.
 | Drop the cell that is shed | 18% | 76% | The queries about dropped cells were worse: 25,000 cells a second, and 100 of payload |
 | Put those queries off; wait 2 s; hold offers through 4 s | 34% | 81% | Kept. Dropping only in a long queue gave 30%, and never dropping 29% |
 | Weigh a drawn relay by how many can follow it; escalate the wait more slowly | 36% | 90% | Kept: see below |
-| No query at all; wait 3 s, and 2 s between tries | 36% | 87% | Kept, with a new planner in between that had cost 3 points in each. The shed all send their last claims 2 s later, and tries on top of that shed half of the rest |
+| Admit up to 0.55 ms and not 0.6, let held offers out sooner, and escalate a little faster | 34% | 86% | Kept, for fewer Unproved and shorter holds |
+| No query at all; wait 3 s, and 2 s between tries | 36% | 87% | Kept. The shed all send their last claims 2 s later, and tries on top of that shed half of the rest |
 
 Holding offers is part of the gain, and it has a price: a held offer is late by seconds, so the reply overhead's p99 in a surge is 8 to 9 s.
 
 **Draws.** Before the surge, Cape Town's relays ran at 60% and Johannesburg's at 13%. A hop beside the endpoint forces every later hop there, so
-drawing hop by hop put 45% of Johannesburg's hops on the only relays that Cape Town's own clients can use. Simply favouring relays near the client
+drawing hop by hop puts over 40% of Johannesburg's hops, by calculation, on the only relays that Cape Town's own clients can use. Simply favouring relays near the client
 did as well or better (78%, then 86% at a weight of 0.3 for the others and 93% at 0.02), but it would overload the few relays near a story that files to a
 well-served bureau, so it was not kept.
 
@@ -45,15 +46,15 @@ well-served bureau, so it was not kept.
 
 | Idea | Result |
 |---|---|
-| A waiting client moves to a bootstrap circuit through other relays, and asks for a fresh plan before each try | Within 5% either way among all 6,000 relays, and 10% worse among 600, where its contacts include the full ones |
+| A waiting client moves to a bootstrap circuit through other relays, and asks for a fresh plan before each try | Within 5% either way among all 6,000 relays, and 4% to 10% worse among 600, where its contacts include the full ones |
 | Admitting up to a wait of 0.8 ms | The same goodput, with half as many Unproved again or more |
-| Shedding at 16 packets of excess, with twice the urgency | 4 points less once settled |
-| Longer waits after being turned away (eight times for each) | Relays stood half empty for ten seconds after the onset |
+| Shedding at 16 packets of excess, with twice the urgency | 2 or 3 points less once settled |
+| Longer waits after being turned away (eight times for each) | In a real run, goodput took 14 s to return after the onset, and not 6 |
 | Clients that ramp up slowly | Not built. At one round trip a second, any burst that a quiet network must allow is a second of the surge |
 | Sharing by rate and not by circuit | Not built. At a round trip every two seconds, most claims need cells of their own, which nearly doubles the packets |
 
 ## What limits it now
 
 The judge's capacity counts every relay alike, but Durban's suit few clients and stand at 40%, and Cape Town's own clients can use only Cape Town's. On
-seed 9 those have half of the packets that their clients need. Their clients have 20 ms of slack and could fill them, but a relay does not know a circuit's slack.
+seed 9 those have little over half of the packets that their clients need. Their clients have 20 ms of slack and could fill them, but a relay does not know a circuit's slack.
 In `surge-3x` the largest relay takes 7% or 8% of the capacity with it, and more of the goodput, since a large relay can run fuller.
