@@ -10,7 +10,7 @@ broken assertions, hangs and large allocations, and not memory errors, which nee
 Cryptography stops a fuzzer at the first tag. So the cell targets do the handshake and seal the fuzzer's bytes, as a peer
 with the right keys would. Checksummed files stop it in the same way, and keep their exhaustive tests.
 
-Three minutes a target found nothing. The runs ranged from 8,000 for typed text, where searching the cities starved the
+An overflow planted in a stream's offsets was found in 54,000 runs. In the real code, three minutes or more a target found nothing. The runs ranged from 8,000 for typed text, where searching the cities starved the
 rest until places became their own target, to 5.8 million for registrations. That is a short search: edges were still
 being added in the largest targets. Two real faults came instead from typing as a user would:
 `China & Russia` included Andorra, whose code is `AND`, and a message that a service had read was called `not delivered`.
