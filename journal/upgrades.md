@@ -24,5 +24,9 @@ named the older side. A reporter hears it after her usual 10 s of trying.
 sample made by today's code proves nothing about yesterday's. Homes name their addresses, so the test needs one fixed
 loopback address, and takes a port on it as a lock.
 
+That test also found a fault of its own, in 21 of 72 runs on a busy machine. A cached plan names circuit keys that a restart
+has replaced. The client shunned each such relay for 30 s as if it were dead, and among five volunteers was soon told that
+they were full. It now asks for a new plan and shuns nobody, and 48 of 48 runs passed.
+
 **Not done.** Nothing fails at build time when a message changes shape and its number does not. The rolling upgrade finds
 it only in messages that its traffic uses.

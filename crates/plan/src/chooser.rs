@@ -247,6 +247,12 @@ impl Chooser {
                 self.blame(true);
                 Setback::Unfit
             }
+            Ending::Outdated => {
+                // The relay is alive, so a new plan may name it. After an upgrade, every relay has restarted.
+                self.tries_left = 0;
+                self.blame(true);
+                Setback::Unfit
+            }
             Ending::Stopped => {
                 relays.sort_unstable();
                 self.stopped.insert(relays);

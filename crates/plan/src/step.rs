@@ -34,6 +34,8 @@ pub enum Ending {
     Full { hop: u8 },
     /// It could not be built or fell silent, at this hop if that is known.
     Broken { hop: Option<u8> },
+    /// A hop has restarted since the plan was made.
+    Outdated,
     /// It passed its count of Unproved round trips. These three relays are never drawn together again.
     Stopped,
     /// The client closed it for reasons of its own.

@@ -128,6 +128,7 @@ impl Core {
             }
             let left = match *ending {
                 Ending::Hop { hop, cause: Cause::Busy } => Left::Full { hop: hop as u8 },
+                Ending::Hop { cause: Cause::StaleKey, .. } => Left::Outdated,
                 Ending::Hop { hop, .. } => Left::Broken { hop: Some(hop as u8) },
                 Ending::Endpoint { .. } => Left::Broken { hop: None },
                 Ending::Idle | Ending::Local => Left::Closed,
