@@ -54,8 +54,7 @@ This was tried from outside, by setting the running processes' affinity, on a bu
 It gains under 1% while there is room, and leaves less room. The collapse at 0.8 came in a run where the host also withheld four times
 as much CPU, so it isn't shown to be the cause. It was not adopted.
 
-## What is left
+## What came next
 
-At scale 0.8 the cores go to relays (7.9), the wire (6.6), endpoints (3.9), clients (3.6), the echo service and judge (1.7), planners (1.3)
-and the log (1.0). Nearly all of it is wake-ups: a relay's takes about 41 µs, since each of thousands of processes starts with cold caches. Scale 1 would
-need every core of such a machine, and the collapse begins before that.
+At scale 0.8 the cores still went to wake-ups: 7.9 for relays and 6.6 for the wire. Lanes on cores of their own were then replaced by
+[lanes that poll beside their relays](polling-lanes.md).
