@@ -11,6 +11,7 @@ use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use alibi_net::clock;
@@ -24,7 +25,7 @@ use thread_priority::{
     thread_native_id,
 };
 
-use crate::held::Held;
+use crate::held::{Held, Parcel};
 use crate::links::{Links, lands};
 use crate::tag::Mark;
 use crate::trunk::Trunk;
@@ -64,6 +65,8 @@ pub(crate) struct Lane {
     waker: Waker,
     trunk: Option<(Trunk, Inbox)>,
     links: Links,
+    /// What it is to deliver or to send to another host, from all lanes. Filling it wakes nobody.
+    tray: Receiver<Parcel>,
     held: Held,
     traffic: Traffic,
     reported_ns: u64,
@@ -71,7 +74,12 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    pub fn open(shared: Arc<Shared>, index: u16, held: Held, trunk: Option<Trunk>) -> io::Result<(Self, Waker)> {
+    pub fn open(
+        shared: Arc<Shared>,
+        index: u16,
+        tray: Receiver<Parcel>,
+        trunk: Option<Trunk>,
+    ) -> io::Result<(Self, Waker)> {
         let (settings, waker) = (&shared.settings, Waker::new()?);
         let address = SocketAddrV4::new(*settings.address.ip(), settings.address.port() + index);
         let lane = Self {
@@ -81,7 +89,8 @@ impl Lane {
             waker: waker.clone(),
             trunk: trunk.map(|trunk| (trunk, Inbox::default())),
             links: Links::new(settings.seed ^ (settings.host as u64) << 32 ^ u64::from(index) << 48),
-            held,
+            tray,
+            held: Held::default(),
             traffic: Traffic::default(),
             reported_ns: 0,
             reported_cpu_ns: 0,
@@ -139,7 +148,8 @@ impl Lane {
         {
             let (shared, index) = (&*self.shared, self.index);
             trunk.unpack(shared, inbox, |due_ns, frame, bytes| {
-                self.held.push(due_ns, frame, bytes, shared.other_lane(&frame, index));
+                let (host, datagram) = (shared.settings.host, self.held.wrap(frame, bytes));
+                shared.hand_over(&frame, Parcel { due_ns, host, datagram }, index);
             });
             received += 1;
         }
@@ -156,18 +166,26 @@ impl Lane {
                 continue;
             };
             let frame = Frame { tag: passage.tag, ..frame };
+            let parcel = Parcel { due_ns: passage.due_ns, host: passage.host, datagram: self.held.wrap(frame, bytes) };
+            shared.hand_over(&frame, parcel, self.index);
+        }
+    }
+
+    fn empty_tray(&mut self) {
+        while let Ok(parcel) = self.tray.try_recv() {
             match &mut self.trunk {
-                Some((trunk, _)) if passage.host != shared.settings.host => {
-                    trunk.push(shared, passage.host, passage.due_ns, frame, bytes);
+                Some((trunk, _)) if parcel.host != self.shared.settings.host => {
+                    trunk.push(&self.shared, &parcel);
+                    self.held.recycle(parcel.datagram);
                 }
-                _ => self.held.push(passage.due_ns, frame, bytes, shared.other_lane(&frame, self.index)),
+                _ => self.held.push(parcel.due_ns, parcel.datagram),
             }
         }
     }
 
     /// Returns how many packets were due.
     fn deliver(&mut self) -> usize {
-        self.held.collect();
+        self.empty_tray();
         let (mut now_ns, mut count) = (clock::raw_ns(), 0);
         while count < BATCH
             && let Some((due_ns, datagram)) = self.held.pop(now_ns)

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use alibi_net::seam::{Frame, Kind, Seam};
 use alibi_net::udp::Waker;
-use held::{Held, Parcel};
+use held::Parcel;
 use lane::Lane;
 pub use lane::Traffic;
 use ledger::Ledger;
@@ -113,7 +113,7 @@ impl Wire {
     /// Starts the lanes. A node's id is its index in `nodes`.
     pub fn start(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> io::Result<Self> {
         let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
-        let (held, trays): (Vec<_>, _) = (0..settings.lanes()).map(|_| Held::new()).unzip();
+        let (trays, received): (_, Vec<_>) = (0..settings.lanes()).map(|_| mpsc::channel()).unzip();
         let shared = Arc::new(Shared {
             by_address: addresses.collect(),
             desks: (0..settings.lanes()).map(|_| Desk::default()).collect(),
@@ -127,8 +127,8 @@ impl Wire {
         });
         let mut wire = Self { shared, threads: Vec::new(), lanes: Vec::new(), usher: None };
         let mut trunks = trunk::Trunk::open_all(&wire.shared.settings)?;
-        for (index, held) in (0u16..).zip(held) {
-            let (lane, waker) = Lane::open(wire.shared.clone(), index, held, trunks.pop())?;
+        for (index, tray) in (0u16..).zip(received) {
+            let (lane, waker) = Lane::open(wire.shared.clone(), index, tray, trunks.pop())?;
             wire.lanes.push(waker);
             wire.threads.push(std::thread::Builder::new().name("wire".into()).spawn(move || lane.run())?);
         }
@@ -219,11 +219,16 @@ impl Shared {
         &self.nodes[id as usize]
     }
 
-    /// The lane that should deliver a frame, unless the given one will do. Only a relay's packet loop shares a lane's
-    /// core, and it speaks no QUIC.
-    fn other_lane(&self, frame: &Frame, own: u16) -> Option<&Sender<Parcel>> {
-        let lane = self.node(*self.by_address.get(frame.to.ip())?).seat.lane()?;
-        (lane != own && frame.kind == Kind::Packet).then(|| &self.trays[usize::from(lane)])
+    /// Gives a packet to the lane that takes it further. All for one other host leave by one lane, so that more of them
+    /// share a datagram. A relay's are delivered on its own core, but for a landmark's QUIC, whose threads run elsewhere.
+    fn hand_over(&self, frame: &Frame, parcel: Parcel, own_lane: u16) {
+        let lane = if parcel.host == self.settings.host {
+            let receiver = self.by_address.get(frame.to.ip()).filter(|_| frame.kind == Kind::Packet);
+            receiver.and_then(|&node| self.node(node).seat.lane()).unwrap_or(own_lane).into()
+        } else {
+            parcel.host % self.trays.len()
+        };
+        let _stopping = self.trays[lane].send(parcel);
     }
 
     /// The two nodes that a frame runs between, if both still have those addresses and nothing is cut.

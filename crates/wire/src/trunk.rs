@@ -15,6 +15,7 @@ use alibi_net::seam::Frame;
 use alibi_net::udp::{self, Inbox, Socket};
 use rustix::net::{SendFlags, sendto};
 
+use crate::held::Parcel;
 use crate::ledger::Page;
 use crate::tag::{Mark, Payload};
 use crate::{Settings, Shared};
@@ -88,11 +89,12 @@ impl Trunk {
         Socket::bind_group_behind(own, settings.lanes().into(), None)?.into_iter().map(open).collect()
     }
 
-    /// Queues a frame with its packet for the given host.
-    pub fn push(&mut self, shared: &Shared, host: usize, due_ns: u64, frame: Frame, bytes: &[u8]) {
+    /// Queues a packet for its host.
+    pub fn push(&mut self, shared: &Shared, &Parcel { due_ns, host, ref datagram }: &Parcel) {
+        let (frame, ..) = Frame::read(datagram).expect("a lane wrote it");
         let (now_ns, bundle) = (clock::raw_ns(), &mut self.bundles[host]);
         let page = Mark::read(frame.tag).payload().map(|cell| shared.ledger.page(cell.trip, now_ns));
-        frame.write(bytes, &mut bundle.packets);
+        bundle.packets.extend_from_slice(datagram);
         bundle.packets.extend(codec::encode(&(due_ns, page.as_deref())));
         drop(page);
         let leave_by_ns = now_ns + (due_ns.saturating_sub(now_ns) / 3).min(LONGEST_GATHER_NS);
