@@ -51,6 +51,22 @@ core's lane, and it answers through the lane that woke it. No privilege is neede
 Starting relays without address randomisation raised saturated lanes from 87,600 to 96,500 packets a second. The likely cause is that they then share
 what the branch predictor learns. Huge pages for the heaps of the runner, clients and endpoints changed nothing in two pairs of runs, and were dropped.
 
+## On several hosts
+
+Scale 1 ran on ten 8-core hosts, whose virtual network takes a core on each and about 0.5 ms one way. Figures are single hosts' shares of the ceiling.
+
+| Lanes on each host | Wire late | Overhead p50 | Of the ceiling |
+|---|---|---|---|
+| Four that sleep beside their relays | 0.3 to 0.8 ms | 6.3 to 6.7 ms | 65% to 68% |
+| Three that poll | 0.1 to 0.2 | 4.9 to 5.2 | 78% |
+| Four that poll | 0.2 | 4.9 | 78% |
+| The same, with one lane sending to each host | 0.2 | 4.5 | 78% |
+
+The first two rows also sent packets of short links at once, with no gathering. The last sends fewer datagrams, and was kept for that.
+Most of the overhead is not lateness. A host knows
+another's clock only to within the least transit time, so never being early adds that time to each hop. Using one host's estimate for both
+directions would make round trips exact, but one direction early, so it was not built. Placing relays on hosts by geography was not built either: the busiest cities span many hosts.
+
 ## What is left
 
 A packet costs 25 to 32 µs in all. About an eighth of that is the interrupt for a client or endpoint, which run on other cores. Lanes

@@ -40,11 +40,14 @@ anything left in its loop.
 Not tried: `sendmmsg` across peers, which needs unsafe code or a second socket library, and helps only a busy entry
 relay; and waiting to gather a batch, which would buy CPU with the very delay that spoils proofs.
 
+The lab's own share of a hop is in [polling-lanes.md](polling-lanes.md).
+
 ## Memory
 
-A relay with a few circuits has 1 MiB of its own. Its resident size is 9 to 10 MiB, because the kernel maps 8 MiB or
-more of the one `alibi` program and the C library, which all processes share. A program of the relay alone was 5.2 MiB
-resident. It was not kept: it would be a second thing to install, and would save under 1 MiB of real memory.
+A relay with a few circuits has 1 MiB of its own. It was 9.5 MiB resident, because the kernel maps the one `alibi` program and
+the C library in blocks around each page that starting up touches. A program of the relay alone was 5.2 MiB, but would be a second
+thing to install. Now a relay unmaps those unwritten pages once it has started: the code brought it to 7.2 MiB, and the constants
+too to 5.5. They are shared and stay in the page cache, so this shows what a relay needs more than it frees memory.
 With 1,000 circuits a saturated relay has under 6 MiB of its own, and Tor's largest has 62.
 
 ## The benchmark
