@@ -116,6 +116,14 @@ kernel thread. Four remedies took turns every 2 s inside one run, so that they m
 The lab now starts them at nice -10, which leaves a full core's other threads a tenth. An endpoint does not raise its own threads,
 since under overload they would starve its calls to the log and its survey. Keeping idle cores polling made no clear difference.
 
+## Memory
+
+Over 23 minutes at scale 0.12 (seed 41, 3.9 million round trips), the clients went from 84 to 95 MiB and the endpoints from 55 to 62.
+A count of live allocations by size, over nine minutes at scale 0.2, found nothing that grows with round trips. The clients' live bytes
+rose by 2%, as queues reached their longest and plans were renewed; their one step of 5 MiB came as the first plans were renewed. The
+endpoints' rose by 0.3 MB a minute, in the sizes of remembered contexts and, it seems, of QUIC's slots for calls. Both have limits, but
+the rise had not ended. A session keeps a count for every circuit that ever had an Unproved round trip, now in 28 bytes and not 100.
+
 ## A lone message
 
 From Madrid, on a circuit of 14 ms, a message seemed to take 49 ms to be saved, against an aim of three RTTs and the commit. Nothing
