@@ -36,7 +36,7 @@ The quick first sweeps are still going then. Cores are those of all nodes and th
 
 | Relays, endpoint instances, planners | Before | After |
 |---|---|---|
-| 6,064, 15, 3 | 9,280 packets a second, 1.5 cores | 9,840, 1.5 cores |
+| 6,064, 15, 3 | 9,280 packets a second, 1.5 cores | 9,920, 1.4 cores |
 | 10,230, 75, 30 | 36,500, 5.1 cores; up in 75 s | 18,600, 3.9 cores; up in 22 s |
 | 18,184, 75, 30 | Not run. With 225 instances the directory lost its quorum, and the network never came up. | 21,400, 5.3 cores; up in 46 s |
 
@@ -56,3 +56,12 @@ of what is left is challenges and answers, 4,600 pairs a second at first and 2,9
 second try, would find a dead relay as soon. It was not built, since it would save about a tenth of a core in 32 and give the planners older loads.
 
 Each endpoint still holds the whole roster. Asking the directory at each handshake would put it on every circuit's path.
+
+## The directory's memory
+
+Three replicas grew by half in an hour. Their state is a few hundred kilobytes, so old Raft entries and the allocator were suspected. With
+the entries bounded and a quarter of the snapshots, 20 minutes of fast churn (200 relays, four changes a second) still took them from 49 to 93 MiB.
+
+The curves gave it away. Growth stopped at 17 minutes with one call a second from each follower, and at 9 minutes with two, in the planners
+as well: always after 1,024 calls. QUIC keeps a finished stream's buffers for a later one, in each of the connection's 1,024 slots in turn. The directory
+now allows 32 calls at once on a connection. Followers also kept 4,096 old heads each, which showed as growth of the landmarks; they keep 512.

@@ -26,6 +26,8 @@ const VOLUNTEERS_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a follower's call waits for news. Its lease is renewed at least this often. It is longer than
 /// `VOLUNTEERS_INTERVAL`, so that under churn one call does for both.
 const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
+/// Followers are many, and each makes few calls at once.
+const CALLS_PER_CALLER: u32 = 32;
 const DELTAS_A_CALL: u64 = 256;
 /// Only saves and whole views are larger, and those are rare.
 const REUSED_BYTES: i32 = 128 << 10;
@@ -55,7 +57,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     }
     let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
     alibi_replica::runtime(REUSED_BYTES)?.block_on(async {
-        let node = Node::bind(&identity, own.address)?;
+        let node = Node::bind_for(&identity, own.address, CALLS_PER_CALLER)?;
         let options = Options { data: home.data(), members: network.directory_peers(), operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         registry::start(own.registry, &signing_key, &node, &network, replica.clone())?;

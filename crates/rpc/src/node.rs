@@ -42,11 +42,18 @@ impl PartialEq for Line {
 impl Node {
     /// Opens the port, inside a tokio runtime. Every caller is refused until [`Node::serve`] allows it a call.
     pub fn bind(identity: &Identity, address: SocketAddr) -> io::Result<Self> {
+        Self::bind_for(identity, address, transport::CALLS_PER_CONNECTION)
+    }
+
+    /// The same, for so many calls at once from each caller. Further ones wait their turn.
+    ///
+    /// A connection comes to hold about 400 bytes for each, even if its calls are made one at a time.
+    pub fn bind_for(identity: &Identity, address: SocketAddr, calls: u32) -> io::Result<Self> {
         let routes = Arc::new(Routes::default());
         routes.add(None, |_, GetRelease| async { RELEASE.to_owned() });
         let admitting = routes.clone();
         let server = ServerConfig::with_crypto(tls::server(identity, move |key| admitting.admit(key)));
-        let endpoint = transport::endpoint(identity, address, server)
+        let endpoint = transport::endpoint(identity, address, server, calls)
             .map_err(|why| io::Error::new(why.kind(), format!("cannot listen on {address}: {why}")))?;
         let own = Peer { key: identity.public(), address: endpoint.local_addr()? };
         tokio::spawn(serve::accept(endpoint.clone(), routes.clone()));

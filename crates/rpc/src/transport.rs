@@ -17,7 +17,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// Sets how soon a lost first packet is resent. Guessing low only costs a duplicate.
 const INITIAL_RTT: Duration = Duration::from_millis(60);
 const INITIAL_WINDOW: u64 = 128 << 10;
-const CALLS_PER_CONNECTION: u32 = 1024;
+pub(crate) const CALLS_PER_CONNECTION: u32 = 1024;
 /// The bytes that one call may have on its way. Priorities end at the socket, so on a link with deep buffers this is
 /// also what a heartbeat can be stuck behind. It allows 140 MB/s at an RTT of 15 ms, and 7 MB/s at 300 ms.
 const CALL_WINDOW: u32 = 2 << 20;
@@ -29,7 +29,7 @@ const CONNECTION_ID_BYTES: usize = 8;
 const WAITING_HANDSHAKES: usize = 1024;
 const WAITING_HANDSHAKE_BYTES: u64 = 16 << 10;
 
-pub(crate) fn settings(keep_alive: bool) -> Arc<TransportConfig> {
+pub(crate) fn settings(keep_alive: bool, calls: u32) -> Arc<TransportConfig> {
     let mut congestion = CubicConfig::default();
     congestion.initial_window(INITIAL_WINDOW);
     let mut config = TransportConfig::default();
@@ -38,7 +38,7 @@ pub(crate) fn settings(keep_alive: bool) -> Arc<TransportConfig> {
         .keep_alive_interval(keep_alive.then_some(KEEP_ALIVE))
         .initial_rtt(INITIAL_RTT)
         .congestion_controller_factory(Arc::new(congestion))
-        .max_concurrent_bidi_streams(CALLS_PER_CONNECTION.into())
+        .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .stream_receive_window(CALL_WINDOW.into())
@@ -47,7 +47,12 @@ pub(crate) fn settings(keep_alive: bool) -> Arc<TransportConfig> {
     Arc::new(config)
 }
 
-pub(crate) fn endpoint(identity: &Identity, address: SocketAddr, mut server: ServerConfig) -> io::Result<Endpoint> {
+pub(crate) fn endpoint(
+    identity: &Identity,
+    address: SocketAddr,
+    mut server: ServerConfig,
+    calls: u32,
+) -> io::Result<Endpoint> {
     // With the same reset key after a restart, and ids that carry no per-start secret, a restarted node answers
     // a packet of an old connection with a reset that its peer believes.
     let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi rpc reset key", &identity.seed()).0);
@@ -56,7 +61,7 @@ pub(crate) fn endpoint(identity: &Identity, address: SocketAddr, mut server: Ser
         .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
         .min_reset_interval(Duration::from_micros(100));
     server
-        .transport_config(settings(false))
+        .transport_config(settings(false, calls))
         .max_incoming(WAITING_HANDSHAKES)
         .incoming_buffer_size(WAITING_HANDSHAKE_BYTES);
     Endpoint::new_with_abstract_socket(config, Some(server), alibi_net::quic::bind(address)?, Arc::new(TokioRuntime))
