@@ -47,8 +47,22 @@ processes; the rehearsal gained less, from 80.6% to 80.9%, where the first relea
 **Wrong guesses.** That finding fast links between relays mattered; and that a search which looks better on predictions is better: a prediction is the best
 of many noisy figures, and real circuits near the limit came 0.1 to 0.5 ms slower on a quiet machine.
 
-These changes made planning a third dearer, and four planners fell to 3.4 times one. A quarter of the work is a client's ways to the landmarks, which
-its goals for other endpoints share, so goals now go to planners by disc and countries alone.
+These changes made planning a third dearer (21.5 to 28.8 CPU-s on one machine), and four planners fell to 3.4 times one. A quarter of the work is a client's ways to the landmarks, which
+its goals for other endpoints share, so goals now go to planners by disc and countries alone. Six runs then gave 3.3 to 4.1 times, 3.76 at the median.
+
+## On new seeds
+
+Scale 0.1 for 40 s, one run each, on 8 virtual cores that lost from 0.3% to 9% of their time to other tenants. All are shares of the ceiling.
+
+| Seed | 31 | 32 | 33 | 34 | 35 | 36 | 55 | 57 |
+|---|---|---|---|---|---|---|---|---|
+| Any planner, with any slack at all | 93.5 | 93.6 | 93.9 | 95.8 | 90.3 | 93.2 | 95.8 | 94.4 |
+| Any planner, with 0.5 ms | 92.0 | 92.6 | 92.9 | 93.7 | 88.2 | 91.1 | 94.9 | 93.1 |
+| Rehearsed, with no lateness | 92.2 | 91.5 | 92.0 | 92.8 | 88.4 | 90.1 | 94.4 | 92.7 |
+| **Real processes** | 90.6 | 89.7 | 91.3 | 91.0 | 86.3 | 88.4 | 93.3 | 91.5 |
+
+The aim is missed on seven of the eight, and on seed 35 no planner could meet it. From 98.6% to 99.4% of what was sent proved. The first release proved 85.3% on
+seed 55; part of that gain is the quicker wire and ends.
 
 ## What is left
 
