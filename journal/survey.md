@@ -65,3 +65,6 @@ the entries bounded and a quarter of the snapshots, 20 minutes of fast churn (20
 The curves gave it away. Growth stopped at 17 minutes with one call a second from each follower, and at 9 minutes with two, in the planners
 as well: always after 1,024 calls. QUIC keeps a finished stream's buffers for a later one, in each of the connection's 1,024 slots in turn. The directory
 now allows 32 calls at once on a connection. Followers also kept 4,096 old heads each, which showed as growth of the landmarks; they keep 512.
+
+In the same world, minute by minute, the three then held 26, 27, 28, 29, 30, 30, 30, 30, 31, 31 and 31 MiB. The allocator's slack was bounded
+between the two runs, which may account for some of the lower start.
