@@ -118,7 +118,7 @@ impl Worker {
     /// Notes which are `ready`: the socket, the errands' bell, and each framed service that is connected.
     fn wait(&self, socket: &Socket, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
         let due = self.circuits.deadline().map_or(next_tick, |due| due.min(next_tick));
-        let timeout = Timespec::try_from(due.at_least_since(clock::now())).ok();
+        let timeout = Timespec::try_from(clock::until(due)).ok();
         let own = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.errands.bell, PollFlags::IN)];
         let mut sources: Vec<_> = own.into_iter().chain(self.framed.values().filter_map(Framed::interest)).collect();
         rustix::io::retry_on_intr(|| poll(&mut sources, timeout.as_ref()))?;

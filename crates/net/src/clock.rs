@@ -18,6 +18,11 @@ pub fn raw_ns() -> u64 {
     read(ClockId::MonotonicRaw)
 }
 
+/// How long to wait for a deadline. Stamps are ordered by the raw clock, so a slewed clock has no say.
+pub fn until(due: Stamp) -> Duration {
+    Duration::from_nanos(due.raw_ns.saturating_sub(raw_ns()))
+}
+
 /// The wall clock, as time since 1970. It may jump either way, so it serves for labels and never for a verdict.
 pub fn wall() -> Duration {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;

@@ -135,10 +135,6 @@ fn receipt_messages() -> (Vec<u8>, Vec<u8>) {
     (codec::encode(&Up::Claims(Claims { context: None, run, answer_within_ms: 900 })), codec::encode(&saved))
 }
 
-fn until(deadline: Stamp) -> Duration {
-    Duration::from_nanos(deadline.raw_ns.saturating_sub(clock::raw_ns()))
-}
-
 fn start_endpoint(address: SocketAddr) -> anyhow::Result<Hop> {
     let (identity, socket, (_, saved)) = (Identity::generate(), Socket::bind(address)?, receipt_messages());
     let keys = NodeKeys::new(&identity, &mut rand::rng());
@@ -146,7 +142,7 @@ fn start_endpoint(address: SocketAddr) -> anyhow::Result<Hop> {
     std::thread::spawn(move || {
         let mut table = Endpoint::new(keys, endpoint::Limits::default(), &mut rand::rng());
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
-        while socket.receive(&mut inbox, table.deadline().map(until)).is_ok() {
+        while socket.receive(&mut inbox, table.deadline().map(clock::until)).is_ok() {
             let now = clock::now();
             for datagram in inbox.datagrams() {
                 let packet = Incoming { from: datagram.peer, bytes: datagram.bytes, tag: 0 };
@@ -244,7 +240,7 @@ impl Circuits for Client {
 
     fn wait(&mut self, timeout: Duration, done: &mut Vec<(usize, Message)>) -> anyhow::Result<()> {
         self.socket.send(&mut self.outbox);
-        let timeout = self.timers.first().map_or(timeout, |(timer, _)| until(*timer).min(timeout));
+        let timeout = self.timers.first().map_or(timeout, |(timer, _)| clock::until(*timer).min(timeout));
         self.socket.receive(&mut self.inbox, Some(timeout))?;
         let now = clock::now();
         let mut due: Vec<usize> =

@@ -81,7 +81,8 @@ impl Member {
             Ok(_) if !self.is_caught_up() => (Phase::CatchingUp, false),
             Ok(raft) if raft.is_leader() => {
                 let acknowledged = raft.metrics().borrow_watched().last_quorum_acked;
-                (Phase::Leading, acknowledged.is_some_and(|at| at.into_inner().elapsed() < RECENTLY))
+                let is_alone = raft::voters(&report.committed).count() == 1;
+                (Phase::Leading, is_alone || acknowledged.is_some_and(|at| at.into_inner().elapsed() < RECENTLY))
             }
             Ok(_) => (Phase::Following, self.heard.lock().elapsed() < RECENTLY),
         };

@@ -83,7 +83,7 @@ impl Driver {
             // What the last turn left over goes soon, or the tick would cap a busy surveyor's rate.
             let due = if due < polled { polled + OVERDUE_TICK } else { due.max(polled + TICK) };
             // Stamps order by the raw clock. A wait that the other clock ended early would leave this loop spinning.
-            self.socket.receive(&mut inbox, Some(Duration::from_nanos(due.raw_ns.saturating_sub(clock::raw_ns()))))?;
+            self.socket.receive(&mut inbox, Some(clock::until(due)))?;
             let reading = arrivals.read();
             for datagram in inbox.datagrams() {
                 if let (arrived, Some(answer)) = (reading.arrival(&datagram), Answer::decode(datagram.bytes)) {

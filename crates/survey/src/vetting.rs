@@ -81,7 +81,7 @@ impl Vetting {
             socket.send(&mut outbox);
             let until = clock::now() + VOLLEY_WAIT;
             while !self.waiting.is_empty() && clock::now() < until {
-                socket.receive(&mut inbox, Some(until.at_least_since(clock::now())))?;
+                socket.receive(&mut inbox, Some(clock::until(until)))?;
                 let now = clock::now();
                 let answers = inbox.datagrams().filter_map(|datagram| Answer::decode(datagram.bytes));
                 answers.for_each(|answer| self.answered(now, answer.nonce));

@@ -116,3 +116,11 @@ async fn a_stranger_is_no_operator_and_a_replica_is_not_formatted_twice() {
     assert_eq!(status(&stranger, cluster.peers[0], PATIENCE).await, Err(Error::Denied));
     assert_eq!(create(&cluster.data(0), &cluster.hints).unwrap_err().kind(), std::io::ErrorKind::AlreadyExists);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_idle_group_of_one_has_its_quorum() {
+    let cluster = Cluster::new(1).await;
+    cluster.settle(0..1).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert!(cluster.status(0).await.unwrap().has_quorum);
+}
