@@ -64,5 +64,7 @@ ends). Hostile relays had 53.7% of the volunteers' capacity, which predicts 28.8
 | Sneaks or twins | 10% | 10.4% |
 | Spoils circuits | 15% | 22%, since each of its circuits is soon replaced and counted again |
 
+Seed 21 gave 15.8% against 31.8% by the volunteers' capacity. With a tenth hostile (`fenwater`, scale 0.2, seed 21) it was 0.72% against 0.84%.
+
 Reading the chooser did show one gap, which no lab relay uses: an entry could say that the next hop was full until the client
 came back with one of its friends, and never be held to account. A circuit that finds no room now counts against its entry too.

@@ -42,6 +42,21 @@ drawing hop by hop puts over 40% of Johannesburg's hops, by calculation, on the 
 did as well or better (78%, then 86% at a weight of 0.3 for the others and 93% at 0.02), but it would overload the few relays near a story that files to a
 well-served bureau, so it was not kept.
 
+## On seeds that nothing was tuned on
+
+Real runs are `bench/surge.py` for 60 s on 8 shared cores. Each figure is the worst ten seconds, and each is one run.
+
+| World | Seeds | Real | On virtual time |
+|---|---|---|---|
+| `surge`, of the offers | 21, 22, 23 | 67%, 46%, 79%: 13,333 a second is beyond 8 cores, and the other clients lost 3.4, 6.8 and 1.0 points | 87%, 89%, 85% |
+| At scale 0.5 | 21, 22, 23 | 73%, 75%, 79.5%; the others lost at most 1.1 points | 75%, 76%, 83% |
+| At scale 0.25 | 21, twice | 61%, 66%, which is little better than before | 59% |
+| `surge-3x`, of its best ten seconds | 21 to 25 | 86%, 88%, 92%, 87%, 89%, with 6% to 10% of the capacity lost halfway | |
+| At scale 0.25 | 21, twice | 61%; and 14% on a machine that lost a fifth of its time to other tenants | 53% |
+
+Smaller scales have smaller relays, whose queues spoil proofs at a lower load, so they are harder worlds and not samples of the full one. At scale 0.5 on seed 21,
+the story's share and worst ten seconds were 29% and 25% under `fastest`, 66% and 52% under `queues`, 78% and 75% under `spare`, and 78% and 73% under `combined`.
+
 ## What did not help
 
 | Idea | Result |
@@ -57,4 +72,4 @@ well-served bureau, so it was not kept.
 
 The judge's capacity counts every relay alike, but Durban's suit few clients and stand at 40%, and Cape Town's own clients can use only Cape Town's. On
 seed 9 those have little over half of the packets that their clients need. Their clients have 20 ms of slack and could fill them, but a relay does not know a circuit's slack.
-In `surge-3x` the largest relay takes 7% or 8% of the capacity with it, and more of the goodput, since a large relay can run fuller.
+In `surge-3x` the largest relay takes 6% to 10% of the capacity with it, and more of the goodput, since a large relay can run fuller.
