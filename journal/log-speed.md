@@ -66,7 +66,7 @@ Signatures are now two fifths of the CPU. Most of the rest is cache misses, copi
 
 ## Reading the log back
 
-An editor read one shard after another, so the 120 hosts of a split run all queued at shard 0 while the other shards idled. She now reads up
+An editor read one shard after another, so the 120 hosts of a split run all began at shard 0. That is the likely cause of their six minutes; it was not profiled. She now reads up
 to 16 at once, and counts their pages in turn, which keeps an export's order repeatable. On one host the time is the recheck itself: 2.85 million
 receipts took 6.3 s on the four cores that the wire left free. The judge's own thread took about 0.3 µs a receipt, so it was left alone.
 
@@ -91,6 +91,7 @@ did the directory's. There were two kinds of cause, and no leak.
 | The leader's circuits | The last 100,000, open or not | Those used in the last 90 to 180 s |
 | Old Raft entries | 8 MiB, and 256 MiB for a follower that is down | Also at most one save, and 16 saves |
 | Recent runs' hashes, 18 MB | Full after 800,000 runs | The same, since it decides what is stored. That is two minutes at full load. |
+| QUIC's state for each call slot ever used, 360 bytes | 1,024 slots a connection, filled at one call a second | 32 at the directory |
 | The open segment's contexts | Dropped with the segment | The same |
 
 **The allocator's slack.** I first blamed cached circuits for pinning pages, and called `malloc_trim` every 10 s, which helped little. The larger cause was
@@ -103,6 +104,7 @@ every thread's heap, and `malloc_trim` does not touch that. Now a save shares th
 | With `malloc_trim`, 10 to 45 million | 514 to 609 | 166 rising to 270 |
 | Saves that copy nothing, 5 to 20 million | 229 to 285 | 96 to 153 |
 | And fixed slack | 212 to 280 | 81 to 134 |
+| The same over 45 million, a shard's hour, from the first minute of seven | 288 to 327 | 126 to 152 |
 
-What is left rises and falls with each segment. mimalloc was flat too, at 287 to 367 MB for the leader, but an allocator is chosen for the whole
+That last run still rose by a tenth, mostly in its first half. mimalloc was flat too, at 287 to 367 MB for the leader, but an allocator is chosen for the whole
 program, it added 8 MB to an idle process, and thousands of relays run the same program.
