@@ -6,7 +6,8 @@ At scale 1 the relays and the wire took 15 of 32 cores, and replies came 2 to 4 
 Proved share. In a profile 37% of a lane's time was the interrupt that wakes a relay on another core. The relay then paid again, for leaving
 idle, and each lane paid for programming a timer. A virtual machine traps all three.
 
-Each figure is one short run without link-time optimisation, on AMD EPYC virtual machines. The 32-core ones were a generation older than the 8-core ones.
+Each figure is one short run, without link-time optimisation unless noted, on AMD EPYC virtual machines.
+The 32-core ones were a generation older than the 8-core ones.
 
 ## What a hop must cost
 
@@ -38,6 +39,14 @@ core's lane, and it answers through the lane that woke it. No privilege is neede
 | Eight real-time lanes | 14.5 cores | 2.26, 8.6 ms | 84.4% |
 | 16 polling lanes | 9.4 | 1.01, 5.9 | 88.2% |
 | 18 polling lanes | 8.9 | 0.96, 5.2 | 88.4% |
+
+How many cores the lanes get was settled on `fenwater-meetable`, which sends half as much again. These runs had link-time optimisation.
+
+| Lanes of 32 cores | Proved and saved a second | What filled first |
+|---|---|---|
+| 16, on a host that withheld 2.6 cores | 4,507 | The lanes |
+| 18, on that host and on a quiet one | 32,857 and 34,761 | Both sides were three quarters full |
+| 20, on the quiet one | 22,452 | The other cores, where the log then starved: saving took 36 s at p99 |
 
 ## What went wrong
 

@@ -57,3 +57,6 @@ it, more than the 12,000 to 18,000 expected, and its p99 is near 1 ms at best. T
 second of 0.48, 1.27 and 0.54 ms against its best setting's 1.09, 1.68 and 2.08. Four clients share the circuits, as
 four Tor clients do, which lets the entry relay send trains of packets. `--variants` gives every circuit its own
 address, as a real entry would see: that costs 40% when saturated, and Tor was not measured so.
+
+Five later sittings, on a noisier host, gave 1.71, 0.70, 1.23, 3.14 and 2.83 ms against 2.72, 2.39, 2.40, 12.00 and 4.38. The relay's
+median was 0.4 to 0.5 ms in all of them, so the p99 there is likely the host's.
