@@ -151,3 +151,62 @@ moved while the cell flew to it.
 some withholding doorbells, only its clients that forbid a country and send several cells, and a hijack every 25 ms. The earlier wire gave that very objection twice
 in 176,000 round trips offered, again by a hop that cannot fit. It gave none in 352,000 with one cell each way, and the new wire none in 176,000. With the world's own few
 hostile relays it gave none in 293,000. A fresh reading of the client's and endpoint's timing found no way for an accepted cell to go untimed.
+
+## The check of 0.2.0
+
+It ran on `97ec202`, with new seeds, on virtual machines of 4 and 8 cores. None of P1 to P6 broke, and the tools needed no change.
+
+| New promise | How it was checked |
+|---|---|
+| No step of the wall clock makes an arrival early | The machine's clock was really stepped under hijacks |
+| An anchor restarted far away proves nothing, whatever delay it adds | 16 moves of over 800 km, with 0, 12 or 24 ms added. 16,221 round trips were Proved through them before, and none after. Ten of the 16 had carried any. |
+| Border set 2 holds each country, and its globe lengthens no way | `routes.py` on 956,407 Proved round trips and 31,607 that broke their policy: none was both. The argument was read. |
+| A trailer that waits, or a circuit that is shed, costs no promise | P3 and P6 on every run, `surge-3x` among them |
+| A group of five survives two lost disks | Wipes, rollbacks and corruptions in pairs |
+| Reporters and volunteers on 0.1.0 keep working | `black_box.py` with half of each on 0.1.0 |
+
+Not checked here: the rolling upgrade of the cooperative's nodes, the words for a version mismatch, an anchor that moves without a restart, a real
+slew or suspend, and the inbox's expiry.
+
+| Run | Faults | Record | Broken |
+|---|---|---|---|
+| Split over four hosts, 2,000 round trips offered a second | 58 real power losses, 36 of them of all three replica hosts. Ten fell in one of 11 real partitions, and six on disks held to 500 operations a second. | 1,360,355 saved | 0 |
+| The same with `fsync` doing nothing, as a control | One power loss of all | 101,482 saved | 26,715 lost |
+| Nine `replicas` worlds of 480 s, three at once on 8 cores | 1,042 in groups of three, and 1,550 in groups of five, whose events were written for this check. The lab skipped two of them. | 2,451,668 saved | 0 |
+| `run`, six times | 452 in the black box, and the worlds' own | 62,623 commands, and 931,586 round trips | 0 |
+| The black box with 0.1.0 | 96 | 11,310 commands | 0 |
+| `graze` three times, `hostile` and `flicker` | 271,978 steps of the wall clock, both ways, from under 1 ms to two hours | 776,512 sent | 0 |
+| `graze` twice with moved anchors, `churn`, `rewind`, `awkward`, `surge-3x` | Their own | 360,572 sent | 0 |
+
+Under the steps, each of 629,762 Proved RTTs was also compared with the time that light takes on its true route, and none was shorter. On an unhurried
+`graze` the median is only 0.25 ms longer, so this shows far less than a false proof needs. As a control, one kernel stamp in a thousand was put
+1 ms early: 53 of 35,093 were then too short, and the judge objected too. One leg time in `flicker` seemed short, since the comparison took its ack to
+be hijacked as its cells were. Against the longest cell's route and a straight ack, none is.
+
+### What it found
+
+- **Saving once took 2.14 s to resume**, in 47 deaths of the log's leader with a median of 1.12 s. The log had a new leader after 0.9 s, but the directory's
+  leader had been killed in between. Two figures near 2.5 s are not pauses after a death: the log was still waiting for the directory, so the kill came late.
+- **A directory replica that has not caught up denies a listed key**, as in 0.1.0. After ten such answers a caller says "the peer does not allow this key to do that",
+  where the truth is that the directory is not ready. A log replica wrote that once, and carried on.
+- **A withheld trailer is counted up to 1 s later** than before. P6 holds, but that much more payload can leave first.
+- `OPEN_SEA` holds no land that this reader knows of. It does hold oil platforms off Poland and Newfoundland, which are no country's territory.
+
+`arrival.rs`, `globe.rs` and the leg timing were read, and are sound. An end's delay comes off only the relay's figure, and the proof rests on the end's own.
+
+### Changed tests
+
+These were read, not run.
+
+| Change | Verdict |
+|---|---|
+| The rolling upgrade | Stricter on receipts: each message that left needs exactly one. Weaker in one way, which the changelog states: a 0.1.0 editor may refuse a new reporter's receipts, if it says why. |
+| Typed places | As strict. `iran and iraq` moved from the refused lists to those that must be read rightly. |
+| Closing a shed circuit | As strict, but a relay that never closed it would hang the test, not fail it. |
+| The onion's fuzzing | The same seeds, steps and assertions, and a relay too |
+| Plans against brute force | As strict, for two new rules: a roomy circuit with one landmark comes before a merely safe direct one, and a gamble needs fair slack. |
+| The chooser | As strict, with one more test. `Allowance`'s test has two successors in `patience.rs`. |
+| A cap holds its cell | As strict, on both grids. Rounding had put corners outside the cell, so it tested points that the cell lacks. |
+| The recovery model | Stricter. Any two that stand include the first two, renumbering names no replica, and a test compares the sorted search with the full one on three replicas. |
+| Claims that ride, and the lone message | The same limits, and new ones for never-twice |
+| The endpoint's services | As strict on replies. The framed cases moved to `framed.rs` and grew, but only whole-network tests now reach a framed service by its name. |
