@@ -203,13 +203,22 @@ impl Lane {
 
     fn send(&mut self, datagram: &[u8], due_ns: u64, late_ns: u64) {
         let (frame, ..) = Frame::read(datagram).expect("a lane wrote it");
-        let Some(receiver) = lands(&self.shared, &frame, due_ns) else { return self.traffic.dropped += 1 };
-        receiver.seat.count_packet();
+        let (shared, cell) = (&*self.shared, Mark::read(frame.tag).payload());
+        let Some(to) = lands(shared, &frame, due_ns) else { return self.traffic.dropped += 1 };
+        shared.node(to).seat.count_packet();
         self.traffic.delivered += 1;
-        self.traffic.payload += u64::from(Mark::read(frame.tag).payload().is_some());
+        self.traffic.payload += u64::from(cell.is_some());
         self.traffic.late_ns += late_ns;
         self.traffic.over_a_millisecond_late += u64::from(late_ns > VERY_LATE_NS);
-        let _lost = sendto(&self.socket, datagram, SendFlags::DONTWAIT, &frame.to);
+        // A cell and its copy may be with two lanes, of which one is late. The page stays locked while one is handed to
+        // an end, so the ledger has the order in which the end really gets them.
+        let is_end = |node| !shared.node(node).is_relay();
+        let page = cell.filter(|_| is_end(to)).map(|cell| (cell, shared.ledger.page(cell.trip, due_ns)));
+        if sendto(&self.socket, datagram, SendFlags::DONTWAIT, &frame.to).is_ok()
+            && let Some((cell, mut page)) = page
+        {
+            page.arrive(cell, to, clock::raw_ns(), is_end);
+        }
     }
 
     fn report(&mut self, now_ns: u64) {

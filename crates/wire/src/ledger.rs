@@ -43,8 +43,8 @@ struct Step {
 struct Arrival {
     cell: u8,
     step: u16,
-    /// On the clock of the last relay's host.
-    due_ns: u64,
+    /// When the end's host handed it over.
+    at_ns: u64,
 }
 
 /// All that one host knows of one round trip.
@@ -55,9 +55,9 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    /// The site at which a cell reached the relay that holds it. `None` if the page has been forgotten since.
-    pub fn site_reached(&self, cell: Payload, relay: NodeId) -> Option<Site> {
-        self.steps.get(usize::from(cell.step)).filter(|step| step.hop.to.0 == relay).map(|step| step.hop.to.1)
+    /// The site at which a cell reached the node that holds it. `None` if the page has been forgotten since.
+    pub fn site_reached(&self, cell: Payload, node: NodeId) -> Option<Site> {
+        self.steps.get(usize::from(cell.step)).filter(|step| step.hop.to.0 == node).map(|step| step.hop.to.1)
     }
 
     /// The number of the next cell that an end sends.
@@ -72,10 +72,12 @@ impl Page {
         Some(Payload { step, ..cell })
     }
 
-    /// Notes that a cell's last hop brings it to the far end.
-    pub fn arrive(&mut self, Payload { cell, step, spoiled, .. }: Payload, due_ns: u64) {
-        if !spoiled && cell != LAST_CELL {
-            self.arrivals.push(Arrival { cell, step, due_ns });
+    /// Notes that a cell is handed to the far end. A late copy whose way back to an end was forgotten does not count.
+    pub fn arrive(&mut self, payload: Payload, end: NodeId, at_ns: u64, is_end: impl Fn(NodeId) -> bool) {
+        let Payload { cell, step, spoiled, .. } = payload;
+        let has_whole_way = self.site_reached(payload, end).is_some() && self.sender(step).is_some_and(is_end);
+        if has_whole_way && !spoiled && cell != LAST_CELL {
+            self.arrivals.push(Arrival { cell, step, at_ns });
         }
     }
 
@@ -118,7 +120,7 @@ impl Page {
     /// The payload's hops. For each cell they are the way by which it first arrived intact, or if it never did, every
     /// way that it took.
     pub fn payload_hops(mut self) -> Vec<Hop> {
-        self.arrivals.sort_by_key(|arrival| arrival.due_ns);
+        self.arrivals.sort_by_key(|arrival| arrival.at_ns);
         let (mut arrived, mut taken) = (foldhash::HashMap::<_, u128>::default(), vec![false; self.steps.len()]);
         for &Arrival { cell, step, .. } in &self.arrivals {
             let cells = arrived.entry(self.sender(step)).or_default();

@@ -8,8 +8,8 @@ use rand::{Rng, SeedableRng};
 
 use crate::ledger::Hop;
 use crate::node::Site;
-use crate::tag::Mark;
-use crate::{Node, NodeId, Shared, Way};
+use crate::tag::{Mark, Payload};
+use crate::{NodeId, Shared, Way};
 
 /// Past this many links a lane starts afresh. Its table has room for them from the start, since growing it would
 /// stop the lane for milliseconds.
@@ -75,16 +75,13 @@ impl Links {
             return (!lost).then(|| Passage { due_ns, host, tag: Mark::Other(relayed.then_some(to.1)).tag() });
         };
         if !sender.is_relay() {
-            cell.cell = page.next_cell(from.0);
+            // An endpoint's reply has its request's tag, of which only the round trip counts.
+            *cell = Payload { cell: page.next_cell(from.0), copied: false, spoiled: false, ..*cell };
         }
         let (delay_us, floor_us) = (((due_ns - frame.sent_ns) / 1_000) as u32, (link.way.delay_ns / 1_000) as u32);
         let hop = Hop { from, to, entered, via: link.way.via, delay_us, floor_us };
         let cell = page.extend(*cell, reached.map(|_| cell.step), hop).filter(|_| !lost)?;
-        // With no way back to an end, a cell is the late copy of a round trip that was forgotten.
-        if !relayed && (reached.is_some() || !sender.is_relay()) {
-            page.arrive(cell, due_ns);
-        }
-        Some(Passage { due_ns, host, tag: if relayed { Mark::Payload(cell).tag() } else { cell.trip } })
+        Some(Passage { due_ns, host, tag: Mark::Payload(cell).tag() })
     }
 
     fn link(&mut self, shared: &Shared, from: End, to: End) -> Option<&mut Link> {
@@ -105,19 +102,19 @@ impl Links {
 
 /// The node that a frame which is due can be delivered to. If it reaches a relay at a site that the relay no longer
 /// answers that peer from, the relay is told, so that no answer of any kind beats light.
-pub(crate) fn lands<'a>(shared: &'a Shared, frame: &Frame, due_ns: u64) -> Option<&'a Node> {
+pub(crate) fn lands(shared: &Shared, frame: &Frame, due_ns: u64) -> Option<NodeId> {
     let (from, to) = shared.ends(frame)?;
     let relay = shared.node(to);
     let split = !shared.settings.hosts.is_empty();
     if !relay.is_relay() || !(split || relay.is_eventful()) {
-        return Some(relay);
+        return Some(to);
     }
     let reached = match Mark::read(frame.tag) {
         Mark::Other(site) => site,
         Mark::Payload(cell) => shared.ledger.page(cell.trip, due_ns).site_reached(cell, to),
     };
     let (_, (_, answers_from)) = nearest_ends(shared, from, to);
-    reached.filter(|&site| site != answers_from).is_none_or(|site| relay.hear_at(site, due_ns)).then_some(relay)
+    reached.filter(|&site| site != answers_from).is_none_or(|site| relay.hear_at(site, due_ns)).then_some(to)
 }
 
 /// The sites that a link joins: where a node has a twin, the pair that lies closest.

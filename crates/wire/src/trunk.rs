@@ -144,9 +144,7 @@ impl Trunk {
 fn adopt(shared: &Shared, now_ns: u64, frame: &Frame, page: &Page) -> Option<u64> {
     let cell = Mark::read(frame.tag).payload()?;
     let names = shared.ledger.page(cell.trip, now_ns).merge(page)?;
-    let relayed = shared.node(shared.ends(frame)?.1).is_relay();
-    let step = *names.get(usize::from(cell.step))?;
-    Some(if relayed { Mark::Payload(Payload { step, ..cell }).tag() } else { cell.trip })
+    Some(Mark::Payload(Payload { step: *names.get(usize::from(cell.step))?, ..cell }).tag())
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_net::udp::{Inbox, Outbox, Socket};
-use alibi_wire::{EXTRA_COPY, Node, NodeId, Physics, Place, SPOILED, Settings, Way, Wire};
+use alibi_wire::{EXTRA_COPY, Node, NodeId, Physics, Place, SPOILED, Settings, TAG_BITS, Way, Wire};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
@@ -84,7 +84,7 @@ impl Lab {
 
     fn round_trip(&self, tag: u64) -> Duration {
         let start = Instant::now();
-        assert_eq!(self.along(tag, &[0, 1, 2, 3, 4, 3, 2, 1, 0]), tag);
+        assert_eq!(self.along(tag, &[0, 1, 2, 3, 4, 3, 2, 1, 0]) % (1 << TAG_BITS), tag);
         start.elapsed()
     }
 
