@@ -205,7 +205,9 @@ impl Driver {
             };
             let seat = &mut self.seats[client.0 as usize];
             let arrived = reading.arrival(&datagram);
-            seat.core.receive(link, datagram.bytes, arrived);
+            if !seat.core.receive(link, datagram.bytes, arrived) {
+                self.outbox.decline(&datagram);
+            }
             if !std::mem::replace(&mut seat.stirred, true) {
                 self.stirred.push(client);
             }

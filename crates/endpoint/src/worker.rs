@@ -139,6 +139,7 @@ impl Worker {
                 continue;
             }
             if datagram.bytes.len() != SURVEY_BYTES && !backend.footing.is_confirmed(now) {
+                self.outbox.decline(&datagram);
                 continue;
             }
             let decide = |hello: Hello<'_>| match Caller::admit(&hello, &backend.key, &backend.directory.view()) {
@@ -147,7 +148,9 @@ impl Worker {
             };
             let arrived = reading.arrival(&datagram);
             let packet = Incoming { from: datagram.peer, bytes: datagram.bytes, tag: datagram.tag };
-            self.circuits.receive(arrived, packet, decide);
+            if !self.circuits.receive(arrived, packet, decide) {
+                self.outbox.decline(&datagram);
+            }
         }
     }
 

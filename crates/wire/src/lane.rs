@@ -161,6 +161,10 @@ impl Lane {
         let (shared, mut rest) = (&*self.shared, &self.datagram[..length]);
         while let Some((frame, bytes, after)) = Frame::read(rest) {
             rest = after;
+            if let Some(cell) = Mark::read(frame.tag).payload().filter(|_| bytes.is_empty()) {
+                shared.ledger.page(cell.trip, frame.sent_ns).decline(cell);
+                continue;
+            }
             let Some(passage) = self.links.pass(shared, &frame) else {
                 self.traffic.dropped += 1;
                 continue;

@@ -1,7 +1,8 @@
 //! Where each round trip's payload cells have been, until somebody asks.
 //!
-//! A hostile relay may send a cell more than once, so a cell's ways form a tree. An end takes the first intact one to
-//! arrive and refuses the rest, which makes that one the payload and the others copies, whichever left first.
+//! A hostile relay may send a cell more than once, so a cell's ways form a tree. An end takes one and declines the
+//! rest, which makes that one the payload and the others copies, whichever left first. It is the first to arrive intact,
+//! unless the end declined that too, as it does a cell that hundreds have overtaken.
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -39,12 +40,14 @@ struct Step {
 }
 
 /// An intact cell's coming to the far end.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Arrival {
     cell: u8,
     step: u16,
     /// When the end's host handed it over.
     at_ns: u64,
+    /// The end has said that it did not take it.
+    declined: bool,
 }
 
 /// All that one host knows of one round trip.
@@ -77,7 +80,15 @@ impl Page {
         let Payload { cell, step, spoiled, .. } = payload;
         let has_whole_way = self.site_reached(payload, end).is_some() && self.sender(step).is_some_and(is_end);
         if has_whole_way && !spoiled && cell != LAST_CELL {
-            self.arrivals.push(Arrival { cell, step, at_ns });
+            self.arrivals.push(Arrival { cell, step, at_ns, declined: false });
+        }
+    }
+
+    /// Notes that an end did not take a cell that was handed to it. Those with one number and one way are alike.
+    pub fn decline(&mut self, Payload { cell, step, spoiled, .. }: Payload) {
+        let is_it = |arrival: &&mut Arrival| (arrival.cell, arrival.step, arrival.declined) == (cell, step, false);
+        if let Some(arrival) = self.arrivals.iter_mut().rfind(is_it).filter(|_| !spoiled) {
+            arrival.declined = true;
         }
     }
 
@@ -90,8 +101,10 @@ impl Page {
         }
         for arrival in &theirs.arrivals {
             let arrival = Arrival { step: *names.get(usize::from(arrival.step))?, ..*arrival };
-            if !self.arrivals.contains(&arrival) {
-                self.arrivals.push(arrival);
+            let name = |arrival: &Arrival| (arrival.cell, arrival.step, arrival.at_ns);
+            match self.arrivals.iter_mut().find(|known| name(known) == name(&arrival)) {
+                Some(known) => known.declined |= arrival.declined,
+                None => self.arrivals.push(arrival),
             }
         }
         Some(names)
@@ -117,9 +130,10 @@ impl Page {
         self.way_to(step).last().map(|first| self.steps[first].hop.from.0)
     }
 
-    /// The payload's hops. For each cell they are the way by which it first arrived intact, or if it never did, every
-    /// way that it took.
+    /// The payload's hops. For each cell they are the way of the first that arrived intact and was not declined, or if
+    /// there is none, every way that it took.
     pub fn payload_hops(mut self) -> Vec<Hop> {
+        self.arrivals.retain(|arrival| !arrival.declined);
         self.arrivals.sort_by_key(|arrival| arrival.at_ns);
         let (mut arrived, mut taken) = (foldhash::HashMap::<_, u128>::default(), vec![false; self.steps.len()]);
         for &Arrival { cell, step, .. } in &self.arrivals {

@@ -159,6 +159,25 @@ fn of_a_cell_and_its_copy_the_first_to_arrive_intact_is_the_payload() {
 }
 
 #[test]
+fn a_cell_that_the_end_declines_gives_way_to_its_copy_but_is_judged_if_it_has_none() {
+    for (copied, judged) in [(true, 2.0), (false, 9.0)] {
+        let (lab, mut inbox, mut outbox) = (Lab::start(1), Inbox::default(), Outbox::default());
+        let held = lab.along(5, &[4, 3]);
+        lab.place(2, 9.0);
+        lab.send(1, lab.sockets[0].local_addr(), lab.along(held, &[3, 2, 1]));
+        assert!(lab.sockets[0].receive(&mut inbox, Some(PATIENCE)).unwrap());
+        inbox.datagrams().for_each(|datagram| outbox.decline(&datagram));
+        lab.sockets[0].send(&mut outbox);
+        lab.wires[0].catch_up().unwrap();
+        lab.place(2, 2.0);
+        if copied {
+            lab.along(held | EXTRA_COPY, &[3, 2, 1, 0]);
+        }
+        assert_eq!(lab.longitudes(5)[2], [[judged, 3.0]]);
+    }
+}
+
+#[test]
 fn a_copy_of_one_cell_hides_nothing_of_another() {
     for hosts in [1, 3] {
         let lab = Lab::start(hosts);

@@ -226,12 +226,13 @@ impl Core {
         self.session.iter_mut().for_each(Session::will_stored);
     }
 
-    /// `now` must be no earlier than the datagram's arrival.
-    pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) {
-        match self.circuits.iter_mut().find(|circuit| circuit.id() == id) {
-            Some(circuit) => circuit.wire.receive(now, datagram),
-            None => self.choosing.scout_answered(datagram, now),
-        }
+    /// `now` must be no earlier than the datagram's arrival. Returns whether a circuit took it.
+    pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
+        let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) else {
+            self.choosing.scout_answered(datagram, now);
+            return false;
+        };
+        circuit.wire.receive(now, datagram)
     }
 
     /// Decides all that there is to decide. No packet leaves.

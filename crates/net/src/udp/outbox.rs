@@ -6,7 +6,7 @@ use std::ops::Range;
 use quinn_udp::Transmit;
 use rustix::net::{SendFlags, sendto};
 
-use super::Socket;
+use super::{Datagram, Socket};
 use crate::clock;
 use crate::seam::{Attachment, Frame, Kind};
 
@@ -34,6 +34,14 @@ impl Outbox {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(bytes);
         self.packets.push(Packet { peer, local, tag, at: start..self.bytes.len() });
+    }
+
+    /// Tells the lab's wire that an end did not take a payload cell, by an empty packet with its tag. Outside the lab no
+    /// cell has a tag, so nothing is sent.
+    pub fn decline(&mut self, datagram: &Datagram<'_>) {
+        if datagram.tag != 0 {
+            self.push(datagram.peer, datagram.local, datagram.tag, &[]);
+        }
     }
 
     pub fn is_empty(&self) -> bool {

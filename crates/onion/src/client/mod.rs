@@ -222,14 +222,16 @@ impl ClientCircuit {
     }
 
     /// Takes a datagram that was received before `now`. Anything that is not this circuit's is ignored.
-    pub fn receive(&mut self, now: Stamp, datagram: &mut [u8]) {
-        let Some((kind, _)) = parse_header(datagram).filter(|(_, id)| *id == self.id()) else { return };
-        match (kind, <&mut Cell>::try_from(&mut *datagram)) {
+    /// Returns false if it was junk, a copy or too late.
+    pub fn receive(&mut self, now: Stamp, datagram: &mut [u8]) -> bool {
+        let Some((kind, _)) = parse_header(datagram).filter(|(_, id)| *id == self.id()) else { return false };
+        let taken = match (kind, <&mut Cell>::try_from(&mut *datagram)) {
             (Kind::Backward, Ok(cell)) if self.is_open() => self.cell(now, cell),
             (Kind::Created, Ok(cell)) => self.created(now, cell),
             (Kind::Reject, _) => create::parse_reject(datagram).map(|cause| self.end(Ending::Hop { hop: 0, cause })),
             _ => None,
         };
+        taken.is_some()
     }
 
     fn created(&mut self, now: Stamp, cell: &mut Cell) -> Option<()> {
@@ -253,7 +255,7 @@ impl ClientCircuit {
             Heard::Ack { trip, leg_us } => {
                 return self.with_flight(trip, |flight, shared| flight.acked(leg_us, shared));
             }
-            Heard::Destroy | Heard::Nothing => return None,
+            Heard::Destroy | Heard::Nothing => return Some(()),
         };
         // The endpoint's layer opens only after each relay's, so no relay can have been left out.
         for depth in 0..RELAYS {

@@ -125,13 +125,14 @@ impl<T> Endpoint<T> {
         }
     }
 
-    /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge.
+    /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge, or a cell that
+    /// was neither junk, a copy nor too late.
     pub fn receive(&mut self, now: Stamp, packet: Incoming<'_>, decide: impl FnOnce(Hello<'_>) -> Decision<T>) -> bool {
         let Incoming { from, bytes, tag } = packet;
         let Some((kind, id)) = parse_header(bytes) else { return false };
         match (kind, <&mut Cell>::try_from(&mut *bytes)) {
             (Kind::Forward, Ok(cell)) => match self.handles.get(&id) {
-                Some(&handle) => self.cell(now, handle, cell, tag),
+                Some(&handle) => return self.cell(now, handle, cell, tag),
                 None => self.gate.reject(now, from, id, Cause::Forgotten, &mut self.loose.sink()),
             },
             (Kind::Create, Ok(cell)) => {
@@ -148,15 +149,16 @@ impl<T> Endpoint<T> {
         false
     }
 
-    fn cell(&mut self, now: Stamp, handle: Handle, cell: &mut Cell, tag: u64) {
-        let has_room = self.has_room();
+    fn cell(&mut self, now: Stamp, handle: Handle, cell: &mut Cell, tag: u64) -> bool {
+        let (has_room, mut taken) = (self.has_room(), false);
         let destroyed = self.change(handle, |circuit, events| {
-            circuit.receive(cell, &mut Arrival { now, handle, tag, has_room, events });
+            taken = circuit.receive(cell, &mut Arrival { now, handle, tag, has_room, events }).is_some();
             Ok(circuit.destroyed)
         });
         if destroyed == Ok(true) {
             self.remove(handle);
         }
+        taken
     }
 
     fn create(&mut self, now: Stamp, create: &Create<'_>, decide: impl FnOnce(Hello<'_>) -> Decision<T>) -> Option<()> {

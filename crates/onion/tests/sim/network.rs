@@ -281,7 +281,7 @@ impl Network {
         let (now, refuses) = (self.now(to), self.refusing == Some(to));
         let packet = Incoming { from: address(from), bytes: &mut bytes, tag };
         match to {
-            CLIENT => self.client.receive(now, packet.bytes),
+            CLIENT => _ = self.client.receive(now, packet.bytes),
             ENDPOINT => {
                 _ = self.endpoint.receive(now, packet, |hello| match hello.bytes == hello.binding.0 {
                     true if !refuses => Decision::Accept { data: (), welcome: b"welcome".to_vec() },

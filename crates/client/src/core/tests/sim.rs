@@ -218,7 +218,7 @@ impl Sim {
             let Packet { from, to, mut bytes, tag } = first.remove();
             let (packet, mut sent) = (Incoming { from: address(from), bytes: &mut bytes, tag }, Sent::default());
             match to {
-                CLIENT => self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, now),
+                CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, now),
                 ENDPOINT => _ = self.endpoint.receive(now, packet, |_| Decision::Accept { data: (), welcome: vec![] }),
                 relay => _ = self.relays[relay].receive(now, packet, &mut sent),
             }
