@@ -1,7 +1,7 @@
 # Which cell was the copy
 
 **Problem.** No timing can show that a relay did not copy a cell and send the copy elsewhere, so the judge must follow the payload and leave
-copies out. Twice the lab took a copy for the payload, and the judge objected to sound receipts. Each time that had to be told apart from a false proof.
+copies out. Three times the lab took a copy for the payload, and the judge objected to sound receipts. Each time that had to be told apart from a false proof.
 
 ## First rule: the relay says which is the copy
 
@@ -29,7 +29,7 @@ meanwhile, and the untagged acknowledgement left from the new place at once, whi
 | Option | Why not, or why |
 |---|---|
 | Number the cells, and keep "first over each link" | The first may be lost or spoiled later. The route would then be spliced from two packets, and need not be one that anything took. |
-| Have the ends say which packet they accepted | Exact, but the judge would take the product's word, and the product would carry more of the lab. |
+| Have the ends say which packet they accepted | Exact, but the judge would take the product's word, and the product would carry more of the lab. Turning it down was a mistake: see below. |
 | **Keep each cell's tree of ways, and judge the branch that first arrives intact** | Chosen. The wire alone does it: a relay copies its tag from one packet to the next, so the tag can name the step before. |
 
 Cells that go the same way share steps, so a round trip of 64 cells costs about as much as one. A hostile relay marks what it has tampered with or diverted,
@@ -47,3 +47,26 @@ that the round trip had already crossed. Each took too long to have been part of
 
 So the second rule gives the very objection that was seen, and that world has what it needs. The one case itself cannot be reopened, since nothing of it was kept.
 The lab now prints the trail of every such case.
+
+## Fourth rule: the first that the end did not decline
+
+The third campaign sent 104.6 million round trips, and the judge objected once: `flicker`, seed 50802, on an overloaded machine. This time there was
+a trail. The middle replayed, and the reply's entry leg had been hijacked. That leg took 83 ms, which no receipt could have proved, so either the client had
+timed it wrongly or it had taken another copy.
+
+A world of only those ingredients was run on 29 seeds, three times over: never-twice, two relays in three replaying, a hijack every 40 ms, and so much load that
+the wire ran about 200 ms late. Each pass sent about five million round trips.
+
+| The judge follows | Objections |
+|---|---|
+| The copy that was due first | 164 |
+| The copy that was handed over first | 86 |
+| The same, unless the end declined it | 0 |
+
+The first guess was that two lanes had delivered out of turn, since a relay changes lanes when it changes cores. That did happen, about a hundred times a run,
+and was only half of it. The next guess was a full socket at the client, but only the wire's own sockets had dropped anything. The objections came in bursts from one
+client, which pointed to the replay window: a hijacked cell that 500 others have overtaken is dropped unread, and a later copy is timed in its place. An endpoint
+that is in doubt of its place drops cells too.
+
+The wire cannot know either, so an end now answers a tagged cell that it did not take with an empty packet. That is little trust. The end can only choose among
+cells that the wire saw arrive, and if it declines them all, every way that the original took is judged. What the ends accept did not change.
