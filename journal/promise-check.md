@@ -210,3 +210,31 @@ These were read, not run.
 | The recovery model | Stricter. Any two that stand include the first two, renumbering names no replica, and a test compares the sorted search with the full one on three replicas. |
 | Claims that ride, and the lone message | The same limits, and new ones for never-twice |
 | The endpoint's services | As strict on replies. The framed cases moved to `framed.rs` and grew, but only whole-network tests now reach a framed service by its name. |
+
+## The ends that decline cells
+
+`73d52c9` and `e92ccbc` changed [which copy the judge follows](copies.md#fourth-rule-the-first-that-the-end-did-not-decline), and touched both ends'
+receive paths. So `run` was repeated on `e92ccbc` with four new seeds, on 8-core virtual machines: 43,404 black-box commands under 286 faults, and 617,584 lab
+round trips, of which 616,715 were told saved. No promise broke. Real power losses and `routes.py` were not repeated.
+
+**Reading.** Each end declines a payload cell only before its last layer opens, so none of its payload or timing is used. A token that it spends times nothing else.
+A decline names a cell and its whole way, so it can cancel only an arrival with the same route. An acknowledgement can be used and yet count as not taken,
+but it has no tag, so the wire is not told.
+
+**The cause is the replay window.** A special build wrote down why each cell was declined, in nine runs of the amplified world (1,492,816 round trips, no objection).
+For 29,909 cells the first arrival was declined and a later one was not, and for 10,209 of those the two ways differed. In 28,705 cases an end had refused a cell of that
+round trip as too old for the window. In the other 1,204 the endpoint was in doubt of its place.
+
+**Planted bugs**, not kept, in one overloaded `flicker` world (scale 0.015, load 10, 40 s, seed 77201). Each figure is from one run.
+
+| Bug | False proofs found |
+|---|---|
+| None | 0 |
+| Never-twice ignores tokens | 125 |
+| The same, and both ends claim to decline every cell | 146, and 5,986 Proved round trips that lack their routes |
+| A cell takes the time of a refused one before it | 22, and 115 that beat light |
+| The RTT is the best pair's | 6, in a run that proved only 4,225 |
+
+**What it can hide.** The judge now takes an end's word, so it could miss a bug that used one cell, called it declined and also took its copy. And in those nine runs
+1,342 cells had two arrivals by different ways with neither declined, most likely since the overloaded wire had lost the word or not yet read it. The judge then follows the first,
+as it did before, which can be wrong either way.
