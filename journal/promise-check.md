@@ -233,7 +233,8 @@ round trip as too old for the window. In the other 1,204 the endpoint was in dou
 | Never-twice ignores tokens | 125 |
 | The same, and both ends claim to decline every cell | 146, and 5,986 Proved round trips that lack their routes |
 | A cell takes the time of a refused one before it | 22, and 115 that beat light |
-| The RTT is the best pair's | 6, in a run that proved only 4,225 |
+| The RTT is the best pair's, twice | 6 and 56, in runs that proved 4,225 and 30,024 after the warm-up |
+| The same, with the wire ignoring declines | 17, in a run that proved 6,868 |
 
 **What it can hide.** The judge now takes an end's word, so it could miss a bug that used one cell, called it declined and also took its copy. And in those nine runs
 1,342 cells had two arrivals by different ways with neither declined, most likely since the overloaded wire had lost the word or not yet read it. The judge then follows the first,
