@@ -70,3 +70,5 @@ that is in doubt of its place drops cells too.
 
 The wire cannot know either, so an end now answers a tagged cell that it did not take with an empty packet. That is little trust. The end can only choose among
 cells that the wire saw arrive, and if it declines them all, every way that the original took is judged. What the ends accept did not change.
+
+The campaign was then run again on the same 60 worlds and seeds, and 16 more: 130.5 million round trips, and no objection.

@@ -49,3 +49,12 @@ collapse above. On twelve hosts the run held, at 5.3 ms. What bundling gains the
 
 At ten times the load the rate fell by more than half for about ten seconds after a replica host was destroyed, and then came back.
 Saving paused for only 1.3 s, and the loss was in refusals after failed probes. That build had no budget yet.
+
+# The hour
+
+At scale 1 on 32 cores, the loss of both leaders and 5% of the relays cost 3 s when it came 30 s into a run. In the full hour the same fault took the rate from 22,500 a second
+to 200 within six seconds, and it stayed under 19,500 for 45 s. The wire's mean lateness over the whole hour was 1.9 ms, against some 0.02 ms in short runs, so it was very late then. Anchors logged 92 times in those two
+minutes that they could not confirm their places, and six times in the rest of the hour.
+
+Which came first is not known. One guess is that the clients of 300 dead relays rebuild at once and fill the lanes, and that lapsed anchors then break the circuits that were left. Another is that after
+half an hour of proofs every client has earned its shortest waits. Neither has been tested. The lab also runs replicas at the lowest priority, which may be why saving paused for 3.1 s.
