@@ -4,6 +4,7 @@ mod links;
 mod node;
 mod places;
 mod recent;
+mod supply;
 mod tables;
 
 use std::collections::BTreeSet;
@@ -18,8 +19,10 @@ use self::links::{Links, Source};
 pub(crate) use self::node::Node;
 use self::places::Places;
 pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
+use self::supply::Supplies;
+pub(crate) use self::supply::Supply;
 use self::tables::Tables;
-pub(crate) use self::tables::{Onward, Supply, Toward};
+pub(crate) use self::tables::{Onward, Toward};
 use crate::{Feedback, Heard, Herding, Outcome, RelayId, Timing};
 
 /// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.
@@ -50,6 +53,7 @@ pub struct Map {
     operators: HashMap<PublicKey, u32>,
     pub(crate) places: Places,
     pub(crate) links: Links,
+    supplies: Supplies,
     tables: Tables,
     now_s: u32,
 }
@@ -84,16 +88,19 @@ impl Map {
         *self.operators.entry(entry.operator).or_default() += 1;
         let mut node = Node::new(entry.clone(), self.places.all()[seating.0].spot, seating);
         node.suspicion = suspicion;
+        self.supplies.recount(&mut node);
         self.nodes.insert(id, node);
     }
 
     pub fn unlist(&mut self, key: &PublicKey) {
         self.tables = Tables::default();
         let Some(id) = self.find(key).map(Node::id) else { return };
-        let Some(Node { entry, place, seat, .. }) = self.nodes.remove(&id) else { return };
+        let Some(mut node) = self.nodes.remove(&id) else { return };
         if self.endpoints.remove(&id) {
             return;
         }
+        self.supplies.withdraw(&mut node);
+        let Node { entry, place, seat, .. } = node;
         let volunteer_seat = (!self.landmarks.remove(&id)).then_some(seat);
         if let Some(moved) = self.places.leave(place, volunteer_seat).and_then(|moved| self.nodes.get_mut(&moved)) {
             moved.seat = seat;
@@ -121,6 +128,7 @@ impl Map {
                     if node.missed_by.iter().all(|&(other, _)| other != witness) {
                         node.missed_by.push((witness, self.now_s));
                     }
+                    self.supplies.recount(node);
                     continue;
                 }
                 Heard::Far { rtt_us } => {
@@ -138,6 +146,7 @@ impl Map {
                 }
             };
             node.missed_by.clear();
+            self.supplies.recount(node);
             if telling {
                 self.measure(&from, &to, rtt_us, Source::Surveyor);
             }
@@ -187,6 +196,7 @@ impl Map {
             if last_needed.is_some_and(|&(_, since_s)| self.now_s - since_s >= grace_s) {
                 // If the report is lost, the surveyors say so again.
                 node.missed_by.truncate(witnesses - 1);
+                self.supplies.recount(node);
                 silent.push(node.entry.clone());
             }
         }
@@ -211,6 +221,10 @@ impl Map {
 
     pub(crate) fn volunteers(&self, place: usize) -> impl Iterator<Item = &Node> {
         self.places.all()[place].volunteers.iter().map(|id| &self.nodes[id])
+    }
+
+    pub(crate) fn supply(&self, herding: Herding) -> &Supply {
+        self.supplies.under(herding)
     }
 
     pub(crate) fn operator_count(&self) -> usize {

@@ -6,6 +6,7 @@ use alibi_records::snapshot::Entry;
 use super::links::Spot;
 use super::places::{Ticks, ticks};
 use super::recent::Recent;
+use super::supply::Offers;
 use crate::admission::{full_load, wait_us};
 use crate::{Herding, RelayId};
 
@@ -45,11 +46,13 @@ pub(crate) struct Node {
     pub suspicion: f32,
     /// The surveyors that cannot reach it, and since when, if nobody has reached it since.
     pub missed_by: Vec<(RelayId, u32)>,
+    /// What the supplies hold of it.
+    pub(super) counted: Offers,
 }
 
 impl Node {
     pub fn new(entry: Entry, spot: Spot, (place, seat): (usize, usize)) -> Self {
-        let (lateness_us, idle_lateness_us, missed_by) = Default::default();
+        let (lateness_us, idle_lateness_us, missed_by, counted) = Default::default();
         Self {
             entry,
             spot,
@@ -63,6 +66,7 @@ impl Node {
             expected_wait_us: 0.0,
             suspicion: 0.0,
             missed_by,
+            counted,
         }
     }
 

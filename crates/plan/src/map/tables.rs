@@ -13,18 +13,7 @@ use crate::{Herding, RelayId};
 
 #[derive(Debug, Default)]
 pub(super) struct Tables {
-    supplies: [OnceLock<Supply>; Herding::ALL.len()],
     onward: Mutex<HashMap<Toward, Arc<OnceLock<Arc<Onward>>>>>,
-}
-
-/// The volunteers that can take circuits, by place.
-#[derive(Debug)]
-pub(crate) struct Supply {
-    pub counts: Vec<u32>,
-    /// [`NEVER`] where there is none.
-    pub least_delays: Vec<Ticks>,
-    /// Whether load is holding any relay back.
-    pub some_crowded: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -53,21 +42,6 @@ impl Toward {
 }
 
 impl Map {
-    pub(crate) fn supply(&self, herding: Herding) -> &Supply {
-        self.tables.supplies[herding as usize].get_or_init(|| {
-            let places = self.places.all().len();
-            let (mut counts, mut least_delays, mut some_crowded) = (vec![0; places], vec![NEVER; places], false);
-            for node in self.nodes.values().filter(|node| node.entry.endpoint_name().is_none()) {
-                some_crowded |= node.is_crowded() || node.room(herding) <= 0.0;
-                if !node.entry.is_anchor() && node.is_available(herding) {
-                    counts[node.place] += 1;
-                    least_delays[node.place] = least_delays[node.place].min(node.delay(herding));
-                }
-            }
-            Supply { counts, least_delays, some_crowded }
-        })
-    }
-
     pub(crate) fn onward(&self, toward: Toward) -> Arc<Onward> {
         let slot = self.tables.onward.lock().entry(toward).or_default().clone();
         let make = || {

@@ -48,7 +48,7 @@ impl Planning {
         let setting = ladder.scene.setting;
         let idle = Settings { herding: Herding::Fastest, ..self.settings };
         let forgiving = Request { shunned: Vec::new(), ..setting.request.clone() };
-        let busy = (setting.supply.some_crowded || forgiving != *setting.request)
+        let busy = (setting.supply.some_crowded() || forgiving != *setting.request)
             && Setting::new(&self.geometry, idle, setting.map, &forgiving).is_ok_and(|idle| {
                 !Ladder::new(&Scene::new(&idle, ladder.scene.toward.outlook)).descend(LEAST_SLACK, random).is_empty()
             });
