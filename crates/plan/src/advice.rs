@@ -17,6 +17,13 @@ impl From<&PublicKey> for RelayId {
     }
 }
 
+impl RelayId {
+    /// One id for three relays together, in any order.
+    pub(crate) fn of_circuit(relays: [Self; 3]) -> Self {
+        Self(relays.iter().fold(0, |sum, relay| u64::from_le_bytes(relay.0).wrapping_add(sum)).to_le_bytes())
+    }
+}
+
 /// What a plan is for. Clients in one coarse disc share it. Its disc and countries decide which planner answers.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Goal {
@@ -39,7 +46,7 @@ pub struct Request {
     pub goal: Goal,
     /// Entry relays that the client would like to keep.
     pub guards: Vec<RelayId>,
-    /// Relays that it has just found dead or full.
+    /// Relays that it has just found dead or full, and circuits that it has stopped and would otherwise be offered again.
     pub shunned: Vec<RelayId>,
     /// Its own times to possible entry relays, which nobody else can measure.
     pub pings: Vec<Ping>,
@@ -50,6 +57,7 @@ pub struct Request {
 impl Request {
     pub const MOST_GUARDS: usize = 3;
     pub const MOST_SHUNNED: usize = 16;
+    pub const MOST_STOPPED: usize = 96;
     pub const MOST_PINGS: usize = 80;
 
     pub fn new(goal: Goal) -> Self {
@@ -58,7 +66,7 @@ impl Request {
 
     pub(crate) fn is_within_limits(&self) -> bool {
         self.guards.len() <= Self::MOST_GUARDS
-            && self.shunned.len() <= Self::MOST_SHUNNED
+            && self.shunned.len() <= Self::MOST_SHUNNED + Self::MOST_STOPPED
             && self.pings.len() <= Self::MOST_PINGS
     }
 }

@@ -62,8 +62,10 @@ pub struct Chooser {
     tried: Vec<Triple>,
     tries_left: u32,
     refresh_at: Option<Stamp>,
-    /// Each in order of id, so that no other order of the same relays is drawn either.
-    stopped: BTreeSet<Triple>,
+    /// By [`RelayId::of_circuit`], so that no other order of the same relays is drawn either.
+    stopped: BTreeSet<RelayId>,
+    /// Those of them that plans have offered again, the latest first. The planner is told to leave them out.
+    reoffered: Vec<RelayId>,
     shunned: Vec<(RelayId, Stamp)>,
     scouts: Vec<Peer>,
     scouting_rounds: u32,
@@ -95,6 +97,7 @@ impl Chooser {
             tries_left: 1,
             refresh_at: None,
             stopped: BTreeSet::new(),
+            reoffered: Vec::new(),
             shunned: Vec::new(),
             scouts: Vec::new(),
             scouting_rounds: 0,
@@ -139,6 +142,9 @@ impl Chooser {
         let cause = match answer {
             Some(Answer::Plan(plan)) => {
                 self.memory.plan = Some(plan);
+                if self.note_reoffered() && self.attempt.is_none() && self.usable().is_empty() {
+                    return self.tries_left = 0;
+                }
                 Cause::ProbesFail
             }
             _ if self.attempt.is_some() => return,
@@ -228,7 +234,7 @@ impl Chooser {
     /// Takes the end of the present circuit, and how many of its round trips were Unproved or are still unanswered. It
     /// is not needed after [`Probing::Drop`].
     pub fn ended(&mut self, now: Stamp, ending: Ending, lost: u32) {
-        let Some(&Attempt { mut relays, route, in_use_since, proved, .. }) = self.attempt.as_ref() else { return };
+        let Some(&Attempt { relays, route, in_use_since, proved, .. }) = self.attempt.as_ref() else { return };
         let service = in_use_since.map(|since| Service { time: now.at_least_since(since), proved, lost });
         service.into_iter().for_each(|service| self.patience.served(service));
         let mut shun = |hop: u8, time| self.shunned.extend(relays.get(usize::from(hop)).map(|&id| (id, now + time)));
@@ -254,8 +260,7 @@ impl Chooser {
                 Setback::Unfit
             }
             Ending::Stopped => {
-                relays.sort_unstable();
-                self.stopped.insert(relays);
+                self.stopped.insert(RelayId::of_circuit(relays));
                 self.blame(false);
                 // One that passed its probes has slowed down since.
                 if service.is_some() && !route.crowded { Setback::Late } else { Setback::Unfit }
@@ -274,25 +279,42 @@ impl Chooser {
     }
 
     fn request(&self, may_scout: bool) -> Request {
+        let relays = self.shunned.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, _)| relay);
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
-            shunned: self.shunned.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, _)| relay).collect(),
+            shunned: relays.chain(self.reoffered.iter().copied()).collect(),
             pings: self.pings.clone(),
             may_scout,
         }
     }
 
-    /// The plan's routes that may be drawn now.
-    fn usable(&self) -> Vec<(Triple, Route)> {
+    fn planned(&self) -> Vec<(Triple, Route)> {
         let Some(plan) = &self.memory.plan else { return Vec::new() };
         let named = |route: &Route| Some((plan.hops(route)?.map(|hop| RelayId::from(&hop.key)), *route));
-        let allowed = |&(mut relays, _): &(Triple, Route)| {
+        plan.routes.iter().filter_map(named).collect()
+    }
+
+    /// The plan's routes that may be drawn now.
+    fn usable(&self) -> Vec<(Triple, Route)> {
+        let allowed = |&(relays, _): &(Triple, Route)| {
             let fresh = !self.tried.contains(&relays) && self.shunned.iter().all(|(id, _)| !relays.contains(id));
-            relays.sort_unstable();
-            fresh && !self.stopped.contains(&relays)
+            fresh && !self.stopped.contains(&RelayId::of_circuit(relays))
         };
-        plan.routes.iter().filter_map(named).filter(allowed).collect()
+        self.planned().into_iter().filter(allowed).collect()
+    }
+
+    /// Returns whether the next request rules out more circuits than the last.
+    fn note_reoffered(&mut self) -> bool {
+        let known = self.reoffered.len();
+        for (relays, _) in self.planned() {
+            let circuit = RelayId::of_circuit(relays);
+            if self.stopped.contains(&circuit) && !self.reoffered.contains(&circuit) {
+                self.reoffered.insert(0, circuit);
+            }
+        }
+        self.reoffered.truncate(Request::MOST_STOPPED);
+        self.reoffered.len() > known
     }
 
     fn draw(&mut self) -> Option<Step> {
@@ -319,7 +341,9 @@ impl Chooser {
         self.tried.push(relays);
         self.tries_left -= 1;
         let doubtful = clamp(route.slack_us) < AMPLE_US || self.patience.failures() > 0;
-        Some(Step::Build { hops, ping: doubtful && !route.crowded && !self.patience.has_credit() })
+        // After good service, one failure is chance. A second means that the planner is wrong about some link.
+        let excused = self.patience.has_credit() && self.patience.failures() < 2;
+        Some(Step::Build { hops, ping: doubtful && !route.crowded && !excused })
     }
 
     fn note_ping(&mut self, relay: RelayId, rtt_us: u32) {

@@ -46,13 +46,22 @@ impl Planning {
     /// Why a ladder gave no circuit.
     pub(super) fn cause(&self, ladder: &Ladder, random: &mut impl Rng) -> Cause {
         let setting = ladder.scene.setting;
+        let mut would_do = |settings, shunned| {
+            let request = Request { shunned, ..setting.request.clone() };
+            Setting::new(&self.geometry, settings, setting.map, &request).is_ok_and(|setting| {
+                !Ladder::new(&Scene::new(&setting, ladder.scene.toward.outlook)).descend(LEAST_SLACK, random).is_empty()
+            })
+        };
+        let (relays, stopped): (Vec<_>, Vec<_>) =
+            setting.request.shunned.iter().partition(|&&id| setting.map.node(id).is_some());
         let idle = Settings { herding: Herding::Fastest, ..self.settings };
-        let forgiving = Request { shunned: Vec::new(), ..setting.request.clone() };
-        let busy = (setting.supply.some_crowded() || forgiving != *setting.request)
-            && Setting::new(&self.geometry, idle, setting.map, &forgiving).is_ok_and(|idle| {
-                !Ladder::new(&Scene::new(&idle, ladder.scene.toward.outlook)).descend(LEAST_SLACK, random).is_empty()
-            });
-        if busy { Cause::Busy } else { lasting_cause(ladder) }
+        if (setting.supply.some_crowded() || !relays.is_empty()) && would_do(idle, stopped.clone()) {
+            Cause::Busy
+        } else if !stopped.is_empty() && would_do(idle, Vec::new()) {
+            Cause::ProbesFail
+        } else {
+            lasting_cause(ladder)
+        }
     }
 
     /// The nearest other endpoints that should prove with room to spare. It is a quick, cautious estimate: no landmark,

@@ -46,7 +46,8 @@ impl<'a> Scene<'a> {
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
     pub fn forecast(&self, hops: [&'a Node; 3]) -> Option<Forecast<'a>> {
         let (setting, [entry, middle, exit]) = (self.setting, hops);
-        if !may_share_circuit(&hops.map(|node| &node.entry)) {
+        let stopped = setting.request.shunned.contains(&RelayId::of_circuit(hops.map(Node::id)));
+        if stopped || !may_share_circuit(&hops.map(|node| &node.entry)) {
             return None;
         }
         let limit = setting.limit_by(hops.iter().filter_map(|node| node.entry.surveyed()));

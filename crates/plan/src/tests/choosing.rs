@@ -5,7 +5,7 @@ use alibi_base::Stamp;
 use alibi_proof::{Borders, Terms, Timings};
 
 use super::*;
-use crate::{Cause, Chooser, Ending, Memory, Probing, Step};
+use crate::{Cause, Chooser, Ending, Herding, Memory, Probing, Step};
 
 /// A chooser whose every probe takes as long as the test says.
 struct Client {
@@ -60,6 +60,25 @@ fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
     }
     assert!(used.len() > 20, "{}", used.len());
     assert_eq!(client.build(None), Err(Cause::NoPlanner));
+}
+
+#[test]
+fn a_planner_that_always_offers_the_fastest_moves_on_when_those_are_stopped() {
+    let planning = Planning::new(Settings { herding: Herding::Fastest, ..Settings::default() });
+    let mut network = Iberia { planning, ..Iberia::new(|_, _| {}) };
+    (6..100).for_each(|number| network.map.unlist(&key(number)));
+    let (mut client, mut used) = (Client::new(Memory::default(), 1), BTreeSet::new());
+    // There are so many ways to take three of six.
+    for _ in 0..20 {
+        let mut relays = client.build(Some(&mut network)).unwrap();
+        relays.sort();
+        assert!(used.insert(relays) && client.probe(20_000));
+        (0..100).for_each(|_| client.chooser.proved());
+        client.chooser.ended(client.now, Ending::Stopped, 4);
+    }
+    let shunned = used.iter().map(|keys| RelayId::of_circuit(keys.each_ref().map(RelayId::from))).collect();
+    let answer = network.answer(&Request { shunned, ..Request::new(Iberia::goal()) });
+    assert!(matches!(answer, Answer::Refused(refusal) if refusal.cause == Cause::ProbesFail));
 }
 
 #[test]
