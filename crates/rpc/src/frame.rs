@@ -4,6 +4,7 @@
 
 use alibi_base::{Hash, codec};
 use quinn::{ConnectionError, ReadError, ReadExactError, RecvStream, SendStream, TransportErrorCode, VarInt};
+use rustls::AlertDescription;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,7 +17,7 @@ const SHORT_MESSAGE: usize = 1024;
 /// The most that is allocated on the word of a length alone.
 const FIRST_ALLOCATION: usize = 1 << 20;
 /// A refusal's code is one more than its place here. QUIC itself uses 0 for a dropped stream.
-const REFUSALS: [Error; 4] = [Error::Denied, Error::UnknownCall, Error::TooLarge, Error::Malformed];
+const REFUSALS: [Error; 5] = [Error::Denied, Error::UnknownCall, Error::TooLarge, Error::Malformed, Error::NotReady];
 
 pub(crate) fn tag<C: Call>() -> Tag {
     *Hash::of_parts(&[C::NAME.as_bytes()]).0.first_chunk().expect("a hash is longer than a tag")
@@ -78,9 +79,11 @@ fn read_error(why: ReadError) -> Error {
 
 impl From<ConnectionError> for Error {
     fn from(why: ConnectionError) -> Self {
-        let unwanted_key = TransportErrorCode::crypto(rustls::AlertDescription::AccessDenied.into());
+        let [unwanted_key, unknown_key] = [AlertDescription::AccessDenied, AlertDescription::UnknownCA]
+            .map(|alert| TransportErrorCode::crypto(alert.into()));
         match why {
             ConnectionError::ConnectionClosed(close) if close.error_code == unwanted_key => Self::Denied,
+            ConnectionError::ConnectionClosed(close) if close.error_code == unknown_key => Self::NotReady,
             ConnectionError::TransportError(error) if error.code == unwanted_key => Self::WrongKey,
             other => Self::Unreachable(other.to_string()),
         }

@@ -40,6 +40,8 @@ pub enum Error {
     WrongKey,
     #[error("the peer does not allow this key to do that")]
     Denied,
+    #[error("the peer is not ready: it is still starting or catching up")]
+    NotReady,
     #[error(
         "the peer does not serve this call: unless it is still starting, it runs another release; upgrade the older"
     )]

@@ -92,6 +92,12 @@ impl Node {
         self.0.routes.add(None, handler);
     }
 
+    /// For a node that has yet to learn who may call it. While `ready` is false, a key that is not allowed is refused
+    /// all the same, but with [`Error::NotReady`] and not [`Error::Denied`].
+    pub fn ready_when(&self, ready: impl Fn() -> bool + Send + Sync + 'static) {
+        *self.0.routes.ready.write() = Some(Box::new(ready));
+    }
+
     /// Makes one call, connecting first if need be. A dead peer fails it within 4 s, whatever the timeout.
     pub async fn call<C: Call>(&self, peer: Peer, call: &C, timeout: Duration) -> Result<C::Reply, Error> {
         self.call_with_line(peer, call, timeout).await.map(|(reply, _)| reply)

@@ -21,6 +21,7 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(4);
 const REQUEST_TIME: Duration = Duration::from_secs(60);
 
 pub(crate) type Allow = Box<dyn Fn(&PublicKey) -> bool + Send + Sync>;
+type Ready = Box<dyn Fn() -> bool + Send + Sync>;
 type Answer = Pin<Box<dyn Future<Output = Result<Vec<u8>, Error>> + Send>>;
 
 struct Route {
@@ -30,7 +31,11 @@ struct Route {
 }
 
 #[derive(Default)]
-pub(crate) struct Routes(RwLock<HashMap<Tag, Arc<Route>>>);
+pub(crate) struct Routes {
+    by_tag: RwLock<HashMap<Tag, Arc<Route>>>,
+    /// Whether the node knows yet who may call. `None` says that it always has.
+    pub ready: RwLock<Option<Ready>>,
+}
 
 impl Routes {
     pub fn add<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
@@ -47,24 +52,29 @@ impl Routes {
                 frame::encode(&handler(caller, call).await, C::MAX_REPLY)
             })
         });
-        self.0.write().insert(frame::tag::<C>(), Arc::new(Route { allow, answer }));
+        self.by_tag.write().insert(frame::tag::<C>(), Arc::new(Route { allow, answer }));
     }
 
     pub fn clear(&self) {
-        drop(std::mem::take(&mut *self.0.write()));
+        drop(std::mem::take(&mut *self.by_tag.write()));
+        drop(self.ready.write().take());
     }
 
     /// Whether a key may make any call at all.
-    pub fn admit(&self, key: &PublicKey) -> bool {
-        self.0.read().values().any(|route| route.allow.as_ref().is_some_and(|allow| allow(key)))
+    pub fn admit(&self, key: &PublicKey) -> Result<(), Error> {
+        self.gate(|| self.by_tag.read().values().any(|route| route.allow.as_ref().is_some_and(|allow| allow(key))))
+    }
+
+    fn gate(&self, allowed: impl FnOnce() -> bool) -> Result<(), Error> {
+        // This is asked first, so that a node that gets ready in between denies nobody.
+        let ready = self.ready.read().as_ref().is_none_or(|ready| ready());
+        allowed().then_some(()).ok_or(if ready { Error::Denied } else { Error::NotReady })
     }
 
     async fn answer(&self, caller: PublicKey, mut stream: RecvStream) -> Result<Vec<u8>, Error> {
         let tag = timeout(REQUEST_TIME, frame::read_array(&mut stream)).await.map_err(|_| Error::TimedOut)??;
-        let route = self.0.read().get(&tag).cloned().ok_or(Error::UnknownCall)?;
-        if !route.allow.as_ref().map_or_else(|| self.admit(&caller), |allow| allow(&caller)) {
-            return Err(Error::Denied);
-        }
+        let route = self.by_tag.read().get(&tag).cloned().ok_or(Error::UnknownCall)?;
+        route.allow.as_ref().map_or_else(|| self.admit(&caller), |allow| self.gate(|| allow(&caller)))?;
         (route.answer)(caller, stream).await
     }
 }

@@ -21,7 +21,7 @@ const SUPPORTED: &str = "the provider has TLS 1.3 with QUIC's initial cipher";
 
 pub(crate) fn server(
     identity: &Identity,
-    admit: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
+    admit: impl Fn(&PublicKey) -> Result<(), crate::Error> + Send + Sync + 'static,
 ) -> Arc<QuicServerConfig> {
     let mut config = rustls::ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -39,7 +39,9 @@ pub(crate) fn client(identity: &Identity, expected: PublicKey) -> Arc<QuicClient
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect(SUPPORTED)
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Wanted(Box::new(move |key| *key == expected))))
+        .with_custom_certificate_verifier(Arc::new(Wanted(Box::new(move |key| {
+            (*key == expected).then_some(()).ok_or(crate::Error::WrongKey)
+        }))))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own_key(identity))));
     config.alpn_protocols = vec![PROTOCOL.into()];
     config.resumption = Resumption::disabled();
@@ -88,8 +90,10 @@ impl Signer for OwnKey {
     }
 }
 
+type Check = dyn Fn(&PublicKey) -> Result<(), crate::Error> + Send + Sync;
+
 /// Which keys the other side may have.
-struct Wanted(Box<dyn Fn(&PublicKey) -> bool + Send + Sync>);
+struct Wanted(Box<Check>);
 
 impl fmt::Debug for Wanted {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -99,7 +103,13 @@ impl fmt::Debug for Wanted {
 
 impl Wanted {
     fn check(&self, der: &CertificateDer) -> Result<PublicKey, Error> {
-        parse(der).filter(&self.0).ok_or(CertificateError::ApplicationVerificationFailure.into())
+        let key = parse(der).ok_or(CertificateError::ApplicationVerificationFailure)?;
+        // The other side tells these apart by the alert that each becomes.
+        match self.0(&key) {
+            Ok(()) => Ok(key),
+            Err(crate::Error::NotReady) => Err(CertificateError::UnknownIssuer.into()),
+            Err(_) => Err(CertificateError::ApplicationVerificationFailure.into()),
+        }
     }
 }
 

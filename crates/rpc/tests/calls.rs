@@ -85,6 +85,22 @@ async fn a_key_is_checked_at_the_handshake_and_at_every_call() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_not_ready_refuses_a_key_without_denying_it() {
+    let (server, client) = (node(1), node(2));
+    let (allowed, ready) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    let (gate, readiness) = (allowed.clone(), ready.clone());
+    serve_fill(&server, move |_| gate.load(Ordering::Relaxed));
+    server.ready_when(move || readiness.load(Ordering::Relaxed));
+    // The first round is refused at the handshake, and the second at the call.
+    let round = [(false, false, Err(Error::NotReady)), (false, true, Err(Error::Denied)), (true, false, Ok(()))];
+    for (allow, is_ready, expected) in round.iter().cycle().take(2 * round.len()) {
+        allowed.store(*allow, Ordering::Relaxed);
+        ready.store(*is_ready, Ordering::Relaxed);
+        assert_eq!(client.call(server.peer(), &Fill(1), PATIENCE).await.map(drop), *expected);
+    }
+}
+
+#[tokio::test]
 async fn a_long_poll_is_dropped_when_its_caller_gives_up() {
     let (server, client) = (node(1), node(2));
     let (started, mut polls) = tokio::sync::mpsc::unbounded_channel();
