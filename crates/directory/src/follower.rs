@@ -100,7 +100,7 @@ impl Follower {
         if let Some(known) = self.known_snapshot(number) {
             return Ok(Some(known));
         }
-        let fetched = self.0.group.call_any(&GetSnapshot(number), TIMEOUT).await?;
+        let fetched = self.0.group.call_soonest(&GetSnapshot(number), TIMEOUT).await?;
         Ok(fetched.map(|(head, anchors)| self.0.remember(head, anchors)))
     }
 

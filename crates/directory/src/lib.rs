@@ -4,7 +4,7 @@
 //! an [`Admin`]. Timing the relays is left to the surveyors, who report only what should be dropped.
 
 mod admin;
-mod calls;
+pub mod calls;
 mod follower;
 mod history;
 mod listing;

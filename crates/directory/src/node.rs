@@ -58,12 +58,16 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
     alibi_replica::runtime(REUSED_BYTES)?.block_on(async {
         let node = Node::bind_for(&identity, own.address, CALLS_PER_CALLER)?;
+        node.ready_when(|| false);
         let options = Options { data: home.data(), members: network.directory_peers(), operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         registry::start(own.registry, &signing_key, &node, &network, replica.clone())?;
-        Server { node, replica: replica.clone(), network: Arc::new(network), reads: Arc::default() }.serve_all();
+        Server { node: node.clone(), replica: replica.clone(), network: Arc::new(network), reads: Arc::default() }
+            .serve_all();
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
+        let own = replica.clone();
+        node.ready_when(move || own.local(|_| ()).is_ok());
         publish(&replica, &signing_key).await
     })
 }
@@ -154,7 +158,7 @@ impl Server {
         self.serve(Callers::NodesAndEditors, Self::follow);
         self.serve(Callers::NodesAndEditors, |server, _, GetSnapshot(number)| async move {
             server
-                .read_history(move |history, newest| {
+                .read_history(number, move |history, newest| {
                     let snapshot = (1..=newest).contains(&number).then(|| history.snapshot(number)).transpose()?;
                     Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))
                 })
@@ -162,7 +166,7 @@ impl Server {
         });
         self.serve(Callers::NodesAndEditors, |server, _, GetDeltas(first)| async move {
             server
-                .read_history(move |history, newest| {
+                .read_history(first, move |history, newest| {
                     (first.max(1)..=newest).take(DELTAS_A_CALL as usize).map(|number| history.delta(number)).collect()
                 })
                 .await
@@ -208,11 +212,18 @@ impl Server {
     }
 
     /// Gives `read` the files and the newest snapshot's number.
+    ///
+    /// A snapshot never changes, so a replica that has the `wanted` one answers alone, even during an election. Only
+    /// saying that there is none needs the quorum.
     async fn read_history<T: Send + 'static>(
         &self,
+        wanted: u64,
         read: impl FnOnce(&History, u64) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Unavailable> {
-        let (history, newest) = self.replica.read(|state| (state.history.clone(), state.view.number())).await?;
+        if self.replica.local(|state| state.view.number())? < wanted.max(1) {
+            self.reads.confirm(&self.replica, Instant::now()).await?;
+        }
+        let (history, newest) = self.replica.local(|state| (state.history.clone(), state.view.number()))?;
         let read =
             tokio::task::spawn_blocking(move || read(&history, newest)).await.map_err(io::Error::other).flatten();
         read.inspect_err(|error| tracing::warn!(%error, "cannot read old snapshots")).or(Err(Unavailable::CatchingUp))

@@ -10,8 +10,10 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
-/// The most old snapshots that are being fetched from the directory at once.
+/// The most snapshots that are being fetched from the directory at once.
 const MOST_FETCHES: usize = 256;
+/// As many as can be published before a follower notices that its directory replica has died.
+const MOST_AHEAD: u64 = 16;
 
 /// A run that passed, with its verdicts.
 pub struct Judged {
@@ -54,10 +56,12 @@ impl Checker {
             Some(circuit) => circuit.clone(),
             None => self.circuits.get(&run.context).ok_or(NotSaved::NeedContext),
         };
+        // Each step has a loop of its own, so that its cache misses overlap.
+        let circuits: Vec<_> = runs.iter().map(circuit).collect();
         let circuits: Vec<_> = {
             let view = self.directory.view();
             let still_admitted = |circuit: Arc<Circuit>| self.admits(circuit.context(), &view.roster).map(|()| circuit);
-            runs.iter().map(|run| circuit(run).and_then(still_admitted)).collect()
+            circuits.into_iter().map(|circuit| circuit.and_then(still_admitted)).collect()
         };
         let mut snapshots = HashMap::default();
         let judged: Vec<_> =
@@ -98,11 +102,12 @@ impl Checker {
     }
 
     /// A snapshot that is not at hand gives no verdict. It is fetched in the background, to be there for the retry,
-    /// so one client's old claims never hold up a batch.
+    /// so one client's old claims never hold up a batch. A newer one is fetched too, since the follower may be waiting
+    /// for an election or a dead replica.
     fn anchors(&self, number: u64) -> Option<Arc<Anchors>> {
         let known = self.directory.known_snapshot(number).map(|(_, anchors)| anchors);
         let known = known.or_else(|| self.old.fetched.get(&number));
-        if known.is_none() && number <= self.directory.view().number() {
+        if known.is_none() && number <= self.directory.view().number() + MOST_AHEAD {
             let mut fetching = self.old.fetching.lock();
             if fetching.len() < MOST_FETCHES && fetching.insert(number) {
                 let (directory, old) = (self.directory.clone(), self.old.clone());

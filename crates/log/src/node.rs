@@ -97,12 +97,14 @@ impl Server {
         }
         let Enrolment { network, directory, shard, own, members } = Enrolment::wait(home).await?;
         let node = Node::bind(&home.identity()?, own.address)?;
+        node.ready_when(|| false);
         let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
         let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
         let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone());
         let log = Arc::new(Reading::new(shard, network, signing_key, directory, replica));
         let metrics = tokio::spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, log, intake);
+        node.ready_when(|| true);
         tracing::info!(shard, address = %own.address, "serving");
         Ok(Self { node, metrics })
     }

@@ -23,7 +23,7 @@ const REMEMBERED_CONTEXTS: usize = 65_536;
 const CALL_TIME: Duration = Duration::from_secs(8);
 const PACE: Pace = Pace { gather: Duration::from_millis(60), step: Duration::from_millis(4), full: Submit::MOST };
 /// The waits before each new try while the log lags the directory.
-const LAG_WAITS_MS: [u64; 6] = [10, 30, 100, 300, 600, 1000];
+const LAG_WAITS_MS: [u64; 12] = [10, 30, 100, 100, 200, 200, 200, 200, 200, 200, 300, 300];
 
 /// Batches runs for each shard's leader, and tries again through changes of leader. Clones share their queues.
 #[derive(Clone)]
@@ -64,7 +64,7 @@ impl Submitter {
     /// again is always safe.
     ///
     /// A run that is not `urgent` may wait about a tenth of a second in all, to share a call and a commit.
-    pub async fn submit(&self, context: Arc<Context>, run: Run, urgent: bool) -> Result<Saved, NotSaved> {
+    pub async fn submit(&self, context: Arc<Context>, run: Run, mut urgent: bool) -> Result<Saved, NotSaved> {
         // One oversized run would have its whole batch refused.
         if !run.is_well_formed() {
             return Err(NotSaved::Malformed);
@@ -80,6 +80,8 @@ impl Submitter {
                 (Err(NotSaved::NeedContext), Some(_)) => {}
                 (outcome, _) => return outcome,
             }
+            // It has gathered once. A new leader asks for every context, when its runs are a second late already.
+            urgent = true;
         }
     }
 

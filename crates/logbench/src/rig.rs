@@ -1,4 +1,4 @@
-//! A directory of one replica, and log shards of three.
+//! A directory, and log shards of three replicas.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -34,10 +34,11 @@ pub struct Rig {
     pub directory: Follower,
     /// The running log replicas, by shard and number. Taking one out kills it.
     pub logs: BTreeMap<(u16, usize), Process>,
+    /// The same for the directory's replicas.
+    pub directories: BTreeMap<usize, Process>,
     program: PathBuf,
     log_key: Identity,
     node: Node,
-    _directory: Process,
     folder: TempDir,
 }
 
@@ -80,26 +81,32 @@ fn node_command(program: &Path, role: &str, home: &Home) -> Command {
 
 impl Rig {
     /// Starts the directory and shard 0 from `program`, which is `alibi`, in a new folder under `within`.
-    pub async fn start(program: &Path, within: &Path) -> anyhow::Result<Self> {
-        let [operator, replica, snapshot_key, log_key] = std::array::from_fn(|_| Identity::generate());
-        let ip = loopback();
-        let (address, registry) = ((ip, FIRST_PORT - 1).into(), (ip, FIRST_PORT - 2).into());
+    pub async fn start(program: &Path, within: &Path, directories: usize) -> anyhow::Result<Self> {
+        let [operator, snapshot_key, log_key] = std::array::from_fn(|_| Identity::generate());
+        let (ip, replicas) = (loopback(), Vec::from_iter((0..directories).map(|_| Identity::generate())));
+        let listed = |(replica, below): (&Identity, u16)| DirectoryReplica {
+            key: replica.public(),
+            address: (ip, FIRST_PORT - below).into(),
+            registry: (ip, FIRST_PORT - below - 1).into(),
+        };
         let network = Network {
             format: Network::FORMAT,
             name: "rig".into(),
             operator_keys: vec![operator.public()],
             snapshot_keys: vec![snapshot_key.public()],
             log_keys: vec![log_key.public()],
-            directory: vec![DirectoryReplica { key: replica.public(), address, registry }],
+            directory: replicas.iter().zip((1..).step_by(2)).map(listed).collect(),
         };
         let folder = TempDir::new_in(within)?;
-        let home = write_home(&folder.path().join("directory"), &network, &replica, Some(&snapshot_key))?;
-        alibi_directory::create(&home)?;
-        let _directory = Process::start(&mut node_command(program, "directory", &home), &home.path().join("output"))
-            .with_context(|| format!("cannot run {}", program.display()))?;
-        let node = Node::caller(&operator, address)?;
+        let node = Node::caller(&operator, network.directory[0].address)?;
         let (directory, logs, program) = (Follower::start(&node, &network), BTreeMap::new(), program.into());
-        let mut rig = Self { network, operator, directory, logs, program, log_key, node, _directory, folder };
+        let directories = BTreeMap::new();
+        let mut rig = Self { network, operator, directory, logs, directories, program, log_key, node, folder };
+        for (number, replica) in replicas.iter().enumerate() {
+            let home = write_home(rig.directory_home(number).path(), &rig.network, replica, Some(&snapshot_key))?;
+            alibi_directory::create(&home)?;
+            rig.start_directory(number)?;
+        }
         rig.add_shard(0).await?;
         Ok(rig)
     }
@@ -165,10 +172,22 @@ impl Rig {
     }
 
     pub fn start_log(&mut self, shard: u16, number: usize) -> anyhow::Result<()> {
-        let home = self.log_home(shard, number);
-        let process = Process::start(&mut node_command(&self.program, "log", &home), &home.path().join("output"))?;
-        self.logs.insert((shard, number), process);
+        self.logs.insert((shard, number), self.start_node("log", &self.log_home(shard, number))?);
         Ok(())
+    }
+
+    fn directory_home(&self, number: usize) -> Home {
+        Home::new(self.path().join(format!("directory-{number}")))
+    }
+
+    pub fn start_directory(&mut self, number: usize) -> anyhow::Result<()> {
+        self.directories.insert(number, self.start_node("directory", &self.directory_home(number))?);
+        Ok(())
+    }
+
+    fn start_node(&self, role: &str, home: &Home) -> anyhow::Result<Process> {
+        Process::start(&mut node_command(&self.program, role, home), &home.path().join("output"))
+            .with_context(|| format!("cannot run {}", self.program.display()))
     }
 
     pub async fn status(&self, shard: u16, number: usize) -> Option<alibi_replica::Status> {

@@ -4,12 +4,15 @@
 //! open at every replica, hears of a new leader as soon as they do, and abandons its calls to the old one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::Peer;
 use alibi_rpc::{Call, Error, Node};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
@@ -23,6 +26,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// A replica that has never answered the watch is passed over once another has had this long a lead on it.
 const HEAD_START: Duration = Duration::from_millis(200);
+/// How long a small read waits for one replica before it asks them all.
+const HEDGE: Duration = Duration::from_millis(100);
 /// A replica that has just started may not know a caller's key yet. This many denials in a row, a second's worth, are final.
 const DENIALS: u32 = 10;
 
@@ -119,6 +124,24 @@ impl Group {
         self.retry(call, timeout, false).await
     }
 
+    /// The same for a small read that must not wait on a replica that has just died: it soon asks all the others too.
+    pub async fn call_soonest<T, C: Call<Reply = Result<T, Unavailable>>>(
+        &self,
+        call: &C,
+        timeout: Duration,
+    ) -> Result<T, GroupError> {
+        let any_other = async {
+            sleep(HEDGE).await;
+            let ask = |member| self.0.node.call(member, call, timeout);
+            let replies: FuturesUnordered<_> = self.members().into_iter().map(ask).collect();
+            replies.filter_map(|reply| ready(reply.ok().and_then(Result::ok))).next().await
+        };
+        tokio::select! {
+            reply = self.call_any(call, timeout) => reply,
+            Some(value) = any_other => Ok(value),
+        }
+    }
+
     async fn retry<T, C: Call<Reply = Result<T, Unavailable>>>(
         &self,
         call: &C,
@@ -136,6 +159,7 @@ impl Group {
             };
             let target = hint.take().or(leader).filter(|_| to_leader).or(next).ok_or(Unavailable::NoQuorum)?;
             let replaced = |now: &Leadership| now.leader != leader && now.leader != Some(target);
+            let pass_turn = || _ = self.0.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
             let error: GroupError = tokio::select! {
                 biased;
                 reply = self.0.node.call(target, call, deadline - Instant::now()) => match reply {
@@ -143,13 +167,17 @@ impl Group {
                     Ok(Err(why)) => why.into(),
                     Err(why) => why.into(),
                 },
-                true = async { view.wait_for(replaced).await.is_ok() }, if to_leader => continue,
+                // A leader that is replaced has most likely died, so even a call that any replica could take moves on.
+                true = async { view.wait_for(replaced).await.is_ok() }, if to_leader || leader == Some(target) => {
+                    pass_turn();
+                    continue;
+                }
                 () = self.falls_behind(target), if !to_leader => {
-                    let _ = self.0.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+                    pass_turn();
                     continue;
                 }
             };
-            let _ = self.0.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+            pass_turn();
             denials = if error == Error::Denied.into() { denials + 1 } else { 0 };
             match error {
                 GroupError::Rpc(Error::TimedOut) => break,

@@ -5,6 +5,7 @@
 //! recovery rule that Raft lacks. Who may call the service, and making its commands idempotent, is left to the service.
 
 mod admin;
+mod backing;
 mod backup;
 mod group;
 mod machine;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::backing::Backing;
 use crate::group::Leadership;
 use crate::peers::{Network, ReadIndex};
 use crate::raft::{self, LogId, Raft};
@@ -37,6 +38,7 @@ pub(crate) struct Member {
     pub state: State,
     pub roll: Arc<Roll>,
     pub leadership: watch::Sender<Leadership>,
+    pub backing: Arc<Backing>,
     /// When a leader last reached this replica.
     pub heard: Mutex<Instant>,
     /// Unset until all the others have been asked.
@@ -77,6 +79,7 @@ impl Member {
             files,
             roll,
             leadership: watch::Sender::default(),
+            backing: Arc::default(),
             heard: Instant::now().into(),
             raft: OnceLock::new(),
             floor: None.into(),
@@ -127,7 +130,8 @@ impl Member {
         *self.floor.lock() = survey.last;
         tracing::info!(term, "all the other replicas have answered");
         let (own, config) = (self.node.peer().key, Arc::new(raft::config()));
-        let raft = Raft::new(own, config, Network(self.node.clone()), self.wal.clone(), self.state.clone()).await;
+        let network = Network { node: self.node.clone(), backing: self.backing.clone() };
+        let raft = Raft::new(own, config, network, self.wal.clone(), self.state.clone()).await;
         let raft = raft.map_err(io::Error::other)?;
         Ok(self.raft.get_or_init(|| raft))
     }

@@ -17,6 +17,7 @@ use openraft::raft::{
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
+use crate::backing::Backing;
 use crate::group::Watch;
 use crate::member::Member;
 use crate::raft::{self, Types, Vote};
@@ -119,7 +120,12 @@ impl Member {
         if !self.may_vote_for(request.last_log_id) {
             return Err(Unavailable::CatchingUp);
         }
-        if pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await }.map_err(stopping)
+        if !pre_vote {
+            return raft.vote(request).await.map_err(stopping);
+        }
+        let mut response = raft.pre_vote(request.clone()).await.map_err(stopping)?;
+        response.vote_granted = response.vote_granted && self.backing.backs(&request);
+        Ok(response)
     }
 
     async fn take_over(&self, request: TransferLeaderRequest<Types>) -> <HandOver as Call>::Reply {
@@ -157,18 +163,22 @@ fn stopping<E>(_: E) -> Unavailable {
     Unavailable::CatchingUp
 }
 
-pub(crate) struct Network(pub Node);
+pub(crate) struct Network {
+    pub node: Node,
+    pub backing: Arc<Backing>,
+}
 
 pub(crate) struct Link {
     node: Node,
     peer: Peer,
+    backing: Arc<Backing>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, key: PublicKey, address: &SocketAddr) -> Link {
-        Link { node: self.0.clone(), peer: Peer { key, address: *address } }
+        Link { node: self.node.clone(), peer: Peer { key, address: *address }, backing: self.backing.clone() }
     }
 }
 
@@ -217,6 +227,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.backing.backs(&request);
         Ok(self.call(Canvass { request, pre_vote: true }, SHORT_TIMEOUT).await?)
     }
 

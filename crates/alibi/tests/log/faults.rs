@@ -2,11 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
+use alibi_base::Peer;
+use alibi_directory::calls::GetSnapshot;
 use alibi_logbench::REPLICAS;
+use alibi_rpc::{Error, Node};
 use tokio::task::JoinSet;
 
 use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Clients that each keep one run under way.
 struct Writers {
@@ -69,6 +75,53 @@ async fn no_saved_receipt_is_lost_when_leaders_die_disks_are_wiped_or_all_stop_a
     writers.progress().await;
     let told = writers.finish().await;
     assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), told);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_the_log_lacks_is_fetched_from_a_directory_with_no_majority() {
+    let mut room = Newsroom::with_directories(REPLICAS).await;
+    let mut reporter = room.reporter("story", never(&["RU"])).await;
+    room.rig.register(&Identity::generate(), point(BERLIN)).await.unwrap();
+    let newer = async || (room.rig.directory.view().number() > room.snapshot).then_some(());
+    eventually("a snapshot", newer).await.unwrap();
+    // Replicas that restart hold only the newest snapshot.
+    room.rig.logs.clear();
+    (0..REPLICAS).for_each(|number| room.rig.start_log(0, number).unwrap());
+    room.rig.leader(0).await.unwrap();
+    let (node, survivor) = endpoints_line(&room);
+    let holds_it = async || node.call(survivor, &GetSnapshot(room.snapshot), PATIENCE).await.ok()?.ok()?;
+    eventually("the survivor to catch up", holds_it).await.unwrap();
+
+    room.rig.directories.retain(|number, _| *number == 0);
+    room.save(&reporter.run(room.snapshot, [true, false])).await;
+    let unpublished = node.call(survivor, &GetSnapshot(room.snapshot + 100), PATIENCE).await.unwrap();
+    assert!(unpublished.is_err(), "only a majority can say that there is no such snapshot");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_directory_replica_that_has_not_caught_up_says_so_and_denies_nobody() {
+    let mut room = Newsroom::with_directories(REPLICAS).await;
+    let (node, replica) = endpoints_line(&room);
+    let stranger = Node::caller(&Identity::generate(), replica.address).unwrap();
+    let ask = async |node: &Node| node.call(replica, &GetSnapshot(1), PATIENCE).await.map(drop);
+    let answer = async |node| Some(ask(node).await).filter(|answer| !matches!(answer, Err(Error::Unreachable(_))));
+
+    // It cannot catch up while the others are down.
+    room.rig.directories.clear();
+    room.rig.start_directory(0).unwrap();
+    assert_eq!(eventually("an answer", async || answer(&node).await).await.unwrap(), Err(Error::NotReady));
+    assert_eq!(ask(&stranger).await, Err(Error::NotReady));
+
+    (1..REPLICAS).for_each(|number| room.rig.start_directory(number).unwrap());
+    let ready = async || answer(&node).await.filter(|answer| *answer != Err(Error::NotReady));
+    assert_eq!(eventually("the replica to catch up", ready).await.unwrap(), Ok(()));
+    assert_eq!(ask(&stranger).await, Err(Error::Denied));
+}
+
+/// A port with the endpoint's key, and the directory's first replica.
+fn endpoints_line(room: &Newsroom) -> (Node, Peer) {
+    let replica = room.rig.network.directory_peers()[0];
+    (Node::caller(&room.endpoint.0, replica.address).unwrap(), replica)
 }
 
 #[tokio::test(flavor = "multi_thread")]

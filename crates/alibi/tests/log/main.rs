@@ -42,7 +42,11 @@ fn never(codes: &[&str]) -> Policy {
 
 impl Newsroom {
     async fn start() -> Self {
-        let rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_alibi")), &std::env::temp_dir()).await.unwrap();
+        Self::with_directories(1).await
+    }
+
+    async fn with_directories(count: usize) -> Self {
+        let rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_alibi")), &std::env::temp_dir(), count).await.unwrap();
         let editor = rig.enrol("editor", Role::Editor { stories: None }).await.unwrap();
         rig.home("editor", &editor).unwrap();
         let anchors = rig.add_anchors(&[(Some("paris"), point(PARIS)), (None, point(FRANKFURT))]).await.unwrap();

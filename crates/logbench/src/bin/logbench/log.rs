@@ -34,7 +34,7 @@ pub async fn measure(
 ) -> anyhow::Result<(Measured, Kept)> {
     let world = alibi_world::generate("fenwater", &Options { seed, ..Options::default() })?;
     let mut rig =
-        Rig::start(&settings.alibi.canonicalize().context("--alibi")?, &settings.folder.canonicalize()?).await?;
+        Rig::start(&settings.alibi.canonicalize().context("--alibi")?, &settings.folder.canonicalize()?, 1).await?;
     let named = world.endpoints.iter().map(|endpoint| (Some(endpoint.name.as_str()), point(endpoint.place)));
     let places: Vec<_> = named.chain(world.landmarks().map(|landmark| (None, point(landmark.place)))).collect();
     let (keys, anchors): (Vec<_>, Vec<_>) = rig.add_anchors(&places).await?.into_iter().unzip();
