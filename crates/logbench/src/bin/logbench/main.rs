@@ -30,6 +30,9 @@ struct Settings {
     /// How many receipts each flat-out load saves
     #[arg(long, default_value_t = 2_000_000)]
     receipts: usize,
+    /// How long each load at `fenwater`'s own rate lasts
+    #[arg(long, default_value_t = 10.0)]
+    paced_s: f64,
     /// How many times to measure everything, with a new seed each time
     #[arg(long, default_value_t = 3)]
     repeats: u64,
@@ -39,20 +42,19 @@ struct Settings {
 
 /// `fenwater` at full size.
 const FULL_RATE: f64 = 33_334.0;
-const PACED_SECONDS: f64 = 10.0;
 const LONE_WRITES: usize = 1000;
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let settings = Settings::parse();
     println!(
-        "| System | Load | Claims a run | Saved/s | Per CPU-s | p50 ms | p99 ms | Worst ms | MB a replica | Bytes each | Audited per CPU-s |"
+        "| System | Load | Claims a run | Saved/s | In the slowest tenth | Per CPU-s | p50 ms | p99 ms | Worst ms | MB a replica | Bytes each | Audited per CPU-s |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|---|---|");
     for seed in settings.seed..settings.seed + settings.repeats {
         let flat_out = settings.mixes.iter().map(|&mix| (mix, Load::Writers(log::WRITERS), settings.receipts));
         let paced = [Load::Rate(FULL_RATE), Load::LosingLeader(FULL_RATE)];
-        let paced = paced.map(|load| (Mix::Fenwater, load, (FULL_RATE * PACED_SECONDS) as usize));
+        let paced = paced.map(|load| (Mix::Fenwater, load, (FULL_RATE * settings.paced_s) as usize));
         for (mix, load, receipts) in flat_out.chain(paced).chain([(Mix::Fixed(1), Load::Writers(1), LONE_WRITES)]) {
             let (measured, kept) = log::measure(&settings, seed, mix, load, receipts).await?;
             let rest = format!("{:.1} | {:.0}", kept.bytes_a_receipt, kept.audited_per_cpu_second);
@@ -72,9 +74,10 @@ async fn main() -> anyhow::Result<()> {
 }
 
 fn print_row(system: &str, load: Load, measured: &Measured, rest: &str) {
-    let Measured { records, writes, seconds, cpu_seconds, p50_ms, p99_ms, worst_ms, resident_mb } = measured;
+    let Measured { records, writes, seconds, slowest_rate, cpu_seconds, p50_ms, p99_ms, worst_ms, resident_mb } =
+        measured;
     let (each, rate, per_cpu) = (records / writes, records / seconds, records / cpu_seconds);
     println!(
-        "| {system} | {load} | {each:.2} | {rate:.0} | {per_cpu:.0} | {p50_ms:.1} | {p99_ms:.1} | {worst_ms:.0} | {resident_mb} | {rest} |"
+        "| {system} | {load} | {each:.2} | {rate:.0} | {slowest_rate:.0} | {per_cpu:.0} | {p50_ms:.1} | {p99_ms:.1} | {worst_ms:.0} | {resident_mb} | {rest} |"
     );
 }
