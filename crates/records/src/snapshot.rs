@@ -169,6 +169,8 @@ pub struct ProvenAnchor {
 #[serde(from = "Vec<Entry>", into = "Vec<Entry>")]
 pub struct Anchors {
     proven: Vec<ProvenAnchor>,
+    /// Each key's place in `proven`. Every claim that is judged looks some up.
+    places: foldhash::HashMap<PublicKey, usize>,
     root: Hash,
 }
 
@@ -182,7 +184,7 @@ impl Anchors {
     }
 
     pub fn prove(&self, key: &PublicKey) -> Option<&ProvenAnchor> {
-        self.proven.binary_search_by_key(key, |anchor| anchor.entry.key).ok().map(|index| &self.proven[index])
+        self.places.get(key).map(|&place| &self.proven[place])
     }
 
     pub fn get(&self, key: &PublicKey) -> Option<&Entry> {
@@ -205,8 +207,9 @@ impl From<Vec<Entry>> for Anchors {
         entries.sort_by_key(|entry| entry.key);
         let leaves: Vec<Hash> = entries.iter().map(Entry::leaf).collect();
         let (root, paths) = merkle::root_and_paths(&leaves);
+        let places = entries.iter().map(|entry| entry.key).zip(0..).collect();
         let prove = |((entry, path), index)| ProvenAnchor { entry, index, path };
-        Self { proven: entries.into_iter().zip(paths).zip(0..).map(prove).collect(), root }
+        Self { proven: entries.into_iter().zip(paths).zip(0..).map(prove).collect(), places, root }
     }
 }
 

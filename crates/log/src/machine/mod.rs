@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use alibi_base::{Hash, PublicKey, codec};
 use alibi_receipts::tree::TreeHead;
-use alibi_receipts::{Context, Day, NotSaved, Record, Run, Saved, Verdicts};
+use alibi_receipts::{Context, Day, NotSaved, Record, Run, RunId, Saved, Verdicts};
 use alibi_replica::{Files, Machine};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,15 @@ pub enum Outcome {
     /// With the segment that was deleted, if one was.
     Retained(Option<Segment>),
     Refused(Refusal),
+}
+
+/// What becomes of a run that is appended.
+enum Place {
+    /// The next leaf, under the context of this number.
+    New {
+        context: u32,
+    },
+    Retry,
 }
 
 /// All that is not in the files.
@@ -116,37 +125,57 @@ impl Log {
         if !self.takes(day) {
             self.seal();
         }
-        let mut offered: HashMap<Hash, Context> = contexts.into_iter().map(|it| (it.hash(), it)).collect();
-        let save = |(run, verdicts)| self.save_once(Record { day, run, verdicts }, &mut offered);
-        let answers = runs.into_iter().map(save).collect();
+        let ids: Vec<RunId> = runs.iter().map(|(run, _)| run.id()).collect();
+        let places = self.place(&runs, &ids, contexts);
+        let save = |(((run, verdicts), id), place): (_, Result<Place, NotSaved>)| match place? {
+            Place::New { context } => Ok(Saved::committed(id, self.store(Record { day, run, verdicts }, context))),
+            // A verdict depends only on the run, its context and snapshots that never change, so a retry's is the same.
+            Place::Retry => Ok(Saved::committed(id, verdicts)),
+        };
+        let answers = runs.into_iter().zip(ids).zip(places).map(save).collect();
         if let Some(segment) = self.state.segments.last_mut() {
             self.writer.flush(&self.files, segment);
         }
         answers
     }
 
-    fn save_once(&mut self, record: Record, offered: &mut HashMap<Hash, Context>) -> Result<Saved, NotSaved> {
-        let (id, hash) = (record.run.id(), record.run.context);
-        if self.recent.contains(&id) {
-            self.state.totals.retries += 1;
-            // A verdict depends only on the run, its context and snapshots that never change, so a retry's is the same.
-            return Ok(Saved::committed(id, record.verdicts));
-        }
-        let context = match self.writer.number(&hash) {
-            Some(number) => number,
-            // It is missing only if a segment began after the leader looked, or the command had no room for it.
-            None => self.writer.add_context(offered.remove(&hash).ok_or(NotSaved::NeedContext)?, hash),
+    /// Nearly every look-up here misses the processor's caches. In loops with no hashing between them, they overlap.
+    fn place(
+        &mut self,
+        runs: &[(Run, Verdicts)],
+        ids: &[RunId],
+        contexts: Vec<Context>,
+    ) -> Vec<Result<Place, NotSaved>> {
+        let mut offered: HashMap<Hash, Context> = contexts.into_iter().map(|it| (it.hash(), it)).collect();
+        let numbered: Vec<_> = runs.iter().map(|(run, _)| (&run.context, self.writer.number(&run.context))).collect();
+        let mut leaf = self.state.tree.size();
+        let place = |((hash, number), id): ((&Hash, Option<u32>), &RunId)| {
+            if self.recent.contains(id) {
+                self.state.totals.retries += 1;
+                return Ok(Place::Retry);
+            }
+            let context = match number.or_else(|| self.writer.number(hash)) {
+                Some(number) => number,
+                // It is missing only if a segment began after the leader looked, or the command had no room for it.
+                None => self.writer.add_context(offered.remove(hash).ok_or(NotSaved::NeedContext)?, *hash),
+            };
+            self.recent.insert(leaf, *id);
+            leaf += 1;
+            Ok(Place::New { context })
         };
+        numbered.into_iter().zip(ids).map(place).collect()
+    }
+
+    fn store(&mut self, record: Record, context: u32) -> Verdicts {
         let State { tree, segments, open, totals, .. } = &mut self.state;
         if !std::mem::replace(open, true) {
             segments.push(Segment::new(tree.size(), record.day));
         }
-        self.recent.insert(tree.size(), id);
         tree.push(&self.files, record.leaf());
         totals.count(&record);
         let stored = Stored::new(record, context);
         self.writer.push(segments.last_mut().expect("a segment is open"), &stored);
-        Ok(Saved::committed(id, stored.verdicts))
+        stored.verdicts
     }
 
     /// Whether there is an open segment with room for records of this day.
