@@ -1,7 +1,7 @@
 //! Which cores each part of a run gets.
 //!
 //! Under load the wire's lanes take some cores, and share them with the relays alone. On the others, what is on a round
-//! trip's path goes before what is not.
+//! trip's path goes before what is not, but is kept off a few, so that a full machine does not starve the rest.
 
 use std::io;
 use std::sync::LazyLock;
@@ -20,6 +20,8 @@ const ROUND_TRIPS_A_LANE: f64 = 800.0;
 const LANES_SHARE: f64 = 9.0 / 16.0;
 /// With fewer cores than this, none can be given to polling.
 const FEWEST_CORES: usize = 5;
+/// Of the cores without a lane, one in this many is left to replicas, planners and the judge.
+const KEPT_BACK_PART: usize = 6;
 /// Enough to take a core at once on waking, and little enough to leave others a tenth of a full one.
 const AHEAD_NICE: i32 = -10;
 
@@ -33,6 +35,8 @@ pub struct Seating {
     /// Each lane's core. It is empty if one lane can carry the run, which is then left to the scheduler, so that many
     /// such runs can share a machine.
     pub cores: Vec<usize>,
+    /// The cores of what is on a round trip's path.
+    ahead: CpuSet,
 }
 
 impl Seating {
@@ -40,22 +44,27 @@ impl Seating {
     pub fn take(round_trips_per_s: f64) -> io::Result<Self> {
         let lanes = (1.0 + round_trips_per_s / ROUND_TRIPS_A_LANE).min(cores() as f64 * LANES_SHARE) as usize;
         if lanes <= 1 || cores() < FEWEST_CORES {
-            return Ok(Self { cores: Vec::new() });
+            return Ok(Self { cores: Vec::new(), ahead: CpuSet::new() });
         }
         let mut allowed = sched_getaffinity(None)?;
-        let cores: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).take(lanes).collect();
-        cores.iter().for_each(|&core| allowed.unset(core));
+        let cores = take_last(&mut allowed, lanes);
         sched_setaffinity(None, &allowed)?;
+        let kept_back = allowed.count() as usize / KEPT_BACK_PART;
+        take_last(&mut allowed, kept_back);
         // With its code at the same addresses in every relay, what a core's branch predictor learns from one serves the
         // next. A sandbox may forbid this, which only costs time.
         let _forbidden = personality::set(Persona::ADDR_NO_RANDOMIZE);
-        Ok(Self { cores })
+        Ok(Self { cores, ahead: allowed })
     }
 
     /// Starts the processes or threads of something on a round trip's path. In life it would have a machine to itself,
     /// so under load it goes before the judge and the landmarks' surveys, if the user may ask for that.
     pub fn ahead<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
-        self.start(|| _ = setpriority_process(Some(gettid()), AHEAD_NICE), start)
+        let take_rank = || {
+            sched_setaffinity(None, &self.ahead).expect("the cores are this process's");
+            let _unprivileged = setpriority_process(Some(gettid()), AHEAD_NICE);
+        };
+        self.start(take_rank, start)
     }
 
     /// Starts a node that is on no round trip's path. Under load any other thread takes the core from it at once.
@@ -75,4 +84,11 @@ impl Seating {
         };
         std::thread::scope(|scope| scope.spawn(ranked).join().expect("starting a node doesn't panic"))
     }
+}
+
+/// Takes the highest cores out of a set.
+fn take_last(set: &mut CpuSet, count: usize) -> Vec<usize> {
+    let taken: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| set.is_set(core)).take(count).collect();
+    taken.iter().for_each(|&core| set.unset(core));
+    taken
 }
