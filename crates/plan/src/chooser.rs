@@ -259,6 +259,10 @@ impl Chooser {
                 self.blame(true);
                 Setback::Unfit
             }
+            Ending::Late => {
+                self.blame(false);
+                Setback::Late
+            }
             Ending::Stopped => {
                 self.stopped.insert(RelayId::of_circuit(relays));
                 self.blame(false);

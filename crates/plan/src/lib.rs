@@ -23,7 +23,7 @@ pub use map::{Area, Map};
 pub use planning::{Planning, Settings};
 pub use refusal::{Cause, Refusal};
 pub use step::{Ending, Step};
-pub use trial::Probing;
+pub use trial::{Probing, slack_us};
 
 #[cfg(test)]
 mod tests;

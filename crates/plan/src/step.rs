@@ -36,6 +36,8 @@ pub enum Ending {
     Broken { hop: Option<u8> },
     /// A hop has restarted since the plan was made.
     Outdated,
+    /// Its probes stayed too slow for the policy.
+    Late,
     /// It passed its count of Unproved round trips. These three relays are never drawn together again.
     Stopped,
     /// The client closed it for reasons of its own.

@@ -58,7 +58,7 @@ impl Trial {
 
     /// Counts a probe, which has no timings if it was lost.
     pub fn probed(&mut self, terms: &Terms, timings: Option<&Timings>) -> Probing {
-        self.slacks_us.push(timings.map_or(-ENDLESS_US, |timings| slack_us(terms, timings)));
+        self.slacks_us.push(timings.and_then(|timings| slack_us(terms, timings)).unwrap_or(-ENDLESS_US));
         self.slacks_us.sort_unstable();
         let count = self.slacks_us.len();
         let (median, best) = (self.slacks_us[(count - 1) / 2], self.slacks_us[count - 1]);
@@ -87,8 +87,8 @@ pub(crate) fn clamp(time_us: u32) -> i32 {
     time_us.min(ENDLESS_US as u32) as i32
 }
 
-/// How much slower a round trip could have been, and still have proved.
-fn slack_us(terms: &Terms, timings: &Timings) -> i32 {
+/// How much slower a round trip could have been, and still have proved. `None` if it was impossibly fast.
+pub fn slack_us(terms: &Terms, timings: &Timings) -> Option<i32> {
     let under =
         |limit_us, time_us: Option<u32>| time_us.map_or(-ENDLESS_US, |time_us| clamp(limit_us) - clamp(time_us));
     let by_way = |way: &LegLimits| {
@@ -96,5 +96,5 @@ fn slack_us(terms: &Terms, timings: &Timings) -> i32 {
     };
     let once = terms.max_rtt_us().map_or(ENDLESS_US, |limit_us| under(limit_us, Some(timings.rtt_us)));
     let twice = terms.leg_limits().map_or(ENDLESS_US, |ways| ways.iter().map(by_way).max().unwrap_or(-ENDLESS_US));
-    if timings.rtt_us < terms.least_rtt_us() { -ENDLESS_US } else { once.min(twice) }
+    (timings.rtt_us >= terms.least_rtt_us()).then_some(once.min(twice))
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alibi_onion::LinkId;
 use alibi_onion::client::{Hop, Route};
-use alibi_plan::{Cause, Ending, Goal, Probing, Step};
+use alibi_plan::{Cause, Ending, Goal, Probing, Step, slack_us};
 use alibi_proof::{Borders, Terms, Timings};
 use alibi_protocol::Up;
 use alibi_receipts::{Anchor, Context};
@@ -15,6 +15,7 @@ use super::Core;
 use super::choosing::{Scouted, Stage};
 use super::circuit::{Circuit, Lane, Role};
 use super::lease::Listing;
+use super::lull::Finding;
 use super::outbox::Sealed;
 use super::session::Session;
 use super::turn::{Action, Turn};
@@ -217,9 +218,17 @@ impl Core {
 
     /// Takes a probe's timings, or `None` if it had a flaw.
     pub(super) fn probed(&mut self, index: usize, timings: Option<Timings>, turn: &mut Turn) {
-        let circuit = &mut self.circuits[index];
+        let Some(circuit) = Some(&mut self.circuits[index]).filter(|circuit| circuit.is_chosen()) else { return };
         let (Some(lane), Some(chooser)) = (&mut circuit.lane, &mut self.choosing.chooser) else { return };
-        if circuit.role != Role::Trying {
+        let slack_us = timings.and_then(|timings| slack_us(&lane.terms, &timings));
+        if circuit.lull.is_on() {
+            if circuit.lull.probed(slack_us, turn) == Finding::Lasting {
+                return self.leave(Ending::Late, turn);
+            }
+        } else if circuit.role == Role::Trying && !chooser.is_crowded() {
+            slack_us.into_iter().for_each(|slack_us| circuit.lull.tried(slack_us, turn));
+        }
+        if circuit.role != Role::Trying || circuit.lull.is_on() {
             return;
         }
         if let Some(timings) = timings {

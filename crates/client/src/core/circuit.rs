@@ -13,6 +13,7 @@ use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
 
 use super::lease::{Freshness, Leases};
+use super::lull::Lull;
 use super::outbox::{Mark, Sealed};
 use super::turn::{Action, Turn};
 use crate::{Offer, Outlook};
@@ -45,6 +46,7 @@ pub struct Circuit {
     pub relays: [PublicKey; RELAYS],
     /// `None` on a bootstrap circuit.
     pub lane: Option<Box<Lane>>,
+    pub lull: Lull,
     /// The context that the endpoint is known to hold for this circuit.
     pub carried: Option<Hash>,
     last_heard: Stamp,
@@ -142,7 +144,8 @@ impl Circuit {
         turn.act(Action::Listen(wire.id()));
         let role = if lane.is_some() { Role::Trying } else { Role::Spare };
         let relays = std::array::from_fn(|hop| route.hops[hop].key);
-        Some(Self { wire, role, relays, lane, carried: None, last_heard: turn.now, suspicion: None })
+        let lull = Lull::default();
+        Some(Self { wire, role, relays, lane, lull, carried: None, last_heard: turn.now, suspicion: None })
     }
 
     pub fn id(&self) -> LinkId {
@@ -160,6 +163,10 @@ impl Circuit {
     /// Whether it is on trial or in use. At most one circuit is.
     pub fn is_chosen(&self) -> bool {
         matches!(self.role, Role::Trying | Role::Active)
+    }
+
+    pub fn takes_payload(&self) -> bool {
+        self.role == Role::Active && !self.is_suspect() && !self.lull.is_on()
     }
 
     pub fn has_flights(&self) -> bool {
@@ -184,8 +191,14 @@ impl Circuit {
         self.role = Role::Gone;
     }
 
-    /// Sends the probes that are due, while it is on trial.
-    pub fn probe(&mut self, turn: &mut Turn) {
+    /// Sends the probes that are due, while it is on trial or in a lull.
+    pub fn probe(&mut self, offers_wait: bool, turn: &mut Turn) {
+        if self.is_chosen() && self.lull.is_on() {
+            if self.lull.take_probe(offers_wait, turn) && self.wire.probe(turn.now).is_err() {
+                self.lull.probed(None, turn);
+            }
+            return;
+        }
         let Some(probes) = self.lane.as_mut().map(|lane| &mut lane.probes) else { return };
         if self.role != Role::Trying || !self.wire.is_open() {
             return;

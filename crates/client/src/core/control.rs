@@ -147,7 +147,7 @@ impl Core {
     /// Probes a circuit on trial, gives up dead ones, and leaves one whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         for index in 0..self.circuits.len() {
-            self.circuits[index].probe(turn);
+            self.circuits[index].probe(!self.waiting.is_empty(), turn);
             if let Some(hop) = self.circuits[index].check(turn) {
                 self.circuits[index].wire.close();
                 self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);

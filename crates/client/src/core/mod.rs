@@ -11,6 +11,7 @@ mod control;
 mod dial;
 mod knock;
 mod lease;
+mod lull;
 mod outbox;
 mod payload;
 mod session;
@@ -273,5 +274,9 @@ impl Core {
 
     fn chosen(&self) -> Option<&Circuit> {
         self.circuits.iter().find(|circuit| circuit.is_chosen())
+    }
+
+    fn chosen_mut(&mut self) -> Option<&mut Circuit> {
+        self.circuits.iter_mut().find(|circuit| circuit.is_chosen())
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::SendError;
 use alibi_onion::client::{Flaw, Timed, Trip};
+use alibi_plan::{Cause, slack_us};
 use alibi_proof::{Reason, Timings, Verdict};
 use alibi_protocol::service::{Failure, Reply};
 use alibi_receipts::Claim;
@@ -36,8 +37,9 @@ fn reason(flaw: Flaw) -> Reason {
 }
 
 impl Core {
-    /// Returns whether the offer was taken in, and so calls for a turn.
+    /// Returns whether the offer calls for a turn. Most that are refused do not.
     pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut Shared) -> bool {
+        let stirs = self.chosen_mut().is_some_and(|circuit| circuit.lull.offered());
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             _ if self.waiting.len() >= MOST_WAITING => Refusal::Congested,
@@ -49,12 +51,13 @@ impl Core {
             }
         };
         shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
-        false
+        stirs
     }
 
     /// What makes waiting pointless.
     fn bar(&self) -> Option<Refusal> {
-        self.watch.expired().map(Refusal::Position).or(self.choosing.refusal.clone())
+        let queued_up = || self.chosen().filter(|circuit| circuit.lull.refuses()).map(|_| Cause::Busy.into());
+        self.watch.expired().map(Refusal::Position).or(self.choosing.refusal.clone()).or_else(queued_up)
     }
 
     /// The circuit on which payload may leave now, or what is being waited for.
@@ -65,7 +68,7 @@ impl Core {
             return Err(no_lease());
         }
         let circuit = &self.circuits[index];
-        let usable = circuit.lane.as_ref().filter(|_| circuit.role == Role::Active && !circuit.is_suspect());
+        let usable = circuit.lane.as_ref().filter(|_| circuit.takes_payload());
         if usable.ok_or(Refusal::NoCircuit)?.vouched(&self.leases) != Some(true) {
             return Err(no_lease());
         }
@@ -99,7 +102,7 @@ impl Core {
         }
         let mut sent = false;
         while let Some((offer, until)) = self.waiting.pop_front() {
-            let cause = match &clearance.clone().map(|index| (index, self.catch_up_gap(index))) {
+            let cause = match &clearance.clone().map(|index| (index, self.catch_up_gap(index, turn.now))) {
                 Ok((_, gap)) if !self.backlog.may_send(*gap, turn) => Refusal::Congested,
                 Ok((index, _)) => {
                     let circuit = &mut self.circuits[*index];
@@ -129,10 +132,10 @@ impl Core {
         sent
     }
 
-    fn catch_up_gap(&self, circuit: usize) -> Duration {
+    fn catch_up_gap(&self, circuit: usize, now: Stamp) -> Duration {
         let cells_per_s = self.circuits[circuit].lane.as_ref().map_or(0, |lane| lane.cells_per_s);
         let crowded = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_crowded());
-        backlog::gap(cells_per_s, crowded, self.waiting.len())
+        backlog::gap(cells_per_s, crowded || self.circuits[circuit].lull.ended_lately(now), self.waiting.len())
     }
 
     fn report(&mut self, clearance: &Result<usize, Refusal>, barred: bool, turn: &mut Turn) {
@@ -215,6 +218,9 @@ impl Core {
             Mark { counted: mark.counted || !verdict.is_proved(), ..mark },
             replied.unwrap_or(turn.now),
         );
+        if let Some(slack_us) = measured.ok().and_then(|timings| slack_us(&lane.terms, &timings)) {
+            circuit.lull.timed(slack_us, turn);
+        }
         match verdict {
             Verdict::Proved => {
                 self.choosing

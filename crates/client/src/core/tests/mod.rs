@@ -2,6 +2,7 @@
 
 mod bureau;
 mod history;
+mod lulls;
 mod sim;
 
 use std::collections::BTreeSet;

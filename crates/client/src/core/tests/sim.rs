@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,6 +85,8 @@ pub struct Sim {
     pub loss: f64,
     /// Added to payload cells only, as by someone who can tell them from probes.
     pub diversion: Duration,
+    /// A relay, and the range of milliseconds that each packet to it takes longer.
+    pub slow: Option<(usize, RangeInclusive<u64>)>,
     pub dead: BTreeSet<usize>,
     relays: Vec<Relay>,
     endpoint: Endpoint<()>,
@@ -149,6 +152,7 @@ impl Sim {
             packet_count: 0,
             loss: 0.0,
             diversion: Duration::ZERO,
+            slow: None,
             dead: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             storing: None,
@@ -278,6 +282,8 @@ impl Sim {
         for (to, bytes, tag) in sent.0 {
             self.packet_count += 1;
             let delay = LINK + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
+            let slow = self.slow.clone().filter(|(relay, _)| *relay == to);
+            let delay = delay + Duration::from_millis(slow.map_or(0, |(_, ms)| self.random.random_range(ms)));
             if !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
                 self.in_flight.insert(((self.now + delay).raw_ns, self.packet_count), Packet { from, to, bytes, tag });
             }

@@ -1,0 +1,151 @@
+//! Sitting out a queue on the same circuit.
+//!
+//! A new circuit costs the network about a dozen round trips. If every client answered a passing queue by spending its
+//! count of Unproved round trips and building another, the building would keep the queue up for ever. So a late circuit
+//! holds its payload, and is probed ever more seldom until it is in time again. A detour can be told from a queue, since
+//! its delay does not change.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_base::planted::{Fault, planted};
+use rand::Rng;
+
+use super::turn::Turn;
+
+/// Jitter alone does not miss the limit by this much.
+const CLEAR_MISS_US: i32 = 2_000;
+/// Two misses agree if they differ by at most this much, and by at most this part of the later one.
+const AGREE_US: u32 = 2_000;
+const AGREE_PART: u32 = 4;
+/// So many probes in a row that agree with the time before them show a longer way.
+const AGREEING: u8 = 2;
+const FIRST_GAP: Duration = Duration::from_millis(100);
+const LONGEST_GAP: Duration = Duration::from_secs(4);
+/// Offers are held for this long, and then refused, or they would all leave together and renew the queue.
+const HELD_FOR: Duration = Duration::from_secs(1);
+/// The queue may be at one relay only, so the circuit is left after a time drawn from this range.
+const GIVE_UP_S: std::ops::Range<f32> = 3.0..9.0;
+/// A lull that begins this soon after the last one carries on with its gaps.
+const RECENT: Duration = Duration::from_secs(10);
+
+/// One circuit's record of being late.
+#[derive(Default)]
+pub struct Lull {
+    spell: Option<Spell>,
+    /// Whether the last round trip missed its limit.
+    missed: bool,
+    /// The probes sent in this spell and in those just before it.
+    probes: u32,
+    ended: Option<Stamp>,
+}
+
+struct Spell {
+    refuse_at: Stamp,
+    refusing: bool,
+    give_up_at: Stamp,
+    /// `None` while a probe is under way.
+    probe_at: Option<Stamp>,
+    /// Whether anything has been offered since the last probe.
+    wanted: bool,
+    last_slack_us: i32,
+    agreeing: u8,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Finding {
+    InTime,
+    StillLate,
+    /// The circuit should be left.
+    Lasting,
+}
+
+impl Lull {
+    pub fn is_on(&self) -> bool {
+        self.spell.is_some()
+    }
+
+    /// Whether it has gone on for too long to hold offers through it.
+    pub fn refuses(&self) -> bool {
+        self.spell.as_ref().is_some_and(|spell| spell.refusing)
+    }
+
+    pub fn ended_lately(&self, now: Stamp) -> bool {
+        self.ended.is_some_and(|ended| now < ended + RECENT)
+    }
+
+    /// Takes the time that a round trip had to spare. One clear miss begins a lull, and so do two narrow ones.
+    pub fn timed(&mut self, slack_us: i32, turn: &mut Turn) {
+        let again = std::mem::replace(&mut self.missed, slack_us < 0) && slack_us < 0;
+        // The planted bug sends on through a detour, which a lull would stop as well as the count does.
+        if (again || slack_us < -CLEAR_MISS_US) && !planted(Fault::PayloadAfterCount) {
+            self.begin(slack_us, turn);
+        }
+    }
+
+    /// Takes the time that a probe on trial had to spare. Only a clear miss is not for the trial to judge.
+    pub fn tried(&mut self, slack_us: i32, turn: &mut Turn) {
+        if slack_us < -CLEAR_MISS_US {
+            self.begin(slack_us, turn);
+        }
+    }
+
+    fn begin(&mut self, slack_us: i32, turn: &mut Turn) {
+        if self.is_on() {
+            return;
+        }
+        self.probes = if self.ended_lately(turn.now) { self.probes + 2 } else { 0 };
+        self.spell = Some(Spell {
+            refuse_at: turn.after(HELD_FOR),
+            refusing: false,
+            give_up_at: turn.now + Duration::from_secs_f32(turn.shared.random.random_range(GIVE_UP_S)),
+            probe_at: Some(self.next_probe(turn)),
+            wanted: true,
+            last_slack_us: slack_us,
+            agreeing: 0,
+        });
+    }
+
+    /// Most lulls come of one stall, which is over by the time that it is noticed. So the first probe does not wait.
+    fn next_probe(&self, turn: &mut Turn) -> Stamp {
+        match self.probes.checked_sub(1) {
+            None => turn.after(Duration::ZERO),
+            Some(doublings) => turn.back_off(FIRST_GAP, doublings, LONGEST_GAP),
+        }
+    }
+
+    /// Takes word of an offer, and returns whether that calls for a turn.
+    pub fn offered(&mut self) -> bool {
+        self.spell.as_mut().is_some_and(|spell| !std::mem::replace(&mut spell.wanted, true))
+    }
+
+    /// Whether to send a probe now. A client that has nothing to send is in no hurry to know.
+    pub fn take_probe(&mut self, offers_wait: bool, turn: &mut Turn) -> bool {
+        let Some(spell) = &mut self.spell else { return false };
+        spell.refusing = turn.reached(spell.refuse_at) && self.probes > 0;
+        let due = (spell.wanted || offers_wait) && spell.probe_at.is_some_and(|at| turn.reached(at));
+        if due {
+            (spell.probe_at, spell.wanted) = (None, false);
+            self.probes += 1;
+        }
+        due
+    }
+
+    /// Takes the time that a probe in the lull had to spare, or `None` if it had a flaw.
+    pub fn probed(&mut self, slack_us: Option<i32>, turn: &mut Turn) -> Finding {
+        if slack_us.is_some_and(|slack_us| slack_us >= 0) {
+            (self.spell, self.missed, self.ended) = (None, false, Some(turn.now));
+            return Finding::InTime;
+        }
+        let next = self.next_probe(turn);
+        let Some(spell) = &mut self.spell else { return Finding::StillLate };
+        let agrees = slack_us.is_some_and(|slack_us| {
+            let before_us = std::mem::replace(&mut spell.last_slack_us, slack_us);
+            slack_us.abs_diff(before_us) <= AGREE_US.min(slack_us.unsigned_abs() / AGREE_PART)
+        });
+        spell.agreeing = if agrees { spell.agreeing + 1 } else { 0 };
+        spell.wanted |= agrees;
+        spell.probe_at = Some(next);
+        if spell.agreeing >= AGREEING || spell.give_up_at <= turn.now { Finding::Lasting } else { Finding::StillLate }
+    }
+}
