@@ -61,8 +61,9 @@ pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
     let mut covered: HashSet<Area> = setting.pings_us().map(|(node, _)| node.spot.area).collect();
     let scout = |(_, place, landmark): (f32, usize, Option<&Node>)| {
         let area = Some(map.places.all()[place].spot.area).filter(|area| !covered.contains(area))?;
-        let mut near = [place].into_iter().chain(map.places.in_area(area).iter().copied());
-        let volunteer = near.find_map(|place| search::shortlist(setting, place).first().copied());
+        let near = [place].into_iter().chain(map.places.in_area(area).iter().copied());
+        let quickest = near.filter_map(|place| search::shortlist(setting, place).first().copied());
+        let volunteer = quickest.min_by_key(|node| node.delay(setting.settings.herding));
         let node = volunteer.or(landmark.filter(|_| best < Some(FAIR_SLACK)))?;
         covered.insert(area).then(|| node.entry.peer())
     };

@@ -12,6 +12,9 @@ use crate::{Cause, RelayId, Request};
 
 /// A ping is the least of a few, and the mean is this much more.
 const PING_JITTER_US: f32 = 125.0;
+/// A relay that is later than this may be elsewhere, and nearer to the client. Taking all its delay off a ping would
+/// then promise a fast link to its honest neighbours.
+const BELIEVED_DELAY_US: f32 = 300.0;
 
 /// Times are in ticks, unless their names say otherwise.
 pub(super) struct Setting<'a> {
@@ -105,7 +108,7 @@ impl<'a> Setting<'a> {
     pub fn pings_us(&self) -> impl Iterator<Item = (&'a Node, f32)> {
         self.request.pings.iter().filter_map(|ping| {
             let node = self.map.node(ping.relay)?;
-            Some((node, ping.rtt_us as f32 - node.delay_us(self.settings.herding)))
+            Some((node, ping.rtt_us as f32 - node.delay_us(self.settings.herding).min(BELIEVED_DELAY_US)))
         })
     }
 

@@ -1,7 +1,7 @@
 use alibi_base::codec;
 
 use super::*;
-use crate::{Cause, Feedback, Outcome, Ping, Refusal};
+use crate::{Cause, Feedback, Herding, Outcome, Ping, Refusal};
 
 fn refusal(answer: Answer) -> Refusal {
     match answer {
@@ -28,6 +28,19 @@ fn relays_that_add_delay_or_are_elsewhere_stop_being_drawn() {
     let slow: Vec<PublicKey> = (0..10).map(key).collect();
     survey(&mut network.map, |entry| if slow.contains(&entry.key) { 10_000 } else { 0 });
     assert!(network.share_of(0..10) < 0.005);
+}
+
+#[test]
+fn a_ping_to_a_relay_that_is_elsewhere_promises_no_fast_link_to_its_neighbours() {
+    let planning = Planning::new(Settings { herding: Herding::Fastest, ..Settings::default() });
+    let mut network = Iberia { planning, ..Iberia::new(|_, _| {}) };
+    survey(&mut network.map, |entry| if entry.key == key(0) { 4_000 } else { 0 });
+    let [by_liar, by_honest] = [0, 2].map(|number| {
+        let pings = vec![Ping { relay: id(number), rtt_us: fibre_us(point(LISBON), point(MADRID)) }];
+        let Answer::Plan(plan) = network.answer(&Request { pings, ..Request::new(Iberia::goal()) }) else { panic!() };
+        plan.routes[0].rtt_us
+    });
+    assert!(by_honest.abs_diff(by_liar) < 400, "{by_honest} {by_liar}");
 }
 
 #[test]
