@@ -77,11 +77,16 @@ pub(crate) fn flag(row: &Row, column: &str) -> Result<bool, String> {
     }
 }
 
-pub(crate) fn read<T: Tabular>(
+pub(crate) fn read<T: Tabular>(path: &Path, each: impl FnMut(&Row) -> Result<T, String>) -> Result<Vec<T>, WorldError> {
+    parse(&std::fs::read_to_string(path).map_err(|why| WorldError::in_file(path, why))?, path, each)
+}
+
+/// Reads a table's text. Errors name `path` as its file.
+pub(crate) fn parse<T: Tabular>(
+    text: &str,
     path: &Path,
-    mut parse: impl FnMut(&Row) -> Result<T, String>,
+    mut each: impl FnMut(&Row) -> Result<T, String>,
 ) -> Result<Vec<T>, WorldError> {
-    let text = std::fs::read_to_string(path).map_err(|why| WorldError::in_file(path, why))?;
     // With one kind of line ending, the reader's line numbers are the editor's.
     let text = text.replace("\r\n", "\n");
     let mut reader = csv::ReaderBuilder::new();
@@ -108,7 +113,7 @@ pub(crate) fn read<T: Tabular>(
         if let Some((index, cell)) = record.iter().enumerate().find(unnamed) {
             return Err(blame(format!("cell {} (`{cell}`) has no column in the header", index + 1)));
         }
-        rows.push(parse(&Row(header.iter().map(String::as_str).zip(&record).collect())).map_err(blame)?);
+        rows.push(each(&Row(header.iter().map(String::as_str).zip(&record).collect())).map_err(blame)?);
     }
     Ok(rows)
 }

@@ -25,9 +25,14 @@ impl World {
         settings.network.pings = settings.network.pings.map(|pings| folder.join(pings));
 
         let listed = folder.join("landmarks.csv");
+        let events = folder.join("events.csv");
         let landmarks = match listed.exists() {
             true => table::read(&listed, |row| Relay::read(row, Relay::landmark))?,
-            false => landmarks::built_in(settings.infrastructure.landmarks).collect(),
+            false => {
+                // Any fault in this file is reported when it is read as a table.
+                let events = std::fs::read_to_string(&events).unwrap_or_default();
+                landmarks::built_in_and_named(settings.infrastructure.landmarks, &events)
+            }
         };
         let mut taken: HashSet<_> = landmarks.iter().map(|landmark| landmark.name.clone()).collect();
         if taken.len() < landmarks.len() {
@@ -43,7 +48,6 @@ impl World {
         let clients = table::read(&folder.join("clients.csv"), |row| claim(row).and(Client::read(row, &endpoints)))?;
 
         let mut world = Self { settings, relays, endpoints, clients, events: Vec::new() };
-        let events = folder.join("events.csv");
         if events.exists() {
             let names = Names::new(&world);
             world.events = table::read(&events, |row| names.event(row))?;

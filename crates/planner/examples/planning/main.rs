@@ -5,6 +5,7 @@
 mod best;
 mod costs;
 mod rehearsal;
+mod siting;
 mod stage;
 mod tally;
 mod uplink;
@@ -12,7 +13,7 @@ mod uplink;
 use std::path::PathBuf;
 
 use alibi_plan::{Herding, Settings};
-use alibi_world::Options;
+use alibi_world::{Options, World};
 use clap::{Parser, ValueEnum};
 use serde::Deserialize;
 use serde::de::value::{self, StrDeserializer};
@@ -20,6 +21,15 @@ use serde::de::value::{self, StrDeserializer};
 #[derive(Parser)]
 struct Arguments {
     task: Task,
+    /// For `sites`: the folders of the worlds to serve. The landmarks of the first are those that may move.
+    folders: Vec<PathBuf>,
+    /// For `sites`: how many of the first landmarks stay where they are.
+    #[arg(long, default_value_t = 0)]
+    keep: usize,
+    /// For `sites`: the weight of a client whom only landmarks far from every volunteer could serve. Under 1, it favours
+    /// the share of the ceiling over the number Proved, since those clients add to both.
+    #[arg(long, default_value_t = 1.0)]
+    remote_weight: f64,
     #[arg(long, default_value = "fenwater")]
     world: String,
     #[arg(long, default_value_t = 1.0)]
@@ -35,7 +45,7 @@ struct Arguments {
     /// How late a packet usually is, as on a busy machine. The ceiling does not allow for it.
     #[arg(long, default_value_t = 0.0)]
     late_us: f64,
-    /// Keep only this many clients, and those of a breaking story.
+    /// Keep only this many clients, and those of a breaking story. For `sites`, the busiest of each world.
     #[arg(long)]
     clients: Option<usize>,
     /// A folder of measured pings.
@@ -55,19 +65,29 @@ enum Task {
     Costs,
     /// The share that would prove if no link were hijacked, and the most that any planner could prove.
     Rehearse,
+    /// Where the landmarks would let the most prove.
+    Sites,
+}
+
+impl Arguments {
+    fn world(&self) -> anyhow::Result<World> {
+        let Self { scale, load, seed, duration_s, clients, .. } = *self;
+        let options = Options { scale, load, seed, duration_s, pings: self.pings.clone(), short: false };
+        let mut world = alibi_world::generate(&self.world, &options)?;
+        for client in world.clients.iter_mut().skip(clients.unwrap_or(usize::MAX)).filter(|client| !client.story) {
+            client.per_minute = 0.0;
+        }
+        Ok(world)
+    }
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { task, world, scale, load, seed, duration_s, late_us, clients, pings, herding, no_landmarks } =
-        Arguments::parse();
-    let mut world = alibi_world::generate(&world, &Options { scale, load, seed, duration_s, pings, short: false })?;
-    for client in world.clients.iter_mut().skip(clients.unwrap_or(usize::MAX)).filter(|client| !client.story) {
-        client.per_minute = 0.0;
-    }
-    let herding = Herding::deserialize(StrDeserializer::<value::Error>::new(&herding))?;
-    let settings = Settings { herding, landmarks: !no_landmarks };
-    match task {
-        Task::Costs => costs::measure(&world, settings),
-        Task::Rehearse => rehearsal::run(&world, settings, late_us),
+    let arguments = Arguments::parse();
+    let herding = Herding::deserialize(StrDeserializer::<value::Error>::new(&arguments.herding))?;
+    let settings = Settings { herding, landmarks: !arguments.no_landmarks };
+    match arguments.task {
+        Task::Costs => costs::measure(&arguments.world()?, settings),
+        Task::Rehearse => rehearsal::run(&arguments.world()?, settings, arguments.late_us),
+        Task::Sites => siting::choose(&arguments),
     }
 }
