@@ -27,6 +27,19 @@ fn an_editor_audits_her_story_and_anyone_verifies_its_bundle_after_the_network_i
     let export = fs::read_to_string(network.path("harbour.jsonl")).unwrap();
     let receipt: serde_json::Value = serde_json::from_str(export.lines().next().unwrap()).unwrap();
     audit(&["--reporter", receipt["reporter"].as_str().unwrap(), "--from", receipt["date"].as_str().unwrap()]).ok();
+
+    // One name that has receipts does not carry another that has none, in the audit or in its bundle.
+    network.run(&["admin", "stories", "edna", "--story", "harbour", "--story", "harbuor"]).ok();
+    audit(&["--story", "harbour", "--story", "harbuor", "--bundle", "b"]).fails(1, "of story \"harbuor\"");
+    network.run(&["verify", "b", "--network", "edna/network.toml"]).fails(1, "of story \"harbuor\"");
+    let (ada, nobody) = (receipt["reporter"].as_str().unwrap(), "ab".repeat(32));
+    audit(&["--reporter", ada, "--reporter", &nobody]).fails(1, &format!("by reporter {nobody}"));
+
+    for (home, code, words) in [("alibi-network", 2, "add-editor"), ("volunteer-0", 1, "is this key enrolled")] {
+        network.run(&["audit", "--home", home]).fails(code, words);
+    }
+    network.run(&["admin", "revoke", "ada"]).ok();
+    network.run(&["audit", "--home", "ada"]).fails(1, "is this key enrolled");
     network.run(&["admin", "revoke", "edna"]).ok();
     audit(&[]).fails(1, "is this key enrolled");
 

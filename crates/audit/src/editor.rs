@@ -102,6 +102,7 @@ impl Editor {
         mut show: impl FnMut(&[Item]) -> io::Result<()>,
     ) -> anyhow::Result<Report> {
         let (pinned, mut tally) = (self.pin().await?, Tally::new(policy));
+        tally.expect(filter);
         for why in memory::check_and_update(memory, &self.shards, self.verifier.network(), &pinned).await? {
             tally.fault(Fault::Rewritten, || why);
         }

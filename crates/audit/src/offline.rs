@@ -213,6 +213,10 @@ impl Opened {
     fn close(self) -> Result<(PublicKey, Filter, Report), &'static str> {
         let (sealed_by, stated) = self.sealed_by.zip(self.summary).ok_or("the bundle is cut short")?;
         let mut report = self.tally.report();
+        // A bundle keeps the verdict that it was sealed with, and release 0.1.0 let one of several stories be empty.
+        if let Some(found) = stated.report.faults.get(&Fault::NoReceipts) {
+            report.faults.entry(Fault::NoReceipts).or_insert_with(|| found.clone());
+        }
         // These two were seen at the log, and the receipts cannot show them.
         let at_the_log = |(fault, _): &(&Fault, _)| matches!(fault, Fault::Rewritten | Fault::Pruned);
         report

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use alibi_base::PublicKey;
+use alibi_log::Filter;
 use alibi_proof::{Policy, Verdict};
 use alibi_receipts::{Circuit, Claim, ClaimId, Day, SessionId, UNKNOWN_COUNT};
 use foldhash::HashMap;
@@ -14,6 +15,9 @@ use crate::{Fault, Report};
 pub struct Tally {
     report: Report,
     sessions: HashMap<SessionId, Session>,
+    /// The stories and reporters that were asked for by name, and of which nothing has come yet.
+    awaited_stories: BTreeSet<String>,
+    awaited_reporters: BTreeSet<PublicKey>,
 }
 
 struct Session {
@@ -30,7 +34,14 @@ struct Session {
 impl Tally {
     /// With no policy, a receipt under any is good enough.
     pub fn new(policy: Option<Policy>) -> Self {
-        Self { report: Report { policy, ..Report::default() }, sessions: HashMap::default() }
+        let (sessions, awaited_stories, awaited_reporters) = Default::default();
+        Self { report: Report { policy, ..Report::default() }, sessions, awaited_stories, awaited_reporters }
+    }
+
+    /// Makes it a fault if a story or reporter that the filter names has no receipt, as a misspelt one has none.
+    pub fn expect(&mut self, filter: &Filter) {
+        self.awaited_stories = filter.stories.clone().unwrap_or_default();
+        self.awaited_reporters = filter.clients.clone().unwrap_or_default();
     }
 
     /// Counts a receipt, and says whether it is news.
@@ -41,10 +52,16 @@ impl Tally {
         let (policy, seq) = (&circuit.context().policy, claim.seq);
         let weaker = self.report.policy.as_ref().is_some_and(|asked| !policy.covers(asked));
         let session = self.session(circuit);
+        let begins = session.seen.is_empty();
         let first = insert(&mut session.seen, seq);
         let first_failure = (weaker || !verdict.is_proved()) && insert(&mut session.failed, seq);
         if !first && !first_failure {
             return false;
+        }
+        if begins {
+            let whose = &circuit.context().session;
+            self.awaited_stories.retain(|story| Some(story) != whose.story.as_ref());
+            self.awaited_reporters.remove(&whose.client);
         }
         self.report.count(policy, day, verdict);
         let id = ClaimId { session: circuit.session(), seq };
@@ -84,7 +101,7 @@ impl Tally {
     }
 
     pub fn report(self) -> Report {
-        let Self { mut report, sessions } = self;
+        let Self { mut report, sessions, awaited_stories, awaited_reporters } = self;
         let mut sessions = Vec::from_iter(sessions);
         sessions.sort_unstable_by_key(|(id, _)| *id);
         for (id, session) in &sessions {
@@ -105,6 +122,10 @@ impl Tally {
         report.reporters = sessions.iter().map(|(_, session)| session.reporter).collect::<BTreeSet<_>>().len() as u64;
         if report.receipts() == 0 {
             report.note(Fault::NoReceipts, 1, || "check the story's spelling, the reporter's key and the dates".into());
+        } else {
+            let stories = awaited_stories.iter().map(|story| format!("of story {story:?}"));
+            let reporters = awaited_reporters.iter().map(|reporter| format!("by reporter {reporter}"));
+            stories.chain(reporters).for_each(|which| report.note(Fault::NoReceipts, 1, || which));
         }
         report
     }

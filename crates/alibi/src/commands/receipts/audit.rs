@@ -42,6 +42,9 @@ impl Audit {
         let (home, filter) = (Home::new(self.home), self.scope.filter()?);
         let policy = (self.policy.text() != Default::default()).then(|| self.policy.policy()).transpose()?;
         let (network, identity) = (Network::of(&home)?, home.identity()?);
+        if network.operator_keys.contains(&identity.public()) {
+            return Err(BadInput::new("the operator's key reads no receipts; use `alibi admin add-editor`").into());
+        }
         let outputs: Vec<&PathBuf> = [&self.export, &self.bundle, &self.page].into_iter().flatten().collect();
         if BTreeSet::from_iter(&outputs).len() < outputs.len() {
             return Err(BadInput::new("two of --export, --bundle and --page name the same file").into());
