@@ -37,20 +37,35 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
         Err(why) if !text.contains(char::is_alphabetic) => return Err(why),
         Err(_) => {}
     }
-    match matches(text)[..] {
-        [] => {
-            Err(BadInput(format!("{text:?} is not a known city; write CITY, COUNTRY or LAT,LON such as 52.52,13.40")))
-        }
+    let found = matches(text);
+    // Armenia is also a town in Colombia, and Usa one in Japan.
+    if let Ok(countries) = look_up(text)
+        && !found.iter().any(|city| countries.contains(&city.country) && fold(city.name) == fold(text))
+    {
+        return Err(BadInput(format!("{text:?} is a whole country; write CITY, COUNTRY or LAT,LON{}", hint(&found))));
+    }
+    match found[..] {
+        [] => Err(BadInput(format!(
+            "{text:?} is not a known city; write CITY, COUNTRY or LAT,LON such as 52.52,13.40{}",
+            hint(&matches(text.split(',').next().unwrap_or_default()))
+        ))),
         [city] => {
             let extent_m = (f64::from(city.population) / PEOPLE_PER_SQUARE_KM / PI).sqrt() * 1000.0;
             let disc = Disc::new(city.point, Disc::COARSE_RADIUS_M.max(extent_m as u32));
             Ok(Location { point: city.point, disc, name: format!("{}, {}", city.name, city.country) })
         }
         ref several => {
-            let choices: Vec<String> = several.iter().take(MOST_SUGGESTIONS).map(|city| spell(city, several)).collect();
-            Err(BadInput(format!("{} places are called {text:?}: write {}", several.len(), choices.join(" or "))))
+            Err(BadInput(format!("{} places are called {text:?}: write {}", several.len(), choices(several))))
         }
     }
+}
+
+fn hint(namesakes: &[&City]) -> String {
+    if namesakes.is_empty() { String::new() } else { format!("; of that name there is {}", choices(namesakes)) }
+}
+
+fn choices(cities: &[&City]) -> String {
+    cities.iter().take(MOST_SUGGESTIONS).map(|city| spell(city)).collect::<Vec<_>>().join(" or ")
 }
 
 /// Where coordinates are, in words, so that swapped ones or a lost sign stand out.
@@ -79,14 +94,15 @@ fn matches(text: &str) -> Vec<&'static City> {
     candidates().filter(also).chain(named).collect()
 }
 
-/// The shortest way to write one city that tells it from the others.
-fn spell(city: &City, among: &[&City]) -> String {
-    let compatriots = || among.iter().filter(|other| other.country == city.country);
-    if compatriots().count() == 1 {
-        format!("\"{}, {}\"", city.name, city.country)
-    } else if compatriots().filter(|other| other.province == city.province).count() == 1 {
-        format!("\"{}, {}, {}\" (at {})", city.name, city.province, city.country, city.point)
+/// The shortest way to write a city that means no other. `Richmond, CA` is both in Canada and in California.
+fn spell(city: &City) -> String {
+    let City { name, province, country, point, population, .. } = city;
+    let (short, long) = (format!("{name}, {country}"), format!("{name}, {province}, {country}"));
+    if matches(&short) == [city] {
+        format!("\"{short}\"")
+    } else if matches(&long) == [city] {
+        format!("\"{long}\" (at {point})")
     } else {
-        format!("{} (population {})", city.point, city.population)
+        format!("{point} (population {population})")
     }
 }

@@ -179,3 +179,25 @@ fn coordinates_are_read_as_maps_write_them_or_refused() {
     }
     assert_eq!(nearest_town(locate("Cape Town").unwrap().point), "0 km from Cape Town, ZA");
 }
+
+#[test]
+fn a_country_is_never_taken_for_a_town_of_its_name() {
+    for country in ["Armenia", "Jordan", "colombia", "Holland", "USA", "Mexico", "France"] {
+        assert!(locate(country).unwrap_err().0.contains("is a whole country"), "{country}");
+    }
+    assert!(locate("Armenia").unwrap_err().0.contains(r#""Armenia, CO""#));
+    for (typed, name) in
+        [("Armenia, CO", "Armenia, CO"), ("Singapore", "Singapore, SG"), ("Hong Kong", "Hong Kong, HK")]
+    {
+        assert_eq!(locate(typed).unwrap().name, name);
+    }
+}
+
+#[test]
+fn every_spelling_that_an_error_offers_is_accepted() {
+    for typed in ["Richmond, CA", "Springfield", "Portland, Oregon", "London, England", "Washington, D.C."] {
+        let error = locate(typed).unwrap_err().0;
+        let offered: Vec<&str> = error.split('"').skip(3).step_by(2).collect();
+        assert!(!offered.is_empty() && offered.iter().all(|spelling| locate(spelling).is_ok()), "{error}");
+    }
+}
