@@ -71,6 +71,11 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     ana(&network, &["send", "--never", "France", "hello"]).fails(1, "nothing was sent: you are in FR");
     ana(&network, &["doctor", "--never-twice"]).fails(1, "different countries");
 
+    ana(&network, &["position", "Dakar, SN"]).ok();
+    network.send("ana", "harbour", "hello").fails(1, "faster than light");
+    ana(&network, &["position"]).fails(1, "faster than light");
+    ana(&network, &["position", PLACE]).ok();
+
     edit_position(&network, "source", "\"192.0.2.7\"");
     network.send("ana", "harbour", "hello").fails(1, "another network");
     ana(&network, &["confirm"]).ok();
@@ -109,6 +114,21 @@ fn the_doctor_tells_a_silent_bureau_from_blocked_udp() {
     ana(&network, &["doctor"]).fails(1, "the bureau does not");
     network.names().iter().for_each(|name| network.kill(name));
     ana(&network, &["doctor"]).fails(1, "blocks UDP");
+}
+
+#[test]
+fn a_refusal_names_a_bureau_that_works() {
+    let mut network = Network::start();
+    // No distance is simulated here, so this bureau nears a border by the width of its disc.
+    let (address, echo) = (network.address(7401), common::echo_service());
+    let site = format!("name = \"wide\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\nradius_m = 9_500_000");
+    fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.echo.address = \"{echo}\"")).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("2 endpoints");
+    network.join("ana");
+    ana(&network, &["doctor", "--bureau", "wide", "--never", "JP"]).fails(1, "these bureaus should work: paris");
+    ana(&network, &["doctor", "--bureau", BUREAU, "--never", "JP"]).ok();
 }
 
 #[test]

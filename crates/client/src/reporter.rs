@@ -4,7 +4,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use alibi_base::{BadInput, Home, Identity, files};
+use alibi_base::{BadInput, Home, Identity, codec, files};
 use alibi_proof::{Disc, Policy};
 use alibi_protocol::Contacts;
 use alibi_records::Network;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::machine::{self, Uptime};
 use crate::position::{LIFETIME, LONG_SUSPEND};
+use crate::store::{self, Slot};
 use crate::{DEFAULT_MAX_UNPROVED, Expiry, Flush, Link, Position, Profile, bureau_names};
 
 const FORMAT: u32 = 1;
@@ -106,6 +107,12 @@ impl Reporter {
         };
         let age = passed.map(|(age, _)| age).unwrap_or_default();
         Ok((Position { disc, fixed, link, age, serial: serial.into(), expired }, name))
+    }
+
+    /// Why a position has expired, counting what clients saw while they ran, such as a time that contradicts it.
+    pub fn expiry(&self, position: &Position) -> std::io::Result<Option<Expiry>> {
+        let seen = store::peek(&self.home.data(), self.identity.public(), Slot::Expiry(position.serial))?;
+        Ok(seen.and_then(|cause| codec::decode(&cause).ok()).or(position.expired))
     }
 
     /// A client's profile, from `chosen` where it says something and from her settings otherwise.

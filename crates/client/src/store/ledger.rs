@@ -108,6 +108,18 @@ impl Ledger {
     }
 }
 
+/// One value as some program last wrote it. No file is taken over.
+pub fn peek(folder: &Path, client: PublicKey, slot: Slot) -> io::Result<Option<Vec<u8>>> {
+    if !folder.try_exists()? {
+        return Ok(None);
+    }
+    let (_alone, mut newest) = (lock_folder(folder)?, None);
+    for path in files(folder)? {
+        newest = replay(&fs::read(path)?).and_then(|mut values| values.remove(&(client, slot))).or(newest);
+    }
+    Ok(newest)
+}
+
 /// Keeps other programs from listing, adding or removing ledgers.
 fn lock_folder(folder: &Path) -> io::Result<File> {
     let folder = File::open(folder)?;

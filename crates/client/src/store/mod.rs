@@ -14,6 +14,7 @@ use alibi_base::PublicKey;
 use alibi_receipts::RunId;
 use foldhash::HashMap;
 use ledger::Ledger;
+pub(crate) use ledger::peek;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 

@@ -94,7 +94,7 @@ pub fn confirm(home: &HomeArgs) -> anyhow::Result<ExitCode> {
 fn show_position(reporter: &Reporter) -> anyhow::Result<ExitCode> {
     let (position, name) = reporter.position()?;
     writeln!(stdout(), "Position: {}", in_words(&position, &name))?;
-    position.expired.map_or(Ok(ExitCode::SUCCESS), |cause| Err(Refusal::Position(cause).into()))
+    reporter.expiry(&position)?.map_or(Ok(ExitCode::SUCCESS), |cause| Err(Refusal::Position(cause).into()))
 }
 
 pub fn in_words(position: &alibi_client::Position, name: &str) -> String {
