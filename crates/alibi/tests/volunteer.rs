@@ -37,7 +37,11 @@ fn await_words(network: &Network, name: &str, code: i32, words: &str) {
 #[test]
 fn a_relay_starts_with_one_command_carries_a_message_and_says_why_it_is_not_used() {
     let mut network = Network::start();
+    // The test of reachability may be begun before the relay is.
+    network.spawn("early", &["relay", "status", "--home", "mine", "--wait", "60"]);
+    network.run(&["relay", "status", "--home", "mine", "--wait", "1"]).fails(2, "mine/node.toml");
     first_start(&mut network, "mine", 7600, &["--place", "Paris, FR", "--operator-key", "me.key"]);
+    eventually("the early test passes", || network.log_of("early").find("reachable  yes").ok_or(()));
     await_words(&network, "mine", 0, "listed as a volunteer relay");
     let said = network.run(&["relay", "status", "--home", "mine", "--wait", "30"]).ok();
     assert!(said.contains("reachable  yes") && said.contains("no circuit needs it now"), "{said}");

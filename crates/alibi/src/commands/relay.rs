@@ -88,10 +88,12 @@ fn relay(start: Start) -> anyhow::Result<ExitCode> {
 fn status(home: &Home, wait_s: u32, json: bool) -> anyhow::Result<ExitCode> {
     let until = Instant::now() + Duration::from_secs(wait_s.into());
     let is_usable = |status: &Option<Status>| status.as_ref().is_some_and(|status| status.obstacle().is_none());
-    let mut latest = Status::ask(home)?;
+    // A relay that was started a moment ago has not made its home yet.
+    let ask = || if home.config_path().exists() || Instant::now() >= until { Status::ask(home) } else { Ok(None) };
+    let mut latest = ask()?;
     while !is_usable(&latest) && Instant::now() < until {
         std::thread::sleep(STATUS_INTERVAL);
-        latest = Status::ask(home)?;
+        latest = ask()?;
     }
     let Some(status) = &latest else {
         anyhow::bail!("the relay is not running: start it with `alibi relay --home {}`", home.path().display())
