@@ -38,6 +38,7 @@ fn people_are_invited_once_and_revoked_and_relays_are_banned() {
     network.run(&["admin", "revoke", "editor"]).ok();
     assert_ne!(network.run(&["audit", "--home", "editor", "--story", "harbour"]).code, Some(0));
     network.run(&["admin", "revoke", "nobody"]).fails(2, "nobody is called");
+    network.run(&["status", "--home", "elsewhere"]).fails(2, "the one that `alibi init` made");
 
     let relays = network.run(&["admin", "relays"]).ok();
     let key = relays.lines().find(|line| line.contains("volunteer")).unwrap().split(' ').next().unwrap();
@@ -45,6 +46,20 @@ fn people_are_invited_once_and_revoked_and_relays_are_banned() {
     assert!(network.await_status("1 banned").contains("5 volunteer relays"));
     network.run(&["admin", "revoke", key]).ok();
     network.await_status("6 volunteer relays");
+}
+
+#[test]
+fn revoking_a_landmark_does_not_take_the_bureau_of_its_name() {
+    let network = Network::start();
+    let more =
+        format!("[[landmark]]\nname = \"{BUREAU}\"\naddress = \"{}\"\nplace = \"{PLACE}\"", network.address(7301));
+    fs::write(network.path("more.toml"), more).unwrap();
+    network.run(&["admin", "add", "more.toml"]).ok();
+    network.run(&["admin", "revoke", BUREAU]).fails(2, "give a key");
+    let members = network.run(&["admin", "members"]).ok();
+    let landmark = members.lines().find(|line| line.contains(&format!("{BUREAU}: landmark"))).unwrap();
+    network.run(&["admin", "revoke", &landmark[..12]]).ok();
+    network.await_status("1 landmarks, 1 endpoints");
 }
 
 #[test]

@@ -46,6 +46,9 @@ pub fn make_private_folder(path: &Path) -> Result<(), BadInput> {
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Self, BadInput> {
+        if !path.exists() {
+            return Err(files::blame(path, "no such folder; give the one that `alibi init` made with --home"));
+        }
         let home = Home::new(path);
         let network = Network::of(&home)?;
         if !network.operator_keys.contains(&home.identity()?.public()) {

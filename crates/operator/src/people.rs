@@ -1,6 +1,7 @@
 //! Letting reporters and editors in, and putting them and volunteers' relays out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
+use std::mem::discriminant;
 use std::path::Path;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey, files};
@@ -73,6 +74,9 @@ impl Session {
         ensure!(!replica, BadInput(format!("{who:?} is a log replica: use `remove-replica`")));
         let mixed = members.iter().any(|member| member.role.is_node() != members[0].role.is_node());
         ensure!(!mixed, BadInput(format!("both a person and a node are called {who:?}: give a key")));
+        let kinds: HashSet<_> =
+            members.iter().filter(|member| member.role.is_node()).map(|node| discriminant(&node.role)).collect();
+        ensure!(kinds.len() < 2, BadInput(format!("both a landmark and an endpoint are called {who:?}: give a key")));
         self.directory.remove(members.iter().map(|member| member.key).collect()).await?;
         members.iter().try_for_each(|member| self.folder.retire(&member.key))?;
         Ok(members)
