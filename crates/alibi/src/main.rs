@@ -113,4 +113,15 @@ mod tests {
     fn every_command_is_well_defined() {
         <super::Cli as clap::CommandFactory>::command().debug_assert();
     }
+
+    #[test]
+    fn every_argument_has_help() {
+        fn bare(command: &clap::Command) -> Vec<String> {
+            let own =
+                command.get_arguments().filter(|argument| argument.get_help().is_none() && !argument.is_hide_set());
+            let own = own.map(|argument| format!("{} {}", command.get_name(), argument.get_id()));
+            own.chain(command.get_subcommands().filter(|inner| !inner.is_hide_set()).flat_map(bare)).collect()
+        }
+        assert_eq!(bare(&<super::Cli as clap::CommandFactory>::command()), [""; 0]);
+    }
 }

@@ -26,7 +26,9 @@ pub enum Lab {
     /// Write a built-in world
     #[command(after_help = built_in_worlds())]
     World {
+        /// One of those listed below
         name: String,
+        /// The folder to write
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
         /// Multiplies its relays, clients and load
@@ -35,6 +37,7 @@ pub enum Lab {
         /// Multiplies each client's rate and each relay's capacity, for more round trips from as few processes
         #[arg(long, value_name = "F", default_value_t = 1.0)]
         load: f64,
+        /// The same seed gives the same world
         #[arg(long, value_name = "N", default_value_t = 7)]
         seed: u64,
         /// A version of a few seconds, for tests
@@ -52,8 +55,10 @@ pub enum Lab {
     },
     /// Start every node of a world, drive it, judge the promises and stop. Exits 1 if a promise broke
     Run {
+        /// A folder that `lab world` wrote, or one like it
         #[arg(value_name = "WORLD_DIR")]
         world: PathBuf,
+        /// The folder for the report, the history and the receipts
         #[arg(long, value_name = "RUN_DIR")]
         out: PathBuf,
         /// Write the history and receipts of only this share of the clients. The judge still sees them all
@@ -67,10 +72,13 @@ pub enum Lab {
     },
     /// Make one report from the run folders of a split run's hosts. Exits 1 if a promise broke
     Merge {
+        /// The world that they ran
         #[arg(value_name = "WORLD_DIR")]
         world: PathBuf,
+        /// Each host's output
         #[arg(value_name = "RUN_DIR", required = true)]
         runs: Vec<PathBuf>,
+        /// The folder for the merged report
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },

@@ -40,17 +40,23 @@ pub struct FolderArg {
 #[derive(clap::Subcommand)]
 pub enum Action {
     /// Print a one-time invitation for a reporter
-    Invite { name: String },
+    Invite {
+        /// What the roster calls her; receipts never hold it
+        name: String,
+    },
     /// Enrol an editor, and write the home folder to hand to her
     AddEditor {
+        /// What the roster calls her
         name: String,
         #[command(flatten)]
         stories: Stories,
+        /// The new folder to write, which holds her key
         #[arg(long, value_name = "FOLDER")]
         out: PathBuf,
     },
     /// Replace the stories that an editor may read
     Stories {
+        /// The editor's name or key
         name: String,
         #[command(flatten)]
         stories: Stories,
@@ -58,19 +64,31 @@ pub enum Action {
     /// List everyone and every node that is enrolled
     Members,
     /// Remove a person, landmark, endpoint, planner or ban, by name or key; live circuits end
-    Revoke { who: String },
+    Revoke {
+        /// A name from `members`, or at least 12 digits of a key
+        who: String,
+    },
     /// List the relays that have registered, with their operators
     Relays,
     /// Ban a relay, or every relay of an operator
-    Ban { key: String },
+    Ban {
+        /// At least 12 digits of a key from `relays`
+        key: String,
+    },
     /// Add the landmarks, endpoints, planners and log shards of a layout file
-    Add { layout: PathBuf },
+    Add {
+        /// A TOML file like the one for `init`, with only the new nodes
+        layout: PathBuf,
+    },
     /// Record a landmark's or endpoint's surveyed place, after a move or a suspension
     Resurvey {
+        /// Its name or key
         who: String,
+        /// Where it stands
         #[arg(value_name = "LAT,LON", allow_hyphen_values = true)]
         place: Point,
-        #[arg(long, default_value_t = 1000)]
+        /// It must truly be within this many metres of there
+        #[arg(long, value_name = "METRES", default_value_t = 1000)]
         radius_m: u32,
     },
     /// Take a dead replica out of its group, and add a new one
@@ -90,9 +108,13 @@ pub enum Action {
     /// Take a replica out of its group
     RemoveReplica(OldReplica),
     /// Copy the directory and the log into a folder; a later backup there fetches only what is new
-    Backup { out: PathBuf },
+    Backup {
+        /// The folder to copy into
+        out: PathBuf,
+    },
     /// Fill the replicas' home folders from a backup; all that was saved since is lost
     Restore {
+        /// A folder that `backup` wrote
         backup: PathBuf,
         /// Only this group: directory, log-0, log-1, ...
         #[arg(long)]
@@ -108,12 +130,14 @@ pub struct Stories {
     /// A story that she may read; repeat it for more
     #[arg(long)]
     story: Option<Vec<String>>,
+    /// She may read every receipt, labelled or not
     #[arg(long)]
     all_stories: bool,
 }
 
 #[derive(clap::Args)]
 pub struct OldReplica {
+    /// The address of the replica to take out
     #[arg(value_name = "IP:PORT")]
     old: SocketAddr,
     /// The other replicas restarted and are waiting for it: let them go on without its word
@@ -127,7 +151,7 @@ pub struct NewReplica {
     #[arg(long, value_name = "IP:PORT")]
     new: SocketAddr,
     /// How long to wait for it to be started and filled
-    #[arg(long, default_value_t = 3600)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
     wait_s: u64,
 }
 

@@ -30,6 +30,7 @@ pub enum Command {
     },
     /// End a hold
     Release {
+        /// Its name, as `show` lists it
         name: String,
         #[command(flatten)]
         operator: Operator,

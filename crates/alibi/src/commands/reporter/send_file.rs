@@ -19,6 +19,7 @@ const LINE_GAP: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct SendFile {
+    /// A plain file of up to 8 GB
     file: PathBuf,
     /// Only say how long it would take; nothing is sent
     #[arg(long)]
