@@ -29,3 +29,32 @@ fn bad_input_exits_2() {
         assert_eq!(explain(options).0, Some(2), "{options}");
     }
 }
+
+#[test]
+fn policies_are_taken_as_people_type_and_save_them() {
+    let asked = |policy: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_alibi"));
+        let output =
+            command.args(["explain", "--from", "Nairobi", "--to", "Cape Town", "--json"]).args(policy).output();
+        output.map(|output| String::from_utf8([output.stdout, output.stderr].concat()).unwrap()).unwrap()
+    };
+    let never = |list| serde_json::from_str::<serde_json::Value>(&asked(&["--never", list])).unwrap()["never"].take();
+    assert_eq!(never("ru, BY"), serde_json::json!(["BY", "RU"]));
+    assert_eq!(never("\u{feff}United Kingdom\r\nRussia\r\n"), serde_json::json!(["GB", "RU"]));
+    for (group, members) in [("five-eyes", 5), ("14 eyes", 14), ("EU", 27)] {
+        assert_eq!(never(group).as_array().unwrap().len(), members);
+    }
+    for (list, cause) in [("Korea", "ambiguous"), ("Rusia", "did you mean Russia"), (" ", "empty")] {
+        assert!(asked(&["--never", list]).contains(cause), "{list}");
+    }
+    let only = asked(&["--only", "Kenya and South Africa"]);
+    assert!(only.contains("\"TZ\"") && !only.contains("\"KE\""), "{only}");
+
+    let area = "{\"type\": \"Polygon\",\n\"coordinates\": [[[8, 47], [9, 47], [9, 48], [8, 47]]]}\n";
+    let [clean, windows] = [area.to_owned(), format!("\u{feff}{}", area.replace('\n', "\r\n"))].map(|text| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        asked(&["--never-area", file.path().to_str().unwrap()])
+    });
+    assert!(clean.contains("max_rtt_us") && clean == windows, "{clean} {windows}");
+}
