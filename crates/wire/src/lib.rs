@@ -4,6 +4,7 @@
 //! its two ends truly are, never delivers one early, and keeps the true route of every tagged cell. It leaves the
 //! lengths of ways to a [`Physics`], and knows nothing of what packets hold.
 
+mod common_clock;
 mod held;
 mod lane;
 mod ledger;
@@ -23,8 +24,10 @@ use std::sync::mpsc::{self, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use alibi_net::clock;
 use alibi_net::seam::{Frame, Kind, Seam};
 use alibi_net::udp::Waker;
+use common_clock::CommonClock;
 use held::Parcel;
 use lane::Lane;
 pub use lane::Traffic;
@@ -70,6 +73,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    fn is_split(&self) -> bool {
+        !self.hosts.is_empty()
+    }
+
     fn lanes(&self) -> u16 {
         self.cores.len().max(1) as u16
     }
@@ -97,6 +104,8 @@ struct Shared {
     /// For each lane, the way to hand it a packet.
     trays: Vec<Sender<Parcel>>,
     ledger: Ledger,
+    /// It is read only if there are other hosts.
+    clock: Mutex<CommonClock>,
     stopping: AtomicBool,
 }
 
@@ -123,6 +132,7 @@ impl Wire {
             physics,
             routing: AtomicU32::new(0),
             ledger: Ledger::default(),
+            clock: Mutex::new(CommonClock::new(clock::raw_ns(), clock::wall().as_nanos() as u64)),
             stopping: AtomicBool::new(false),
         });
         let mut wire = Self { shared, threads: Vec::new(), lanes: Vec::new(), usher: None };
@@ -138,6 +148,7 @@ impl Wire {
             wire.threads.push(std::thread::Builder::new().name("usher".into()).spawn(run)?);
             wire.usher = Some(door);
         }
+        trunk::set_clock(&wire.shared)?;
         Ok(wire)
     }
 
@@ -195,7 +206,7 @@ impl Wire {
 
     /// Forgets the trails that are older than `age`, but for those still `wanted`.
     pub fn forget_trails(&self, age: Duration, wanted: impl Fn(u64) -> bool) {
-        self.shared.ledger.sweep(alibi_net::clock::raw_ns().saturating_sub(age.as_nanos() as u64), wanted);
+        self.shared.ledger.sweep(clock::raw_ns().saturating_sub(age.as_nanos() as u64), wanted);
     }
 
     /// What has passed so far. A busy lane reports every few milliseconds.

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use crate::ledger::Hop;
 use crate::node::Site;
 use crate::tag::{Mark, Payload};
-use crate::{NodeId, Shared, Way};
+use crate::{NodeId, Shared, Way, common_clock};
 
 /// Past this many links a lane starts afresh. Its table has room for them from the start, since growing it would
 /// stop the lane for milliseconds.
@@ -65,6 +65,9 @@ impl Links {
         let way_here_ns = |site| Some(shared.physics.straight_ns(sender.place(site)?, sender.place(from.1)?));
         let left_ns = (left_ns + entered.map_or(Some(0), way_here_ns)?).max(sender.all_heard_by(way_here_ns));
         let mut due_ns = left_ns + link.way.delay_ns + (jitter * link.way.jitter_ns) as u64;
+        if shared.settings.is_split() {
+            due_ns = frame.sent_ns + common_clock::stretch(due_ns - frame.sent_ns);
+        }
         if frame.kind == Kind::Quic {
             // A real link keeps a flow in order. Shuffled trains would look like heavy loss to QUIC.
             due_ns = due_ns.max(link.last_quic_ns);
@@ -105,8 +108,7 @@ impl Links {
 pub(crate) fn lands(shared: &Shared, frame: &Frame, due_ns: u64) -> Option<NodeId> {
     let (from, to) = shared.ends(frame)?;
     let relay = shared.node(to);
-    let split = !shared.settings.hosts.is_empty();
-    if !relay.is_relay() || !(split || relay.is_eventful()) {
+    if !relay.is_relay() || !(shared.settings.is_split() || relay.is_eventful()) {
         return Some(to);
     }
     let reached = match Mark::read(frame.tag) {
