@@ -4,10 +4,11 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use alibi_proof::{Borders, Disc, Regions};
+use foldhash::HashSet;
 
 use super::Settings;
 use super::bounds::{Bounds, Geometry, Leg, UNLIMITED};
-use crate::map::{LEAST_PACE, Map, Node, Outlook, Spot, Supply, Ticks, ticks};
+use crate::map::{Area, LEAST_PACE, Map, Node, Outlook, Spot, Supply, Ticks, ticks};
 use crate::{Cause, RelayId, Request};
 
 /// A ping is the least of a few, and the mean is this much more.
@@ -15,6 +16,8 @@ const PING_JITTER_US: f32 = 125.0;
 /// A relay that is later than this may be elsewhere, and nearer to the client. Taking all its delay off a ping would
 /// then promise a fast link to its honest neighbours.
 const BELIEVED_DELAY_US: f32 = 300.0;
+/// Slow pings into fewer areas than this may only have met slow links, so others are still worth a ping.
+const TELLING_AREAS: usize = 3;
 
 /// Times are in ticks, unless their names say otherwise.
 pub(super) struct Setting<'a> {
@@ -114,6 +117,10 @@ impl<'a> Setting<'a> {
 
     /// What the client's own connection adds to every link. The slower its pinged links are taken to be, the less.
     pub fn last_mile_us(&self, outlook: Outlook) -> f32 {
+        let areas: HashSet<Area> = self.pings_us().map(|(node, _)| node.spot.area).collect();
+        if outlook == Outlook::Lucky && areas.len() < TELLING_AREAS {
+            return 0.0;
+        }
         let pinged_links = if outlook == Outlook::Sure { Outlook::Lucky } else { Outlook::Sure };
         let link_us = |to: &Spot| self.map.links.rtts_us(&self.ends[0], to)[pinged_links as usize];
         let excess = |(node, rtt_us): (&Node, f32)| rtt_us - link_us(&node.spot);

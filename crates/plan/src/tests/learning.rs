@@ -113,6 +113,13 @@ fn refusals_name_their_cause_and_a_bureau_that_works() {
 }
 
 #[test]
+fn one_slow_link_is_not_taken_for_a_slow_last_mile_before_others_are_pinged() {
+    let pings = vec![Ping { relay: id(0), rtt_us: 200_000 }];
+    let answer = Iberia::new(|_, _| {}).answer(&Request { pings, may_scout: true, ..Request::new(Iberia::goal()) });
+    assert!(matches!(&answer, Answer::Scout(relays) if relays.len() == 1), "{answer:?}");
+}
+
+#[test]
 fn a_landmark_leads_around_a_country_and_is_used_only_then() {
     let (sydney, santiago, singapore) = ((-33.9, 151.2), (-33.4, -70.7), (1.3, 103.8));
     let mut network = Iberia::new(|_, _| {});
