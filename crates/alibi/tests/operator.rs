@@ -106,8 +106,12 @@ fn nodes_and_shards_are_added_and_metrics_name_no_reporter() {
     let undated = |line: &str| {
         line.split_once("Z ").filter(|(time, _)| !time.contains(' ')).map_or(line, |(_, rest)| rest).to_owned()
     };
-    let names = network.names().into_iter().filter(|name| !name.starts_with("volunteer"));
-    let logs = names.map(|name| network.log_of(&name).split_inclusive('\n').map(undated).collect::<String>());
+    // A volunteer's relay says where it stands itself, which here is where the reporters are.
+    let said_by = |name: String| -> String {
+        let log = network.log_of(&name);
+        log.split_inclusive('\n').filter(|line| !line.contains("the relay's place is")).map(undated).collect()
+    };
+    let logs = network.names().into_iter().map(said_by);
     for said in logs.chain([metrics]).map(|said| said.replace(&ip.to_string(), "")) {
         assert!(["48.8", "Samoa", FAR, "harbour", "127.0.0.1"].iter().all(|secret| !said.contains(secret)), "{said}");
     }
