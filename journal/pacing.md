@@ -53,10 +53,11 @@ circuit without the pace ever falling.
 A piece is 32 cells, and one late or lost cell makes it Unproved. Smaller pieces would lose fewer bytes at a stall but
 more round trips, and so more circuits, and would need more receipts. No other size was measured.
 
-A file from Madrid does not reach its ceiling on a busy host. One run of `tools/bench-transfer`, on 16 shared cores at a load of
-about 26, took 75 s against the 39 s that the ceiling allows, and 24 of 6,136 round trips were Unproved. The quietest 5 s carried 4.3 MB/s.
-Every fourth Unproved piece costs a circuit, and each circuit starts again at 2 MB/s. Carrying the pace over would save that climb, but
-would hit a relay that claims more than it has at full speed, and so trade time for Unproved bytes. It was not built.
+A file from Madrid does not reach its ceiling, which allows 39 s, on a busy host. Two runs of `tools/bench-transfer` on 16 shared cores took
+75 s with 24 round trips Unproved (load about 26), and 97 s with 11 (load about 60). The first guess was that the time goes on climbing
+back from 2 MB/s, since every fourth Unproved piece costs a circuit. But the slower run lost fewer circuits. Jitter that looks like a queue
+is the likelier cause, and was not confirmed. Carrying the pace over to a new circuit, or tolerating more delay, would be faster, but would
+hit a relay that claims more than it has too hard, and so trade time for Unproved bytes. Neither was built.
 
 Never-twice from Madrid to Paris does badly: a 20 MB file took 110 s against a forecast of 12, with 74 of 618 round trips
 Unproved on their legs, on a machine that stalled for up to 26 ms meanwhile. A download in a quieter minute still lost 45
