@@ -1,6 +1,6 @@
 //! The link between the wires of different hosts.
 //!
-//! The sender's wire works out a packet's delay, and spends a little of it waiting for others to share a datagram.
+//! The sender's wire works out a packet's delay, and spends some of it waiting for others to share a datagram.
 //! The receiver's holds it for the rest. Its deadline crosses on the hosts' [common clock](crate::common_clock).
 //!
 //! A payload cell brings along all that its host knows of its round
@@ -25,9 +25,9 @@ use crate::{Settings, Shared};
 
 /// Packets for one host share a datagram up to this length. A smaller MTU fragments it.
 const BUNDLE_BYTES: usize = 24_000;
-/// A packet waits for company for a third of what its delay has over the time allowed for its transit.
+/// A packet waits for company for half of what its delay has over the time allowed for its transit.
 const TRANSIT_NS: u64 = 1_000_000;
-const LONGEST_GATHER_NS: u64 = 4_000_000;
+const LONGEST_GATHER_NS: u64 = 20_000_000;
 /// A host that starts asks the others for the time this often, and for longer than their wall clocks may differ.
 const GREETINGS: usize = 10;
 const GREET_EVERY: Duration = Duration::from_millis(40);
@@ -101,7 +101,7 @@ impl Trunk {
         bundle.packets.extend_from_slice(datagram);
         bundle.packets.extend(codec::encode(&(due_ns, page.as_deref())));
         drop(page);
-        let leave_by_ns = now_ns + (due_ns.saturating_sub(now_ns + TRANSIT_NS) / 3).min(LONGEST_GATHER_NS);
+        let leave_by_ns = now_ns + (due_ns.saturating_sub(now_ns + TRANSIT_NS) / 2).min(LONGEST_GATHER_NS);
         bundle.leave_by_ns = Some(bundle.leave_by_ns.map_or(leave_by_ns, |earlier| earlier.min(leave_by_ns)));
         if bundle.packets.len() >= BUNDLE_BYTES {
             bundle.leave_by_ns = Some(now_ns);

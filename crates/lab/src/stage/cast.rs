@@ -93,8 +93,10 @@ impl Cast {
             let name = format!("log-{shard}-{replica}");
             (Part::Log { shard, replica }, name, world.data_centre(replica), keeper(replicas + n))
         });
+        // They are dealt from the last host, since the first have the busiest endpoints.
+        let from_last = |turn: usize| spread.hosts - 1 - turn % (spread.hosts - spread.replica_hosts);
         let planners =
-            add(run.planners, &|n| (Part::Planner(n), format!("planner-{n}"), world.data_centre(n), worker(n)));
+            add(run.planners, &|n| (Part::Planner(n), format!("planner-{n}"), world.data_centre(n), from_last(n)));
         add(spread.hosts, &|n| (Part::Runner, format!("runner-{n}"), world.data_centre(0), n));
 
         let mut cast = Self { members, secret, instances, replicas, clients, directory, logs, planners };
