@@ -165,10 +165,6 @@ impl Circuit {
         matches!(self.role, Role::Trying | Role::Active)
     }
 
-    pub fn takes_payload(&self) -> bool {
-        self.role == Role::Active && !self.is_suspect() && !self.lull.is_on()
-    }
-
     pub fn has_flights(&self) -> bool {
         self.lane.as_ref().is_some_and(|lane| !lane.flights.is_empty())
     }

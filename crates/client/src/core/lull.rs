@@ -22,7 +22,7 @@ const AGREE_PART: u32 = 4;
 const AGREEING: u8 = 2;
 const FIRST_GAP: Duration = Duration::from_millis(100);
 const LONGEST_GAP: Duration = Duration::from_secs(4);
-/// Offers are held for this long, and then refused, or they would all leave together and renew the queue.
+/// An offer waits through this much of a lull at most, or so many would leave together as to renew the queue.
 const HELD_FOR: Duration = Duration::from_secs(1);
 /// The queue may be at one relay only, so the circuit is left after a time drawn from this range.
 const GIVE_UP_S: std::ops::Range<f32> = 3.0..9.0;
@@ -41,13 +41,10 @@ pub struct Lull {
 }
 
 struct Spell {
-    refuse_at: Stamp,
-    refusing: bool,
+    began: Stamp,
     give_up_at: Stamp,
     /// `None` while a probe is under way.
     probe_at: Option<Stamp>,
-    /// Whether anything has been offered since the last probe.
-    wanted: bool,
     last_slack_us: i32,
     agreeing: u8,
 }
@@ -65,12 +62,17 @@ impl Lull {
         self.spell.is_some()
     }
 
-    /// Whether it has gone on for too long to hold offers through it.
-    pub fn refuses(&self) -> bool {
-        self.spell.as_ref().is_some_and(|spell| spell.refusing)
+    /// When to refuse an offer that was made at this time.
+    pub fn holds_until(&self, offered: Stamp) -> Option<Stamp> {
+        self.spell.as_ref().map(|spell| spell.began.max(offered) + HELD_FOR)
     }
 
-    pub fn ended_lately(&self, now: Stamp) -> bool {
+    /// Whether it lately met a queue, and not just a stall.
+    pub fn is_wary(&self, now: Stamp) -> bool {
+        self.probes > 1 && self.ended_lately(now)
+    }
+
+    fn ended_lately(&self, now: Stamp) -> bool {
         self.ended.is_some_and(|ended| now < ended + RECENT)
     }
 
@@ -94,13 +96,11 @@ impl Lull {
         if self.is_on() {
             return;
         }
-        self.probes = if self.ended_lately(turn.now) { self.probes + 2 } else { 0 };
+        self.probes = if self.ended_lately(turn.now) { self.probes } else { 0 };
         self.spell = Some(Spell {
-            refuse_at: turn.after(HELD_FOR),
-            refusing: false,
+            began: turn.now,
             give_up_at: turn.now + Duration::from_secs_f32(turn.shared.random.random_range(GIVE_UP_S)),
             probe_at: Some(self.next_probe(turn)),
-            wanted: true,
             last_slack_us: slack_us,
             agreeing: 0,
         });
@@ -114,20 +114,12 @@ impl Lull {
         }
     }
 
-    /// Takes word of an offer, and returns whether that calls for a turn.
-    pub fn offered(&mut self) -> bool {
-        self.spell.as_mut().is_some_and(|spell| !std::mem::replace(&mut spell.wanted, true))
-    }
-
-    /// Whether to send a probe now. A client that has nothing to send is in no hurry to know.
+    /// Whether to send a probe now. A client with nothing to send only tells a stall or a detour from a queue.
     pub fn take_probe(&mut self, offers_wait: bool, turn: &mut Turn) -> bool {
         let Some(spell) = &mut self.spell else { return false };
-        spell.refusing = turn.reached(spell.refuse_at) && self.probes > 0;
-        let due = (spell.wanted || offers_wait) && spell.probe_at.is_some_and(|at| turn.reached(at));
-        if due {
-            (spell.probe_at, spell.wanted) = (None, false);
-            self.probes += 1;
-        }
+        let wanted = offers_wait || self.probes == 0 || spell.agreeing > 0;
+        let due = wanted && spell.probe_at.take_if(|at| turn.reached(*at)).is_some();
+        self.probes += u32::from(due);
         due
     }
 
@@ -144,7 +136,6 @@ impl Lull {
             slack_us.abs_diff(before_us) <= AGREE_US.min(slack_us.unsigned_abs() / AGREE_PART)
         });
         spell.agreeing = if agrees { spell.agreeing + 1 } else { 0 };
-        spell.wanted |= agrees;
         spell.probe_at = Some(next);
         if spell.agreeing >= AGREEING || spell.give_up_at <= turn.now { Finding::Lasting } else { Finding::StillLate }
     }

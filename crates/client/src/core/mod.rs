@@ -53,7 +53,7 @@ pub struct Core {
     dialer: Dialer,
     choosing: Choosing,
     circuits: Vec<Circuit>,
-    /// Offers, oldest first, each with the time at which it is refused.
+    /// Offers, oldest first, each with the time at which it was made.
     waiting: VecDeque<(Offer, Stamp)>,
     backlog: backlog::Backlog,
     pace: Option<Duration>,
@@ -158,7 +158,7 @@ impl Core {
     pub fn abandon(&mut self) {
         self.close();
         self.circuits.iter_mut().for_each(Circuit::close);
-        self.waiting.iter_mut().for_each(|(_, until)| *until = Stamp::default());
+        self.waiting.iter_mut().for_each(|(_, offered)| *offered = Stamp::default());
         self.choosing.restart();
     }
 
@@ -274,9 +274,5 @@ impl Core {
 
     fn chosen(&self) -> Option<&Circuit> {
         self.circuits.iter().find(|circuit| circuit.is_chosen())
-    }
-
-    fn chosen_mut(&mut self) -> Option<&mut Circuit> {
-        self.circuits.iter_mut().find(|circuit| circuit.is_chosen())
     }
 }

@@ -37,27 +37,25 @@ fn reason(flaw: Flaw) -> Reason {
 }
 
 impl Core {
-    /// Returns whether the offer calls for a turn. Most that are refused do not.
+    /// Returns whether the offer was taken in, and so calls for a turn.
     pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut Shared) -> bool {
-        let stirs = self.chosen_mut().is_some_and(|circuit| circuit.lull.offered());
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             _ if self.waiting.len() >= MOST_WAITING => Refusal::Congested,
             Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
-                self.waiting.push_back((offer, now + PATIENCE));
+                self.waiting.push_back((offer, now));
                 self.backlog.offered();
                 return true;
             }
         };
         shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
-        stirs
+        false
     }
 
     /// What makes waiting pointless.
     fn bar(&self) -> Option<Refusal> {
-        let queued_up = || self.chosen().filter(|circuit| circuit.lull.refuses()).map(|_| Cause::Busy.into());
-        self.watch.expired().map(Refusal::Position).or(self.choosing.refusal.clone()).or_else(queued_up)
+        self.watch.expired().map(Refusal::Position).or(self.choosing.refusal.clone())
     }
 
     /// The circuit on which payload may leave now, or what is being waited for.
@@ -68,7 +66,10 @@ impl Core {
             return Err(no_lease());
         }
         let circuit = &self.circuits[index];
-        let usable = circuit.lane.as_ref().filter(|_| circuit.takes_payload());
+        if circuit.role == Role::Active && circuit.lull.is_on() {
+            return Err(Cause::Busy.into());
+        }
+        let usable = circuit.lane.as_ref().filter(|_| circuit.role == Role::Active && !circuit.is_suspect());
         if usable.ok_or(Refusal::NoCircuit)?.vouched(&self.leases) != Some(true) {
             return Err(no_lease());
         }
@@ -101,7 +102,7 @@ impl Core {
             self.backlog.hold();
         }
         let mut sent = false;
-        while let Some((offer, until)) = self.waiting.pop_front() {
+        while let Some((offer, offered)) = self.waiting.pop_front() {
             let cause = match &clearance.clone().map(|index| (index, self.catch_up_gap(index, turn.now))) {
                 Ok((_, gap)) if !self.backlog.may_send(*gap, turn) => Refusal::Congested,
                 Ok((index, _)) => {
@@ -111,7 +112,7 @@ impl Core {
                         &mut circuit.lane,
                     ) {
                         (Ok(trip), Some(lane)) => {
-                            lane.flights.insert(trip, Flight::Queued(offer, until));
+                            lane.flights.insert(trip, Flight::Queued(offer, offered));
                             self.backlog.left();
                             sent = true;
                             continue;
@@ -122,8 +123,8 @@ impl Core {
                 }
                 Err(cause) => cause.clone(),
             };
-            if bar.is_none() && cause != Refusal::TooLarge && !turn.reached(until) {
-                self.waiting.push_front((offer, until));
+            if bar.is_none() && cause != Refusal::TooLarge && !turn.reached(self.holds_until(offered)) {
+                self.waiting.push_front((offer, offered));
                 break;
             }
             self.backlog.left();
@@ -132,10 +133,16 @@ impl Core {
         sent
     }
 
+    /// When to refuse an offer that was made at this time.
+    fn holds_until(&self, offered: Stamp) -> Stamp {
+        let in_use = self.chosen().filter(|circuit| circuit.role == Role::Active);
+        in_use.and_then(|circuit| circuit.lull.holds_until(offered)).into_iter().fold(offered + PATIENCE, Stamp::min)
+    }
+
     fn catch_up_gap(&self, circuit: usize, now: Stamp) -> Duration {
         let cells_per_s = self.circuits[circuit].lane.as_ref().map_or(0, |lane| lane.cells_per_s);
         let crowded = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_crowded());
-        backlog::gap(cells_per_s, crowded || self.circuits[circuit].lull.ended_lately(now), self.waiting.len())
+        backlog::gap(cells_per_s, crowded || self.circuits[circuit].lull.is_wary(now), self.waiting.len())
     }
 
     fn report(&mut self, clearance: &Result<usize, Refusal>, barred: bool, turn: &mut Turn) {
@@ -198,9 +205,9 @@ impl Core {
         let Some(lane) = &mut circuit.lane else { return };
         let (mark, under, last_payload, replied) = match lane.flights.remove(&trip) {
             Some(Flight::Sent { mark, under, last_payload, replied }) => (mark, under, last_payload, replied),
-            Some(Flight::Queued(offer, until)) => {
-                let place = self.waiting.partition_point(|(_, earlier)| *earlier <= until);
-                return self.waiting.insert(place, (offer, until));
+            Some(Flight::Queued(offer, offered)) => {
+                let place = self.waiting.partition_point(|(_, earlier)| *earlier <= offered);
+                return self.waiting.insert(place, (offer, offered));
             }
             None => return,
         };
