@@ -9,7 +9,7 @@ const ASYNC_THREADS: usize = 4;
 
 /// The runtime for a process that serves a replica. Call it once: it also sets how the process frees memory.
 ///
-/// A buffer of over `reused_bytes` goes back to the system as soon as it is freed. Each thread may keep twice that.
+/// A buffer of over `reused_bytes` goes back to the system as soon as it is freed.
 #[cfg_attr(not(target_env = "gnu"), allow(unused_variables))]
 pub fn runtime(reused_bytes: i32) -> io::Result<Runtime> {
     #[cfg(target_env = "gnu")]
@@ -23,10 +23,12 @@ pub fn runtime(reused_bytes: i32) -> io::Result<Runtime> {
 #[allow(unsafe_code)]
 fn return_freed_memory(reused_bytes: i32) {
     const TRIM_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
+    // What each heap may keep free at its top, where trimming does not reach. Any burst of work can add a heap.
+    const SLACK_BYTES: i32 = 512 << 10;
     // SAFETY: these take no pointers, and lock the heaps that they work on.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, reused_bytes);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * reused_bytes);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, SLACK_BYTES);
     }
     std::thread::spawn(|| {
         loop {
