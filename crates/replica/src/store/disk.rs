@@ -5,6 +5,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
+use std::num::NonZero;
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -14,6 +16,7 @@ use parking_lot::Mutex;
 
 /// Commands are refused with less room than this, which is kept for saves, elections and what is in flight.
 const RESERVE_BYTES: u64 = 256 << 20;
+const UNCACHE_STEP: u64 = 256 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Names a file that holds the fault to act out, if any.
 const FAULTS_VARIABLE: &str = "ALIBI_DISK_FAULTS";
@@ -116,6 +119,7 @@ impl Disk {
             parts.iter().try_for_each(|part| file.write_all(part.as_ref()))?;
             let file = file.into_inner()?;
             file.sync_data()?;
+            uncache(&file, offset..offset + parts.iter().map(|part| part.as_ref().len() as u64).sum::<u64>());
             // Whoever writes a file's start also makes its name durable.
             if offset == 0 { path.parent().map_or(Ok(()), sync) } else { Ok(()) }
         })
@@ -162,6 +166,15 @@ impl Fault {
             "fail-after" => Some(Self::FailAfter),
             other => Some(Self::Slow(Duration::from_millis(other.strip_prefix("slow ")?.parse().ok()?))),
         }
+    }
+}
+
+/// Frees the pages of what was synced, up to the last whole step. Little of it is read soon, and the next write
+/// costs less in these pages than in ones that were never touched.
+fn uncache(file: &File, written: Range<u64>) {
+    let [start, end] = [written.start, written.end].map(|at| at - at % UNCACHE_STEP);
+    if let Some(len) = NonZero::new(end - start) {
+        let _ = rustix::fs::fadvise(file, start, Some(len), rustix::fs::Advice::DontNeed);
     }
 }
 
