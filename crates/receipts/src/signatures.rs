@@ -1,7 +1,7 @@
 //! Checking clients' signatures, many at a time.
 //!
 //! The rules are ZIP 215's. With others, a client could craft a signature that the log takes and an auditor rejects.
-//! A batch is only a short cut: it passes nothing that fails alone, and if it fails, each signature is checked alone.
+//! A batch is only a short cut: it passes nothing that fails alone, and a signature fails only when checked alone.
 //! So an answer never depends on which others a signature was checked with.
 
 use std::sync::OnceLock;
@@ -12,8 +12,10 @@ use ed25519_zebra::batch;
 
 use crate::Run;
 
-/// Larger batches gain little, and one forged signature makes its whole batch five times as dear.
-const BATCH: usize = 512;
+/// Larger batches gain little.
+const BATCH: usize = 2048;
+/// A batch that fails is checked again in ones of this size, so that one forged signature only doubles its cost.
+const SMALL_BATCH: usize = 64;
 /// From this many signatures to a key, merging each key's terms saves more than having the keys ready does.
 const WORTH_MERGING: usize = 3;
 
@@ -68,11 +70,18 @@ impl Unconfirmed<'_> {
 pub fn check_signatures<'a>(signatures: impl IntoIterator<Item = Unconfirmed<'a>>) -> Vec<bool> {
     let signatures = Vec::from_iter(signatures);
     let mut answers = Vec::with_capacity(signatures.len());
-    for batch in signatures.chunks(BATCH) {
-        let all_hold = batch.len() > 1 && all_hold(batch);
-        answers.extend(batch.iter().map(|signature| all_hold || signature.holds()));
-    }
+    signatures.chunks(BATCH).for_each(|batch| check_batch(batch, &mut answers));
     answers
+}
+
+fn check_batch(batch: &[Unconfirmed], answers: &mut Vec<bool>) {
+    if batch.len() > 1 && all_hold(batch) {
+        answers.resize(answers.len() + batch.len(), true);
+    } else if batch.len() > SMALL_BATCH {
+        batch.chunks(SMALL_BATCH).for_each(|smaller| check_batch(smaller, answers));
+    } else {
+        answers.extend(batch.iter().map(Unconfirmed::holds));
+    }
 }
 
 fn all_hold(batch: &[Unconfirmed]) -> bool {
