@@ -129,8 +129,7 @@ impl Choosing {
     pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         let Stage::Scouting { challenges, .. } = &mut self.stage else { return };
         for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
-            let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
-            out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
+            challenge(*relay, *nonce, out);
             *sent = Some(now);
         }
     }
@@ -151,6 +150,11 @@ impl Choosing {
         let all: Vec<_> = ours.chain(self.memories.iter().map(|(goal, memory)| (*goal, memory))).collect();
         turn.keep(Slot::Choices, &all);
     }
+}
+
+pub fn challenge(relay: Peer, nonce: u64, out: &mut impl FnMut(Outgoing<'_>)) {
+    let bytes = Challenge { node: relay.key, nonce }.encode();
+    out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
 }
 
 fn name(goal: &Goal) -> Hash {
