@@ -129,7 +129,8 @@ impl Choosing {
     pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         let Stage::Scouting { challenges, .. } = &mut self.stage else { return };
         for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
-            challenge(*relay, *nonce, out);
+            let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
+            out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
             *sent = Some(now);
         }
     }
@@ -150,11 +151,6 @@ impl Choosing {
         let all: Vec<_> = ours.chain(self.memories.iter().map(|(goal, memory)| (*goal, memory))).collect();
         turn.keep(Slot::Choices, &all);
     }
-}
-
-pub fn challenge(relay: Peer, nonce: u64, out: &mut impl FnMut(Outgoing<'_>)) {
-    let bytes = Challenge { node: relay.key, nonce }.encode();
-    out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
 }
 
 fn name(goal: &Goal) -> Hash {

@@ -15,11 +15,13 @@ use foldhash::HashMap;
 use super::lease::{Freshness, Leases};
 use super::lull::Lull;
 use super::outbox::{Mark, Sealed};
-use super::suspicion::{Check, Suspicion};
 use super::turn::{Action, Turn};
 use crate::{Offer, Outlook};
 
+/// Checks in a row that a suspect circuit may leave unanswered.
+const CHECKS: u8 = 3;
 const JUST_HEARD: Duration = Duration::from_secs(1);
+const CHECK_GRACE: Duration = Duration::from_millis(60);
 /// After a first probe that settles nothing, probes go in bursts, far enough apart not to queue behind each other.
 const BURST: u8 = 3;
 const PROBE_GAP: Duration = Duration::from_millis(8);
@@ -80,6 +82,13 @@ pub enum Flight {
         last_payload: Stamp,
         replied: Option<Stamp>,
     },
+}
+
+struct Suspicion {
+    checks: u8,
+    next_at: Stamp,
+    /// The relays that have answered a ping.
+    answered: [bool; RELAYS],
 }
 
 impl Flight {
@@ -203,7 +212,7 @@ impl Circuit {
 
     /// Takes word that something on it went unanswered. No new payload leaves until the endpoint is heard again.
     pub fn suspect(&mut self, now: Stamp) {
-        self.suspicion.get_or_insert(Suspicion::new(now));
+        self.suspicion.get_or_insert(Suspicion { checks: 0, next_at: now, answered: [false; RELAYS] });
     }
 
     /// Takes word that a control message's answer is late. If the endpoint has just been heard, the delay is behind
@@ -222,16 +231,26 @@ impl Circuit {
         (self.last_heard, self.suspicion) = (now, None);
     }
 
-    pub fn heard_relay(&mut self, hop: usize, rtt: Duration, now: Stamp) {
-        let late_by = rtt.saturating_sub(self.rtt());
-        self.suspicion.iter_mut().for_each(|suspicion| suspicion.heard(hop, late_by, now));
+    pub fn heard_relay(&mut self, hop: usize) {
+        if let Some(answered) = self.suspicion.as_mut().and_then(|suspicion| suspicion.answered.get_mut(hop)) {
+            *answered = true;
+        }
     }
 
-    /// Checks on a suspect circuit. Only the one that is in use is worth keeping through an outage.
-    pub fn check(&mut self, online: bool, turn: &mut Turn) -> Check {
-        match self.suspicion.as_mut().filter(|_| self.role != Role::Gone) {
-            Some(suspicion) => suspicion.check(&mut self.wire, online || self.role != Role::Active, turn),
-            None => Check::NotDue,
+    /// Checks on a suspect circuit. Returns the first hop that does not answer, once it is given up for dead.
+    pub fn check(&mut self, turn: &mut Turn) -> Option<usize> {
+        let suspicion = self.suspicion.as_mut().filter(|_| self.role != Role::Gone)?;
+        if !turn.reached(suspicion.next_at) {
+            return None;
         }
+        if suspicion.checks == CHECKS {
+            return Some(suspicion.answered.iter().rposition(|&answered| answered).map_or(0, |hop| hop + 1));
+        }
+        self.wire.probe(turn.now).ok();
+        // Most suspicions come of one lost packet, and the first probe clears them.
+        (0..RELAYS).filter(|_| suspicion.checks > 0).for_each(|hop| self.wire.ping(hop));
+        suspicion.checks += 1;
+        suspicion.next_at = turn.after(self.wire.rtt() + CHECK_GRACE * u32::from(suspicion.checks));
+        None
     }
 }

@@ -14,7 +14,6 @@ use super::dial::{self, Call, RACERS};
 use super::lease::Needs;
 use super::outbox::Chance;
 use super::payload::timings;
-use super::suspicion::Check;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
 use crate::store::Slot;
@@ -65,7 +64,7 @@ impl Core {
                 }
             }
             WireEvent::Pong { hop, rtt } => {
-                circuit.heard_relay(hop, rtt, turn.now);
+                circuit.heard_relay(hop);
                 if let Some(chooser) = self.choosing.chooser().filter(|_| circuit.role == Role::Trying) {
                     chooser.pinged(hop as u8, micros(rtt));
                 }
@@ -149,18 +148,9 @@ impl Core {
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         for index in 0..self.circuits.len() {
             self.circuits[index].probe(!self.waiting.is_empty(), turn);
-            match self.circuits[index].check(self.bystanders.heard(), turn) {
-                Check::Sent { all_silent: true } if self.circuits[index].role == Role::Active => {
-                    let (here, policy) = (self.watch.position().disc.centre, &self.profile.policy);
-                    let call = Call { from: Some(here), policy, bureau: &self.profile.endpoint };
-                    let near = self.dialer.draw(&call, here, &mut turn.shared.random);
-                    self.bystanders.ask(near.into_iter().flatten(), turn);
-                }
-                Check::Sent { .. } | Check::NotDue => {}
-                Check::Dead(hop) => {
-                    self.circuits[index].wire.close();
-                    self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
-                }
+            if let Some(hop) = self.circuits[index].check(turn) {
+                self.circuits[index].wire.close();
+                self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             }
         }
         let lane = self.chosen().and_then(|circuit| circuit.lane.as_ref());

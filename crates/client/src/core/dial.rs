@@ -110,7 +110,7 @@ impl Dialer {
     }
 
     /// Three relays that lie near the way, in order along it.
-    pub fn draw(&self, call: &Call, to: Point, random: &mut impl Rng) -> Option<[Peer; RELAYS]> {
+    fn draw(&self, call: &Call, to: Point, random: &mut impl Rng) -> Option<[Peer; RELAYS]> {
         let from = call.from.unwrap_or(to);
         let regions = Borders::current().regions(call.policy).ok();
         let mut relays: Vec<(f64, Peer, Point)> = Vec::new();

@@ -15,7 +15,6 @@ mod lull;
 mod outbox;
 mod payload;
 mod session;
-mod suspicion;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -34,7 +33,6 @@ use lease::Leases;
 use outbox::Outbox;
 use serde::de::DeserializeOwned;
 use session::Session;
-use suspicion::Bystanders;
 use turn::Turn;
 pub use turn::{Action, Shared};
 
@@ -55,7 +53,6 @@ pub struct Core {
     dialer: Dialer,
     choosing: Choosing,
     circuits: Vec<Circuit>,
-    bystanders: Bystanders,
     /// Offers, oldest first, each with the time at which it was made.
     waiting: VecDeque<(Offer, Stamp)>,
     backlog: backlog::Backlog,
@@ -109,7 +106,6 @@ impl Core {
             dialer,
             choosing: Choosing::new(recall(kept, Slot::Choices).unwrap_or_default()),
             circuits: Vec::new(),
-            bystanders: Bystanders::default(),
             waiting: VecDeque::new(),
             backlog: backlog::Backlog::default(),
             pace: None,
@@ -235,7 +231,6 @@ impl Core {
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) else {
             self.choosing.scout_answered(datagram, now);
-            self.bystanders.receive(datagram);
             return false;
         };
         circuit.wire.receive(now, datagram)
@@ -269,7 +264,6 @@ impl Core {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
         self.choosing.send_challenges(now, out);
-        self.bystanders.transmit(out);
         let again = self.drain(turn);
         for gone in self.circuits.extract_if(.., |circuit| circuit.role == Role::Gone && !circuit.has_flights()) {
             turn.act(Action::Forget(gone.id()));

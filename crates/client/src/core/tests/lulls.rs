@@ -1,4 +1,4 @@
-//! What a client does when its circuit turns late or silent.
+//! What a client does when its circuit turns late.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -67,18 +67,5 @@ fn a_queue_that_lasts_is_left_too_and_is_seldom_probed() {
         offer_each_half_second(&mut sim, 30);
         assert!(sim.try_one().is_proved());
         assert_eq!(cost(&mut sim), (2, 1), "seed {seed}");
-    }
-}
-
-#[test]
-fn an_outage_of_the_clients_own_connection_costs_no_circuit() {
-    for seconds in 1..=3 {
-        let mut sim = working(230 + seconds);
-        sim.loss = 1.0;
-        sim.offer();
-        sim.run_s(seconds);
-        sim.loss = 0.0;
-        assert!(sim.try_one().is_proved());
-        assert_eq!(cost(&mut sim), (1, 1), "{seconds} s");
     }
 }
