@@ -58,3 +58,5 @@ minutes that they could not confirm their places, and six times in the rest of t
 
 Which came first is not known. One guess is that the clients of 300 dead relays rebuild at once and fill the lanes, and that lapsed anchors then break the circuits that were left. Another is that after
 half an hour of proofs every client has earned its shortest waits. Neither has been tested. The lab also runs replicas at the lowest priority, which may be why saving paused for 3.1 s.
+
+The first guess was near the truth: see [lulls](lulls.md).
