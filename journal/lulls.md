@@ -17,7 +17,7 @@ late too, but it can see whether its own lateness changes: a queue's does, and a
 
 | | After the wire stops for 0.4 s, back to 95% in | 25 s after it stops for 2 s | |
 |---|---|---|---|
-| Before | 9 s | 74% of the rate | |
+| Before | 9 s | 75% of the rate | |
 | **A lull** | 2 s | 84% | Kept |
 | And a silent circuit is kept until another relay answers a challenge | 3 s | 79% | In the history, before "Drop the bystanders" |
 
@@ -31,7 +31,7 @@ With no fault, a hijacked circuit now loses one round trip and not four.
 
 - **Barring offers after a second of lull.** A client with nothing to send does not probe, so its lull went on after the queue had gone, and its next offer was
   refused. After the hour's fault that gave 14,000 refusals and two further dips. Each offer now waits for a second of its own, and there were 2,800.
-- **The lab starved its own servers.** Replicas and planners ran at idle priority on the ends' cores, so in an overload saving paused for 45 to 60 s, and a third of the
+- **The lab starved its own servers.** Replicas and planners ran at idle priority on the ends' cores, so in an overload saving paused for 45 to 60 s, and up to a third of the
   offers found no planner. The ends are now kept off a sixth of those cores. At three times the load that halved the pause; the judge takes much of what is freed.
 - **The planted bug for P6** was no longer reached, since a lull stops payload before the count does. The bug now skips the lull too, and its test is unchanged.
 - **Bystanders** were meant for a long freeze, in which circuits are taken for dead. But the queries, probes and pings of 2 s, about seven times the usual traffic, all arrive
