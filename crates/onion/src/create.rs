@@ -47,6 +47,8 @@ pub struct RelayOrders {
     pub next_secret: Secret,
     pub next: SocketAddr,
     pub carries_payload: bool,
+    /// Last, so that the zeros after orders without it read as false.
+    pub tolerant: bool,
 }
 
 /// What the client tells the endpoint.

@@ -79,8 +79,8 @@ impl<H: Hook> Host for Hooked<'_, H> {
         load
     }
 
-    fn sheds(&mut self, now: Stamp, circuits: usize) -> bool {
-        self.uplink.sheds(now, circuits)
+    fn sheds(&mut self, now: Stamp, circuits: usize, tolerant: bool) -> bool {
+        self.uplink.sheds(now, circuits, tolerant)
     }
 
     fn passing(&mut self, cell: Passing<'_>) -> bool {

@@ -105,7 +105,7 @@ impl Host for Uplink {
             return Err(Cause::ForbiddenAddress);
         }
         self.meter();
-        if application.carries_payload && !self.admission.admit(now, application.beside) {
+        if application.carries_payload && !self.admission.admit(now, application.beside, application.tolerant) {
             self.totals.circuits_refused += 1;
             return Err(Cause::Busy);
         }
@@ -113,11 +113,11 @@ impl Host for Uplink {
         Ok(())
     }
 
-    fn sheds(&mut self, now: Stamp, circuits: usize) -> bool {
+    fn sheds(&mut self, now: Stamp, circuits: usize, tolerant: bool) -> bool {
         let lot = (self.offered_per_s / LOTS_PER_S).clamp(1, LARGEST_LOT);
         if self.shedding || self.totals.packets_sent - self.metered >= lot.into() {
             self.meter();
-            self.shedding = self.admission.shed(now, circuits);
+            self.shedding = self.admission.shed(now, circuits, tolerant);
             self.totals.circuits_refused += u64::from(self.shedding);
         }
         self.shedding

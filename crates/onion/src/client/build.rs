@@ -40,7 +40,7 @@ impl Builder {
         let (ids, secrets, nonce): ([u64; RELAYS + 1], [Secret; RELAYS + 1], Secret) = rng.random();
         let hello = hello(&keys::binding(&route.hops[RELAYS].key, &nonce));
         SendError::check_length(&hello, MAX_GREETING_BYTES)?;
-        let (carries_payload, &Route { time_legs, trailer_wait_ms, .. }) = (route.carries_payload(), route);
+        let (carries_payload, &Route { time_legs, trailer_wait_ms, tolerant, .. }) = (route.carries_payload(), route);
 
         let (mut create, mut initiators) = ([0; _], Vec::with_capacity(RELAYS + 1));
         for (depth, hop) in route.hops.iter().enumerate().rev() {
@@ -51,7 +51,7 @@ impl Builder {
                 put(&mut payload, &orders);
             } else {
                 let (next, next_secret) = (route.hops[depth + 1].address, secrets[depth + 1]);
-                put(&mut payload, &RelayOrders { link_secret, next_secret, next, carries_payload });
+                put(&mut payload, &RelayOrders { link_secret, next_secret, next, carries_payload, tolerant });
                 payload[ORDERS_BYTES..].copy_from_slice(&create[..create::length(depth + 1)]);
             }
             let (cell, initiator) =

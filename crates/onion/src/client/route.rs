@@ -32,6 +32,8 @@ pub struct Route {
     pub time_legs: bool,
     /// How long a trailer with nothing unusual to report may wait for another cell to ride on. Its verdict waits too.
     pub trailer_wait_ms: u16,
+    /// Whether to tell the relays that longer queues than usual will do.
+    pub tolerant: bool,
     /// A generous guess of the RTT, until it is measured. It sets only how soon a create is repeated.
     pub expected_rtt: Duration,
 }
@@ -39,7 +41,7 @@ pub struct Route {
 impl Route {
     /// A route with no leg timing, and an RTT as long as any on Earth.
     pub fn new(hops: [Hop; RELAYS + 1]) -> Self {
-        Self { hops, time_legs: false, trailer_wait_ms: 0, expected_rtt: Duration::from_millis(500) }
+        Self { hops, time_legs: false, trailer_wait_ms: 0, tolerant: false, expected_rtt: Duration::from_millis(500) }
     }
 
     pub fn carries_payload(&self) -> bool {

@@ -46,6 +46,8 @@ pub struct Circuit {
     layer: Channel,
     /// When the client was last heard.
     heard: Stamp,
+    /// Whether a queue does it little harm, as with any circuit that has no payload to prove.
+    tolerant: bool,
     warnings: u8,
     /// The end of the grace that follows a warning.
     spared_until: Stamp,
@@ -75,6 +77,7 @@ impl Circuit {
             onward,
             layer: opened.layer,
             heard: now,
+            tolerant: orders.tolerant || !orders.carries_payload,
             warnings: 0,
             spared_until: now,
             building: Some(building.into()),
@@ -191,7 +194,7 @@ impl Circuit {
             let note = CELL.unwrap(cell, self.depth, &mut self.layer)?;
             (self.heard, self.building) = (cx.now, None);
             match note {
-                Note::Pass if cx.now >= self.spared_until && cx.host.sheds(cx.now, cx.circuits) => {
+                Note::Pass if cx.now >= self.spared_until && cx.host.sheds(cx.now, cx.circuits, self.tolerant) => {
                     return self.shed(cx);
                 }
                 Note::Pass => {}

@@ -34,7 +34,7 @@ pub trait Host {
     fn load(&mut self, now: Stamp) -> Load;
 
     /// Whether to drop the client's cell that is in hand, and shed its circuit, which is one of this many.
-    fn sheds(&mut self, _now: Stamp, _circuits: usize) -> bool {
+    fn sheds(&mut self, _now: Stamp, _circuits: usize, _tolerant: bool) -> bool {
         false
     }
 
@@ -50,6 +50,8 @@ pub trait Host {
 pub struct Application {
     pub next: SocketAddr,
     pub carries_payload: bool,
+    /// Whether its client can afford longer queues than most.
+    pub tolerant: bool,
     /// How many circuits the relay has already.
     pub beside: usize,
 }
@@ -192,8 +194,8 @@ impl Relay {
             .map_err(|cause| self.gate.reject(now, create.from, create.id, cause, &mut |packet| host.send(packet)))
             .ok()?;
         let orders: RelayOrders = get(&opened.payload[..ORDERS_BYTES])?;
-        let RelayOrders { next, carries_payload, .. } = orders;
-        let application = Application { next, carries_payload, beside: self.circuits.len() };
+        let RelayOrders { next, carries_payload, tolerant, .. } = orders;
+        let application = Application { next, carries_payload, tolerant, beside: self.circuits.len() };
         let mut circuit = Circuit::new(now, create, self.gate.link(create, &orders.link_secret), &orders, opened)?;
         let taken = self.onward.contains_key(&circuit.onward_id());
         if let Err(cause) = if taken { Err(Cause::Busy) } else { host.admit(now, &application) } {

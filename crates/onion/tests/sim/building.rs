@@ -119,6 +119,17 @@ fn a_shed_client_is_warned_and_then_spared_while_it_finishes() {
 }
 
 #[test]
+fn every_relay_learns_that_a_circuit_is_tolerant() {
+    for relay in 1..=3 {
+        let mut net = Network::open(8, false);
+        (net.refusing, net.route.tolerant) = (Some(relay), true);
+        net.rebuild();
+        net.run(ms(200));
+        assert!(net.trip(400, 400).is_ok());
+    }
+}
+
+#[test]
 fn any_party_can_close_a_circuit_and_every_table_empties() {
     type Close = fn(&mut Network);
     let shed: Close = |net| {

@@ -339,12 +339,12 @@ impl Host for Owner<'_> {
         self.out.push(capture(self.node, packet));
     }
 
-    fn admit(&mut self, _: Stamp, _: &Application) -> Result<(), Cause> {
-        if self.refuses { Err(Cause::Busy) } else { Ok(()) }
+    fn admit(&mut self, _: Stamp, application: &Application) -> Result<(), Cause> {
+        if self.refuses && !application.tolerant { Err(Cause::Busy) } else { Ok(()) }
     }
 
-    fn sheds(&mut self, _: Stamp, _: usize) -> bool {
-        self.refuses
+    fn sheds(&mut self, _: Stamp, _: usize, tolerant: bool) -> bool {
+        self.refuses && !tolerant
     }
 
     fn load(&mut self, _: Stamp) -> Load {

@@ -166,7 +166,10 @@ impl Rehearsal<'_> {
         self.tally.circuits += 1;
         let rtt = Duration::from_micros(circuit.links_us.iter().sum::<f64>() as u64);
         (player.state, player.due) = (State::Working, self.stage.now + rtt);
-        if let Some(ending) = self.ending(circuit.relays, |uplink, now| !uplink.admission.admit(now, uplink.circuits)) {
+        let tolerant = false;
+        if let Some(ending) =
+            self.ending(circuit.relays, |uplink, now| !uplink.admission.admit(now, uplink.circuits, tolerant))
+        {
             return chooser.ended(self.stage.now, ending, 0);
         }
         let probing = loop {
@@ -232,7 +235,7 @@ impl Rehearsal<'_> {
     }
 
     /// Whether one of these relays is dead, or turns their circuit away.
-    fn ending(&mut self, relays: [usize; 3], turns_away: fn(&mut Uplink, Stamp) -> bool) -> Option<Ending> {
+    fn ending(&mut self, relays: [usize; 3], turns_away: impl Fn(&mut Uplink, Stamp) -> bool) -> Option<Ending> {
         relays.into_iter().zip(0..).find_map(|(relay, hop)| match &mut self.stage.uplinks[relay] {
             uplink if !uplink.is_up => Some(Ending::Broken { hop: Some(hop) }),
             uplink => turns_away(uplink, self.stage.now).then_some(Ending::Full { hop }),
@@ -257,7 +260,9 @@ impl Rehearsal<'_> {
             State::Refusing(cause) => return Err(cause.clone()),
             State::Sending(circuit) => circuit,
         };
-        let mut ending = self.ending(circuit.relays, |uplink, now| uplink.admission.shed(now, uplink.circuits));
+        let tolerant = false;
+        let mut ending =
+            self.ending(circuit.relays, |uplink, now| uplink.admission.shed(now, uplink.circuits, tolerant));
         if ending.is_none() && self.time(circuit).is_some_and(|timings| circuit.terms.judge(&timings, 0).is_proved()) {
             player.chooser.proved();
             return Ok(());
