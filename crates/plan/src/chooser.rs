@@ -38,6 +38,8 @@ const SCOUTING_ROUNDS: u32 = 3;
 const REFUSALS_PER_SCOUTING: u32 = 4;
 /// Proved round trips after which a circuit's entry is forgiven its earlier failures.
 const GOOD_SPELL: u32 = 20;
+/// With this much slack on top of the queues that its plan expects, a circuit can afford fuller relays.
+const TOLERANT_SLACK_US: u32 = 8_000;
 const MOST_FEEDBACK: usize = 8;
 
 type Triple = [RelayId; 3];
@@ -220,6 +222,12 @@ impl Chooser {
     /// Whether a relay of the present circuit is thought to be busy.
     pub fn is_crowded(&self) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| attempt.route.crowded)
+    }
+
+    /// Whether to tell the present circuit's relays that it can afford longer queues. That hints at the policy, so they
+    /// are told only in a crowd, where it may win the circuit a place.
+    pub fn is_tolerant(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|Attempt { route, .. }| route.crowded && route.slack_us >= TOLERANT_SLACK_US)
     }
 
     /// Counts a Proved round trip on the present circuit.

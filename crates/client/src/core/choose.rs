@@ -201,6 +201,7 @@ impl Core {
         let mut route = Route::new(nodes.map(hop));
         (route.time_legs, route.expected_rtt) = (policy.never_twice, RTT_BASE + RTT_PER_KM.mul_f64(way_m / 1000.0));
 
+        route.tolerant = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_tolerant());
         route.trailer_wait_ms = if policy.never_twice { self.outbox.trailer_wait_ms() } else { 0 };
 
         let lane = terms.filter(|_| !stopped).map(|terms| Lane::new(context.clone(), terms, nodes, *ping));

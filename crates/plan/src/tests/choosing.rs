@@ -126,6 +126,16 @@ fn a_client_in_a_crowd_tries_a_few_times_and_then_twice_a_minute() {
     assert!(tries_s[3] < 7 && (20..32).contains(&tries_s.len()), "{tries_s:?}");
 }
 
+#[test]
+fn relays_hear_of_ample_slack_only_in_a_crowd() {
+    let (mut network, mut client) = (Iberia::new(|_, _| {}), Client::new(Memory::default(), 1));
+    client.build(Some(&mut network)).unwrap();
+    assert!(!client.chooser.is_tolerant());
+    client.chooser.ended(client.now, Ending::Full { hop: 1 }, 0);
+    client.build(Some(&mut network)).unwrap();
+    assert!(client.chooser.is_tolerant());
+}
+
 /// The planner hears nothing here, so only the client's own rules stand in the way.
 #[test]
 fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {

@@ -166,7 +166,7 @@ impl Rehearsal<'_> {
         self.tally.circuits += 1;
         let rtt = Duration::from_micros(circuit.links_us.iter().sum::<f64>() as u64);
         (player.state, player.due) = (State::Working, self.stage.now + rtt);
-        let tolerant = false;
+        let tolerant = chooser.is_tolerant();
         if let Some(ending) =
             self.ending(circuit.relays, |uplink, now| !uplink.admission.admit(now, uplink.circuits, tolerant))
         {
@@ -260,7 +260,7 @@ impl Rehearsal<'_> {
             State::Refusing(cause) => return Err(cause.clone()),
             State::Sending(circuit) => circuit,
         };
-        let tolerant = false;
+        let tolerant = player.chooser.is_tolerant();
         let mut ending =
             self.ending(circuit.relays, |uplink, now| uplink.admission.shed(now, uplink.circuits, tolerant));
         if ending.is_none() && self.time(circuit).is_some_and(|timings| circuit.terms.judge(&timings, 0).is_proved()) {
