@@ -4,6 +4,8 @@
 import argparse
 import csv
 import json
+import math
+import statistics
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -39,8 +41,10 @@ def is_in_southern_africa(relay: Row) -> bool:
 def summary(report: Path) -> str:
     story = json.loads(report.read_text(encoding="utf-8"))["story"]
     worst, best = story["worst_10s_per_s"], story["best_10s_per_s"]
+    during = story["proved_saved_by_second"][math.ceil(story["at_s"]) :]
     return (
-        f"story: {story['share']:.1%} proved; worst 10 s {story['worst_10s_of_carry']:.1%} of what could be carried; "
+        f"story: {story['share']:.1%} proved, {statistics.fmean(during):.0f} a second; "
+        f"worst 10 s {story['worst_10s_of_carry']:.1%} of what could be carried; "
         f"{worst:.0f} to {best:.0f} a second ({worst / best:.1%} of the peak); "
         f"others: {story['others_share_before']:.1%} before, {story['others_share_during']:.1%} during"
     )
@@ -53,12 +57,16 @@ def main() -> None:
     parser.add_argument("--alibi", default="target/release/alibi")
     parser.add_argument("--other-clients", type=int, default=600)
     parser.add_argument("--other-relays", type=int, default=300)
+    parser.add_argument("--factor", type=float, help="the story's rise in rate, in place of 4")
     args, options = parser.parse_known_args()
     world, run = args.out / "world", args.out / "run"
     subprocess.run([args.alibi, "lab", "world", args.world, "--out", world, *options], check=True)
     gone = thin(world / "clients.csv", lambda client: client["story"] == "true", args.other_clients)
     gone |= thin(world / "relays.csv", is_in_southern_africa, args.other_relays)
-    write(world / "events.csv", [event for event in read(world / "events.csv") if event["target"] not in gone])
+    events = [event for event in read(world / "events.csv") if event["target"] not in gone]
+    if args.factor is not None:
+        events = [event | {"args": f"factor={args.factor}"} if event["action"] == "rate" else event for event in events]
+    write(world / "events.csv", events)
     subprocess.run([args.alibi, "lab", "run", world, "--out", run, "--keep-clients", "0"], check=True)
     print(summary(run / "report.json"))
 
