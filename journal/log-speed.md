@@ -64,6 +64,30 @@ by the profile's total over its time in signatures. Few of these differences are
 
 Signatures are now two fifths of the CPU. Most of the rest is cache misses, copies and SHA-256, on each of three replicas.
 
+## Long runs, and a margin
+
+Runs of 12 and 45 million receipts had given 193,000 and 108,000 a second, the second on a shared machine. With a machine to itself the same build saved 309,000 a second
+over 30 million, so most of that fall was not the log's. But its rate did sink by about a seventh on the way. Three things grow or begin in a long run, and their shares were not
+measured apart. Each write took fresh pages, 5% of the profile. The leader's circuits outgrow the processor's caches, since the benchmark packs 20 minutes of them into 90 s. And the scrubber's
+second pass starts after a minute.
+
+One build gave 77,000 and 92,000 per CPU-second within two minutes, and etcd 6,600 to 9,600 within an hour. So the two builds of a comparison ran at once, on four cores each.
+Each figure is one pair, and pairs differ by a few per cent.
+
+| Step | Per CPU-second |
+|---|---|
+| Appending in three loops (hash, look up, store), so that misses overlap; anchors in a hash table | +5% |
+| Freeing the page cache of what was synced | +5%; nothing in runs one after another |
+| 2,048 signatures to a batch, for 512 | +9%; likewise nothing |
+| All three | **+7%** |
+| Our own batch equation | 0.5 µs of a run's 16, in a loop of its own. Still no reason to own one. |
+| ed25519-simd; commonware's curve25519, which unpacks points with AVX-512 | Not tried. The first builds only for such processors. The second puts a length before every message, so it cannot check our signatures. |
+
+On new seeds the ratio to etcd is 11.4, 13.0 and 11.5. A run of 45 million gave 11.4 and 359,000 a second, with 331,000 in its slowest tenth. Against the best that etcd did on that machine,
+the same figures would be 8.4 to 9.5, so the margin still depends on the host.
+
+Cargo offers no stable way for a package to set a dependency's `cfg`. So `cargo install --git` needs `RUSTFLAGS='--cfg curve25519_dalek_backend="avx512"'` to get the faster signatures.
+
 ## Reading the log back
 
 An editor read one shard after another, so the 120 hosts of a split run all began at shard 0. That is the likely cause of their six minutes; it was not profiled. She now reads up
@@ -108,3 +132,17 @@ every thread's heap, and `malloc_trim` does not touch that. Now a save shares th
 
 That last run still rose by a tenth, mostly in its first half. mimalloc was flat too, at 287 to 367 MB for the leader, but an allocator is chosen for the whole
 program, it added 8 MB to an idle process, and thousands of relays run the same program.
+
+**The slack again.** In an hour at full load six replicas still went from 537 to 653 MiB. `mallinfo2`, at 33,334 receipts a second on one shard, showed live data flat after five minutes: 70 MiB on a follower and 143 on the
+leader. But nearly every heap held the 8 MiB of slack that it was allowed, and each burst of work added threads, and so heaps. Resident MiB, as means over 90 s:
+
+| | Leader, at 4.5, 6, 7.5 and 9 minutes | A follower, at 3 and 9 | CPU at full speed |
+|---|---|---|---|
+| 8 MiB of slack | 218, 227, 241, 247, then 255 | 117, 128 | |
+| **512 KiB** | 208, 216, 220, 221 | 110, 110 | The same, in two pairs |
+| 512 KiB, and commands applied on one thread | 204, 210, 218, 220 | 107, 107 | |
+| 2 MiB, that thread, and four heaps at most | 221, 232, 238, 240 | 107, 105 | |
+| 256 KiB, and every buffer over 128 KiB mapped by itself | 189, 198, 202, 202 | 102, 101 | A tenth more |
+
+My first guess was that unsaved bytes, passing from one pool thread to the next, made the slack. A thread for the machine changed nothing, and was dropped. These runs lasted nine minutes, at twice a shard's usual
+load. A single reading also swings by about 20 MiB between saves.
