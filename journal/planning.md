@@ -29,6 +29,10 @@ change takes 2.7 µs among 6,000 relays and 0.24 µs among 60,000, where it less
 shared passes, which any batch of changes drops once: 0.33 ms more for the next plan, and 3.5 ms at 60,000 relays. Four
 planners, as four threads with their own geometry and one map, answer 3.7 times as fast as one.
 
+What grew with the relays was one pass that counted each place's volunteers and their least delay. Those are now kept up to date one relay at a
+time. On seeds 201 to 204 the next plan costs 0.18 to 0.25 ms more at 6,000 relays, and 0.19 to 0.28 ms at 60,000. Four planners gave 3.78 to 3.91 times one on
+those quiet cores. Nothing was changed for that: their threads' CPU adds up to no more than one planner's, so the lower figures seen before were probably the machine's.
+
 The brute-force test found that tables which ignore a relay's delay and load promise circuits that do not exist, and the
 search then spends its steps on them. The tables now count the least delay of a relay that is available.
 

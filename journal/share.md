@@ -73,7 +73,62 @@ More would need a change of design. None of these was built.
 
 | Idea | Why not |
 |---|---|
-| More landmarks, or other sites | It changes the world that is measured, ceiling included |
+| More landmarks | The lab's worlds have 64. Other sites were tried later: see below. |
 | Landmarks time their own legs, so that each leg pays only for its own bends | It could pass the ceiling, but it is another inequality and another receipt |
 | A smaller disc for the client, worth up to 0.14 ms | It says more of where she is |
 | A count of Unproved round trips that fades | P6 says that they add up. So a busy client at the margin uses up its few circuits, and a long run proves less than a short one. |
+
+## Choosing the sites
+
+The 64 cities had been picked by hand. `planning -- sites` finds each client's slack through every one or two of 265 cities, over the true links, and moves one landmark
+at a time while more load would prove. The first twelve stayed, so that short worlds did not change. All searches used seeds 1 to 20. The lists were compared in
+rehearsals of seeds 21 to 24 at scale 1, with 8,000 clients and `--late-us 50`. The ceiling is a sample there, so one run's share varies by 0.3.
+
+| The search favours | Proved, of offered | The ceiling, of offered | Proved, of the ceiling |
+|---|---|---|---|
+| None: by hand | 69.2 | 76.7 | 90.2 |
+| The number Proved | 70.5 | 77.8 | 90.6 |
+| **Clients whom the volunteers' own places could serve (`--remote-weight 0.2`)** | 70.5 | 77.4 | 91.0 |
+| The same, asking the judge who those are (a throwaway) | 70.3 | 77.4 | 90.9 |
+| The same as the third, with stretched and pinged worlds too | 70.5 | 77.5 | 91.0 |
+
+The third was kept: ten worlds at scale 1 and three at 0.1, with `--keep 12 --clients 2000`. It moves 26 sites, mostly from central Europe and the Americas to Africa, Asia and
+the Atlantic coast. The second row proved no more, even with Khartoum, Niamey and N'Djamena, which were then struck off as doubtful places to rent a server. No host was
+checked for any city.
+
+**Wrong guess.** That better sites would win back the three points of volunteers as waypoints. A new site raises the ceiling too, and the last dozen moves won 0.01 to 0.02 each,
+so 64 sites have little more to give. On stretched links the ceiling rose faster than the proofs did.
+
+Anchors witness each other's places, so that was measured again. Of 536 moves each of 200, 500, 1,000 and 1,500 km, 50%, 4%, one and none went unseen, where it had been 51%, 6%, none and none.
+For the fifteen bureaus alone, 35 of 480 moves of 200 to 700 km did, where it had been 33.
+
+## Long runs, and two misread pings
+
+Over 1,200 s the rehearsal loses one to two points. Traces of the clients who lost most showed these:
+
+| Cause | Change | Effect |
+|---|---|---|
+| The planner did not know what a session had stopped, and offered it again | The client names such circuits. One with credit also pings again after two failures. | +0.3 and +0.5 over 1,200 s on seeds 22 and 21. On new seeds the fall went from 1.4 and 1.9 to 1.2 and 1.9, which is within the noise. |
+| A remote client has only a few volunteers in reach, and truly uses up their triples | None. P6 forbids rebuilding them. | Most of the fall |
+| A liar's lateness was taken off the client's ping to it, which promised its neighbours a fast link | At most 0.3 ms is taken off, and the least late relay of an area is pinged | About +0.1, within the noise; a test shows the fault |
+| One slow link was taken for a last mile of 60 ms, so nothing else was pinged | It takes three areas | +1.2 on real pings, on four seeds |
+
+Not kept: no strain for stopping a tight circuit (+0.15, and it weakens the back-off), and a luckier outlook for scouting (within the noise). Anchors' radii of 100 m in place of 1 km
+would add 0.03 to 0.04 ms, or about 0.1 by the rule of three points a millisecond. That was not run, since the lab should keep the operator's default.
+
+## With the new sites, on new seeds
+
+Real processes at scale 0.1 for 40 s, one run each, on 8 quiet virtual cores. The later build also has other work of the same day. None had a false proof or a lost receipt.
+
+| `fenwater`, seed | 201 | 202 | 203 | 204 | 205 | 206 | 207 | 208 | Mean |
+|---|---|---|---|---|---|---|---|---|---|
+| Before, of the ceiling | 89.5 | 91.4 | 90.8 | 90.3 | 90.2 | 90.3 | 91.4 | 91.8 | 90.7 |
+| Its ceiling, of offered | 74.6 | 73.8 | 76.6 | 74.8 | 78.7 | 77.0 | 74.1 | 76.2 | 75.7 |
+| **After, of the ceiling** | 90.9 | 91.3 | 91.0 | 91.1 | 90.5 | 91.8 | 92.4 | 91.2 | 91.3 |
+| Its ceiling, of offered | 76.1 | 75.7 | 77.6 | 75.0 | 79.6 | 77.8 | 75.3 | 77.4 | 76.8 |
+
+So 2% more round trips prove, and the aim of 92% is still missed on seven of eight. Rehearsed at scale 1, seeds 201 to 204 went from 89.9% to 90.8%. On seeds 201 to 203 `fenwater-stretched` went from
+92.8% of a ceiling of 39.2% to 89.0% of 41.9%, and `fenwater-pings` now has 90.1% of 33.1%.
+
+At scale 1 a perfect planner now reaches about 94%, and 91% with 1 ms to spare. The three points between are clients whose round trips would fail a sixth to a half of the time. Serving some would
+reach the aim, by sending more payload unproved where a session now pauses. That was not done.
