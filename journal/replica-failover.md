@@ -46,3 +46,5 @@ only a snapshot that no live replica has applied.
 
 So the 2.14 s did not come again even before. A pause ends with the first receipt saved, and among many clients some name a snapshot that the log has. The waits show in
 the last column.
+
+On the final build and two new seeds (611 and 612), the longest pauses in 36 such faults each were 1.28 and 1.37 s.
