@@ -68,8 +68,73 @@ the story's share and worst ten seconds were 29% and 25% under `fastest`, 66% an
 | Clients that ramp up slowly | Not built. At one round trip a second, any burst that a quiet network must allow is a second of the surge |
 | Sharing by rate and not by circuit | Not built. At a round trip every two seconds, most claims need cells of their own, which nearly doubles the packets |
 
+## What makes the best and worst ten seconds
+
+This part is from real runs of `surge-3x` on seeds 7 to 10, with each relay's packets and each client's tries counted by the second. The story breaks at
+15 s, and the largest relay dies at 36 s. Admission does not oscillate: from 18 s on, the relays of Johannesburg and of Cape Town mostly stay within
+a few points of their limits. The judge counts a round trip in the second of its offer, and that is where the waves come from.
+
+| Seconds | What happens |
+|---|---|
+| 15 | Some 800 circuits are shed or stopped, and about two in three of the round trips sent are Unproved. |
+| 16 to 25 | Their last claims (500 cells a second) and their tries (550 a second) take much of the room. But their offers are held, and count here when they are sent later. This is often the *best* window. |
+| 22 to 31 | The held offers leave in place of new ones. This is often the *worst*. |
+| 36 to 45 | The largest relay has 6% to 11% of the capacity and more of the load, since it can run at 60% or more and a usual one at 45%. Finding it dead costs about 300 a second for 3 s. This is the worst otherwise. |
+| 55 to 60 | Held offers leave after the load has ended, which adds about 5%. |
+
+Holding offers for 1 s and not 4 shows the true onset: 575 to 1,236 a second for the first three seconds, and a worst window of 60% to 80% of the best. The
+guess that the dead relay's partners refill slowly held only for Durban's, on two seeds of four. The others were at or near their limits throughout.
+
+## Tolerant circuits
+
+Cape Town's clients have 20 ms of slack and lost no round trips to queues, while their relays stood at 45%. So a circuit may now say that it can afford more.
+
+| Option | `surge-3x`, seeds 7 and 8 | `surge` at scale 0.5, seed 7: a second, and worst 10 s | |
+|---|---|---|---|
+| As before | 1,689 and 1,551 a second | 5,815, 84% | |
+| One flag: 8 ms of slack is admitted up to 1.6 ms | 1,806 and 1,678 | 5,997, 85% | Kept |
+| A middle class too, and plans that offer fuller relays | 1,819 and 1,732 | | Twice the Unproved in Johannesburg |
+| Admit everyone up to 0.8 ms | 6% to 7% more, on 8 cores | | Two or three times the Unproved in Johannesburg |
+| A new plan after 12 refusals and not 6 | | 5,684, 81% | Where there is room, a new plan finds it |
+| That, and longer waits after a refusal | With the flag and longer waits still, 1,861 and 1,715 | 5,665, 80% | A client cannot tell the two worlds apart |
+| Those and the flag, and 5 s or more after being shed | 1,727 and 1,626, admitting up to 0.7 ms | 5,227, 73% | |
+
+Each is one run. The `surge-3x` runs had 4 cores each, and the same setting could differ by a tenth on a disturbed machine.
+
+**What it leaks.** All three relays learn whether the circuit has 8 ms to spare, and the entry knows her address. The flag is sent only in a crowd, but one refusal
+makes a client think that there is one. A relay could already learn as much by adding 8 ms and seeing whether she stays, or less exactly by counting her probes.
+A figure for the slack would have narrowed down her countries, so there is only the flag. A client may lie, and gains a place at others' cost.
+
+On seeds that were not tuned on, with `bench/surge.py` for 60 s on 8 cores, before and after:
+
+| `surge-3x`, seed | 31 | 32 | 33 | 34 | 35 |
+|---|---|---|---|---|---|
+| Proved a second | 1,575, 1,653 | 1,612, 1,768 | 1,563, 1,766 | 1,624, 1,727 | 1,589, 1,622 |
+| Worst 10 s | 1,403, 1,536 | 1,506, 1,704 | 1,474, 1,677 | 1,542, 1,628 | 1,508, 1,534 |
+| Of the best | 81.0%, 82.4% | 88.5%, 89.2% | 90.0%, 88.8% | 91.9%, 85.7% | 90.3%, 89.9% |
+| Capacity left after the death | 90.7% | 93.2% | 89.4% | 94.3% | 92.9% |
+| Points that others lose | 0.5, none | 2.0, 0.8 | 0.2, 0.6 | 1.4, 0.6 | 4.2, none |
+
+| `surge --scale 0.5`, seed | 31 | 32 | 33 |
+|---|---|---|---|
+| Proved a second | 5,345, 5,599 | 5,627, 5,700 | 5,912, 6,046 |
+| Worst 10 s, of what could be carried | 78.2%, 81.0% | 76.9%, 78.0% | 86.2%, 87.4% |
+| Points that others lose | 0.3, 0.5 | 0.8, 0.7 | 2.1, 2.5 |
+
+So goodput is 7% higher, and no steadier: the aim of 90% is still missed. In `surge` the flag evens out service, since Cape Town's clients were among the worst served. In `surge-3x` it does
+the reverse: on seed 33 they went from about 9% of their offers to 31%, and Johannesburg's from 9% to 4%. Of the round trips sent there, 1 to 2 points more are Unproved.
+
+## Goodput against offered load
+
+`bench/surge.py surge-3x --seed 33 --factor F`, with the same relays each time.
+
+| Offered, over the bare capacity (`F`) | 1 (1.333) | 2 (2.667) | 3 (4) | 5 (6.667) |
+|---|---|---|---|---|
+| Proved a second | 1,646 | 1,749 | 1,766 | 1,800 |
+| Worst 10 s, of the best | 83.8% | 90.8% | 88.8% | 84.3% |
+
 ## What limits it now
 
-The judge's capacity counts every relay alike, but Durban's suit few clients and stand at 40%, and Cape Town's own clients can use only Cape Town's. On
-seed 9 those have little over half of the packets that their clients need. Their clients have 20 ms of slack and could fill them, but a relay does not know a circuit's slack.
-In `surge-3x` the largest relay takes 6% to 10% of the capacity with it, and more of the goodput, since a large relay can run fuller.
+The judge's capacity counts every relay alike and never idle, but six queues must fit in 6.5 ms for most of the story, and Durban's relays suit few clients. The largest
+relay's death alone leaves 89% to 94% of the capacity, and less of the goodput, so on many seeds only leaving that relay idle would meet 90%. The onset could be
+cheaper if a crowded client slowed to its old rate and kept its circuit. That was not built.
