@@ -26,8 +26,8 @@ restarted host with a fast wall clock pull all the others after it, for minutes.
 
 ## What it gave
 
-Seed 7, single runs without link-time optimisation, on 8-core virtual machines with 2-core ones for the replicas. No host was destroyed. These hosts were quieter than
-those of the figures above, which is worth six points by itself.
+Seed 7, single runs without link-time optimisation, on 8-core virtual machines with 2-core ones for the replicas. No host was destroyed. The first row is already six points
+above the 78% of the earlier run, probably because these hosts lost no time to other tenants. So the clock's own gain at scale 1 is about three.
 
 | Scale | Wire | Of the ceiling | Overhead p50, p99 |
 |---|---|---|---|
@@ -42,3 +42,49 @@ Longer gathering gained no share. It took about a twentieth off the network's CP
 A fifth of the payload's hops between hosts have a delay under 0.5 ms, and those arrived 0.2 to 0.5 ms late. Hops of over 1 ms were mostly under 0.05 ms late. So about
 0.5 ms of a round trip is still the lab's. The p99 comes with stalls of 30 ms to 1 s between a bundle's leaving and its being read, which a host saw every few seconds.
 Their cause was not found. The one run with the old wire had none that showed, and it sent fewer datagrams, so the two may be linked.
+
+## On a new seed
+
+`bench/split.py --seed 211`, one run each. Replica hosts had 4 cores, and the others kept the run to six of their eight. No host lost over 0.1% of its time.
+A replica host was destroyed halfway. At scales 3 and 10 it led the directory and a shard, and at scale 1 it seems to have led no shard. Its CPU time is
+missing from the sums, which flatters scale 1 by about 3%. Every promise held, and no Proved round trip beat light.
+
+| Scale | Proved and saved a second | Of the ceiling | Overhead p50, p99 | Packets over 1 ms late | Nodes' cores |
+|---|---|---|---|---|---|
+| 1 | 22,829 | 88.2% | 1.0, 16 ms | 0.6% | 7.6 |
+| 3 | 68,922 | 89.4% | 1.2, 36 | 0.7% | 25.2 |
+| 10 | 211,074 | 81.3% | 1.9, 635 | 4.4% | 95.9 |
+
+Ten times the machines prove 9.2 times as much. But the nodes keep 12.6 times as many cores busy, or 13.6 times for ten times the proofs, so by that measure the aim of 12 is
+still missed. The guess that the lab's lateness was all of the miss was wrong.
+
+### Where the cores go
+
+Two more runs on ten hosts, each at the load of scale 1, took the parts of scale 10 one at a time.
+
+| Cores | Clients | Relays | Endpoints | Planners | Log | Of the ceiling |
+|---|---|---|---|---|---|---|
+| Scale 1 | 2.19 | 2.81 | 1.65 | 0.52 | 0.38, for two replicas | 88.2% |
+| With 18,184 relays | 2.26 | 3.45 | 1.85 | 0.94 | 0.45 | 87.4% |
+| With 30 planners and 10 instances of each endpoint | 2.29 | 3.20 | 3.83 | 1.69 | 0.82 | 87.5% |
+| A tenth of scale 10 | 2.32 | 2.60 | 2.41 | 1.35 | 0.89 | 81.3% |
+
+Clients and relays grow in step with the load. Endpoints, planners and the log grow 15, 26 and about 16 times, and take 46 cores where 27 would be in step.
+
+- Every instance of an endpoint sends to every shard, so the batches shrink as both grow in number. Ten instances nearly doubled the log's cost at one load.
+- Every planner takes all timings and feedback, and follows every relay.
+- Every instance of an endpoint holds the whole roster. It had 27 MiB at scale 1 and 132 at scale 10.
+
+The first two grow with the square of the scale, and would cap the next tenfold. Shards that belong to groups of instances, and feedback that is summed before it is passed on, are the
+likely remedies. Neither was built.
+
+### Where the share goes
+
+Neither run above lost a point, so it is not the number of relays, planners or instances alone. No host was full: each had over a core of its lanes spare.
+
+The wire was later on a hundred hosts. The median host delivered 3% of its packets over 1 ms late, and two hosts over 20%. The median overhead rose by 0.9 ms, which by
+[the usual rule](share.md) is three of the seven points.
+
+The rest is not explained. `ProbesFail` refused 11.3% of all offers, against 2.0% at scale 3, evenly on all hosts, and landmarks carried 8.9% of hops, against 11.5%.
+`NoWayAround` fell from 6.1% to 0.9%, although it was 6.0% for the first 30,000 of the same clients on ten hosts. So planners probably offered circuits to clients
+who have none. One suspect is a link's time taken from the difference of two pings, which a stall on the nearer makes too short.

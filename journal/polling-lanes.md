@@ -74,7 +74,7 @@ Scale 1 ran on ten 8-core hosts, whose virtual network takes a core on each and 
 The first two rows also sent packets of short links at once, with no gathering. The last sends fewer datagrams, and was kept for that.
 Most of the overhead is not lateness. A host knows
 another's clock only to within the least transit time, so never being early adds that time to each hop. Using one host's estimate for both
-directions would make round trips exact, but one direction early, so it was not built. Placing relays on hosts by geography was not built either: the busiest cities span many hosts.
+directions would make round trips exact, but one direction early, so it was not built. [A common clock](common-clock.md) later did that safely. Placing relays on hosts by geography was not built either: the busiest cities span many hosts.
 
 ## What is left
 
