@@ -239,3 +239,62 @@ round trip as too old for the window. In the other 1,204 the endpoint was in dou
 **What it can hide.** The judge now takes an end's word, so it could miss a bug that used one cell, called it declined and also took its copy. And in those nine runs
 1,342 cells had two arrivals by different ways with neither declined, most likely since the overloaded wire had lost the word or not yet read it. The judge then follows the first,
 as it did before, which can be wrong either way.
+
+## The check after the lulls
+
+It ran on `19beea3`, with new seeds, on virtual machines of 2 and 8 cores. None of P1 to P6 broke.
+
+| New promise | How it was checked |
+|---|---|
+| The log saves through the directory's election | Both leaders killed, with a new snapshot about every second |
+| The revoked stay out, though a replica says "not ready" or has a disk that still lists them | `revoked.py`, which is new. With nobody really revoked, it objects. |
+| Freeing synced pages loses nothing | Real power losses |
+| The hosts' common clock makes no round trip short | `graze` on four hosts, with wall clocks 80 ms apart |
+| A lull costs neither P5 nor P6 | Every run, and a count that was made one too lax |
+
+Only read: the larger batches of signatures, where one still fails only when checked alone, and the backing of pre-votes, which can only refuse.
+
+Not checked here: groups of five, 0.1.0's programs, steps of the wall clock during a run, hosts whose clocks really drift, crowds (so hardly any tolerant circuit), the
+figures for small moves among the new landmarks, and a leader's death at the full 33,334 a second.
+
+| Run | Faults | Record | Broken |
+|---|---|---|---|
+| `soak.py` on seven worlds, 72 seeds, each on 4 cores | Their own | 108,945,812 sent, 1,182,398 detoured | 0 |
+| `hostile` and `graze` with a hijack of 40 ms every 0.1 s, and patient clients | | 681,134 sent, 65,084 detoured | 0 |
+| Split over four hosts, 2,000 round trips offered a second | 58 real power losses, 32 of them of all three replica hosts. One fell in each of 8 real partitions, and five on disks held to 500 operations a second. | 987,101 saved | 0 |
+| Such a split with `fsync` doing nothing, as a control | One power loss of all | 41,616 saved | 14,820 lost |
+| Seven `replicas` worlds of 480 s | 1,406, without 46 that the lab skipped | 1,690,919 saved | 0 |
+| The black box, four times | 372 of replicas, and 16 of every node at once | 63,630 commands | 0 |
+| `revoked.py`, four times | 225 of replicas | 1,345 audits and 368 messages, all refused | 0 |
+| The three worlds of `run` | Their own | 148,653 sent. `routes.py` saw 140,974 Proved and 1,341 that broke their policy. | 0 |
+| `graze` on four hosts | Its own | 145,389 sent, 2,177 detoured | 0 |
+
+The second reference checker passed that `hostile` run, and one host's part of the split `graze`. There each of 33,519 Proved RTTs was at least 0.38 ms longer than light takes on its true route.
+
+The log's leader was killed 81 times on 8 cores, with 5,000 or 9,000 round trips offered a second. No run went 4 ms without a reply.
+
+| Killed | Times | Saving again: least, median, most |
+|---|---|---|
+| Alone | 29 | 0.93, 1.05, 1.20 s |
+| With the directory's leader, at once or 0.5 s either side | 52 | 0.94, 1.09, 1.22 s |
+
+The first 62 of these were too easy: `leader-loss` has no churn, so the log never needed a new snapshot. In the last 19 a relay restarted every 0.4 s, and the most was 1.18 s.
+
+### What it found
+
+- **A tolerant circuit tells its relays one fact about the policy**, that it leaves 8 ms of slack. `docs/planning.md` said so, but `docs/promises.md` still said that relays learn only their neighbours.
+- **Lulls leave the judge a third as many detours**: 1.1% of the soak's round trips, where there were 3.3%. A million now takes about 90 million round trips.
+- **A starved machine misses the 2 s.** Two of the `replicas` worlds shared 4 cores with the split run, at a load average of up to 190. They refused three quarters of their offers, and went
+  56 and 64 s without a reply. One of their four leaders' deaths took 2.07 s. In the other five worlds, 15 deaths took at most 1.31 s, and replies never paused for 0.2 s.
+- **A replica that is cut off from the directory's majority cannot hear of a revocation.** By its code, a log replica then still serves a revoked editor, as it did before. A directory
+  replica now serves her its snapshots too, which list no people. Neither was run.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The planted bug for P6 also skips the lull | Fair, since that test asks only whether the judge can fail. Its honest twin should now stop at the lull, and so says little of the count. But the short `hostile`, `graze` and `seeded` worlds each still pass the count on 20 circuits or more. With a count one too lax and the lull left in, all three fail, as do three of the client's tests. |
+| The trunk's test that no packet is early was removed | Weaker for one hop, which may now be early by design. As strict for a cycle, which is all that a node can time, and with more drift and a hold. It runs on a model of the trunk, as the old one did, so the split `graze` tried the real one. |
+| The search of logs for a reporter's secrets | Stricter, since it now covers volunteers. It skips any line with "the relay's place is", in every node's log. |
+| Admission's crowds, and the onion's refusing relay | The same limits for ordinary circuits, and new tests for tolerant ones |
+| The log's rig, and the client's simulator | As strict. Their defaults are unchanged. |
