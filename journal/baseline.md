@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `69f82d8`, tagged `baseline`, is the first that ran the whole path. Later speed is measured against it.
+Commit `69f82d8`, called `baseline`, is the first that ran the whole path. Later speed is measured against it.
 
 `alibi lab world fenwater --scale 0.05` (seed 7, 120 s), on a 32-core machine that was compiling at the time:
 
