@@ -25,6 +25,9 @@ Four 8-core machines each ran both builds at scale 0.2, through 2.6 times the ra
 and 78% to 80%, 87%, 85% and 86%. Up to two points of that are from new landmark sites, which came in between. Ten seconds after the burst, the rate was at 94% to 100%
 of its usual value, and had been at 38% to 96%.
 
+The full hour, on the same seed, then lost a tenth of one second to the fault. That machine was a generation newer than the one that collapsed, so it is no fair
+comparison, and the pairs above are the evidence.
+
 With no fault, a hijacked circuit now loses one round trip and not four.
 
 ## What went wrong
