@@ -5,7 +5,7 @@ different entries at one index.
 
 ## Rules tried
 
-All in `crates/replica/tests/recovery_model`, with stateright.
+All in `infra/replica/tests/recovery_model`, with stateright.
 
 | Rule | Result |
 |---|---|

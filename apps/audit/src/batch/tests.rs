@@ -1,0 +1,69 @@
+//! A log that holds the right key and lies with it convinces neither an audit nor an offline check.
+
+use alibi_base::{Identity, PublicKey};
+use alibi_proof::{Borders, Disc, Policy, Reason, Timings};
+use alibi_records::Network;
+use alibi_records::receipts::{Anchor, Body, Context, Day, Hop, Run, Session, Verifier};
+use alibi_records::snapshot::{self, CircuitKey, Head, Kind};
+
+use super::*;
+
+const FAST: Timings = Timings { rtt_us: 10_000, entry_rtt_us: None, exit_rtt_us: None };
+const SLOW: Timings = Timings { rtt_us: 500_000, ..FAST };
+
+/// Logs a claim with these times as Proved, after `lie` has had its way with the record and the snapshot's anchors.
+/// Returns what an audit makes of that, and what an offline check does.
+fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::Entry>)) -> [Option<Flaw>; 2] {
+    let [client, directory, log] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
+    let (snapshot_keys, log_keys) = (vec![directory.public()], vec![log.public()]);
+    let network =
+        Network { format: 1, name: "a test".into(), operator_keys: vec![], snapshot_keys, log_keys, directory: vec![] };
+    let disc = |place: &str| Disc::new(place.parse().unwrap(), 1000);
+    let (key, kind) = (PublicKey([4; 32]), Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35") });
+    let (address, circuit_key) = (([127, 0, 0, 1], 1).into(), CircuitKey([5; 32]));
+    let endpoint = snapshot::Entry { key, address, circuit_key, operator: key, capacity: 1, kind };
+    let context = Context {
+        session: Session::start(client.public(), [6; 16], 1, None),
+        policy: Policy::new(["CN".parse().unwrap()], false),
+        borders: Borders::current().hash(),
+        client: disc("52.52,13.40"),
+        endpoint_name: "paris".into(),
+        endpoint: Anchor::of(&endpoint).unwrap(),
+        hops: [7, 8, 9].map(|key| Hop::Volunteer(PublicKey([key; 32]))),
+    };
+    let claim = Claim { seq: 0, snapshot: 1, lease_age_ms: 0, measured: Ok(timings) };
+    let run = Run::sign(&client, context.hash(), vec![claim]);
+    let (mut record, mut anchors) =
+        (Record { day: Day(1), run, verdicts: vec![Verdict::Proved].into() }, vec![endpoint]);
+    lie(&mut record, &mut anchors);
+
+    let anchors = Arc::new(Anchors::from(anchors));
+    let (anchors_root, anchor_count) = (anchors.root(), anchors.count());
+    let head = Head { number: 1, previous: Hash::ZERO, anchors_root, anchor_count, relays_root: Hash::ZERO };
+    let tree = TreeHead { size: 1, root: record.leaf() };
+    let (checkpoint, verifier) = (Checkpoint::sign(&network, 0, &tree, &log), Verifier::new(network));
+    let snapshots = Arc::new(Snapshots::from_iter([(1, (verifier.head(&head.sign(&directory)).unwrap(), anchors))]));
+    let entries = vec![Entry { index: 0, circuit: verifier.circuit(&context).unwrap(), record: record.clone() }];
+    let page = Unchecked { checkpoint, tree, entries, proof: Vec::new(), snapshots, pruned: None };
+
+    let exporter = Batch { page, leaves: vec![(0, tree.root)], paths: OnceLock::new() };
+    let line = exporter.line(0, Some((&record.run.claims()[0], Verdict::Proved)));
+    [exporter.page.check().err().map(|why| why.downcast().unwrap()), verifier.verify(&[line]).remove(0).err()]
+}
+
+#[test]
+fn the_logs_word_alone_proves_nothing() {
+    assert_eq!(verdicts(FAST, |_, _| ()), [None, None]);
+
+    let too_slow = Flaw::Verdict { logged: Verdict::Proved, rechecked: Verdict::Unproved(Reason::TooSlow) };
+    assert_eq!(verdicts(SLOW, |_, _| ()), [Some(too_slow.clone()), Some(too_slow)]);
+
+    let hurry = |record: &mut Record, _: &mut _| {
+        record.run.body = Body::Claims(vec![Claim { measured: Ok(FAST), ..record.run.claims()[0] }].into());
+    };
+    assert_eq!(verdicts(SLOW, hurry), [Some(Flaw::Signature), Some(Flaw::Signature)]);
+
+    assert!(verdicts(FAST, |_, anchors| anchors.clear()).iter().all(Option::is_some));
+    assert!(verdicts(FAST, |_, anchors| anchors[0].circuit_key.0[0] ^= 1).iter().all(Option::is_some));
+    assert!(verdicts(FAST, |record, _| record.verdicts.clear()).iter().all(Option::is_some));
+}

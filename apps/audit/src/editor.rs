@@ -1,0 +1,178 @@
+//! Reading the log as an editor does.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use alibi_base::Identity;
+use alibi_log::calls::Latest;
+use alibi_log::{Filter, Shards};
+use alibi_proof::{Policy, Verdict};
+use alibi_records::Network;
+use alibi_records::receipts::{Body, Circuit, Claim, Verifier};
+use anyhow::Context;
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::pages::{Ahead, Pages, Pinned};
+use crate::{Batch, Entry, Fault, Report, Tally, memory};
+
+/// How many pages are fetched and checked ahead of the one in hand: in all, which bounds memory, and of one shard.
+const PAGES_AHEAD: usize = 16;
+const PAGES_AHEAD_A_SHARD: usize = 2;
+/// Items are shown this many at a time, which bounds the memory that their lines take.
+const ITEMS_AT_ONCE: usize = 4096;
+const SESSIONS_A_READ: usize = 50_000;
+
+/// An enrolled editor's line to the log, or a client's to its own receipts.
+pub struct Editor {
+    shards: Shards,
+    verifier: Arc<Verifier>,
+}
+
+/// A receipt or a closing count that a read has not met before.
+pub struct Item<'a> {
+    batch: &'a Batch,
+    position: usize,
+    /// `None` for a closing count.
+    pub receipt: Option<(&'a Claim, Verdict)>,
+}
+
+impl Item<'_> {
+    pub fn entry(&self) -> &Entry {
+        &self.batch.entries()[self.position]
+    }
+
+    /// Each item's whole export as JSON, with no line end. That costs many times the recheck, so it uses every core.
+    pub fn lines(items: &[Self]) -> io::Result<Vec<Vec<u8>>> {
+        items.par_iter().map(|item| Ok(serde_json::to_vec(&item.batch.line(item.position, item.receipt))?)).collect()
+    }
+
+    /// Writes the lines of those items that are receipts, and returns their number.
+    pub fn export(items: &[Self], lines: &[Vec<u8>], out: &mut impl Write) -> io::Result<u64> {
+        let mut receipts = items.iter().zip(lines).filter(|(item, _)| item.receipt.is_some());
+        receipts
+            .try_fold(0, |count, (_, line)| out.write_all(line).and_then(|()| out.write_all(b"\n")).map(|()| count + 1))
+    }
+}
+
+pub fn write_line(out: &mut impl Write, line: &impl Serialize) -> io::Result<()> {
+    let mut bytes = serde_json::to_vec(line)?;
+    bytes.push(b'\n');
+    out.write_all(&bytes)
+}
+
+impl Editor {
+    /// Needs a tokio runtime.
+    pub async fn connect(network: Network, identity: Identity) -> anyhow::Result<Self> {
+        Ok(Self { shards: Shards::find(&network, &identity).await?, verifier: Arc::new(Verifier::new(network)) })
+    }
+
+    /// Shows every receipt that the filter takes, rechecked, each id once.
+    pub async fn scan(&self, filter: &Filter, mut show: impl FnMut(&Circuit, &Claim, Verdict)) -> anyhow::Result<()> {
+        let mut show = |items: &[Item]| {
+            for item in items {
+                item.receipt.into_iter().for_each(|(claim, verdict)| show(&item.entry().circuit, claim, verdict));
+            }
+            Ok(())
+        };
+        self.read(&self.pin().await?, filter, &mut Tally::new(None), &mut show).await
+    }
+
+    /// Writes those receipts as JSON lines, and returns their number.
+    pub async fn export(&self, filter: &Filter, out: &mut impl Write) -> anyhow::Result<u64> {
+        let mut count = 0;
+        let mut write = |items: &[Item]| {
+            count += Item::export(items, &Item::lines(items)?, out)?;
+            Ok(())
+        };
+        self.read(&self.pin().await?, filter, &mut Tally::new(None), &mut write).await?;
+        Ok(count)
+    }
+
+    /// Audits every session that the filter takes any of, and shows each receipt and closing count on the way.
+    ///
+    /// `memory` is the file in which this editor keeps the checkpoints that she has seen.
+    pub async fn audit(
+        &self,
+        filter: &Filter,
+        policy: Option<Policy>,
+        memory: &Path,
+        mut show: impl FnMut(&[Item]) -> io::Result<()>,
+    ) -> anyhow::Result<Report> {
+        let (pinned, mut tally) = (self.pin().await?, Tally::new(policy));
+        tally.expect(filter);
+        for why in memory::check_and_update(memory, &self.shards, self.verifier.network(), &pinned).await? {
+            tally.fault(Fault::Rewritten, || why);
+        }
+        self.read(&pinned, filter, &mut tally, &mut show).await?;
+        // A session may begin before the first day, or end after the last.
+        if filter.from.is_some() || filter.to.is_some() {
+            for sessions in tally.incomplete().chunks(SESSIONS_A_READ) {
+                let rest = Filter { sessions: Some(sessions.iter().copied().collect()), ..Filter::default() };
+                self.read(&pinned, &rest, &mut tally, &mut show).await?;
+            }
+        }
+        Ok(tally.report())
+    }
+
+    async fn pin(&self) -> anyhow::Result<Vec<Pinned>> {
+        let mut pinned = Vec::new();
+        for shard in self.shards.numbers() {
+            let checkpoint = self.shards.read(shard, &Latest).await?;
+            let tree = checkpoint.verify(self.verifier.network(), shard);
+            let tree = tree.with_context(|| format!("log shard {shard} (is network.toml up to date?)"))?;
+            pinned.push(Pinned { shard, checkpoint, tree });
+        }
+        Ok(pinned)
+    }
+
+    /// Reads many shards at once. Their pages are counted in turn, so the order is the same in every read.
+    async fn read(
+        &self,
+        pinned: &[Pinned],
+        filter: &Filter,
+        tally: &mut Tally,
+        show: &mut impl FnMut(&[Item]) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let filter = Arc::new(filter.clone());
+        let each = (PAGES_AHEAD / pinned.len().max(1)).clamp(1, PAGES_AHEAD_A_SHARD);
+        let mut waiting = pinned.iter().map(|pinned| {
+            Ahead::start(Pages::new(self.shards.clone(), self.verifier.clone(), pinned.clone(), filter.clone()), each)
+        });
+        let mut reading: VecDeque<_> = waiting.by_ref().take(PAGES_AHEAD).collect();
+        while let Some(mut shard) = reading.pop_front() {
+            let Some(batch) = shard.next().await? else {
+                reading.extend(waiting.next());
+                continue;
+            };
+            reading.push_back(shard);
+            // When only named sessions are sought, what pruning took from them shows as a gap.
+            if let Some(record) = batch.pruned().filter(|_| filter.sessions.is_none()) {
+                tally.fault(Fault::Pruned, || record.pruned.to_string());
+            }
+            count(&batch, tally, show)?;
+            // Freeing a page takes a good part of the time that counting it does.
+            rayon::spawn(|| drop(batch));
+        }
+        Ok(())
+    }
+}
+
+fn count(batch: &Batch, tally: &mut Tally, show: &mut impl FnMut(&[Item]) -> io::Result<()>) -> io::Result<()> {
+    let mut items = Vec::new();
+    for (position, Entry { circuit, record, .. }) in batch.entries().iter().enumerate() {
+        for (claim, verdict) in record.receipts() {
+            if tally.receipt(circuit, record.day, claim, verdict) {
+                items.push(Item { batch, position, receipt: Some((claim, verdict)) });
+            }
+        }
+        if let Body::Close { count } = record.run.body
+            && tally.closing(circuit, count)
+        {
+            items.push(Item { batch, position, receipt: None });
+        }
+    }
+    items.chunks(ITEMS_AT_ONCE).try_for_each(show)
+}

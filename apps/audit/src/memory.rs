@@ -1,0 +1,105 @@
+//! The checkpoints that an editor has seen. A log that rewrote its history cannot prove that it extends them.
+
+use std::path::Path;
+
+use alibi_base::files;
+use alibi_log::calls::{Consistency, Refusal};
+use alibi_log::{Shards, TILE_LEAVES};
+use alibi_records::Network;
+use alibi_records::receipts::Checkpoint;
+use alibi_records::receipts::tree::TreeHead;
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::pages::Pinned;
+
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Memory {
+    format: u32,
+    /// By shard.
+    seen: Vec<Seen>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Seen {
+    /// Kept as the log signed it, so that it is evidence against the log.
+    checkpoint: Checkpoint,
+    /// The same tree up to its last whole tile. Once the leaves after that are pruned, no more can be proved.
+    whole_tiles: TreeHead,
+}
+
+/// Says how the log fails to extend what the file remembers. If it does not fail, the file moves on.
+pub async fn check_and_update(
+    path: &Path,
+    shards: &Shards,
+    network: &Network,
+    now: &[Pinned],
+) -> anyhow::Result<Vec<String>> {
+    let mut rewritten = Vec::new();
+    for (shard, seen) in (0..).zip(read(path)?) {
+        let before = seen.checkpoint.verify(network, shard).map_err(|why| files::blame(path, why))?;
+        match now.get(usize::from(shard)) {
+            Some(now) if extends(shards, network, now, before, seen.whole_tiles).await? => {}
+            Some(now) => rewritten.push(format!(
+                "shard {shard} had {} records with root {:.16}, and its {} now, with root {:.16}, do not start with those",
+                before.size, before.root, now.tree.size, now.tree.root
+            )),
+            None => rewritten.push(format!("shard {shard} had {} records, and is gone", before.size)),
+        }
+    }
+    if rewritten.is_empty() {
+        let mut seen = Vec::new();
+        for Pinned { shard, checkpoint, tree } in now {
+            let size = tree.size - tree.size % TILE_LEAVES;
+            let (root, proof) = shards.read(*shard, &Consistency { old: size, new: tree.size }).await?;
+            let whole_tiles = TreeHead { size, root };
+            ensure!(tree.extends(&whole_tiles, &proof), "log shard {shard} contradicts its own checkpoint");
+            seen.push(Seen { checkpoint: checkpoint.clone(), whole_tiles });
+        }
+        path.parent().map(std::fs::create_dir_all).transpose()?;
+        files::write_toml(path, &Memory { format: FORMAT, seen })
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(rewritten)
+}
+
+fn read(path: &Path) -> anyhow::Result<Vec<Seen>> {
+    if !path.try_exists()? {
+        return Ok(Vec::new());
+    }
+    match files::read_toml(path)? {
+        Memory { format: FORMAT, seen } => Ok(seen),
+        Memory { format, .. } => Err(files::blame(path, format!("format {format} is not {FORMAT}")).into()),
+    }
+}
+
+async fn extends(
+    shards: &Shards,
+    network: &Network,
+    now: &Pinned,
+    before: TreeHead,
+    whole_tiles: TreeHead,
+) -> anyhow::Result<bool> {
+    let prove = async |old: TreeHead| {
+        let (_, proof) = shards.read(now.shard, &Consistency { old: old.size, new: now.tree.size }).await?;
+        anyhow::Ok(now.tree.extends(&old, &proof))
+    };
+    if before.size > now.tree.size {
+        return Ok(false);
+    }
+    let proved = prove(before).await;
+    match proved.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+        Some(Refusal::Pruned(record))
+            if record.is_signed(network)
+                && record.pruned.shard == now.shard
+                && record.pruned.leaves.contains(&whole_tiles.size) =>
+        {
+            prove(whole_tiles).await
+        }
+        _ => proved,
+    }
+}

@@ -1,0 +1,131 @@
+//! Fetching one shard's pages, with the contexts and snapshots that they name.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use alibi_log::calls::{self, Cursor, Page, Read};
+use alibi_log::{Filter, Shards};
+use alibi_records::receipts::tree::TreeHead;
+use alibi_records::receipts::{Checkpoint, Circuit, Context, Flaw, Verifier};
+use alibi_records::snapshot::SnapshotError;
+use anyhow::{Context as _, ensure};
+use foldhash::HashMap;
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::batch::{Batch, Entry, Snapshots, Unchecked};
+
+/// A shard's tree at the moment that an editor fixed for all her reads.
+#[derive(Clone)]
+pub struct Pinned {
+    pub shard: u16,
+    pub checkpoint: Checkpoint,
+    pub tree: TreeHead,
+}
+
+pub struct Pages {
+    shards: Shards,
+    verifier: Arc<Verifier>,
+    pinned: Pinned,
+    filter: Arc<Filter>,
+    cursor: Cursor,
+    /// The present segment's contexts, by number.
+    circuits: HashMap<u32, Arc<Circuit>>,
+    /// Those of the last page, most of which the next needs too.
+    snapshots: Arc<Snapshots>,
+}
+
+/// Fetches and checks a shard's pages in the background, some way ahead of its reader.
+pub struct Ahead {
+    shard: u16,
+    checking: mpsc::Receiver<JoinHandle<anyhow::Result<Batch>>>,
+    fetching: JoinHandle<anyhow::Result<()>>,
+}
+
+impl Ahead {
+    pub fn start(mut pages: Pages, most: usize) -> Self {
+        let (shard, (ahead, checking)) = (pages.pinned.shard, mpsc::channel(most));
+        let fetching = tokio::spawn(async move {
+            while let Ok(room) = ahead.reserve().await
+                && let Some(page) = pages.next().await?
+            {
+                room.send(spawn_blocking(|| page.check()));
+            }
+            Ok(())
+        });
+        Self { shard, checking, fetching }
+    }
+
+    /// The next page, until `None` says that all were fetched.
+    pub async fn next(&mut self) -> anyhow::Result<Option<Batch>> {
+        match self.checking.recv().await {
+            Some(batch) => {
+                batch.await?.map(Some).with_context(|| format!("log shard {} is not to be believed", self.shard))
+            }
+            None => (&mut self.fetching).await?.map(|()| None),
+        }
+    }
+}
+
+impl Pages {
+    pub fn new(shards: Shards, verifier: Arc<Verifier>, pinned: Pinned, filter: Arc<Filter>) -> Self {
+        let (cursor, circuits, snapshots) = Default::default();
+        Self { shards, verifier, pinned, filter, cursor, circuits, snapshots }
+    }
+
+    async fn next(&mut self) -> anyhow::Result<Option<Unchecked>> {
+        let Pinned { shard, checkpoint, tree } = self.pinned.clone();
+        if self.cursor.leaf >= tree.size {
+            return Ok(None);
+        }
+        let read = Read { filter: self.filter.clone(), size: tree.size, cursor: self.cursor };
+        let Page { day, contexts, records, proof, pruned, next } = self.shards.read(shard, &read).await?;
+        ensure!(next.leaf > self.cursor.leaf, "log shard {shard} sent a page that does not move on");
+        let is_signed = pruned.as_ref().is_none_or(|record| record.is_signed(self.verifier.network()));
+        ensure!(is_signed, "log shard {shard} says that it was pruned, but has not signed that");
+
+        self.learn(contexts).await?;
+        let entry = |(index, stored): (u64, calls::Stored)| {
+            let circuit = self.circuits.get(&stored.context).filter(|it| it.context().session.shard == shard)?.clone();
+            Some(Entry { index, record: stored.into_record(day, circuit.hash()), circuit })
+        };
+        let entries: Vec<Entry> = records.into_iter().map(entry).collect::<Option<_>>().ok_or(Flaw::Malformed)?;
+        self.fetch_snapshots(&entries).await?;
+        self.cursor = next;
+        if next.contexts_from == 0 {
+            self.circuits.clear();
+        }
+        Ok(Some(Unchecked { checkpoint, tree, entries, proof, snapshots: self.snapshots.clone(), pruned }))
+    }
+
+    async fn learn(&mut self, contexts: Vec<(u32, Context)>) -> anyhow::Result<()> {
+        let verifier = self.verifier.clone();
+        let circuits = spawn_blocking(move || {
+            let circuits = contexts.par_iter().map(|(number, context)| Ok((*number, verifier.circuit(context)?)));
+            circuits.collect::<Result<Vec<_>, Flaw>>()
+        });
+        self.circuits.extend(circuits.await??);
+        Ok(())
+    }
+
+    async fn fetch_snapshots(&mut self, entries: &[Entry]) -> anyhow::Result<()> {
+        let (mut snapshots, mut missing) = (Snapshots::default(), BTreeSet::new());
+        for number in entries.iter().flat_map(|entry| entry.record.run.claims()).map(|claim| claim.snapshot) {
+            match self.snapshots.get(&number) {
+                Some(known) => drop(snapshots.entry(number).or_insert_with(|| known.clone())),
+                None => drop(missing.insert(number)),
+            }
+        }
+        for numbers in Vec::from_iter(missing).chunks(calls::Snapshots::MOST) {
+            let listed = self.shards.read(self.pinned.shard, &calls::Snapshots(numbers.to_vec())).await?;
+            for head in &listed.heads {
+                let head = self.verifier.head(head)?;
+                let anchors = listed.anchors.iter().find(|anchors| anchors.root() == head.anchors_root);
+                snapshots.insert(head.number, (head, anchors.ok_or(SnapshotError::NotListed(head.number))?.clone()));
+            }
+        }
+        self.snapshots = Arc::new(snapshots);
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! How far a client has got toward its next circuit, and what it remembers of earlier goals.
+
+use crate::chooser::{Chooser, Memory};
+use alibi_base::{Hash, Peer, Stamp};
+use alibi_onion::survey::{Answer, Challenge};
+use alibi_onion::{LinkId, Outgoing, Purpose};
+use alibi_protocol::advice::{Goal, Request};
+use alibi_records::snapshot::Entry;
+
+use super::turn::{Action, Turn, micros};
+use crate::Refusal;
+use crate::store::Slot;
+
+/// The goals whose guards and plans are kept on disk.
+const GOALS_REMEMBERED: usize = 4;
+
+#[derive(Default)]
+pub enum Stage {
+    /// The chooser's next step is due.
+    #[default]
+    Free,
+    Until(Stamp),
+    Asking {
+        request: Box<Request>,
+        nonce: u32,
+        asks: u8,
+        until: Stamp,
+    },
+    Scouting {
+        challenges: Vec<Scouted>,
+        until: Stamp,
+    },
+    /// Waiting for the endpoint's entry.
+    Drawn {
+        hops: Box<[Entry; 3]>,
+        ping: bool,
+    },
+    /// A circuit is `Trying` or `Active`.
+    Built,
+}
+
+pub struct Scouted {
+    pub relay: Peer,
+    pub nonce: u64,
+    pub sent: Option<Stamp>,
+    pub answered: bool,
+}
+
+#[derive(Default)]
+pub struct Choosing {
+    pub chooser: Option<Box<Chooser>>,
+    pub stage: Stage,
+    /// By the hash of each one's goal, the latest first.
+    memories: Vec<(Hash, Memory)>,
+    /// How often the client has moved on to the bureau's next instance.
+    pub moves: usize,
+    /// The nonce of a request made while a circuit works.
+    pub refreshing: Option<u32>,
+    /// Holds until a circuit is drawn.
+    pub refusal: Option<Refusal>,
+    /// The nonces of scouting that is over.
+    spent: Vec<u64>,
+}
+
+impl Choosing {
+    pub fn new(memories: Vec<(Hash, Memory)>) -> Self {
+        Self { memories, ..Self::default() }
+    }
+
+    /// Takes up a goal, with the guards and plan that were kept for it.
+    pub fn pursue(&mut self, goal: Goal, seed: u64) {
+        let goal_name = name(&goal);
+        let known = self.memories.iter().position(|(name, _)| *name == goal_name);
+        let memory = known.map(|index| self.memories.remove(index).1).unwrap_or_default();
+        self.chooser = Some(Box::new(Chooser::new(goal, memory, seed)));
+    }
+
+    /// Tells the driver of the challenges whose answers it need no longer pass on.
+    pub fn release_challenges(&mut self, turn: &mut Turn) {
+        self.spent.drain(..).for_each(|nonce| turn.act(Action::Forget(LinkId(nonce))));
+    }
+
+    /// Drops the goal. The caller has stopped its circuit.
+    pub fn restart(&mut self) {
+        self.enter(Stage::Free);
+        if let Some(chooser) = self.chooser.take() {
+            self.memories.insert(0, (name(chooser.goal()), chooser.memory().clone()));
+            self.memories.truncate(GOALS_REMEMBERED);
+        }
+        (self.refreshing, self.refusal) = (None, None);
+    }
+
+    pub fn enter(&mut self, stage: Stage) {
+        if let Stage::Scouting { challenges, .. } = std::mem::replace(&mut self.stage, stage) {
+            self.spent.extend(challenges.iter().map(|challenge| challenge.nonce));
+        }
+    }
+
+    pub fn chooser(&mut self) -> Option<&mut Chooser> {
+        self.chooser.as_deref_mut()
+    }
+
+    pub fn goal(&self) -> Option<&Goal> {
+        self.chooser.as_deref().map(Chooser::goal)
+    }
+
+    /// The relays of a circuit that waits to be built.
+    pub fn drawn(&self) -> &[Entry] {
+        if let Stage::Drawn { hops, .. } = &self.stage { &hops[..] } else { &[] }
+    }
+
+    /// Lets a request whose circuit is gone be made again at once.
+    pub fn rerouted(&mut self) {
+        if let Stage::Asking { asks, until, .. } = &mut self.stage {
+            (*asks, *until) = (0, Stamp::default());
+        }
+    }
+
+    pub fn answered(&mut self, nonce: u32, answer: Option<alibi_protocol::advice::Answer>, now: Stamp) {
+        let asked = matches!(self.stage, Stage::Asking { nonce: ours, .. } if ours == nonce);
+        let refreshed = self.refreshing.take_if(|ours| *ours == nonce).is_some() && matches!(self.stage, Stage::Built);
+        if let Some(chooser) = self.chooser().filter(|_| asked || refreshed) {
+            chooser.answered(now, answer);
+        }
+        if asked {
+            self.enter(Stage::Free);
+        }
+    }
+
+    pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        let Stage::Scouting { challenges, .. } = &mut self.stage else { return };
+        for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
+            let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
+            out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
+            *sent = Some(now);
+        }
+    }
+
+    pub fn scout_answered(&mut self, datagram: &[u8], now: Stamp) {
+        if let (Stage::Scouting { challenges, .. }, Some(chooser)) = (&mut self.stage, &mut self.chooser)
+            && let Some(answer) = Answer::decode(datagram)
+            && let Some(challenge) = challenges.iter_mut().find(|challenge| challenge.nonce == answer.nonce)
+            && let Some(sent) = challenge.sent
+        {
+            challenge.answered = true;
+            chooser.scouted(challenge.relay.address, micros(now.at_most_since(sent)));
+        }
+    }
+
+    pub fn keep(&self, turn: &mut Turn) {
+        let ours = self.chooser.iter().map(|chooser| (name(chooser.goal()), chooser.memory()));
+        let all: Vec<_> = ours.chain(self.memories.iter().map(|(goal, memory)| (*goal, memory))).collect();
+        turn.keep(Slot::Choices, &all);
+    }
+}
+
+fn name(goal: &Goal) -> Hash {
+    Hash::of("alibi goal 1", goal)
+}

@@ -1,0 +1,254 @@
+//! Keeping a way open to the endpoint, and what passes along it besides payload.
+
+use std::time::Duration;
+
+use crate::chooser::Ending as Left;
+use alibi_base::codec;
+use alibi_onion::RELAYS;
+use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
+use alibi_protocol::{Dismissal, Down, Up};
+use alibi_records::receipts::NotSaved;
+
+use super::circuit::{Circuit, Role};
+use super::dial::{self, Call, RACERS};
+use super::lease::Needs;
+use super::outbox::Chance;
+use super::payload::timings;
+use super::turn::{Turn, micros};
+use super::{Core, Phase};
+use crate::store::Slot;
+use crate::{Event, Refusal};
+
+const CONTACTS_WAIT: Duration = Duration::from_secs(5);
+
+impl Core {
+    /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail.
+    pub(super) fn control(&self) -> Option<usize> {
+        let open = self.circuits.iter().enumerate().filter(|(_, circuit)| circuit.is_open());
+        let rank =
+            |circuit: &Circuit| (circuit.role != Role::Active, circuit.is_suspect(), circuit.role != Role::Spare);
+        open.min_by_key(|(_, circuit)| rank(circuit)).map(|(index, _)| index)
+    }
+
+    /// Handles the circuits' events. Returns whether any of them calls for more decisions.
+    pub(super) fn drain(&mut self, turn: &mut Turn) -> bool {
+        let mut news = false;
+        while let Some((index, event)) =
+            self.circuits.iter_mut().enumerate().find_map(|(index, circuit)| Some((index, circuit.wire.next_event()?)))
+        {
+            news |= !matches!(event, WireEvent::PayloadSent { .. });
+            self.handle(index, event, turn);
+        }
+        news
+    }
+
+    fn handle(&mut self, index: usize, event: WireEvent, turn: &mut Turn) {
+        let circuit = &mut self.circuits[index];
+        match event {
+            WireEvent::Ready { .. } => self.dialer.connected(),
+            WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
+            WireEvent::Unanswered => circuit.suspect(turn.now),
+            WireEvent::Spoiled { trip, flaw } => self.spoiled(index, trip, flaw, turn),
+            WireEvent::Replied { trip, reply } => {
+                circuit.heard_endpoint(turn.now);
+                self.replied(index, trip, &reply, turn);
+            }
+            WireEvent::Finished { trip, outcome } => self.finished(index, trip, outcome, turn),
+            WireEvent::Probed { outcome, .. } => {
+                if !matches!(outcome, Err(Flaw::TimedOut | Flaw::Closed)) {
+                    circuit.heard_endpoint(turn.now);
+                }
+                // The close that follows says more than the probe that it cut short.
+                if outcome != Err(Flaw::Closed) {
+                    self.probed(index, outcome.ok().map(timings), turn);
+                }
+            }
+            WireEvent::Pong { hop, rtt } => {
+                circuit.heard_relay(hop);
+                if let Some(chooser) = self.choosing.chooser().filter(|_| circuit.role == Role::Trying) {
+                    chooser.pinged(hop as u8, micros(rtt));
+                }
+            }
+            WireEvent::Crowded { hop } if circuit.is_chosen() => self.leave(Left::Full { hop: hop as u8 }, turn),
+            WireEvent::Crowded { .. } => {}
+            WireEvent::Control(bytes) => {
+                circuit.heard_endpoint(turn.now);
+                codec::decode(&bytes).into_iter().for_each(|message| self.hear(index, message, turn));
+            }
+            WireEvent::Closed(ending) => self.closed(index, &ending, turn),
+        }
+    }
+
+    fn hear(&mut self, index: usize, message: Down, turn: &mut Turn) {
+        match message {
+            Down::Lease(lease) => {
+                if self.leases.answered(&lease, turn)
+                    && let Some(circuit) = self.chosen().filter(|circuit| circuit.role == Role::Active)
+                    && let Some(hop) = circuit.relays.iter().position(|relay| lease.unlisted.contains(relay))
+                {
+                    self.leave(Left::Broken { hop: Some(hop as u8) }, turn);
+                }
+            }
+            Down::NoLease { nonce } => self.leases.declined(nonce, turn),
+            Down::Plan { nonce, answer } => self.choosing.answered(nonce, answer, turn.now),
+            Down::Saved(saved) => {
+                let Some((context, claims)) = self.outbox.saved(&saved, turn) else { return };
+                self.circuits[index].carried = Some(context.hash);
+                for (id, mark, verdict) in claims {
+                    if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
+                        self.count_unproved(mark.tag, context.relays(), reason, turn);
+                    }
+                    turn.tell(Event::Saved { tag: mark.map(|mark| mark.tag), id, verdict });
+                }
+            }
+            Down::NotSaved(run, why) => {
+                if why == NotSaved::NeedContext {
+                    self.circuits[index].carried = None;
+                }
+                self.outbox.not_saved(run, why, turn);
+            }
+            Down::Bell { stream } => turn.tell(Event::Bell { stream }),
+            Down::Contacts(contacts) if contacts.relays.len() >= RELAYS => {
+                turn.keep(Slot::Contacts, &contacts);
+                self.dialer.cache(contacts);
+            }
+            _ => {}
+        }
+    }
+
+    fn closed(&mut self, index: usize, ending: &Ending, turn: &mut Turn) {
+        let circuit = &self.circuits[index];
+        if circuit.lane.is_none() {
+            self.dialer.failed(circuit.relays, ending);
+        }
+        if circuit.is_chosen() {
+            let dismissed = dial::dismissal(ending);
+            if matches!(ending, Ending::Hop { hop: RELAYS, .. }) || dismissed == Some(Dismissal::AnchorGone) {
+                self.leases.doubt();
+            }
+            let left = match *ending {
+                Ending::Hop { hop, cause: Cause::Busy } => Left::Full { hop: hop as u8 },
+                Ending::Hop { cause: Cause::StaleKey, .. } => Left::Outdated,
+                Ending::Hop { hop, .. } => Left::Broken { hop: Some(hop as u8) },
+                Ending::Endpoint { .. } => Left::Broken { hop: None },
+                Ending::Idle | Ending::Local => Left::Closed,
+            };
+            self.leave(left, turn);
+        }
+        let circuit = &mut self.circuits[index];
+        circuit.role = Role::Gone;
+        self.outbox.reroute(circuit.id());
+        if self.control().is_none() {
+            self.leases.rerouted();
+            self.choosing.rerouted();
+        }
+    }
+
+    /// Probes a circuit on trial, gives up dead ones, and leaves one whose anchors the snapshot contradicts.
+    pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
+        for index in 0..self.circuits.len() {
+            self.circuits[index].probe(!self.waiting.is_empty(), turn);
+            if let Some(hop) = self.circuits[index].check(turn) {
+                self.circuits[index].wire.close();
+                self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
+            }
+        }
+        let lane = self.chosen().and_then(|circuit| circuit.lane.as_ref());
+        if lane.is_some_and(|lane| lane.vouched(&self.leases) == Some(false)) {
+            // Either the plan or the lease is behind the other.
+            self.leases.doubt();
+            self.leave(Left::Broken { hop: None }, turn);
+        }
+    }
+
+    /// Signs and sends the claims that are due. Returns whether any was sent.
+    pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
+        let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
+        let rtt = control.map_or(Duration::ZERO, |control| self.circuits[control].rtt());
+        let identity = &self.profile.identity;
+        self.outbox.sign(identity, Chance { riding, idle, closing, rtt }, turn);
+        if let Some(session) = self.session.as_mut().filter(|_| closing && idle) {
+            if let Some((context, count)) = session.close() {
+                self.outbox.close_session(identity, context, count, turn);
+            }
+            session.withdraw_will(turn);
+        }
+        let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
+            if self.outbox.expire(turn) {
+                circuit.answer_overdue(turn);
+            }
+            self.outbox.send(circuit, turn)
+        });
+        if closing && self.is_idle() {
+            self.circuits.iter_mut().for_each(Circuit::close);
+            self.phase = Phase::Closed;
+            turn.tell(Event::Closed);
+        }
+        sent
+    }
+
+    pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
+        let Some(control) = self.control() else { return };
+        let chosen = self.circuits.iter().find(|circuit| circuit.is_chosen());
+        let lane = chosen.and_then(|circuit| circuit.lane.as_ref());
+        let for_payload = self.choosing.goal().is_some() && self.choosing.refusal.is_none();
+        // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.
+        let queueing = self.choosing.refusal.as_ref().is_some_and(Refusal::is_busy);
+        let due = if queueing { self.leases.is_doubted() } else { self.leases.is_due(for_payload, riding, turn) };
+        if !due && lane.is_some_and(|lane| lane.vouched(&self.leases).is_some()) {
+            return self.leases.suffices();
+        }
+        let entries = lane.map_or(self.choosing.drawn(), |lane| &lane.anchors);
+        let landmarks = entries.iter().filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
+        let endpoint = self.choosing.goal().map(|goal| goal.endpoint);
+        let needs = Needs {
+            anchors: &landmarks.map(|entry| entry.key).chain(endpoint).collect::<Vec<_>>(),
+            relays: chosen.map_or(&[], |circuit| &circuit.relays),
+            due,
+            riding,
+            rtt: self.circuits[control].rtt(),
+        };
+        let overdue = self.leases.is_overdue(turn.now);
+        if let Some(request) = self.leases.request(&needs, turn) {
+            self.circuits[control].say(&Up::Lease(request), turn.now);
+            if overdue {
+                self.circuits[control].answer_overdue(turn);
+            }
+        }
+    }
+
+    /// Dials while no circuit is open, and otherwise closes those that are of no more use.
+    pub(super) fn keep_control(&mut self, turn: &mut Turn) {
+        let Some(control) = self.control() else { return self.dial(turn) };
+        self.send_feedback(turn);
+        if self.dialer.stale && turn.reached(self.contacts_due) {
+            self.circuits[control].say(&Up::Contacts, turn.now);
+            self.contacts_due = turn.after(CONTACTS_WAIT);
+        }
+        if self.circuits[control].is_suspect() {
+            return;
+        }
+        let answers_due = self.leases.is_asking() || self.dialer.stale && self.contacts_due > turn.now;
+        for (_, circuit) in self.circuits.iter_mut().enumerate().filter(|(index, _)| *index != control) {
+            let awaited = circuit.is_open() && (answers_due || self.outbox.awaits(circuit.id()));
+            if circuit.role == Role::Spare && !circuit.has_flights() && !awaited {
+                circuit.close();
+            }
+        }
+    }
+
+    fn dial(&mut self, turn: &mut Turn) {
+        let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).count();
+        let (policy, bureau) = (&self.profile.policy, &self.profile.endpoint);
+        let call = Call { from: Some(self.watch.position().disc.centre), policy, bureau };
+        // A client that asks for nothing has no use for the network.
+        let needed = policy.check().is_ok() || !self.outbox.is_empty();
+        if needed
+            && self.phase != Phase::Closed
+            && racing < RACERS
+            && let Some(route) = self.dialer.dial(&call, &self.key, turn)
+        {
+            self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));
+        }
+    }
+}

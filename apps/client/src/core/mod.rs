@@ -1,0 +1,281 @@
+//! Everything that one client decides, with no I/O: time, packets and randomness come in, and actions go out.
+//!
+//! Drive it so: feed it datagrams and orders; [`Core::advance`]; [`Core::transmit`] on a fresh reading of the clock;
+//! carry out its actions; sleep until the time that `transmit` returned.
+
+mod backlog;
+mod choose;
+mod choosing;
+mod circuit;
+mod control;
+mod dial;
+mod knock;
+mod lease;
+mod lull;
+mod outbox;
+mod payload;
+mod session;
+#[cfg(test)]
+mod tests;
+mod turn;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp, codec};
+use alibi_onion::{LinkId, Outgoing};
+use alibi_proof::Policy;
+use choosing::Choosing;
+use circuit::{Circuit, Role};
+use dial::Dialer;
+pub use knock::Knock;
+use lease::Leases;
+use outbox::Outbox;
+use serde::de::DeserializeOwned;
+use session::Session;
+use turn::Turn;
+pub use turn::{Action, Shared};
+
+use crate::position::Watch;
+use crate::store::{Kept, Slot};
+use crate::{Expiry, Flush, Link, Offer, Position, Profile, Refusal};
+
+pub struct Core {
+    profile: Profile,
+    key: PublicKey,
+    watch: Watch,
+    /// The network that the machine was last seen on.
+    link: Link,
+    leases: Leases,
+    outbox: Outbox,
+    /// It starts with the first payload circuit, since it names a log shard.
+    session: Option<Session>,
+    dialer: Dialer,
+    choosing: Choosing,
+    circuits: Vec<Circuit>,
+    /// Offers, oldest first, each with the time at which it was made.
+    waiting: VecDeque<(Offer, Stamp)>,
+    backlog: backlog::Backlog,
+    pace: Option<Duration>,
+    status: Status,
+    contacts_due: Stamp,
+    phase: Phase,
+    /// Whether offers have stopped waiting.
+    abandoned: bool,
+    wake: Stamp,
+}
+
+/// What the client last said of itself.
+#[derive(PartialEq)]
+enum Status {
+    Ready(LinkId),
+    /// It will say that it is blocked at this time.
+    Waiting(Stamp),
+    /// `barred` if offers are refused without a wait.
+    Blocked {
+        cause: Refusal,
+        barred: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Open,
+    /// It takes no more offers, and finishes those that it has.
+    Closing,
+    Closed,
+}
+
+fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
+    codec::decode(kept.get(&slot)?).ok()
+}
+
+impl Core {
+    pub fn new(profile: Profile, kept: &Kept, link: Link, now: Stamp, shared: &mut Shared) -> Self {
+        let stagger = Duration::from_millis(match profile.flush {
+            Flush::AtOnce => 120,
+            Flush::Batched => 800,
+        });
+        let mut dialer = Dialer::new(profile.contacts.clone(), recall(kept, Slot::Contacts), stagger);
+        dialer.stale = profile.flush == Flush::AtOnce;
+        let mut core = Self {
+            key: profile.identity.public(),
+            watch: Watch::new(profile.position.clone(), now),
+            link,
+            leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0), profile.flush),
+            outbox: Outbox::new(profile.flush, kept),
+            session: None,
+            dialer,
+            choosing: Choosing::new(recall(kept, Slot::Choices).unwrap_or_default()),
+            circuits: Vec::new(),
+            waiting: VecDeque::new(),
+            backlog: backlog::Backlog::default(),
+            pace: None,
+            status: Status::Waiting(now + payload::PATIENCE),
+            contacts_due: now,
+            phase: Phase::Open,
+            abandoned: false,
+            wake: now,
+            profile,
+        };
+        let ours = Slot::Expiry(core.profile.position.serial);
+        let earlier = kept.keys().filter(|&&slot| matches!(slot, Slot::Expiry(_)) && slot != ours);
+        shared.actions.extend(earlier.map(|&slot| Action::Write(slot, None)));
+        if let Some(cause) = recall(kept, ours).or(core.profile.position.expired) {
+            core.expire_position(cause, &mut Turn::new(now, shared));
+        }
+        core.see_link(link, now, shared);
+        core
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    /// Whether this look at the network missed the router that the position was confirmed behind.
+    pub fn misses_router(&self, link: &Link) -> bool {
+        link.router.is_none() && self.watch.position().link.router.is_some()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.phase == Phase::Closed
+    }
+
+    /// Whether every offer so far was refused or has its receipt saved.
+    pub fn is_idle(&self) -> bool {
+        !self.has_round_trips() && self.outbox.is_empty()
+    }
+
+    fn has_round_trips(&self) -> bool {
+        !self.waiting.is_empty() || self.circuits.iter().any(Circuit::has_flights)
+    }
+
+    /// Takes no more offers; then, once those in hand are done, signs the session's count.
+    pub fn close(&mut self) {
+        if self.phase == Phase::Open {
+            self.phase = Phase::Closing;
+        }
+    }
+
+    /// Gives up on whatever is in flight, and signs all that is owed, so that the next start can have it saved.
+    pub fn abandon(&mut self) {
+        self.close();
+        self.circuits.iter_mut().for_each(Circuit::close);
+        self.abandoned = true;
+        self.choosing.restart();
+    }
+
+    /// Round trips that have left finish under the old policy; the rest take the new one.
+    pub fn set_policy(&mut self, policy: Policy, now: Stamp, shared: &mut Shared) {
+        if policy != self.profile.policy {
+            self.profile.policy = policy;
+            self.start_over(&mut Turn::new(now, shared));
+        }
+    }
+
+    pub fn set_pace(&mut self, gap: Duration) {
+        self.pace = Some(gap);
+        self.circuits.iter_mut().for_each(|circuit| circuit.wire.set_pace(gap));
+    }
+
+    pub fn confirm_position(&mut self, position: Position, now: Stamp, shared: &mut Shared) {
+        // Round trips in flight name the old disc, and must not finish under the new confirmation.
+        let turn = &mut Turn::new(now, shared);
+        self.circuits.iter_mut().filter(|circuit| circuit.has_flights()).for_each(Circuit::close);
+        self.start_over(turn);
+        if position.disc != self.watch.position().disc {
+            self.outbox.disown_position();
+        }
+        let expired = position.expired;
+        self.watch = Watch::new(position, now);
+        expired.into_iter().for_each(|cause| self.expire_position(cause, turn));
+        self.see_link(self.link, now, shared);
+    }
+
+    /// Takes the network that the machine is on. Call it between receiving replies and [`Self::advance`].
+    pub fn see_link(&mut self, link: Link, now: Stamp, shared: &mut Shared) {
+        if self.link.is_left_for(&link) {
+            // Entry relays still answer to the old address.
+            self.circuits.iter_mut().for_each(Circuit::close);
+            self.choosing.restart();
+        }
+        if link.source.is_some() {
+            self.link = link;
+        }
+        if self.watch.position().link.is_left_for(&link) {
+            self.expire_position(Expiry::NetworkChanged, &mut Turn::new(now, shared));
+        }
+    }
+
+    fn expire_position(&mut self, cause: Expiry, turn: &mut Turn) {
+        if self.watch.expire(cause) {
+            turn.keep(Slot::Expiry(self.watch.position().serial), &cause);
+            self.outbox.disown_position();
+            self.start_over(turn);
+        }
+    }
+
+    /// Stops all payload, and plans anew.
+    fn start_over(&mut self, turn: &mut Turn) {
+        self.leave(crate::chooser::Ending::Closed, turn);
+        self.choosing.restart();
+        self.status = Status::Waiting(turn.now + payload::PATIENCE);
+    }
+
+    pub fn snapshot_stored(&mut self, number: u64) {
+        self.leases.stored(number);
+    }
+
+    pub fn will_stored(&mut self) {
+        self.session.iter_mut().for_each(Session::will_stored);
+    }
+
+    /// `now` must be no earlier than the datagram's arrival. Returns whether a circuit took it.
+    pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
+        let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) else {
+            self.choosing.scout_answered(datagram, now);
+            return false;
+        };
+        circuit.wire.receive(now, datagram)
+    }
+
+    /// Decides all that there is to decide. No packet leaves.
+    pub fn advance(&mut self, now: Stamp, shared: &mut Shared) {
+        let turn = &mut Turn::new(now, shared);
+        if let Some(cause) = self.watch.look(now) {
+            self.expire_position(cause, turn);
+        }
+        self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
+        self.drain(turn);
+        let mut riding = false;
+        while self.phase != Phase::Closed {
+            self.check_circuits(turn);
+            self.choose(turn);
+            riding |= self.dispatch(turn);
+            riding |= self.settle_claims(riding, turn);
+            self.renew_lease(riding, turn);
+            self.keep_control(turn);
+            if !self.drain(turn) {
+                break;
+            }
+        }
+        self.wake = turn.wake;
+    }
+
+    /// Hands out the packets to send, and returns when the next turn is due. They must leave after `now` was read.
+    pub fn transmit(&mut self, now: Stamp, shared: &mut Shared, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
+        let turn = &mut Turn::new(now, shared);
+        self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
+        self.choosing.send_challenges(now, out);
+        let again = self.drain(turn);
+        for gone in self.circuits.extract_if(.., |circuit| circuit.role == Role::Gone && !circuit.has_flights()) {
+            turn.act(Action::Forget(gone.id()));
+        }
+        let deadlines = self.circuits.iter().filter_map(|circuit| circuit.wire.deadline());
+        deadlines.fold(if again { now } else { self.wake }, Stamp::min)
+    }
+
+    fn chosen(&self) -> Option<&Circuit> {
+        self.circuits.iter().find(|circuit| circuit.is_chosen())
+    }
+}

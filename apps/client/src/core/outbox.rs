@@ -1,0 +1,289 @@
+//! Claims that the log has not yet saved.
+//!
+//! A cell of its own costs four packets, far more than a signature. So claims gather into a run until a data cell
+//! can carry it, and the saved notice may wait for a reply, for as long as the receipt is still saved in time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
+use alibi_onion::LinkId;
+use alibi_proof::{Reason, Verdict};
+use alibi_protocol::{Claims, Up};
+use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
+
+use super::circuit::Circuit;
+use super::turn::{Action, Turn, short_ms};
+use crate::Flush;
+use crate::store::{Kept, Slot};
+
+/// Unsaved claims at which payload is held back. Those of round trips in flight come on top.
+pub const CAPACITY: usize = 4096;
+/// The aim from a reply to its saved notice. It leaves room for a slow commit within 2.5 s.
+const SAVE_WITHIN: Duration = Duration::from_millis(2_300);
+const COMMIT: Duration = Duration::from_millis(150);
+/// The longest that someone who waits for her receipts lets them gather, while other round trips are in flight.
+const EAGER_GATHER: Duration = Duration::from_millis(250);
+/// The part of that time in which a never-twice trailer may wait for the next reply, or for a saved notice.
+const TRAILER_WAIT_MS: u16 = 1_000;
+/// A run takes the next data cell once fewer than this many are expected in the time left. It needs one and its
+/// notice another, and two fail to come in under 2% of such spans.
+const CELLS_IN_HAND: u32 = 6;
+/// Runs that may await an answer at once; one only, while the log does not answer.
+const WINDOW: usize = 8;
+const ANSWER_WAIT: Duration = Duration::from_millis(700);
+const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
+
+/// A context, with its hash.
+#[derive(Debug)]
+pub struct Sealed {
+    pub context: Context,
+    pub hash: Hash,
+}
+
+impl Sealed {
+    pub fn new(context: Context) -> Arc<Self> {
+        Arc::new(Self { hash: context.hash(), context })
+    }
+
+    pub fn relays(&self) -> [PublicKey; 3] {
+        self.context.hops.map(|hop| hop.key())
+    }
+}
+
+/// What the client knows of a claim, beside what it signs.
+#[derive(Debug, Clone, Copy)]
+pub struct Mark {
+    pub id: ClaimId,
+    pub tag: u64,
+    /// Whether it was already counted as Unproved.
+    pub counted: bool,
+}
+
+/// A claim that the log has saved. One from before a restart has no mark.
+pub type Settled = (ClaimId, Option<Mark>, Verdict);
+
+struct Draft {
+    context: Arc<Sealed>,
+    claims: Vec<Claim>,
+    marks: Vec<Mark>,
+    since: Stamp,
+}
+
+struct Signed {
+    context: Arc<Sealed>,
+    run: Run,
+    id: RunId,
+    marks: Vec<Mark>,
+    save_by: Stamp,
+}
+
+struct Flying {
+    signed: Signed,
+    via: LinkId,
+    until: Stamp,
+}
+
+pub struct Outbox {
+    flush: Flush,
+    drafts: Vec<Draft>,
+    queued: VecDeque<Signed>,
+    flying: Vec<Flying>,
+    claims: usize,
+    /// The smoothed time between claims, and the latest one's.
+    gap: Duration,
+    last_claim: Stamp,
+    /// Attempts in a row that came to nothing, and why the last did.
+    stalls: u32,
+    trouble: NotSaved,
+}
+
+/// What lets claims go early.
+#[derive(Clone, Copy)]
+pub struct Chance {
+    /// A data cell is about to leave.
+    pub riding: bool,
+    /// No round trip is in flight or waiting.
+    pub idle: bool,
+    pub closing: bool,
+    pub rtt: Duration,
+}
+
+impl Outbox {
+    pub fn new(flush: Flush, kept: &Kept) -> Self {
+        let runs = kept.iter().filter(|(slot, _)| matches!(slot, Slot::Run(_)));
+        let restore = |(context, run): (Context, Run)| Signed {
+            context: Sealed::new(context),
+            id: run.id(),
+            run,
+            marks: Vec::new(),
+            save_by: Stamp::default(),
+        };
+        let queued: VecDeque<_> = runs.filter_map(|(_, bytes)| codec::decode(bytes).ok()).map(restore).collect();
+        Self {
+            flush,
+            drafts: Vec::new(),
+            claims: queued.iter().map(|signed| signed.run.claims().len()).sum(),
+            queued,
+            flying: Vec::new(),
+            gap: SAVE_WITHIN,
+            last_claim: Stamp::default(),
+            stalls: 0,
+            trouble: NotSaved::Unreachable,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.drafts.is_empty() && self.queued.is_empty() && self.flying.is_empty()
+    }
+
+    /// Why it is full, if it is.
+    pub fn full(&self) -> Option<NotSaved> {
+        (self.claims >= CAPACITY).then_some(self.trouble)
+    }
+
+    pub fn trailer_wait_ms(&self) -> u16 {
+        if self.flush == Flush::Batched { TRAILER_WAIT_MS } else { 0 }
+    }
+
+    pub fn awaits(&self, via: LinkId) -> bool {
+        self.flying.iter().any(|flying| flying.via == via)
+    }
+
+    /// The time in which the claim is to be saved counts from `since`: its reply, if it had one.
+    pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp) {
+        self.gap = (self.gap * 7 + since.at_least_since(self.last_claim).min(SAVE_WITHIN)) / 8;
+        self.last_claim = since.max(self.last_claim);
+        self.claims += 1;
+        let has_room = |draft: &Draft| draft.context.hash == context.hash && draft.claims.len() < MAX_CLAIMS;
+        match self.drafts.iter_mut().find(|draft| has_room(draft)) {
+            Some(draft) => {
+                draft.claims.push(claim);
+                draft.marks.push(mark);
+                draft.since = draft.since.min(since);
+            }
+            None => self.drafts.push(Draft { context: context.clone(), claims: vec![claim], marks: vec![mark], since }),
+        }
+    }
+
+    /// Withdraws the times of unsigned claims: the position that they rest on may have been wrong for a while.
+    pub fn disown_position(&mut self) {
+        for draft in &mut self.drafts {
+            for (claim, _) in draft.claims.iter_mut().zip(&draft.marks).filter(|(_, mark)| !mark.counted) {
+                claim.measured = Err(Reason::PositionExpired);
+            }
+        }
+    }
+
+    /// Signs the drafts that are due.
+    pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
+        let last_moment = SAVE_WITHIN.saturating_sub(chance.rtt + COMMIT);
+        let (gather, save_within) = match self.flush {
+            _ if chance.closing && chance.idle => (Duration::ZERO, Duration::ZERO),
+            Flush::AtOnce if chance.idle => (Duration::ZERO, Duration::ZERO),
+            Flush::AtOnce => (EAGER_GATHER, Duration::ZERO),
+            Flush::Batched if chance.riding => (last_moment.saturating_sub(self.gap * CELLS_IN_HAND), SAVE_WITHIN),
+            Flush::Batched => (last_moment, SAVE_WITHIN),
+        };
+        let is_due =
+            |draft: &Draft, turn: &mut Turn| draft.claims.len() == MAX_CLAIMS || turn.reached(draft.since + gather);
+        while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
+            let Draft { context, claims, marks, since } = self.drafts.remove(index);
+            let run = Run::sign(identity, context.hash, claims);
+            self.queue(context, run, marks, since + save_within, turn);
+        }
+    }
+
+    pub fn close_session(&mut self, identity: &Identity, context: Arc<Sealed>, count: u64, turn: &mut Turn) {
+        let run = Run::close(identity, context.hash, count);
+        self.queue(context, run, Vec::new(), turn.now, turn);
+    }
+
+    fn queue(&mut self, context: Arc<Sealed>, run: Run, marks: Vec<Mark>, save_by: Stamp, turn: &mut Turn) {
+        let id = run.id();
+        turn.keep(Slot::Run(id), &(&context.context, &run));
+        self.queued.push_back(Signed { context, run, id, marks, save_by });
+    }
+
+    /// Queues again the runs whose answers are overdue, and returns whether there were any.
+    pub fn expire(&mut self, turn: &mut Turn) -> bool {
+        let before = self.queued.len();
+        // They go to the back, so that a run which the log cannot take yet holds up no other.
+        self.queued.extend(self.flying.extract_if(.., |flying| turn.reached(flying.until)).map(|flying| flying.signed));
+        let expired = self.queued.len() > before;
+        self.stalls += u32::from(expired);
+        expired
+    }
+
+    /// Queues again the runs whose circuit is gone.
+    pub fn reroute(&mut self, via: LinkId) {
+        self.flying.extract_if(.., |flying| flying.via == via).for_each(|flying| self.queued.push_front(flying.signed));
+    }
+
+    /// Returns whether any run was sent.
+    pub fn send(&mut self, circuit: &mut Circuit, turn: &mut Turn) -> bool {
+        let before = self.flying.len();
+        let window = if self.stalls > 1 { 1 } else { WINDOW };
+        while self.flying.len() < window
+            && let Some(signed) = self.queued.pop_front()
+        {
+            let (Sealed { context, hash }, rtt) = (&*signed.context, circuit.rtt());
+            let answer_within = signed.save_by.at_least_since(turn.now + rtt);
+            let claims = Claims {
+                context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
+                run: signed.run.clone(),
+                answer_within_ms: short_ms(answer_within),
+            };
+            circuit.say(&Up::Claims(claims), turn.now);
+            let patience = (ANSWER_WAIT * (1 + self.stalls)).min(LONGEST_ANSWER_WAIT);
+            self.flying.push(Flying {
+                signed,
+                via: circuit.id(),
+                until: turn.after(answer_within + 2 * rtt + patience),
+            });
+        }
+        self.flying.len() > before
+    }
+
+    fn take(&mut self, id: RunId) -> Option<Signed> {
+        match self.flying.iter().position(|flying| flying.signed.id == id) {
+            Some(index) => Some(self.flying.swap_remove(index).signed),
+            None => self.queued.remove(self.queued.iter().position(|signed| signed.id == id)?),
+        }
+    }
+
+    fn forget(&mut self, id: RunId, turn: &mut Turn) -> Option<Signed> {
+        let signed = self.take(id)?;
+        self.claims -= signed.run.claims().len();
+        turn.act(Action::Write(Slot::Run(id), None));
+        Some(signed)
+    }
+
+    /// Takes the log's answer, and returns the run's context and claims unless they were settled before.
+    pub fn saved(&mut self, saved: &Saved, turn: &mut Turn) -> Option<(Arc<Sealed>, Vec<Settled>)> {
+        let Signed { context, run, marks, .. } = self.forget(saved.run(), turn)?;
+        (self.stalls, self.trouble) = (0, NotSaved::Unreachable);
+        let session = marks.first().map_or_else(|| context.context.session.id(), |mark| mark.id.session);
+        let settle = |(claim, &verdict): (&Claim, &Verdict)| {
+            let id = ClaimId { session, seq: claim.seq };
+            (id, marks.iter().find(|mark| mark.id.seq == id.seq).copied(), verdict)
+        };
+        let settled = run.claims().iter().zip(saved.verdicts()).map(settle).collect();
+        Some((context, settled))
+    }
+
+    /// Takes the log's refusal. Unless more can be done at once, the run is sent again when its wait is over.
+    pub fn not_saved(&mut self, id: RunId, why: NotSaved, turn: &mut Turn) {
+        if why == NotSaved::NeedContext {
+            if let Some(signed) = self.take(id) {
+                self.queued.push_front(signed);
+            }
+        } else if why.is_final() {
+            tracing::error!("the log will never take a run of claims: {why}");
+            self.forget(id, turn);
+        } else {
+            self.trouble = why;
+        }
+    }
+}

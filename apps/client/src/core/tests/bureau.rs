@@ -1,0 +1,136 @@
+//! An endpoint that also plays the directory, the planner and the log, each of which a test can make misbehave.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use alibi_base::{Hash, Identity, Stamp, codec};
+use alibi_onion::Endpoint;
+use alibi_onion::endpoint::{Event, Handle};
+use alibi_proof::{Borders, Reason, Terms, Verdict};
+use alibi_protocol::advice::{Answer, Herding, Plan, Route};
+use alibi_protocol::service::{Reply, Request};
+use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Up};
+use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
+use alibi_records::snapshot::{Anchors, Entry, Head};
+
+const COMMIT: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Bureau {
+    /// What the snapshot lists, and what plans say, in the order of the simulation's nodes.
+    pub listed: Vec<Entry>,
+    pub planned: Vec<Entry>,
+    pub routes: Vec<[u8; 3]>,
+    pub snapshot: u64,
+    /// When it last read the directory, if it no longer can.
+    pub cut_off_since: Option<Stamp>,
+    /// The older snapshot that it gives to a request that does not insist on a new read.
+    pub lags_at: Option<u64>,
+    pub forges_heads: bool,
+    pub lease_delay: Duration,
+    pub planner_down: bool,
+    pub log_down: bool,
+    pub log_rejects: bool,
+    pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
+    pub runs: usize,
+    pub counts: BTreeMap<SessionId, u64>,
+    contexts: BTreeMap<(Handle, Hash), Context>,
+    /// Answers: when each is ready, and how long it may then wait for a cell.
+    pub answers: Vec<(Stamp, Handle, Down, Stamp)>,
+}
+
+pub fn snapshot_key() -> Identity {
+    Identity::from_seed([200; 32])
+}
+
+impl Bureau {
+    pub fn serve(&mut self, endpoint: &mut Endpoint<()>, now: Stamp) {
+        while let Some(event) = endpoint.next_event() {
+            match event {
+                Event::Request { circuit, trip, request } => {
+                    if let Ok(Request::Message { body, .. }) = codec::decode(&request) {
+                        endpoint.reply(circuit, trip, codec::encode(&Reply::Body(body))).ok();
+                    }
+                }
+                Event::Control { circuit, message } => self.answer(circuit, codec::decode(&message).unwrap(), now),
+                Event::Closed { .. } => {}
+            }
+        }
+        for (_, circuit, answer, deadline) in self.answers.extract_if(.., |(ready, ..)| *ready <= now) {
+            endpoint.send_control(circuit, codec::encode(&answer), deadline).ok();
+        }
+    }
+
+    fn answer(&mut self, circuit: Handle, message: Up, now: Stamp) {
+        let (answer, delay, within_ms) = match message {
+            Up::Lease(request) => (self.lease(&request, now), self.lease_delay, request.answer_within_ms),
+            Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
+            Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, claims.answer_within_ms),
+            Up::Contacts => (Down::Contacts(Contacts::sample(self.listed.iter(), 0)), Duration::ZERO, 0),
+            _ => return,
+        };
+        self.answers.push((now + delay, circuit, answer, now + Duration::from_millis(within_ms.into())));
+    }
+
+    fn lease(&self, request: &LeaseRequest, now: Stamp) -> Down {
+        if request.fresh && self.cut_off_since.is_some() {
+            return Down::NoLease { nonce: request.nonce };
+        }
+        let anchors = Anchors::from(self.listed.iter().filter(|entry| entry.is_anchor()).cloned().collect::<Vec<_>>());
+        let head = Head {
+            number: self.lags_at.filter(|_| !request.fresh).unwrap_or(self.snapshot),
+            previous: Hash::ZERO,
+            anchors_root: anchors.root(),
+            anchor_count: anchors.count(),
+            relays_root: Hash::ZERO,
+        };
+        let paths = request.landmarks.iter().filter_map(|key| anchors.prove(key).cloned()).collect();
+        Down::Lease(Box::new(Lease {
+            nonce: request.nonce,
+            head: head.sign(&if self.forges_heads { Identity::from_seed([201; 32]) } else { snapshot_key() }),
+            read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
+            log_shards: 1,
+            anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
+            unlisted: Vec::new(),
+        }))
+    }
+
+    fn plan(&self) -> Option<Answer> {
+        let routes =
+            self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: false }).collect();
+        let plan = Plan { herding: Herding::default(), relays: self.planned.clone(), routes };
+        (!self.planner_down).then_some(Answer::Plan(plan))
+    }
+
+    fn save(&mut self, circuit: Handle, Claims { context, run, .. }: &Claims) -> Down {
+        self.contexts.extend(context.iter().map(|context| ((circuit, context.hash()), (**context).clone())));
+        let Some(context) = self.contexts.get(&(circuit, run.context)) else {
+            return Down::NotSaved(run.id(), NotSaved::NeedContext);
+        };
+        assert_eq!(
+            alibi_records::receipts::check_signatures([alibi_records::receipts::ClientKey::new(
+                context.session.client
+            )
+            .signature(run)]),
+            [true]
+        );
+        let session = context.session.id();
+        if let Body::Close { count } = run.body {
+            self.counts.insert(session, count);
+        }
+        let landmarks: Vec<_> = context.landmarks().map(|landmark| landmark.disc).collect();
+        let terms = Terms::new(Borders::current(), &context.policy, context.client, &landmarks, context.endpoint.disc);
+        let judge = |claim: &Claim| {
+            let verdict = match claim.measured {
+                _ if self.log_rejects => Verdict::Unproved(Reason::AnchorsNotInSnapshot),
+                Ok(timings) => terms.as_ref().unwrap().judge(&timings, claim.lease_age_ms),
+                Err(reason) => Verdict::Unproved(reason),
+            };
+            let first = *self.receipts.entry(ClaimId { session, seq: claim.seq }).or_insert((*claim, verdict));
+            assert_eq!(first.0, *claim, "two different claims have one id");
+            first.1
+        };
+        self.runs += 1;
+        Down::Saved(Saved::committed(run.id(), run.claims().iter().map(judge).collect()))
+    }
+}

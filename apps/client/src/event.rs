@@ -1,0 +1,60 @@
+//! What a client is offered, and what it tells of each offer.
+
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_proof::{Timings, Verdict};
+use alibi_protocol::service::{Reply, Request};
+use alibi_records::receipts::ClaimId;
+
+use crate::Refusal;
+
+/// A round trip to make.
+#[derive(Debug, Clone)]
+pub struct Offer {
+    /// Names it in events. In the lab it also marks the payload cells.
+    pub tag: u64,
+    pub request: Request,
+}
+
+impl Offer {
+    pub fn message(tag: u64, service: &str, body: Vec<u8>) -> Self {
+        Self { tag, request: Request::Message { service: service.to_owned(), body } }
+    }
+}
+
+/// An offer ends in `Refused`, or goes through `Sent`, `Ended` and `Saved`.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Event {
+    /// No payload left, and none will.
+    Refused { tag: u64, cause: Refusal },
+    /// The first payload cell is leaving.
+    Sent { tag: u64, id: ClaimId, relays: [PublicKey; 3], snapshot: u64 },
+    /// A reply never waits for its verdict.
+    Replied { tag: u64, reply: Reply },
+    /// It is Unproved, and has been counted against its circuit. This comes at most once.
+    Counted { tag: u64 },
+    /// No more of its payload will leave or arrive. The verdict is the client's own, until the log gives one.
+    Ended { tag: u64, id: ClaimId, verdict: Verdict, timings: Option<Timings>, last_payload: Stamp },
+    /// The log has the receipt on a majority's disks. `tag` is `None` for a claim from before a restart.
+    Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict },
+    /// An idle stream has something to fetch.
+    Bell { stream: u64 },
+    /// Payload can leave now.
+    Ready(Outlook),
+    /// Payload cannot leave, and a short wait will not help. The client keeps trying.
+    Blocked(Refusal),
+    /// The session's claims and its closing count are saved, and its circuits are gone.
+    Closed,
+}
+
+/// What the probes showed of the circuit that carries payload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Outlook {
+    pub rtt: Duration,
+    /// The longest RTT that never-once allows, if the policy asks for it.
+    pub max_rtt: Option<Duration>,
+    pub landmarks: usize,
+    /// The most that its relays say they could carry, if they carried nothing else.
+    pub cells_per_s: u32,
+}

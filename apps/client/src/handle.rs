@@ -1,0 +1,255 @@
+//! One client on a thread of its own, for programs that await its round trips.
+
+use std::io;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use alibi_net::clock;
+use alibi_net::udp::{Socket, Waker};
+use alibi_proof::{Timings, Verdict};
+use alibi_protocol::service::{Reply, Request};
+use alibi_records::receipts::ClaimId;
+use anyhow::Context;
+use foldhash::HashMap;
+use tokio::sync::{broadcast, oneshot, watch};
+
+use crate::{ClientId, Driver, Event, Offer, Outlook, Profile, Refusal, Reporter, machine};
+
+/// How soon a running client notices that the reporter has set her position again.
+const POSITION_POLL: Duration = Duration::from_millis(500);
+const BELLS_QUEUED: usize = 256;
+
+/// A running client. Its clones share one session, which [`Self::close`] ends.
+#[derive(Clone)]
+pub struct Client {
+    orders: mpsc::Sender<Order>,
+    waker: Waker,
+    status: watch::Receiver<Status>,
+    bells: broadcast::Sender<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Status {
+    Starting,
+    Ready(Outlook),
+    Blocked(Refusal),
+    /// The thread has ended. An error says what was left undone.
+    Stopped(Result<(), Unfinished>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Unfinished {
+    #[error("the log has not yet saved everything; the rest is kept, and goes with the next command that connects")]
+    Unsaved,
+    #[error("the client stopped: {0}")]
+    Failed(String),
+}
+
+/// The three stages of a round trip. Each may be awaited or dropped by itself, and none cancels the round trip.
+/// A stage fails if it will never come: after a refusal, or once the client has stopped.
+pub struct Trip {
+    pub reply: oneshot::Receiver<Result<Reply, NoReply>>,
+    /// The client's own verdict, which follows the reply at once, and the times if every cell had one.
+    pub verdict: oneshot::Receiver<(Verdict, Option<Timings>)>,
+    /// The log's verdict, once the receipt is saved.
+    pub saved: oneshot::Receiver<(ClaimId, Verdict)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum NoReply {
+    #[error("nothing was sent: {0}")]
+    Refused(Refusal),
+    #[error("the request left and may have arrived, but no reply came")]
+    Lost,
+}
+
+struct Waiters {
+    reply: Option<oneshot::Sender<Result<Reply, NoReply>>>,
+    verdict: Option<oneshot::Sender<(Verdict, Option<Timings>)>>,
+    saved: oneshot::Sender<(ClaimId, Verdict)>,
+}
+
+enum Order {
+    Offer(Request, Waiters),
+    Pace(Duration),
+    Close,
+    Abandon,
+}
+
+impl Client {
+    pub fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
+        let (relay, _) = profile.contacts.relays.first().context("no relay is known; join with a new invitation")?;
+        let socket = Socket::bind(machine::wildcard(relay.address))?;
+        let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
+        let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));
+        let (waker, serial) = (driver.waker()?, profile.position.serial);
+        let id = driver.add(profile);
+        let bells = broadcast::Sender::new(BELLS_QUEUED);
+        let worker = Worker {
+            driver,
+            id,
+            reporter: reporter.clone(),
+            serial,
+            waiters: HashMap::default(),
+            bells: bells.clone(),
+        };
+        std::thread::Builder::new().name("client".into()).spawn(move || {
+            let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
+            told.send_replace(Status::Stopped(outcome));
+        })?;
+        Ok(Self { orders, waker, status, bells })
+    }
+
+    /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
+    pub fn round_trip(&self, request: Request) -> Trip {
+        let (reply, verdict, saved) = (oneshot::channel(), oneshot::channel(), oneshot::channel());
+        self.order(Order::Offer(request, Waiters { reply: Some(reply.0), verdict: Some(verdict.0), saved: saved.0 }));
+        Trip { reply: reply.1, verdict: verdict.1, saved: saved.1 }
+    }
+
+    /// Sets the least time between payload cells, each of which holds 1 KiB.
+    pub fn set_pace(&self, gap: Duration) {
+        self.order(Order::Pace(gap));
+    }
+
+    /// Changes with each new circuit, and each new reason for having none.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.status.clone()
+    }
+
+    /// The streams that the endpoint says have something to fetch. A bell may be lost.
+    pub fn bells(&self) -> broadcast::Receiver<u64> {
+        self.bells.subscribe()
+    }
+
+    /// Waits until payload can leave, or it is known why not. That takes 10 s at most.
+    pub async fn ready(&self) -> Result<Outlook, Refusal> {
+        match self.status().wait_for(|status| *status != Status::Starting).await.as_deref() {
+            Ok(Status::Ready(outlook)) => Ok(*outlook),
+            Ok(Status::Blocked(cause)) => Err(cause.clone()),
+            _ => Err(Refusal::Closed),
+        }
+    }
+
+    /// Takes no more round trips. The session's count then goes to the log together with its last claims.
+    pub fn finish(&self) {
+        self.order(Order::Close);
+    }
+
+    /// Waits for every receipt and the session's count to be saved. After `patience`, what is in flight is Unproved,
+    /// and what is unsaved stays on disk for the next start.
+    pub async fn close(&self, patience: Duration) -> Result<(), Unfinished> {
+        self.finish();
+        if tokio::time::timeout(patience, self.stopped()).await.is_err() {
+            self.order(Order::Abandon);
+        }
+        self.stopped().await
+    }
+
+    async fn stopped(&self) -> Result<(), Unfinished> {
+        match self.status().wait_for(|status| matches!(status, Status::Stopped(_))).await.as_deref() {
+            Ok(Status::Stopped(outcome)) => outcome.clone(),
+            _ => Err(Unfinished::Failed("its thread is gone".into())),
+        }
+    }
+
+    /// An order to a stopped client is dropped, and with it whatever waits on it.
+    fn order(&self, order: Order) {
+        self.orders.send(order).ok();
+        self.waker.wake();
+    }
+}
+
+struct Worker {
+    driver: Driver,
+    id: ClientId,
+    reporter: Reporter,
+    /// Of the position in use.
+    serial: u64,
+    waiters: HashMap<u64, Waiters>,
+    bells: broadcast::Sender<u64>,
+}
+
+impl Worker {
+    fn run(
+        mut self,
+        orders: &mpsc::Receiver<Order>,
+        told: &watch::Sender<Status>,
+    ) -> io::Result<Result<(), Unfinished>> {
+        let (mut tags, mut position_due) = (1.., clock::now() + POSITION_POLL);
+        let mut abandoned = false;
+        while !abandoned && !self.driver.is_closed() {
+            loop {
+                match orders.try_recv() {
+                    Ok(Order::Offer(request, waiters)) => {
+                        let tag = tags.next().expect("the range is endless");
+                        self.waiters.insert(tag, waiters);
+                        self.driver.offer(self.id, Offer { tag, request });
+                    }
+                    Ok(Order::Pace(gap)) => self.driver.set_pace(self.id, gap),
+                    Ok(Order::Close) => self.driver.close(self.id),
+                    Ok(Order::Abandon) | Err(mpsc::TryRecvError::Disconnected) => {
+                        self.driver.abandon(self.id);
+                        abandoned = true;
+                        break;
+                    }
+                    Err(mpsc::TryRecvError::Empty) => break,
+                }
+            }
+            if position_due <= clock::now() {
+                position_due = clock::now() + POSITION_POLL;
+                self.follow_position();
+            }
+            let wait = if abandoned { Duration::ZERO } else { POSITION_POLL };
+            self.driver.poll(wait, |_, _, event| pass_on(event, &mut self.waiters, told, &self.bells))?;
+        }
+        let closed = self.driver.is_closed();
+        self.driver.finish()?;
+        Ok(if closed { Ok(()) } else { Err(Unfinished::Unsaved) })
+    }
+
+    fn follow_position(&mut self) {
+        if let Ok((position, _)) = self.reporter.position()
+            && position.serial != self.serial
+        {
+            self.serial = position.serial;
+            self.driver.confirm_position(self.id, position);
+        }
+    }
+}
+
+/// Whoever asked may have stopped listening, which changes nothing.
+fn pass_on(
+    event: Event,
+    waiters: &mut HashMap<u64, Waiters>,
+    told: &watch::Sender<Status>,
+    bells: &broadcast::Sender<u64>,
+) {
+    let mut answer = |tag, reply| {
+        if let Some(waiter) = waiters.get_mut(&tag).and_then(|waiters| waiters.reply.take()) {
+            waiter.send(reply).ok();
+        }
+    };
+    match event {
+        Event::Refused { tag, cause } => {
+            answer(tag, Err(NoReply::Refused(cause)));
+            waiters.remove(&tag);
+        }
+        Event::Replied { tag, reply } => answer(tag, Ok(reply)),
+        Event::Ended { tag, verdict, timings, .. } => {
+            answer(tag, Err(NoReply::Lost));
+            if let Some(waiter) = waiters.get_mut(&tag).and_then(|waiters| waiters.verdict.take()) {
+                waiter.send((verdict, timings)).ok();
+            }
+        }
+        Event::Saved { tag, id, verdict } => {
+            if let Some(waiters) = tag.and_then(|tag| waiters.remove(&tag)) {
+                waiters.saved.send((id, verdict)).ok();
+            }
+        }
+        Event::Bell { stream } => drop(bells.send(stream)),
+        Event::Ready(outlook) => drop(told.send_replace(Status::Ready(outlook))),
+        Event::Blocked(cause) => drop(told.send_replace(Status::Blocked(cause))),
+        Event::Sent { .. } | Event::Counted { .. } | Event::Closed => {}
+    }
+}

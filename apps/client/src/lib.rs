@@ -1,0 +1,29 @@
+//! A reporter's client: it builds circuits that can prove, sends round trips, and has their receipts saved.
+//!
+//! The `core` module decides everything for one client, with no I/O. A [`Driver`] runs any number of those on one
+//! socket and one thread, and a [`Client`] runs one for async code.
+//! Verdicts are left to `alibi-proof`, cells to `alibi-onion` and draws to [`chooser`].
+
+pub mod chooser;
+mod core;
+mod driver;
+mod event;
+mod handle;
+mod join;
+mod machine;
+mod position;
+mod profile;
+mod refusal;
+mod reporter;
+mod store;
+mod timers;
+pub mod transfer;
+
+pub use driver::{ClientId, Driver};
+pub use event::{Event, Offer, Outlook};
+pub use handle::{Client, NoReply, Status, Trip, Unfinished};
+pub use join::join;
+pub use position::{Expiry, Link, Position};
+pub use profile::{DEFAULT_MAX_UNPROVED, Flush, Profile, bureau_names};
+pub use refusal::Refusal;
+pub use reporter::{Reporter, Settings};

@@ -1,0 +1,62 @@
+//! Why payload cannot leave, and what would work.
+
+use alibi_base::version::Mismatch;
+use alibi_proof::Reason;
+use alibi_protocol::Dismissal;
+use alibi_records::receipts::NotSaved;
+
+use crate::Expiry;
+
+/// `Display` gives the cause and the remedy, for the reporter.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "your position has expired because {0}; run `alibi position PLACE`, or `alibi confirm` if you have not moved"
+    )]
+    Position(Expiry),
+    #[error("{0}")]
+    Plan(alibi_protocol::advice::Refusal),
+    #[error("there is no bureau of that name; there are: {}", known.join(", "))]
+    UnknownBureau { known: Vec<String> },
+    #[error("no relay answers, so this network is down or blocks UDP; try another, such as a phone's hotspot")]
+    NoRelayAnswers,
+    #[error("relays answer but the bureau does not; try again later, or choose another bureau")]
+    BureauSilent,
+    #[error("no circuit opens, and a relay says that it {0}; ask the network's operator which release to run")]
+    RelayVersion(Mismatch),
+    #[error("{0}; ask the network's operator")]
+    Dismissed(Dismissal),
+    #[error("the bureau cannot reach the directory, and nothing is proved on stale data; try again later")]
+    NoLease,
+    #[error("the directory offers snapshot {offered}, older than snapshot {used}, already used; tell the operator")]
+    Rewound { used: u64, offered: u64 },
+    #[error("the directory signs with a key that your network.toml lacks; ask the operator for the current file")]
+    UnknownSigner,
+    #[error("the client cannot write to its home folder; free some disk space")]
+    Storage,
+    #[error("too many receipts are waiting to be saved, because {0}; try again later")]
+    OutboxFull(NotSaved),
+    #[error("circuit after circuit went Unproved ({0}), so sending is paused; the network may be diverting you")]
+    Paused(Reason),
+    #[error("no circuit has passed its probes yet; try again shortly")]
+    NoCircuit,
+    #[error("too many round trips are already waiting; send more slowly")]
+    Congested,
+    #[error("the request is larger than one round trip holds")]
+    TooLarge,
+    #[error("the session is closed")]
+    Closed,
+}
+
+impl Refusal {
+    /// Whether the relays that could prove are full.
+    pub(crate) fn is_busy(&self) -> bool {
+        matches!(self, Self::Plan(refusal) if refusal.cause == alibi_protocol::advice::Cause::Busy)
+    }
+}
+
+impl From<alibi_protocol::advice::Cause> for Refusal {
+    fn from(cause: alibi_protocol::advice::Cause) -> Self {
+        Self::Plan(cause.into())
+    }
+}

@@ -1,0 +1,214 @@
+//! What clients keep across restarts, written for all of a driver's clients at once by a thread of its own, so that
+//! no fsync ever hides inside a timed round trip.
+
+mod ledger;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use alibi_base::PublicKey;
+use alibi_records::receipts::RunId;
+use foldhash::HashMap;
+use ledger::Ledger;
+pub(crate) use ledger::peek;
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+
+/// How long a write that nobody waits for may gather others. Most runs are saved by then, and never reach the disk.
+const GATHER: Duration = Duration::from_millis(250);
+
+/// One value of one client.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Slot {
+    /// The number of the newest snapshot used.
+    Snapshot,
+    Contacts,
+    /// Guards and plans.
+    Choices,
+    /// Why the position with this serial has expired.
+    Expiry(u64),
+    /// A signed run that is not yet saved, with its context.
+    Run(RunId),
+}
+
+/// All that one client had kept.
+pub type Kept = HashMap<Slot, Vec<u8>>;
+/// `None` removes the value.
+type Changes = HashMap<(PublicKey, Slot), Option<Vec<u8>>>;
+
+pub struct Store {
+    shared: Arc<Shared>,
+    writer: Option<JoinHandle<io::Result<()>>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    hurry: Condvar,
+    durable: AtomicU64,
+    failing: AtomicBool,
+}
+
+#[derive(Default)]
+struct Queue {
+    changes: Changes,
+    last_ticket: u64,
+    urgent: bool,
+    closing: bool,
+}
+
+impl Store {
+    /// Opens the store, and returns what each client had kept. `committed` is called when awaited writes are durable.
+    pub fn open(
+        folder: &Path,
+        committed: impl Fn() + Send + 'static,
+    ) -> anyhow::Result<(Self, HashMap<PublicKey, Kept>)> {
+        let ledger = Ledger::open(folder)?;
+        let mut kept = HashMap::<PublicKey, Kept>::default();
+        for (&(client, slot), value) in ledger.values() {
+            kept.entry(client).or_default().insert(slot, value.clone());
+        }
+        let shared = Arc::<Shared>::default();
+        let writer = std::thread::Builder::new().name("store".into()).spawn({
+            let shared = shared.clone();
+            move || shared.write_until_closed(ledger, committed)
+        })?;
+        Ok((Self { shared, writer: Some(writer) }, kept))
+    }
+
+    /// Queues a change, and returns the ticket that [`Self::durable`] reaches once it is on disk.
+    pub fn write(&self, client: PublicKey, slot: Slot, value: Option<Vec<u8>>, urgent: bool) -> u64 {
+        let mut queue = self.shared.queue.lock();
+        queue.changes.insert((client, slot), value);
+        queue.last_ticket += 1;
+        if urgent && !std::mem::replace(&mut queue.urgent, true) {
+            self.shared.hurry.notify_one();
+        }
+        queue.last_ticket
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.shared.durable.load(Ordering::Acquire)
+    }
+
+    /// Whether the latest attempt to write failed. The writer keeps trying.
+    pub fn is_failing(&self) -> bool {
+        self.shared.failing.load(Ordering::Relaxed)
+    }
+
+    /// Writes what is queued, and stops the writer.
+    pub fn close(&mut self) -> io::Result<()> {
+        self.shared.queue.lock().closing = true;
+        self.shared.hurry.notify_one();
+        self.writer.take().map_or(Ok(()), |writer| writer.join().expect("the writer does not panic"))
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        if let Err(error) = self.close() {
+            tracing::error!("the client's state could not be written: {error}");
+        }
+    }
+}
+
+impl Shared {
+    fn write_until_closed(&self, mut ledger: Ledger, committed: impl Fn()) -> io::Result<()> {
+        loop {
+            let mut queue = self.queue.lock();
+            if !queue.urgent && !queue.closing {
+                self.hurry.wait_for(&mut queue, GATHER);
+            }
+            let (changes, ticket, closing) = (std::mem::take(&mut queue.changes), queue.last_ticket, queue.closing);
+            queue.urgent = false;
+            drop(queue);
+
+            let outcome = ledger.commit(changes);
+            let was_failing = self.failing.swap(outcome.is_err(), Ordering::Relaxed);
+            match &outcome {
+                Ok(()) if self.durable.swap(ticket, Ordering::Release) != ticket => committed(),
+                Err(error) if !was_failing => tracing::warn!("the client's state cannot be written: {error}"),
+                _ => {}
+            }
+            if closing {
+                return outcome;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLIENT: PublicKey = PublicKey([7; 32]);
+    const RUN: Slot = Slot::Run(RunId([1; 16]));
+
+    fn open(folder: &Path) -> (Store, Kept) {
+        let (store, mut kept) = Store::open(folder, || {}).unwrap();
+        (store, kept.remove(&CLIENT).unwrap_or_default())
+    }
+
+    fn put(store: &Store, slot: Slot, value: Option<Vec<u8>>) {
+        let ticket = store.write(CLIENT, slot, value, true);
+        while store.durable() < ticket {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn number(number: u64) -> Vec<u8> {
+        alibi_base::codec::encode(&number)
+    }
+
+    #[test]
+    fn every_torn_tail_leaves_an_earlier_commit() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, _) = open(folder.path());
+        (1..=3).for_each(|n| put(&store, Slot::Snapshot, Some(number(n))));
+        drop(store);
+        let path = ledger::files(folder.path()).unwrap().remove(0);
+        let whole = std::fs::read(&path).unwrap();
+        let mut found: Vec<_> = (0..=whole.len())
+            .map(|cut| {
+                let copy = tempfile::tempdir().unwrap();
+                std::fs::write(copy.path().join(path.file_name().unwrap()), &whole[..cut]).unwrap();
+                open(copy.path()).1.remove(&Slot::Snapshot)
+            })
+            .collect();
+        found.dedup();
+        assert_eq!(found, [None, Some(number(1)), Some(number(2)), Some(number(3))]);
+    }
+
+    #[test]
+    fn programs_that_share_a_folder_share_the_newest_snapshot_and_inherit_the_runs_of_those_that_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let (first, _) = open(folder.path());
+        put(&first, Slot::Snapshot, Some(number(300)));
+        put(&first, RUN, Some(vec![9]));
+        let (second, kept) = open(folder.path());
+        assert_eq!((kept.get(&Slot::Snapshot), kept.get(&RUN)), (Some(&number(300)), None));
+        put(&second, Slot::Snapshot, Some(number(400)));
+        put(&first, Slot::Snapshot, Some(number(301)));
+        drop((first, second));
+
+        let (third, kept) = open(folder.path());
+        assert_eq!((kept.get(&Slot::Snapshot), kept.get(&RUN)), (Some(&number(400)), Some(&vec![9])));
+        put(&third, RUN, None);
+        drop(third);
+        assert_eq!(open(folder.path()).1.get(&RUN), None);
+    }
+
+    #[test]
+    fn an_unknown_format_is_an_error_and_the_file_stays() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("00.ledger");
+        std::fs::write(&path, b"alibi client ledger 2\n").unwrap();
+        let error = Store::open(folder.path(), || {}).err().unwrap();
+        assert!(error.to_string().contains("format"), "{error}");
+        assert!(path.exists());
+    }
+}

@@ -1,0 +1,123 @@
+//! What became of one file's bytes, over every attempt to send it.
+//!
+//! The record is written ahead: before bytes leave, it already counts them as unknown. So whenever the sender is
+//! killed, no byte that was not Proved can be missing from it.
+
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use alibi_base::files;
+use alibi_inbox::upload::UploadId;
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::transfer::Tally;
+
+const FORMAT: u32 = 1;
+/// How much each write lets leave.
+const ADVANCE_BYTES: u64 = 1_000_000;
+
+/// Bytes sent, with their envelopes and repeats.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Account {
+    pub proved: u64,
+    pub unproved: u64,
+    /// At most this many left without a saved verdict coming back.
+    pub unknown: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    format: u32,
+    bytes: Account,
+}
+
+pub struct Ledger {
+    path: PathBuf,
+    earlier: Account,
+    /// What may still leave under the record on disk.
+    advanced: u64,
+    _lock: File,
+}
+
+impl Ledger {
+    pub fn open(folder: &Path, id: UploadId) -> anyhow::Result<Self> {
+        let path = folder.join(format!("{id}.toml"));
+        DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| folder.display().to_string())?;
+        let lock = File::create(path.with_extension("lock"))?;
+        lock.try_lock().ok().context("another command is sending this file")?;
+        let earlier = match path.exists().then(|| files::read_toml(&path)).transpose()? {
+            None => Account::default(),
+            Some(Record { format: FORMAT, bytes }) => bytes,
+            Some(_) => return Err(files::blame(&path, format!("this version reads only format {FORMAT}")).into()),
+        };
+        Ok(Self { path, earlier, advanced: 0, _lock: lock })
+    }
+
+    /// Takes what the inbox holds before this attempt sends any piece. Any more than was recorded went some way unknown.
+    pub fn found(&mut self, held_bytes: u64) {
+        let Account { proved, unproved, unknown } = self.earlier;
+        self.earlier.unknown = unknown.max(held_bytes.saturating_sub(proved + unproved));
+    }
+
+    /// Must succeed before these bytes leave.
+    pub fn clear(&mut self, bytes: u64, tally: &Tally) -> io::Result<()> {
+        if self.advanced < bytes {
+            self.write(tally, ADVANCE_BYTES.max(bytes))?;
+        }
+        self.advanced -= bytes;
+        Ok(())
+    }
+
+    /// Records the final count of this attempt.
+    pub fn settle(mut self, tally: &Tally) -> io::Result<Account> {
+        self.write(tally, 0)
+    }
+
+    fn write(&mut self, tally: &Tally, advance: u64) -> io::Result<Account> {
+        let bytes = Account {
+            proved: self.earlier.proved + tally.proved.sent_bytes,
+            unproved: self.earlier.unproved + tally.unproved.sent_bytes,
+            unknown: self.earlier.unknown + tally.pending.sent_bytes + advance,
+        };
+        files::write_toml(&self.path, &Record { format: FORMAT, bytes })?;
+        self.advanced = advance;
+        Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: UploadId = UploadId([1; 16]);
+    const PIECE: u64 = 300_000;
+
+    #[test]
+    fn a_kill_at_any_moment_leaves_no_unproved_byte_uncounted() {
+        for pieces in 1..12 {
+            let (folder, mut tally) = (tempfile::tempdir().unwrap(), Tally::default());
+            let mut ledger = Ledger::open(folder.path(), ID).unwrap();
+            assert!(Ledger::open(folder.path(), ID).is_err());
+            for piece in 0..pieces {
+                ledger.clear(PIECE, &tally).unwrap();
+                [&mut tally.pending, &mut tally.unproved, &mut tally.proved][piece % 3].sent_bytes += PIECE;
+            }
+            drop(ledger);
+            let account = Ledger::open(folder.path(), ID).unwrap().settle(&Tally::default()).unwrap();
+            assert!(account.unproved + account.unknown >= tally.unproved.sent_bytes + tally.pending.sent_bytes);
+            assert!(account.proved <= tally.proved.sent_bytes);
+        }
+    }
+
+    #[test]
+    fn bytes_that_the_record_has_lost_are_unknown() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut ledger = Ledger::open(folder.path(), ID).unwrap();
+        ledger.found(500);
+        assert_eq!(ledger.settle(&Tally::default()).unwrap(), Account { proved: 0, unproved: 0, unknown: 500 });
+    }
+}

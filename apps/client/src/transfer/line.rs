@@ -1,0 +1,183 @@
+//! One client's round trips, paced and counted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Client, NoReply, Refusal, Status, Trip, Unfinished};
+use alibi_proof::Verdict;
+use alibi_protocol::service::{Reply, Request};
+use tokio::sync::{Mutex, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+
+use crate::transfer::pace::{CELL_BYTES, Pace};
+use crate::transfer::{Count, Tally};
+
+/// Timers fire late by about this much, which a turn may make up.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+/// Cells leave a little faster than turns are given, so that small round trips never queue long behind bulk.
+const CELL_GAP_SHARE: f64 = 0.9;
+/// A round trip with fewer bytes shows nothing of the pace.
+const BULK_BYTES: u64 = 16 * CELL_BYTES as u64;
+
+/// Clones share one pace and one tally.
+#[derive(Clone)]
+pub struct Line(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    /// When the next turn is due. Its queue is first come, first served.
+    gate: Mutex<Instant>,
+    flow: watch::Sender<Flow>,
+    tally: watch::Sender<Tally>,
+    /// Each round trip that is still being followed holds a receiver.
+    followed: watch::Sender<()>,
+}
+
+struct Flow {
+    pace: Pace,
+    cells_in_flight: usize,
+}
+
+/// A place in the window, held until the reply has come.
+pub struct Turn {
+    line: Line,
+    cells: usize,
+}
+
+impl Line {
+    /// It must be made inside a runtime.
+    pub fn new(client: Client) -> Self {
+        let line = Self(Arc::new(Shared {
+            client,
+            gate: Mutex::new(Instant::now()),
+            flow: watch::Sender::new(Flow { pace: Pace::new(Instant::now()), cells_in_flight: 0 }),
+            tally: watch::Sender::default(),
+            followed: watch::Sender::default(),
+        }));
+        line.set_gap(&line.0.flow.borrow().pace);
+        tokio::spawn(line.clone().follow_circuits());
+        line
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.0.client
+    }
+
+    pub fn tally(&self) -> watch::Receiver<Tally> {
+        self.0.tally.subscribe()
+    }
+
+    /// Closes the session, and gives the final count. Whatever is pending in it has no saved receipt.
+    pub async fn close(&self, patience: Duration) -> (Tally, Result<(), Unfinished>) {
+        let closed = self.0.client.close(patience).await;
+        self.0.followed.closed().await;
+        (*self.0.tally.borrow(), closed)
+    }
+
+    /// Waits until a round trip that moves this many bytes fits the pace. One of a single cell never waits.
+    pub(crate) async fn turn(&self, bytes: usize) -> Turn {
+        if bytes <= CELL_BYTES {
+            return Turn { line: self.clone(), cells: 0 };
+        }
+        let (cells, mut due) = (bytes.div_ceil(CELL_BYTES), self.0.gate.lock().await);
+        let has_room = |flow: &Flow| flow.cells_in_flight < flow.pace.window();
+        drop(self.0.flow.subscribe().wait_for(has_room).await);
+        if Instant::now() < *due {
+            self.0.flow.send_modify(|flow| flow.pace.held_back());
+            sleep_until(*due).await;
+        }
+        self.0.flow.send_modify(|flow| {
+            *due = (Instant::now() - TIMER_SLACK).max(*due) + flow.pace.gap() * cells as u32;
+            flow.cells_in_flight += cells;
+        });
+        Turn { line: self.clone(), cells }
+    }
+
+    /// Starts one round trip. It is counted from now on, whether or not its reply is awaited.
+    pub(crate) fn attempt(&self, request: Request) -> impl Future<Output = Result<Reply, NoReply>> + use<> {
+        let count = Count { trips: 1, sent_bytes: request.cargo().len() as u64, received_bytes: 0 };
+        self.0.tally.send_modify(|tally| tally.pending += count);
+        let (answer, reply) = oneshot::channel();
+        let (line, trip, followed) = (self.clone(), self.0.client.round_trip(request), self.0.followed.subscribe());
+        tokio::spawn(async move {
+            line.follow(trip, count, answer).await;
+            drop(followed);
+        });
+        async { reply.await.unwrap_or(Err(NoReply::Lost)) }
+    }
+
+    /// Counts bytes that may have left the endpoint in replies that were lost.
+    pub(crate) fn lost_on_the_way_back(&self, bytes: u64) {
+        self.0.tally.send_modify(|tally| tally.unproved.received_bytes += bytes);
+    }
+
+    async fn follow(&self, trip: Trip, mut count: Count, answer: oneshot::Sender<Result<Reply, NoReply>>) {
+        let began = Instant::now();
+        let reply = trip.reply.await.unwrap_or(Err(NoReply::Lost));
+        count.received_bytes = reply.as_ref().map_or(0, |reply| reply.cargo().len() as u64);
+        let refused = matches!(reply, Err(NoReply::Refused(_)));
+        self.0.tally.send_modify(|tally| tally.pending.received_bytes += count.received_bytes);
+        if reply.is_ok() && count.bytes() >= BULK_BYTES {
+            self.change_pace(|pace| pace.replied(began.elapsed()));
+        }
+        answer.send(reply).ok();
+        if refused {
+            return self.0.tally.send_modify(|tally| tally.pending -= count);
+        }
+        let Ok((mut verdict, timings)) = trip.verdict.await else { return };
+        if count.bytes() >= BULK_BYTES {
+            self.change_pace(|pace| match timings.map(|timings| Duration::from_micros(timings.rtt_us.into())) {
+                Some(rtt) if verdict.is_proved() => pace.proved(began, rtt, Instant::now()),
+                Some(_) => pace.late(began, Instant::now()),
+                None => pace.unproved(began, Instant::now()),
+            });
+        }
+        // Only the log can say Proved, but the client's own word is enough for Unproved.
+        if verdict.is_proved() {
+            let Ok((_, saved)) = trip.saved.await else { return };
+            verdict = saved;
+        }
+        self.0.tally.send_modify(|tally| {
+            tally.pending -= count;
+            *if verdict == Verdict::Proved { &mut tally.proved } else { &mut tally.unproved } += count;
+            tally.last_reason = verdict.reason().or(tally.last_reason);
+        });
+    }
+
+    async fn follow_circuits(self) {
+        let mut status = self.0.client.status();
+        loop {
+            if let Status::Ready(outlook) = &*status.borrow_and_update() {
+                self.change_pace(|pace| pace.change_circuit(outlook, Instant::now()));
+            }
+            if status.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn change_pace(&self, change: impl FnOnce(&mut Pace)) {
+        self.0.flow.send_modify(|flow| {
+            let before = flow.pace.gap();
+            change(&mut flow.pace);
+            if flow.pace.gap() != before {
+                self.set_gap(&flow.pace);
+            }
+        });
+    }
+
+    fn set_gap(&self, pace: &Pace) {
+        self.0.client.set_pace(pace.gap().mul_f64(CELL_GAP_SHARE));
+    }
+
+    /// Whether the client has stopped, so that no wait will bring a reply.
+    pub(crate) fn is_over(&self, why: &NoReply) -> bool {
+        *why == NoReply::Refused(Refusal::Closed) || matches!(*self.0.client.status().borrow(), Status::Stopped(_))
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.line.0.flow.send_modify(|flow| flow.cells_in_flight -= self.cells);
+    }
+}

@@ -1,0 +1,176 @@
+//! A SOCKS5 proxy whose every connection is a stream to one of the bureau's services.
+//!
+//! It has no code that resolves a name or connects anywhere: what a program asks for goes to the endpoint as text.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use crate::{NoReply, Status};
+use alibi_base::BadInput;
+use alibi_protocol::service::{Failure, Reply, Request, Step};
+use alibi_stream::{Carrier, Stream, StreamError};
+use anyhow::Context;
+use fast_socks5::server::{Socks5ServerProtocol, SocksServerError};
+use fast_socks5::util::target_addr::TargetAddr;
+use fast_socks5::{ReplyError, Socks5Command};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::transfer::Line;
+use crate::transfer::line::Turn;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an open stream waits for a circuit, or for the reporter to confirm her position.
+const STREAM_PATIENCE: Duration = Duration::from_secs(120);
+const RETRY_WAIT: Duration = Duration::from_millis(500);
+/// How long a stopping proxy waits for the endpoint to hear that its streams are closed.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_CONNECTIONS: usize = 512;
+const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+
+/// Why a program's connection was refused or cut. SOCKS has only a code for it, so the reporter must be told.
+#[derive(Debug, thiserror::Error)]
+pub enum Complaint {
+    #[error("a program did not speak SOCKS5 ({0}); set it to use socks5h://, not SOCKS4 or an HTTP proxy")]
+    NotSocks(#[from] SocksServerError),
+    #[error("a program asked for UDP or to listen; only outgoing TCP is carried")]
+    NotConnect,
+    #[error(
+        "refused {target}, which is an address: the program may have looked the name up itself, outside Alibi, and so \
+         leaked it to DNS; use socks5h:// or \"proxy DNS\", and one of the bureau's names: {}",
+        listed.join(", ")
+    )]
+    Address { target: String, listed: Vec<String> },
+    #[error("refused {target}: {cause}")]
+    Refused { target: String, cause: StreamError<NoReply> },
+    #[error("the connection to {target} was cut: {cause}")]
+    Cut { target: String, cause: StreamError<NoReply> },
+}
+
+/// Listens on loopback only, since whoever can connect sends under the reporter's key.
+pub async fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    if !address.ip().is_loopback() {
+        let why = "is not a loopback address, and other machines' traffic would reach the proxy by unproved paths";
+        return Err(BadInput(format!("{} {why}", address.ip())).into());
+    }
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}; choose another --listen"))
+}
+
+/// Serves until `stop`, and then resets every connection.
+pub async fn serve(listener: TcpListener, line: &Line, stop: impl Future, mut tell: impl FnMut(Complaint)) {
+    let (mut stop, stopping, mut connections) = (std::pin::pin!(stop), watch::Sender::new(()), JoinSet::new());
+    loop {
+        tokio::select! {
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                Ok((connection, _)) => drop(connections.spawn(attend(connection, line.clone(), stopping.subscribe()))),
+                Err(_) => sleep(RETRY_WAIT).await,
+            },
+            Some(ended) = connections.join_next() => {
+                ended.expect("a connection does not panic").unwrap_or_else(&mut tell);
+            }
+            _ = &mut stop => break,
+        }
+    }
+    drop((listener, stopping));
+    timeout(CLOSE_PATIENCE, connections.join_all()).await.ok();
+}
+
+async fn attend(mut connection: TcpStream, line: Line, mut stopping: watch::Receiver<()>) -> Result<(), Complaint> {
+    // These start to queue before the stream exists, so none of its news can be missed.
+    let (mut bells, mut status) = (line.client().bells(), line.client().status());
+    status.mark_unchanged();
+    let Some((stream, target)) = open(&mut connection, &line).await? else { return Ok(()) };
+    let nudge = Notify::new();
+    let listen = async {
+        loop {
+            let due = tokio::select! {
+                // After a lag, its own bell may be among those that were dropped.
+                rung = bells.recv() => rung.map_or(true, |id| id == stream.id()),
+                Ok(()) = status.changed() => matches!(*status.borrow(), Status::Ready(_)),
+            };
+            if due {
+                nudge.notify_one();
+            }
+        }
+    };
+    let ended = tokio::select! {
+        ended = stream.carry(connection, &nudge) => Some(ended),
+        _ = stopping.changed() => None,
+        () = listen => None,
+    };
+    // If this is lost, the stream expires.
+    stream.close(matches!(ended, Some(Ok(())))).await.ok();
+    match ended {
+        None | Some(Ok(()) | Err(StreamError::Program(_))) => Ok(()),
+        Some(Err(cause)) => Err(Complaint::Cut { target, cause }),
+    }
+}
+
+/// Answers a program's SOCKS request. `None` if it went away without making one.
+async fn open(connection: &mut TcpStream, line: &Line) -> Result<Option<(Stream<Line>, String)>, Complaint> {
+    connection.set_nodelay(true).ok();
+    let handshake = async { Socks5ServerProtocol::accept_no_auth(connection).await?.read_command().await };
+    let (socks, command, target) = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+        Err(_) | Ok(Err(SocksServerError::Io { .. })) => return Ok(None),
+        Ok(request) => request?,
+    };
+    let (host, port) = match target {
+        TargetAddr::Domain(name, port) => (name, port),
+        TargetAddr::Ip(address) => (address.ip().to_string(), address.port()),
+    };
+    let (target, is_address) = (format!("{}:{port}", host.escape_debug()), host.parse::<IpAddr>().is_ok());
+    let (code, complaint) = match command {
+        Socks5Command::TCPConnect => match Stream::open(line.clone(), &host, port).await {
+            Ok(stream) => {
+                // A program that has gone is noticed by the stream, which is then closed.
+                socks.reply_success(NOWHERE).await.ok();
+                return Ok(Some((stream, target)));
+            }
+            Err(StreamError::Endpoint(Failure::Unlisted { listed })) if is_address => {
+                (ReplyError::AddressTypeNotSupported, Complaint::Address { target, listed })
+            }
+            Err(cause) => (socks_code(&cause), Complaint::Refused { target, cause }),
+        },
+        _ => (ReplyError::CommandNotSupported, Complaint::NotConnect),
+    };
+    socks.reply_error(&code).await.ok();
+    Err(complaint)
+}
+
+fn socks_code(cause: &StreamError<NoReply>) -> ReplyError {
+    match cause {
+        StreamError::Endpoint(Failure::Unlisted { .. }) => ReplyError::ConnectionNotAllowed,
+        StreamError::Endpoint(Failure::Unreachable) => ReplyError::ConnectionRefused,
+        StreamError::Carrier(_) => ReplyError::NetworkUnreachable,
+        _ => ReplyError::GeneralFailure,
+    }
+}
+
+impl Carrier for Line {
+    type Error = NoReply;
+    type Turn = Turn;
+
+    async fn turn(&self, bytes: usize) -> Turn {
+        Line::turn(self, bytes).await
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply, NoReply> {
+        // A program that is only connecting is better told at once that payload cannot leave.
+        let waits_out_refusals = matches!(request, Request::Stream { step: Step::Exchange(_), .. });
+        let (give_up, mut lost) = (Instant::now() + STREAM_PATIENCE, 0);
+        loop {
+            match self.attempt(request.clone()).await {
+                Ok(reply) => {
+                    self.lost_on_the_way_back(lost * reply.cargo().len() as u64);
+                    return Ok(reply);
+                }
+                Err(why) if self.is_over(&why) || Instant::now() > give_up => return Err(why),
+                Err(NoReply::Lost) => lost += 1,
+                Err(NoReply::Refused(_)) if waits_out_refusals => sleep(RETRY_WAIT).await,
+                Err(why) => return Err(why),
+            }
+        }
+    }
+}

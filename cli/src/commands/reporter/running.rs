@@ -1,0 +1,38 @@
+//! What the commands that run for long have in common: starting, being stopped, and the count at the end.
+
+use std::time::Duration;
+
+use alibi_base::BadInput;
+use alibi_client::transfer::{Line, Tally};
+use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
+use indicatif::{DecimalBytes, HumanCount};
+
+/// How long to wait for the last round trips and their receipts.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
+const REFUSED_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Starts a client, and fails unless payload can leave.
+pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
+    let line = Line::new(Client::start(reporter, profile)?);
+    let cause = match line.client().ready().await {
+        Ok(outlook) => return Ok((line, outlook)),
+        Err(cause) => cause,
+    };
+    line.client().close(REFUSED_PATIENCE).await.ok();
+    Err(if matches!(cause, Refusal::UnknownBureau { .. }) { BadInput::new(cause).into() } else { cause.into() })
+}
+
+/// Closes the session. Returns its tally, and whether the log has saved all of it.
+pub async fn close(line: &Line) -> (Tally, bool) {
+    let (tally, closed) = line.close(CLOSE_PATIENCE).await;
+    (tally, closed.inspect_err(|unfinished| eprintln!("alibi: {unfinished}")).is_ok())
+}
+
+pub fn in_words(tally: &Tally) -> String {
+    let parts = [("Proved and saved", tally.proved), ("Unproved", tally.unproved), ("not yet saved", tally.pending)];
+    let parts = parts.iter().enumerate().filter(|(place, (_, count))| *place < 2 || count.trips > 0);
+    let parts =
+        parts.map(|(_, (what, count))| format!("{} {what} ({})", HumanCount(count.trips), DecimalBytes(count.bytes())));
+    let reason = tally.last_reason.map(|reason| format!("; last Unproved because {reason}")).unwrap_or_default();
+    format!("Round trips: {}{reason}", parts.collect::<Vec<_>>().join(", "))
+}

@@ -1,0 +1,124 @@
+//! `alibi send-file`.
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use alibi_client::Outlook;
+use alibi_client::transfer::upload::{Progress, Upload};
+use alibi_client::transfer::{Account, Line};
+use anyhow::{Context, anyhow};
+use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
+
+use super::{SessionArgs, doctor, running};
+
+const BAR: &str = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left; {msg}";
+/// Where no terminal shows a bar, progress is a line this often.
+const LINE_GAP: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct SendFile {
+    /// A plain file of up to 8 GB
+    file: PathBuf,
+    /// Only say how long it would take; nothing is sent
+    #[arg(long)]
+    forecast: bool,
+    /// The bureau's service that gets it
+    #[arg(long, value_name = "NAME", default_value = "inbox")]
+    service: String,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+/// Writes where the file was stored to standard output, and the rest to standard error.
+pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
+    let (reporter, profile) = asked.session.profile()?;
+    let mut upload = Upload::prepare(&asked.file, &reporter, &profile, asked.service)?;
+    let (line, outlook) = running::connect(&reporter, profile).await.context("nothing was sent")?;
+    forecast(&upload, &outlook);
+    if asked.forecast {
+        running::close(&line).await;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let (stop, mut meter) = (crate::signals::stop_signal()?, Meter::new(upload.manifest().size));
+    let stored = tokio::select! {
+        stored = upload.send(&line, |progress| meter.show(progress, &line)) => stored,
+        () = stop => Err(anyhow!("interrupted")),
+    };
+    meter.bar.finish_and_clear();
+    let (tally, saved) = running::close(&line).await;
+    let Account { unproved, unknown, .. } = upload.settle(&tally)?;
+    eprintln!("{}", running::in_words(&tally));
+    eprintln!("Over all attempts at this file, {} bytes went Unproved", HumanCount(unproved));
+    if unknown > 0 {
+        eprintln!("Up to {} more have no known verdict; an editor's audit shows their receipts", HumanCount(unknown));
+    }
+    let path = stored.context("the file is not delivered yet; the same command resumes it")?;
+    writeln!(stdout(), "Stored as {path}, and its hash is checked")?;
+    if unproved > 0 {
+        eprintln!(
+            "Those bytes were encrypted, and may or may not have crossed a forbidden country. Sending the file again \
+             cannot undo that, and an audit of this story will fail on them."
+        );
+    }
+    anyhow::ensure!(saved && unproved + unknown == 0, "delivered, but not all of it is Proved and saved");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn forecast(upload: &Upload, outlook: &Outlook) {
+    let manifest = upload.manifest();
+    let mut times =
+        upload.forecast(outlook).map(|time| HumanDuration(time.max(Duration::from_secs(1))).to_string()).to_vec();
+    times.dedup();
+    eprintln!("File:     {}, SHA-256 {}", DecimalBytes(manifest.size), manifest.sha256);
+    eprintln!("Circuit:  {}", doctor::in_words(outlook));
+    eprintln!(
+        "Forecast: {} for the whole file, in {} round trips; longer if relays are busy",
+        times.join(" to "),
+        HumanCount(manifest.pieces())
+    );
+    if let Some(spare) = outlook.max_rtt.map(|limit| limit.saturating_sub(outlook.rtt)) {
+        eprintln!(
+            "Risk:     a delay of {:.1} ms anywhere on the way leaves some pieces Unproved",
+            spare.as_secs_f64() * 1000.0
+        );
+    }
+}
+
+struct Meter {
+    bar: ProgressBar,
+    started: bool,
+    last_line: Instant,
+    last_trouble: String,
+}
+
+impl Meter {
+    fn new(size: u64) -> Self {
+        let bar = ProgressBar::new(size).with_style(ProgressStyle::with_template(BAR).expect("the template is valid"));
+        Self { bar, started: false, last_line: Instant::now(), last_trouble: String::new() }
+    }
+
+    fn show(&mut self, progress: Progress<'_>, line: &Line) {
+        match progress {
+            Progress::Held(bytes) => {
+                self.bar.set_position(bytes);
+                if !std::mem::replace(&mut self.started, true) && bytes > 0 {
+                    self.bar.reset_eta();
+                    self.bar.suspend(|| eprintln!("Resuming: the inbox has {}", DecimalBytes(bytes)));
+                }
+                self.bar.set_message(format!("{} Unproved", DecimalBytes(line.tally().borrow().unproved.sent_bytes)));
+                if self.bar.is_hidden() && self.last_line.elapsed() >= LINE_GAP {
+                    eprintln!("The inbox has {}; {}", DecimalBytes(bytes), self.bar.message());
+                    self.last_line = Instant::now();
+                }
+            }
+            Progress::Checking => self.bar.set_message("the inbox is checking the hash"),
+            Progress::Waiting(why) if why.to_string() != self.last_trouble => {
+                self.last_trouble = why.to_string();
+                self.bar.suspend(|| eprintln!("Waiting: {why}"));
+            }
+            Progress::Waiting(_) => {}
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The receipt log and the editor's commands, against real directory and log processes.
+
+mod auditing;
+mod cut_off;
+mod faults;
+mod operating;
+mod tampering;
+mod writing;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use alibi_audit::{Editor, Filter};
+use alibi_base::{Identity, PublicKey};
+use alibi_log::Submitter;
+use alibi_logbench::{Reporter, Rig, Signed, eventually};
+use alibi_proof::{Disc, Point, Policy, Verdict};
+use alibi_records::receipts::{ClaimId, Hop, NotSaved, Saved, Session};
+use alibi_records::roster::Role;
+use alibi_records::snapshot::Entry;
+
+const BERLIN: &str = "52.52,13.40";
+const PARIS: &str = "48.8566,2.3522";
+const FRANKFURT: &str = "50.11,8.68";
+
+/// A rig with an endpoint in Paris, a landmark in Frankfurt, and the folder `editor`, which reads every story.
+struct Newsroom {
+    rig: Rig,
+    endpoint: (Identity, Entry),
+    landmark: Entry,
+    editor: Identity,
+    submitter: Submitter,
+    snapshot: u64,
+}
+
+fn point(text: &str) -> Point {
+    text.parse().unwrap()
+}
+
+fn never(codes: &[&str]) -> Policy {
+    Policy::new(codes.iter().map(|code| code.parse().unwrap()), false)
+}
+
+impl Newsroom {
+    async fn start() -> Self {
+        Self::with_directories(1).await
+    }
+
+    async fn with_directories(count: usize) -> Self {
+        let rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_alibi")), &std::env::temp_dir(), count).await.unwrap();
+        let editor = rig.enrol("editor", Role::Editor { stories: None }).await.unwrap();
+        rig.home("editor", &editor).unwrap();
+        let anchors = rig.add_anchors(&[(Some("paris"), point(PARIS)), (None, point(FRANKFURT))]).await.unwrap();
+        let [endpoint, (_, landmark)] = anchors.try_into().unwrap();
+        let submitter = rig.submitter(&endpoint.0).await.unwrap();
+        let snapshot = rig.directory.view().number();
+        Self { rig, endpoint, landmark, editor, submitter, snapshot }
+    }
+
+    /// A newly enrolled reporter in Berlin, on a circuit through the landmark.
+    async fn reporter(&self, story: &str, policy: Policy) -> Reporter {
+        self.session(self.rig.enrol("reporter", Role::Client).await.unwrap(), 0, story, policy)
+    }
+
+    fn session(&self, identity: Identity, shard: u16, story: &str, policy: Policy) -> Reporter {
+        let nonce = *Identity::generate().seed().first_chunk().unwrap();
+        let session = Session { client: identity.public(), nonce, shard, story: Some(story.into()) };
+        let hops = [Hop::Volunteer(PublicKey([1; 32])), Hop::of(&self.landmark), Hop::Volunteer(PublicKey([3; 32]))];
+        Reporter::new(identity, session, policy, Disc::coarse(point(BERLIN)), hops, &self.endpoint.1).unwrap()
+    }
+
+    async fn submit(&self, signed: &Signed) -> Result<Saved, NotSaved> {
+        self.submitter.submit(signed.context.clone(), signed.run.clone(), true).await
+    }
+
+    async fn save(&self, signed: &Signed) {
+        save(&self.submitter, signed).await;
+    }
+
+    /// Saves a whole session of that many Proved round trips.
+    async fn save_session(&self, mut reporter: Reporter, count: usize) -> Reporter {
+        self.save(&reporter.run(self.snapshot, vec![true; count])).await;
+        self.save(&reporter.close()).await;
+        reporter
+    }
+
+    /// Every receipt that this key is given for the filter. An id that comes twice fails the test.
+    async fn read(&self, reader: &Identity, filter: &Filter) -> anyhow::Result<BTreeMap<ClaimId, Verdict>> {
+        let mut receipts = BTreeMap::new();
+        let editor = Editor::connect(self.rig.network.clone(), reader.clone()).await?;
+        let scanned = editor.scan(filter, |circuit, claim, verdict| {
+            assert_eq!(receipts.insert(ClaimId { session: circuit.session(), seq: claim.seq }, verdict), None);
+        });
+        scanned.await.map(|()| receipts)
+    }
+
+    /// Runs `alibi` with these words, checks its exit code, and returns all that it printed.
+    #[track_caller]
+    fn alibi(&self, words: &str, code: i32) -> String {
+        let output = self.rig.command().args(words.split(' ')).output().unwrap();
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(code), "alibi {words}\n{printed}");
+        printed
+    }
+}
+
+/// Sends a run until it is saved, as a client's outbox does, and checks its verdicts.
+async fn save(submitter: &Submitter, signed: &Signed) {
+    let (submitter, Signed { context, run, .. }) = (submitter.clone(), signed.clone());
+    let attempt = async move || submitter.submit(context.clone(), run.clone(), true).await.ok();
+    let saved = eventually("a run to be saved", attempt).await.unwrap();
+    assert_eq!((saved.run(), saved.verdicts()), (signed.run.id(), signed.verdicts.as_slice()));
+}
+
+fn receipts_of(signed: &Signed) -> impl Iterator<Item = (ClaimId, Verdict)> {
+    let id = |claim: &alibi_records::receipts::Claim| ClaimId { session: signed.context.session.id(), seq: claim.seq };
+    signed.run.claims().iter().map(id).zip(signed.verdicts.iter().copied())
+}
+
+#[track_caller]
+fn assert_says(printed: &str, words: &str) {
+    assert!(printed.contains(words), "expected {words:?} in:\n{printed}");
+}

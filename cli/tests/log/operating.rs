@@ -1,0 +1,64 @@
+//! What an operator does to a log that is in use.
+
+use alibi_base::files;
+use alibi_log::Shards;
+use alibi_logbench::REPLICAS;
+use alibi_records::receipts::Day;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing() {
+    let mut room = Newsroom::start().await;
+    room.rig.home("operator", &room.rig.operator).unwrap();
+    let reporter = room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
+    room.alibi("retention hold case-7 --home operator --story sued", 0);
+    room.rig.add_shard(1).await.unwrap();
+    room.save_session(room.session(reporter.identity.clone(), 1, "sued", never(&["RU"])), 3).await;
+    assert_says(&room.alibi("audit --home editor --export all.jsonl", 0), "5 Proved");
+
+    let tomorrow = Day(Day::of(std::time::SystemTime::now()).0 + 1);
+    room.alibi("retention prune --home operator --before 2140-01-01", 2);
+    room.alibi("retention prune --home editor --keep-days 30", 2);
+    room.alibi("retention hold case-7 --home operator --story other", 2);
+    assert!(!room.alibi("retention prune --home operator --keep-days 30", 0).contains("pruned"));
+    let (shards, mut pruned) = (Shards::find(&room.rig.network, &room.rig.operator).await.unwrap(), Vec::new());
+    shards.prune(tomorrow, |record| pruned.push((record.pruned.shard, record.pruned.receipts))).await.unwrap();
+    assert_eq!(pruned, [(0, 2)]);
+
+    room.save_session(room.session(reporter.identity, 0, "new", never(&["RU"])), 1).await;
+    let printed = room.alibi("audit --home editor", 1);
+    assert_says(&printed, "4 Proved");
+    assert_says(&printed, "shard 0: 2 receipts of");
+    assert!(!printed.contains("rewritten"));
+    room.alibi("verify all.jsonl --network editor/network.toml", 0);
+
+    assert!(!room.alibi("retention release case-7 --home operator", 0).contains("case-7"));
+    room.alibi("retention release case-7 --home operator", 2);
+    shards.prune(tomorrow, |_| ()).await.unwrap();
+    assert_says(&room.alibi("retention show --home operator", 0), "shard 1: 0.0 MB, no receipts");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn receipts_outlive_a_change_of_the_logs_key() {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+    room.alibi("audit --home editor --export old.jsonl", 0);
+
+    let new_key = Identity::generate();
+    room.rig.network.log_keys.push(new_key.public());
+    for number in 0..REPLICAS {
+        let home = room.rig.log_home(0, number);
+        room.rig.logs.remove(&(0, number));
+        new_key.write(&home.signing_key_path()).unwrap();
+        files::write_toml(&home.network_path(), &room.rig.network).unwrap();
+        room.rig.start_log(0, number).unwrap();
+        room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+        room.rig.leader(0).await.unwrap();
+    }
+    assert_says(&room.alibi("audit --home editor", 1), "is network.toml up to date?");
+    room.rig.home("editor", &room.editor).unwrap();
+    assert_says(&room.alibi("audit --home editor --export new.jsonl", 0), "4 Proved");
+    room.alibi("verify old.jsonl --network editor/network.toml", 0);
+    room.alibi("verify new.jsonl --network editor/network.toml", 0);
+}

@@ -1,0 +1,151 @@
+//! `alibi verify` on exports and bundles that someone has changed.
+
+use alibi_audit::{Trust, verify_file};
+use alibi_proof::Alliance;
+use alibi_records::receipts::{Line, Verifier};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+
+use super::*;
+
+/// Every value that differs from this one in one field, however deep: changed, added or removed.
+fn mutations(value: &Value) -> Vec<Value> {
+    let mut all = match value {
+        Value::Null => vec![json!(0), json!(""), json!("too_slow"), json!({"lat": 0, "lon": 0, "radius_m": 0})],
+        Value::Bool(flag) => vec![json!(!flag)],
+        Value::Number(number) => match (number.as_u64(), number.as_f64().unwrap()) {
+            (Some(whole), _) => vec![json!(whole + 1), json!(whole as i64 - 1), json!(whole + (1 << 32))],
+            (None, real) => vec![json!(real.next_up()), json!(real + 1.0)],
+        },
+        Value::String(text) => {
+            let replaced = text.char_indices().map(|(at, old)| {
+                format!("{}{}{}", &text[..at], if old == 'B' { 'C' } else { 'B' }, &text[at + old.len_utf8()..])
+            });
+            let whole =
+                ["proved", "unproved", "lost_cell", "", &format!("{text}\n"), &text.to_uppercase()].map(Value::from);
+            replaced.map(Value::from).chain(whole).collect()
+        }
+        Value::Array(items) => {
+            let mut all = vec![json!([items.as_slice(), &[items.first().cloned().unwrap_or(json!("US"))]].concat())];
+            all.push(items.iter().rev().cloned().collect());
+            for (at, item) in items.iter().enumerate() {
+                let with = |new: &[Value]| json!([&items[..at], new, &items[at + 1..]].concat());
+                all.extend(mutations(item).into_iter().map(|new| with(&[new])).chain([with(&[])]));
+            }
+            all
+        }
+        Value::Object(fields) => {
+            let mut all = vec![value.clone()];
+            all[0]["extra"] = json!(null);
+            for (name, field) in fields {
+                let others = || fields.clone().into_iter().filter(|(other, _)| other != name);
+                all.push(others().collect());
+                all.extend(mutations(field).into_iter().map(|new| others().chain([(name.clone(), new)]).collect()));
+            }
+            all
+        }
+    };
+    all.push(Value::Null);
+    all.retain(|changed| changed != value);
+    all
+}
+
+/// Saves a story with every kind of field, and writes `all.jsonl` and `all.bundle`.
+async fn exported() -> Newsroom {
+    let room = Newsroom::start().await;
+    let alliances = vec![Alliance { name: "two".into(), members: never(&["NO", "SE"]).never }];
+    let areas = vec![Disc::new(point("41.9,12.5"), 20_000)];
+    let mut both = room.reporter("story", Policy { never_twice: true, alliances, areas, ..never(&["BY", "RU"]) }).await;
+    room.save(&both.run(room.snapshot, [true, false])).await;
+    room.save(&both.close()).await;
+    let mut twice = room.reporter("story", Policy::new([], true)).await;
+    room.save(&twice.run(room.snapshot, [false])).await;
+    room.alibi("audit --home editor --export all.jsonl --bundle all.bundle", 1);
+    room
+}
+
+impl Newsroom {
+    fn file(&self, name: &str) -> String {
+        std::fs::read_to_string(self.rig.path().join(name)).unwrap()
+    }
+
+    #[track_caller]
+    fn verify(&self, text: &str, code: i32) -> String {
+        std::fs::write(self.rig.path().join("copy"), text).unwrap();
+        self.alibi("verify copy --network editor/network.toml", code)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changing_adding_or_removing_any_field_fails() {
+    let room = exported().await;
+    let (bundle, verifier) = (room.file("all.bundle"), Verifier::new(room.rig.network.clone()));
+    let holds = |text: &str| Line::parse(text).is_ok_and(|line| verifier.verify(&[line])[0].is_ok());
+    let lines: Vec<&str> = bundle.lines().filter(|line| holds(line)).collect();
+    assert_eq!(lines.len(), 4, "three receipts and a closing");
+    for line in &lines {
+        let original: Value = serde_json::from_str(line).unwrap();
+        assert!(holds(&original.to_string()), "the order of fields means nothing");
+        let changed = mutations(&original);
+        assert!(changed.len() > 800);
+        changed.iter().for_each(|changed| assert!(!holds(&changed.to_string()), "{changed}\nwas\n{original}"));
+    }
+
+    let export = room.file("all.jsonl");
+    assert_says(&room.verify(&format!("\u{feff}{}\r\n", export.replace('\n', "\r\n")), 0), "1 Proved, 2 Unproved");
+    assert_says(&room.verify(&export.replace("\"unproved\"", "\"proved\""), 1), "line 2 fails: its field `verdict`");
+    room.verify(&export.replacen('{', "{\"verdict\":\"unproved\",", 1), 1);
+    for not_receipts in ["", "\n", "[1]", "words", &export[..100], &"x".repeat(17 << 20)] {
+        room.verify(not_receipts, 2);
+    }
+    let other = alibi_records::Network { log_keys: vec![room.editor.public()], ..room.rig.network.clone() };
+    assert_eq!(verify_file(export.as_bytes(), Trust::Network(other)).unwrap().failed, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bundle_verifies_with_the_network_gone_and_only_if_it_is_whole() {
+    let mut room = exported().await;
+    room.save_session(room.reporter("good", never(&["RU"])).await, 2).await;
+    let printed = room.alibi("audit --home editor --story good --never RU --bundle good.bundle", 0);
+    room.rig.logs.clear();
+
+    let fingerprint = printed.split("fingerprint is ").nth(1).unwrap().trim();
+    assert_says(&room.alibi(&format!("verify good.bundle --fingerprint {fingerprint}"), 0), "do not show");
+    room.alibi(&format!("verify good.bundle --fingerprint {}", "0".repeat(64)), 1);
+    room.alibi("verify good.bundle", 2);
+    assert_says(&room.verify(&room.file("all.bundle"), 1), "Unproved round trips (2)");
+
+    let good = room.file("good.bundle");
+    room.verify(&good.replace('\n', "\r\n"), 0);
+    room.verify(&good.replace("\"never\":[\"RU\"]", "\"never\":[\"RU\",\"US\"]"), 1);
+    room.verify(&good.replacen("\"bundle\":1", "\"bundle\":2", 1), 2);
+    let lines: Vec<&str> = good.lines().collect();
+    for gone in 0..lines.len() {
+        room.verify(&[&lines[..gone], &lines[gone + 1..]].concat().join("\n"), 1);
+    }
+    room.verify(&format!("{good}{}", lines[1]), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_files_never_crash_the_verifier_or_pass_for_something_else() {
+    let room = exported().await;
+    let (export, mut rng) = (room.file("all.jsonl"), StdRng::seed_from_u64(1));
+    let values = |text: &[u8]| serde_json::Deserializer::from_slice(text).into_iter().flatten().collect::<Vec<Value>>();
+    let genuine = values(export.as_bytes());
+    for _ in 0..1500 {
+        let mut bytes = export.clone().into_bytes();
+        for _ in 0..rng.random_range(1..4) {
+            let at = rng.random_range(0..bytes.len() - 40);
+            match rng.random_range(0..3) {
+                0 => bytes[at] = rng.random(),
+                1 => drop(bytes.drain(at..at + rng.random_range(1..40))),
+                _ => bytes.copy_within(at..at + 20, rng.random_range(0..at + 1)),
+            }
+        }
+        let checked = verify_file(bytes.as_slice(), Trust::Network(room.rig.network.clone()));
+        if checked.is_ok_and(|checked| checked.passed()) {
+            assert_eq!(values(&bytes), genuine);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! What clients and planners say to each other, through an endpoint.
+
+mod herding;
+pub mod queue;
+mod refusal;
+
+use alibi_base::{Peer, PublicKey};
+use alibi_proof::{Disc, Policy};
+use alibi_records::snapshot::Entry;
+use serde::{Deserialize, Serialize};
+
+pub use self::herding::Herding;
+pub use self::refusal::{Cause, Refusal};
+
+/// Slack at which about one round trip in a hundred fails.
+pub const GOOD_US: i32 = 2_000;
+/// With less slack than this, most round trips fail, and a refusal serves the reporter better.
+pub const LEAST_US: i32 = 0;
+/// One leg has a quarter of a round trip's links, hence half its jitter, so its slack counts double.
+pub const LEG_WORTH: i32 = 2;
+
+/// The start of a relay's key: enough to tell relays apart in advice, at a quarter of the size.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RelayId([u8; 8]);
+
+impl From<&PublicKey> for RelayId {
+    fn from(key: &PublicKey) -> Self {
+        Self(*key.0.first_chunk().expect("a key is longer than an id"))
+    }
+}
+
+impl RelayId {
+    /// One id for three relays together, in any order.
+    pub fn of_circuit(relays: [Self; 3]) -> Self {
+        Self(relays.iter().fold(0, |sum, relay| u64::from_le_bytes(relay.0).wrapping_add(sum)).to_le_bytes())
+    }
+}
+
+/// What a plan is for. Clients in one coarse disc share it. Its disc and countries decide which planner answers.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Goal {
+    pub client: Disc,
+    /// The key of one of the endpoint's instances.
+    pub endpoint: PublicKey,
+    pub policy: Policy,
+}
+
+/// A place and a policy can identify a reporter, so neither is ever printed.
+impl std::fmt::Debug for Goal {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("Goal(..)")
+    }
+}
+
+/// A client's request for a plan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub goal: Goal,
+    /// Entry relays that the client would like to keep.
+    pub guards: Vec<RelayId>,
+    /// Relays that it has just found dead or full, and circuits that it has stopped and would otherwise be offered again.
+    pub shunned: Vec<RelayId>,
+    /// Its own times to possible entry relays, which nobody else can measure.
+    pub pings: Vec<Ping>,
+    /// Whether [`Answer::Scout`] is still acceptable.
+    pub may_scout: bool,
+}
+
+impl Request {
+    pub const MOST_GUARDS: usize = 3;
+    pub const MOST_SHUNNED: usize = 16;
+    pub const MOST_STOPPED: usize = 96;
+    pub const MOST_PINGS: usize = 80;
+
+    pub fn new(goal: Goal) -> Self {
+        Self { goal, guards: Vec::new(), shunned: Vec::new(), pings: Vec::new(), may_scout: false }
+    }
+
+    pub fn is_within_limits(&self) -> bool {
+        self.guards.len() <= Self::MOST_GUARDS
+            && self.shunned.len() <= Self::MOST_SHUNNED + Self::MOST_STOPPED
+            && self.pings.len() <= Self::MOST_PINGS
+    }
+}
+
+/// The least time in which a relay answered the client.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ping {
+    pub relay: RelayId,
+    pub rtt_us: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Plan(Plan),
+    /// The bound is tight, and an unusually fast first link would decide it: ping these, and ask again.
+    Scout(Vec<Peer>),
+    Refused(Refusal),
+}
+
+/// A few relays, and the circuits through them that should prove. It encodes to under 3 KB.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub herding: Herding,
+    pub relays: Vec<Entry>,
+    pub routes: Vec<Route>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// Entry, middle and exit, as places in [`Plan::relays`].
+    pub hops: [u8; 3],
+    /// The predicted mean RTT.
+    pub rtt_us: u32,
+    /// How far the predicted times are under their limits.
+    pub slack_us: u32,
+    /// One of its relays is busy, so pings would only add to the queue that they measured.
+    pub crowded: bool,
+}
+
+impl Plan {
+    /// A route's relays, unless it names one that the plan lacks or they may not share a circuit.
+    pub fn hops(&self, route: &Route) -> Option<[&Entry; 3]> {
+        let [entry, middle, exit] = route.hops.map(|index| self.relays.get(usize::from(index)));
+        Some([entry?, middle?, exit?]).filter(|hops| may_share_circuit(hops))
+    }
+}
+
+/// No volunteer may run two relays of a circuit. The cooperative may, since it runs the endpoint and learns nothing more
+/// from a second landmark; but never all three.
+pub fn may_share_circuit(relays: &[&Entry]) -> bool {
+    let apart = |one: &Entry, other: &Entry| {
+        one.key != other.key && (one.operator != other.operator || one.is_anchor() && other.is_anchor())
+    };
+    let all_apart = relays.iter().enumerate().all(|(index, one)| relays[..index].iter().all(|other| apart(one, other)));
+    all_apart && relays.iter().filter(|relay| relay.is_anchor()).count() < 3
+}
+
+/// What a client learned of one circuit. It says nothing of the client.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feedback {
+    pub relays: [RelayId; 3],
+    pub outcome: Outcome,
+    /// The least times from the client to each relay and back, along the circuit.
+    pub pings_us: Option<[u32; 3]>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It passed its probes.
+    Good,
+    /// It failed, but was never expected to have much room, so its relays are not to blame.
+    Tight,
+    /// It broke, or was too slow although it should have had plenty of room.
+    Spoiled,
+}
+
+/// What one surveyor's challenge showed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    pub node: RelayId,
+    pub heard: Heard,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Heard {
+    /// An answer to one of the node's nearest surveyors, with the packets a second that it says it is sending.
+    Near { rtt_us: u32, load: u32 },
+    /// An answer to any other surveyor, which says more about the link than about the node.
+    Far { rtt_us: u32 },
+    /// Several challenges in a row went unanswered, while other nodes did answer.
+    Nothing,
+}

@@ -1,0 +1,90 @@
+//! The payload-free messages of a circuit.
+
+use alibi_base::{Hash, PublicKey};
+use alibi_records::receipts::{Context, NotSaved, Run, RunId, Saved};
+use alibi_records::snapshot::{ProvenAnchor, SignedHead};
+use serde::{Deserialize, Serialize};
+
+use crate::{Contacts, Redemption};
+
+/// From the client.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Up {
+    Lease(LeaseRequest),
+    Plan {
+        nonce: u32,
+        request: crate::advice::Request,
+    },
+    Feedback(crate::advice::Feedback),
+    Claims(Claims),
+    /// Asks for fresh contacts to cache for the next start.
+    Contacts,
+    /// Only on a circuit whose hello was an invitation's.
+    Redeem(Redemption),
+}
+
+/// From the endpoint.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Down {
+    Lease(Box<Lease>),
+    /// The endpoint has no read of the directory that is good enough.
+    NoLease {
+        nonce: u32,
+    },
+    /// `None` if no planner answered.
+    Plan {
+        nonce: u32,
+        answer: Option<crate::advice::Answer>,
+    },
+    Saved(Saved),
+    /// `NeedContext` if this circuit has not carried the run's context.
+    NotSaved(RunId, NotSaved),
+    Contacts(Contacts),
+    Redeemed {
+        accepted: bool,
+    },
+    /// An idle stream has something to fetch.
+    Bell {
+        stream: u64,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseRequest {
+    /// Random, and new for every attempt: the client counts the lease from when it sent this one.
+    pub nonce: u32,
+    /// Asks for a read of the directory that begins after this request arrives, as a client's first lease must.
+    pub fresh: bool,
+    /// The newest snapshot that the client has used. An endpoint that is behind it reads again first.
+    pub at_least: u64,
+    /// Landmarks whose entries it wants proved.
+    pub landmarks: Vec<PublicKey>,
+    /// An anchors root under which it already holds those and the endpoint's, so that no paths need come back.
+    pub proven_under: Option<Hash>,
+    /// Relays that it is using, to hear if they were dropped.
+    pub relays: Vec<PublicKey>,
+    /// How long the answer may wait for a data cell to ride on.
+    pub answer_within_ms: u16,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub nonce: u32,
+    pub head: SignedHead,
+    /// At most this long had passed since the endpoint began its quorum-confirmed read, when it answered.
+    pub read_age_ms: u32,
+    pub log_shards: u16,
+    /// This endpoint's entry and the landmarks' asked for, where listed; `None` if `proven_under` is still the root.
+    pub anchors: Option<Vec<ProvenAnchor>>,
+    /// Those of the request's relays that the snapshot does not list.
+    pub unlisted: Vec<PublicKey>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Claims {
+    /// Needed until a run under this context was saved through this circuit.
+    pub context: Option<Box<Context>>,
+    pub run: Run,
+    /// How long after this arrives the saved notice may still wait for a data cell to ride on.
+    pub answer_within_ms: u16,
+}

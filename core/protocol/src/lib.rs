@@ -1,0 +1,13 @@
+//! What a client and its endpoint say to each other inside a circuit, encoded with `alibi_base::codec`.
+//!
+//! Cells, timing and resends are the onion crate's. Control messages may be lost, so whoever asks asks again.
+
+pub mod advice;
+mod control;
+mod hello;
+mod invitation;
+pub mod service;
+
+pub use control::{Claims, Down, Lease, LeaseRequest, Up};
+pub use hello::{Dismissal, Hello, Redemption};
+pub use invitation::{Bureau, Contacts, Invitation};

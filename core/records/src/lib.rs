@@ -1,0 +1,14 @@
+//! The network's public records: its keys, who is in it, and the directory's signed snapshots.
+//!
+//! It opens no socket. [`receipts`] has what names these snapshots.
+
+mod footing;
+pub mod merkle;
+mod network;
+pub mod receipts;
+pub mod registration;
+pub mod roster;
+pub mod snapshot;
+
+pub use footing::Footing;
+pub use network::{DirectoryReplica, Network};

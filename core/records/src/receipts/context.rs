@@ -1,0 +1,119 @@
+//! What all the round trips on one circuit have in common.
+
+use crate::snapshot::{CircuitKey, Entry};
+use alibi_base::{Hash, PublicKey};
+use alibi_proof::{Disc, Policy};
+use serde::{Deserialize, Serialize};
+
+/// The longest story label or endpoint name, in bytes.
+pub const MAX_LABEL_BYTES: usize = 64;
+/// The longest encoded context. Only a policy with many areas of its own comes near it.
+pub const MAX_CONTEXT_BYTES: usize = 6 * 1024;
+
+/// The details of one circuit in one session. Runs name it by its hash, and the log stores it once.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Context {
+    pub session: Session,
+    pub policy: Policy,
+    /// The border set in which the policy's countries are looked up.
+    pub borders: Hash,
+    /// The coarse disc that holds the client.
+    pub client: Disc,
+    pub endpoint_name: String,
+    pub endpoint: Anchor,
+    /// Entry, middle and exit.
+    pub hops: [Hop; 3],
+}
+
+/// A stretch of one client's work, whose claims are numbered from 0 with no gap. It may span many circuits.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Session {
+    pub client: PublicKey,
+    /// Drawn afresh for each session, so that a client on an old disk cannot repeat an id.
+    pub nonce: [u8; 16],
+    /// Fixed for the session, so that adding a shard never splits one.
+    pub shard: u16,
+    pub story: Option<String>,
+}
+
+/// A landmark or an endpoint, as the client found it in its snapshot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Anchor {
+    pub key: PublicKey,
+    pub circuit_key: CircuitKey,
+    pub disc: Disc,
+}
+
+/// One relay of a circuit. A volunteer has no position here, so none can enter an inequality.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Hop {
+    Volunteer(PublicKey),
+    Landmark(Anchor),
+}
+
+alibi_base::byte_string!(
+    /// A session's name. It is a hash over the client's key, so no client can take another's.
+    SessionId,
+    16
+);
+
+impl Context {
+    pub fn hash(&self) -> Hash {
+        Hash::of("alibi context 1", self)
+    }
+
+    /// The circuit's landmarks, from entry to exit.
+    pub fn landmarks(&self) -> impl Iterator<Item = &Anchor> {
+        self.hops.iter().filter_map(Hop::landmark)
+    }
+
+    /// Whether it is within the limits on size.
+    pub fn fits(&self) -> bool {
+        self.session.story.as_ref().is_none_or(|story| story.len() <= MAX_LABEL_BYTES)
+            && self.endpoint_name.len() <= MAX_LABEL_BYTES
+            && alibi_base::codec::encode(self).len() <= MAX_CONTEXT_BYTES
+    }
+}
+
+impl Session {
+    /// Starts a session, on the client's shard of the `shards` that the log has now.
+    pub fn start(client: PublicKey, nonce: [u8; 16], shards: u16, story: Option<String>) -> Self {
+        let shard = u16::from_le_bytes([client.0[0], client.0[1]]) % shards.max(1);
+        Self { client, nonce, shard, story }
+    }
+
+    pub fn id(&self) -> SessionId {
+        SessionId(crate::receipts::short_hash("alibi session 1", self))
+    }
+}
+
+impl Anchor {
+    /// `None` for a volunteer.
+    pub fn of(entry: &Entry) -> Option<Self> {
+        Some(Self { key: entry.key, circuit_key: entry.circuit_key, disc: entry.surveyed()? })
+    }
+}
+
+impl Hop {
+    pub fn of(entry: &Entry) -> Self {
+        let mut anchor = Anchor::of(entry);
+        if alibi_base::planted::planted(alibi_base::planted::Fault::ClaimedPositions) {
+            let disc = Disc { centre: entry.place(), radius_m: 0 };
+            anchor = anchor.or(Some(Anchor { key: entry.key, circuit_key: entry.circuit_key, disc }));
+        }
+        anchor.map_or(Self::Volunteer(entry.key), Self::Landmark)
+    }
+
+    pub fn key(&self) -> PublicKey {
+        match self {
+            Self::Volunteer(key) | Self::Landmark(Anchor { key, .. }) => *key,
+        }
+    }
+
+    pub fn landmark(&self) -> Option<&Anchor> {
+        match self {
+            Self::Volunteer(_) => None,
+            Self::Landmark(anchor) => Some(anchor),
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! The JSON in which receipts leave the log, one object a line.
+//!
+//! Every field outside [`Evidence`] is worked out from it. A verifier checks the evidence, works them out again,
+//! and compares, so no field is taken on trust and none can be forgotten.
+
+use crate::snapshot::{Anchors, ProvenAnchor, SignedHead};
+use alibi_base::{Hash, PublicKey, codec};
+use alibi_proof::{Alliance, Country, Disc, Reason, SPEED_M_PER_S, Terms, Verdict};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::receipts::{Body, Checkpoint, Circuit, Claim, ClaimId, Context, Flaw, Record};
+
+const FORMAT: u32 = 1;
+
+/// A record, and its proven place in the log.
+#[derive(Debug, Clone)]
+pub struct Logged {
+    pub record: Record,
+    pub index: u64,
+    pub path: Vec<Hash>,
+    pub checkpoint: Checkpoint,
+}
+
+/// The part of a snapshot that one verdict rests on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub head: SignedHead,
+    pub anchors: Vec<ProvenAnchor>,
+}
+
+impl Listing {
+    pub fn new(context: &Context, claim: &Claim, verdict: Verdict, head: SignedHead, all: &Anchors) -> Self {
+        let anchors = Self::needed(context, claim, verdict).filter_map(|key| all.prove(key)).cloned().collect();
+        Self { head, anchors }
+    }
+
+    /// The keys of the anchors that the verdict rests on: none if it was reached without them.
+    pub(crate) fn needed<'a>(
+        context: &'a Context,
+        claim: &Claim,
+        verdict: Verdict,
+    ) -> impl Iterator<Item = &'a PublicKey> {
+        let used = claim.measured.is_ok() && verdict != Verdict::Unproved(Reason::AnchorsNotInSnapshot);
+        context.landmarks().chain([&context.endpoint]).filter(move |_| used).map(|anchor| &anchor.key)
+    }
+}
+
+/// One exported line.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+#[serde(untagged)]
+pub enum Line {
+    Receipt(Box<Receipt>),
+    Closing(Box<Closing>),
+}
+
+/// One round trip.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    pub id: String,
+    pub verdict: String,
+    #[serde(deserialize_with = "nullable")]
+    pub reason: Option<Reason>,
+    pub client: Place,
+    pub endpoint: Endpoint,
+    pub circuit: [Relay; 3],
+    pub regions: Regions,
+    pub snapshot: Snapshot,
+    #[serde(deserialize_with = "nullable")]
+    pub rtt_us: Option<u32>,
+    #[serde(deserialize_with = "nullable")]
+    pub entry_rtt_us: Option<u32>,
+    #[serde(deserialize_with = "nullable")]
+    pub exit_rtt_us: Option<u32>,
+    /// The longest RTT under the never-once bound.
+    #[serde(deserialize_with = "nullable")]
+    pub max_rtt_us: Option<u32>,
+    pub margin_ppm: u32,
+    pub speed_m_per_s: u32,
+    pub session: String,
+    pub seq: u64,
+    pub reporter: String,
+    #[serde(deserialize_with = "nullable")]
+    pub story: Option<String>,
+    pub date: String,
+    pub evidence: Evidence,
+}
+
+/// The end of a session.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Closing {
+    pub closes: String,
+    pub count: u64,
+    pub reporter: String,
+    #[serde(deserialize_with = "nullable")]
+    pub story: Option<String>,
+    pub date: String,
+    pub evidence: Evidence,
+}
+
+/// A disc as it is written. Reading it rounds nothing, so that the least change shows.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Place {
+    pub lat: f64,
+    pub lon: f64,
+    pub radius_m: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoint {
+    pub name: String,
+    pub lat: f64,
+    pub lon: f64,
+    pub radius_m: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Relay {
+    pub relay: String,
+    #[serde(deserialize_with = "nullable")]
+    pub landmark: Option<Place>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Regions {
+    pub never: Vec<Country>,
+    pub never_twice: bool,
+    pub alliances: Vec<Allies>,
+    pub areas: Vec<Place>,
+    pub borders: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Allies {
+    pub name: String,
+    pub members: Vec<Country>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Snapshot {
+    pub number: u64,
+    pub hash: String,
+    pub age_ms: u32,
+}
+
+/// The signed bytes behind a line. The long strings are base64.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Evidence {
+    pub format: u32,
+    pub context: String,
+    /// The whole run, with the client's signature and the log's verdicts.
+    pub record: String,
+    pub index: u64,
+    pub path: String,
+    pub checkpoint: Checkpoint,
+    /// The signed snapshot head, and its anchors' entries and paths. A closing has none.
+    #[serde(deserialize_with = "nullable")]
+    pub listing: Option<String>,
+}
+
+/// Makes a field that may be null one that must still be there.
+fn nullable<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    Option::deserialize(from)
+}
+
+impl Line {
+    pub fn parse(text: &str) -> serde_json::Result<Self> {
+        #[derive(Deserialize)]
+        struct Kind {
+            closes: Option<serde::de::IgnoredAny>,
+        }
+        serde_json::from_str(text).map(Self::Receipt).or_else(|why| match serde_json::from_str(text)? {
+            Kind { closes: Some(_) } => serde_json::from_str(text).map(Self::Closing),
+            Kind { closes: None } => Err(why),
+        })
+    }
+
+    pub fn evidence(&self) -> &Evidence {
+        match self {
+            Self::Receipt(receipt) => &receipt.evidence,
+            Self::Closing(closing) => &closing.evidence,
+        }
+    }
+}
+
+impl Receipt {
+    /// The receipt of one of the logged record's claims.
+    pub fn new(circuit: &Circuit, logged: &Logged, claim: &Claim, verdict: Verdict, listing: &Listing) -> Self {
+        let Context { session, policy, borders, client, endpoint_name, endpoint, hops } = circuit.context();
+        let Place { lat, lon, radius_m } = endpoint.disc.into();
+        let timings = claim.measured.ok();
+        let allies = |Alliance { name, members }: &Alliance| Allies {
+            name: name.clone(),
+            members: members.iter().copied().collect(),
+        };
+        Self {
+            id: ClaimId { session: circuit.session(), seq: claim.seq }.to_string(),
+            verdict: if verdict.is_proved() { "proved" } else { "unproved" }.into(),
+            reason: verdict.reason(),
+            client: (*client).into(),
+            endpoint: Endpoint { name: endpoint_name.clone(), lat, lon, radius_m },
+            circuit: hops.map(|hop| Relay {
+                relay: hop.key().to_string(),
+                landmark: hop.landmark().map(|anchor| anchor.disc.into()),
+            }),
+            regions: Regions {
+                never: policy.never.iter().copied().collect(),
+                never_twice: policy.never_twice,
+                alliances: policy.alliances.iter().map(allies).collect(),
+                areas: policy.areas.iter().map(|&area| area.into()).collect(),
+                borders: borders.to_string(),
+            },
+            snapshot: Snapshot {
+                number: claim.snapshot,
+                hash: listing.head.head.hash().to_string(),
+                age_ms: claim.lease_age_ms,
+            },
+            rtt_us: timings.map(|timings| timings.rtt_us),
+            entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),
+            exit_rtt_us: timings.and_then(|timings| timings.exit_rtt_us),
+            max_rtt_us: circuit.terms().and_then(Terms::max_rtt_us),
+            margin_ppm: policy.margin_ppm,
+            speed_m_per_s: SPEED_M_PER_S,
+            session: circuit.session().to_string(),
+            seq: claim.seq,
+            reporter: session.client.to_string(),
+            story: session.story.clone(),
+            date: logged.record.day.to_string(),
+            evidence: Evidence::new(circuit.context(), logged, Some(listing)),
+        }
+    }
+}
+
+impl Closing {
+    /// `None` unless the record closes its session.
+    pub fn new(circuit: &Circuit, logged: &Logged) -> Option<Self> {
+        let Body::Close { count } = logged.record.run.body else { return None };
+        let session = &circuit.context().session;
+        Some(Self {
+            closes: circuit.session().to_string(),
+            count,
+            reporter: session.client.to_string(),
+            story: session.story.clone(),
+            date: logged.record.day.to_string(),
+            evidence: Evidence::new(circuit.context(), logged, None),
+        })
+    }
+}
+
+impl From<Disc> for Place {
+    fn from(disc: Disc) -> Self {
+        Self { lat: disc.centre.lat(), lon: disc.centre.lon(), radius_m: disc.radius_m }
+    }
+}
+
+impl Evidence {
+    fn new(context: &Context, logged: &Logged, listing: Option<&Listing>) -> Self {
+        Self {
+            format: FORMAT,
+            context: pack(context),
+            record: pack(&logged.record),
+            index: logged.index,
+            path: pack(&logged.path),
+            checkpoint: logged.checkpoint.clone(),
+            listing: listing.map(pack),
+        }
+    }
+
+    /// Decodes it, and checks nothing.
+    pub(crate) fn unpack(&self) -> Result<(Context, Logged, Option<Listing>), Flaw> {
+        if self.format != FORMAT {
+            return Err(Flaw::Format(self.format));
+        }
+        let (record, path) = (unpack(&self.record)?, unpack(&self.path)?);
+        let logged = Logged { record, index: self.index, path, checkpoint: self.checkpoint.clone() };
+        Ok((unpack(&self.context)?, logged, self.listing.as_deref().map(unpack).transpose()?))
+    }
+}
+
+fn pack(value: &impl Serialize) -> String {
+    BASE64_STANDARD.encode(codec::encode(value))
+}
+
+fn unpack<T: DeserializeOwned>(text: &str) -> Result<T, Flaw> {
+    BASE64_STANDARD.decode(text).ok().and_then(|bytes| codec::decode(&bytes).ok()).ok_or(Flaw::Malformed)
+}

@@ -1,0 +1,130 @@
+//! The one way from a claim to its verdict, for log and auditor alike.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use crate::snapshot::{Entry, Kind};
+use alibi_base::planted::{Fault, planted};
+use alibi_base::{Hash, PublicKey};
+use alibi_proof::{Borders, Disc, Reason, Terms, Verdict};
+use quick_cache::sync::Cache;
+
+use crate::receipts::{Anchor, Claim, ClientKey, Context, Flaw, NotSaved, Run, SessionId, Unconfirmed};
+
+/// About 80 MB of contexts, and several times the circuits that one shard has open at full load.
+const CACHED: usize = 100_000;
+
+/// A context with its geometry worked out.
+#[derive(Debug)]
+pub struct Circuit {
+    context: Context,
+    hash: Hash,
+    session: SessionId,
+    key: ClientKey,
+    terms: Result<Arc<Terms>, Reason>,
+    /// Whether it was looked up since the last [`Circuits::forget_idle`].
+    used: AtomicBool,
+}
+
+/// Remembers recent circuits. Those that differ only in their session or their volunteers share their geometry.
+pub struct Circuits {
+    by_hash: Cache<Hash, Arc<Circuit>>,
+    terms: Cache<Hash, Result<Arc<Terms>, Reason>>,
+}
+
+impl Default for Circuits {
+    fn default() -> Self {
+        Self { by_hash: Cache::new(CACHED), terms: Cache::new(CACHED) }
+    }
+}
+
+impl Circuits {
+    pub fn get(&self, hash: &Hash) -> Option<Arc<Circuit>> {
+        self.by_hash.get(hash).inspect(|circuit| circuit.used.store(true, Relaxed))
+    }
+
+    /// Forgets the circuits that were not used since the last call. If it is called now and then, memory follows the
+    /// circuits that are open, and not all that ever were.
+    pub fn forget_idle(&self) {
+        self.by_hash.retain(|_, circuit| circuit.used.swap(false, Relaxed));
+        self.terms.retain(|_, terms| terms.as_ref().is_ok_and(|terms| Arc::strong_count(terms) > 1));
+    }
+
+    /// A border set that this program lacks is an error and not a verdict, since a newer program would judge otherwise.
+    pub fn add(&self, context: &Context) -> Result<Arc<Circuit>, NotSaved> {
+        let hash = context.hash();
+        if let Some(circuit) = self.get(&hash) {
+            return Ok(circuit);
+        }
+        if !context.fits() {
+            return Err(NotSaved::Malformed);
+        }
+        let borders = Borders::by_hash(&context.borders).ok_or(NotSaved::UnknownBorders)?;
+        let landmarks: Vec<Disc> = context.landmarks().map(|landmark| landmark.disc).collect();
+        let (policy, client, endpoint) = (&context.policy, context.client, context.endpoint.disc);
+        let geometry = Hash::of("geometry", &(context.borders, policy, client, &landmarks, endpoint));
+        let terms = self.terms.get(&geometry).unwrap_or_else(|| {
+            let terms = Terms::new(borders, policy, client, &landmarks, endpoint).map(Arc::new);
+            self.terms.insert(geometry, terms.clone());
+            terms
+        });
+        let (session, key) = (context.session.id(), ClientKey::new(context.session.client));
+        let circuit = Arc::new(Circuit { context: context.clone(), hash, session, key, terms, used: true.into() });
+        self.by_hash.insert(hash, circuit.clone());
+        Ok(circuit)
+    }
+}
+
+impl Circuit {
+    pub fn context(&self) -> &Context {
+        &self.context
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn session(&self) -> SessionId {
+        self.session
+    }
+
+    /// The check that this circuit's client signed the run.
+    pub fn signature<'a>(&'a self, run: &'a Run) -> Unconfirmed<'a> {
+        self.key.signature(run)
+    }
+
+    /// `None` if the policy is one under which nothing can be Proved.
+    pub fn terms(&self) -> Option<&Terms> {
+        self.terms.as_deref().ok()
+    }
+
+    /// Judges a claim. `listed` looks a key up among the anchors of the snapshot that the claim names.
+    pub fn judge<'a>(&self, claim: &Claim, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> Verdict {
+        match (&claim.measured, &self.terms) {
+            (Err(reason), _) => Verdict::Unproved(*reason),
+            _ if !self.anchors_match(listed) => Verdict::Unproved(Reason::AnchorsNotInSnapshot),
+            (_, Err(reason)) => Verdict::Unproved(*reason),
+            (Ok(timings), Ok(terms)) => terms.judge(timings, claim.lease_age_ms),
+        }
+    }
+
+    /// Judges a claim again, and compares with the log's verdict.
+    pub fn recheck<'a>(
+        &self,
+        claim: &Claim,
+        logged: Verdict,
+        listed: impl Fn(&PublicKey) -> Option<&'a Entry>,
+    ) -> Result<(), Flaw> {
+        let rechecked = self.judge(claim, listed);
+        (rechecked == logged).then_some(()).ok_or(Flaw::Verdict { logged, rechecked })
+    }
+
+    /// Every waypoint but the client must have been surveyed where the context says. The circuit key shows that
+    /// it had not restarted, perhaps elsewhere, since the snapshot.
+    fn anchors_match<'a>(&self, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> bool {
+        let entry = |anchor: &Anchor| listed(&anchor.key).filter(|entry| Anchor::of(entry).as_ref() == Some(anchor));
+        let is_landmark = |anchor| entry(anchor).is_some_and(|entry| matches!(entry.kind, Kind::Landmark { .. }));
+        entry(&self.context.endpoint).and_then(Entry::endpoint_name) == Some(&self.context.endpoint_name)
+            && (self.context.landmarks().all(is_landmark) || planted(Fault::ClaimedPositions))
+    }
+}

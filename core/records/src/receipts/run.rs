@@ -1,0 +1,117 @@
+//! What a client signs: a run of claims, or the count that closes a session.
+
+use alibi_base::{Hash, Identity, Signature};
+use alibi_proof::{Reason, Timings};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::receipts::{SessionId, with_encoding};
+
+/// The most claims under one signature.
+pub const MAX_CLAIMS: usize = 64;
+/// A closing count that says only that its session exists: the client died, and cannot know how much it had sent.
+pub const UNKNOWN_COUNT: u64 = u64::MAX;
+const PURPOSE: &str = "alibi run 1";
+
+/// Most runs have one claim, which then needs no allocation on any replica.
+pub type Claims = SmallVec<[Claim; 1]>;
+
+/// A signed statement under one context. Once signed it is resent unchanged: a retry is known by its bytes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The hash of its [`Context`](crate::receipts::Context).
+    pub context: Hash,
+    pub body: Body,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// From 1 to [`MAX_CLAIMS`], by rising `seq`. They need not be consecutive.
+    Claims(Claims),
+    /// The session is over, and its claims are those numbered `0..count`, unless that is [`UNKNOWN_COUNT`].
+    Close { count: u64 },
+}
+
+/// What the client measured of one round trip. The verdict is the log's to give.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    pub seq: u64,
+    /// The snapshot in use when the payload left.
+    pub snapshot: u64,
+    /// The age of the lease on that snapshot when the round trip ended.
+    pub lease_age_ms: u32,
+    /// The times, or why the client has none that it can vouch for.
+    pub measured: Result<Timings, Reason>,
+}
+
+/// A claim's name, which is also its receipt's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClaimId {
+    pub session: SessionId,
+    pub seq: u64,
+}
+
+alibi_base::byte_string!(
+    /// A hash of a whole run, by which the log's answer names it.
+    RunId,
+    16
+);
+
+impl std::fmt::Display for ClaimId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}", self.session, self.seq)
+    }
+}
+
+impl Run {
+    /// Signs claims, in any order, of the context with this hash. There must be from 1 to [`MAX_CLAIMS`].
+    pub fn sign(client: &Identity, context: Hash, mut claims: Vec<Claim>) -> Self {
+        claims.sort_unstable_by_key(|claim| claim.seq);
+        let run = Self::with_body(client, context, Body::Claims(claims.as_slice().into()));
+        assert!(run.is_well_formed(), "a run holds 1 to {MAX_CLAIMS} distinct claims");
+        run
+    }
+
+    /// Signs a session's closing count, under any of its contexts.
+    pub fn close(client: &Identity, context: Hash, count: u64) -> Self {
+        Self::with_body(client, context, Body::Close { count })
+    }
+
+    fn with_body(client: &Identity, context: Hash, body: Body) -> Self {
+        let signature = client.sign_bare(&message(&context, &body));
+        Self { context, body, signature }
+    }
+
+    pub fn id(&self) -> RunId {
+        RunId(crate::receipts::short_hash(PURPOSE, self))
+    }
+
+    pub fn claims(&self) -> &[Claim] {
+        self.body.claims()
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        match &self.body {
+            Body::Claims(claims) => {
+                (1..=MAX_CLAIMS).contains(&claims.len()) && claims.is_sorted_by(|a, b| a.seq < b.seq)
+            }
+            Body::Close { .. } => true,
+        }
+    }
+}
+
+/// The bytes that a client signs.
+pub(crate) fn message(context: &Hash, body: &Body) -> Vec<u8> {
+    with_encoding(&(context, body), |bytes| Signature::message(PURPOSE, bytes))
+}
+
+impl Body {
+    /// Empty for a closing count.
+    pub fn claims(&self) -> &[Claim] {
+        match self {
+            Self::Claims(claims) => claims,
+            Self::Close { .. } => &[],
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The client at the other end of a circuit, and whether it may be there.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use alibi_base::{Hash, PublicKey};
+use alibi_directory::View;
+use alibi_onion::endpoint::Hello;
+use alibi_protocol::Dismissal;
+use alibi_records::receipts::Context;
+use alibi_records::roster::Role;
+
+/// A client that drains an old outbox sends runs of several circuits through one.
+const REMEMBERED_CONTEXTS: usize = 8;
+const WATCHED_LANDMARKS: usize = 8;
+/// The questions that one circuit may have waiting on the log, the planners or the directory.
+const MAX_ERRANDS: usize = 256;
+
+/// What the endpoint keeps for each circuit.
+pub struct Caller {
+    pub key: PublicKey,
+    /// It came with an invitation, and may only redeem it.
+    pub guest: bool,
+    carries_payload: bool,
+    contexts: VecDeque<(Hash, Arc<Context>)>,
+    /// Landmarks that it has said it relies on.
+    landmarks: Vec<PublicKey>,
+    /// Each errand holds a clone.
+    errands: Arc<()>,
+}
+
+impl Caller {
+    pub fn admit(hello: &Hello<'_>, endpoint: &PublicKey, view: &View) -> Result<Self, Dismissal> {
+        if view.position == 0 {
+            return Err(Dismissal::NotReady);
+        }
+        let greeting = alibi_protocol::Hello::decode(hello.bytes)?;
+        let caller = Self {
+            key: greeting.key,
+            guest: view.roster.role(&greeting.key) == Some(&Role::Invitation) && !hello.carries_payload,
+            carries_payload: hello.carries_payload,
+            contexts: VecDeque::new(),
+            landmarks: Vec::new(),
+            errands: Arc::new(()),
+        };
+        caller.may_stay(endpoint, view)?;
+        greeting.is_signed(&hello.binding.0).then_some(caller).ok_or(Dismissal::NotEnrolled)
+    }
+
+    /// A revoked client loses its circuits at once. So does one whose proofs would rest on a suspended anchor,
+    /// which its lease alone would let it use for some seconds more.
+    pub fn may_stay(&self, endpoint: &PublicKey, view: &View) -> Result<(), Dismissal> {
+        if !self.guest && !view.roster.is_client(&self.key) {
+            return Err(Dismissal::NotEnrolled);
+        }
+        let listed = [endpoint].into_iter().chain(&self.landmarks).all(|key| view.anchors.get(key).is_some());
+        if self.carries_payload && !listed { Err(Dismissal::AnchorGone) } else { Ok(()) }
+    }
+
+    /// Notes which of these relays are landmarks now.
+    pub fn watch(&mut self, relays: impl IntoIterator<Item = PublicKey>, view: &View) {
+        for key in relays.into_iter().filter(|key| view.anchors.get(key).is_some()) {
+            if self.landmarks.len() < WATCHED_LANDMARKS && !self.landmarks.contains(&key) {
+                self.landmarks.push(key);
+            }
+        }
+    }
+
+    pub fn remember(&mut self, context: Context) {
+        let hash = context.hash();
+        self.contexts.retain(|(known, _)| *known != hash);
+        self.contexts.truncate(REMEMBERED_CONTEXTS - 1);
+        self.contexts.push_front((hash, Arc::new(context)));
+    }
+
+    pub fn context(&self, hash: &Hash) -> Option<Arc<Context>> {
+        self.contexts.iter().find(|(known, _)| known == hash).map(|(_, context)| context.clone())
+    }
+
+    /// A token to hold during an errand, unless too many are under way.
+    pub fn errand(&self) -> Option<Arc<()>> {
+        (Arc::strong_count(&self.errands) <= MAX_ERRANDS).then(|| self.errands.clone())
+    }
+}

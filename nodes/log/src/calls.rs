@@ -1,0 +1,199 @@
+//! The calls that a log replica serves.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alibi_base::{Hash, Signature};
+use alibi_records::receipts::{Body, Checkpoint, Context, Day, NotSaved, Record, Run, Saved, Verdicts};
+use alibi_records::snapshot::{Anchors, SignedHead};
+use alibi_replica::Unavailable;
+use alibi_rpc::Call;
+use serde::{Deserialize, Serialize};
+
+use crate::{Filter, SignedPruned, Status};
+
+const MIB: usize = 1 << 20;
+
+/// From an endpoint to the leader: save these runs. The reply has one answer for each.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Submit {
+    /// Whether someone is waiting for one of them.
+    pub urgent: bool,
+    /// Those of the runs' contexts that the leader may not have.
+    pub contexts: Vec<Arc<Context>>,
+    pub runs: Vec<Run>,
+}
+
+impl Submit {
+    /// The most runs, and the most contexts, in one call.
+    pub const MOST: usize = 512;
+}
+
+impl Call for Submit {
+    const NAME: &'static str = "log.submit";
+    /// Enough for the longest context and the longest run, [`Self::MOST`] times.
+    const MAX_REQUEST: usize = 5 * MIB;
+    type Reply = Result<Vec<Result<Saved, NotSaved>>, Unavailable>;
+}
+
+/// Why a read, or an operator's order, was not carried out.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("this key was not given the story {0:?}")]
+    NotYourStory(String),
+    #[error("this key may not read those receipts")]
+    NotYours,
+    #[error("the request is past a limit, or names what the log does not have")]
+    OutOfRange,
+    #[error("the log has all the holds that it can keep")]
+    TooManyHolds,
+    #[error("that day has not come: by the log's clock it is {today}")]
+    InTheFuture { today: Day },
+    #[error("that part of the log was pruned")]
+    Pruned(Box<SignedPruned>),
+}
+
+/// The outer error says to try again or elsewhere. The inner one is final.
+pub type Reply<T> = Result<Result<T, Refusal>, Unavailable>;
+
+/// Asks for a checkpoint over everything that was saved before this call.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Latest;
+
+impl Call for Latest {
+    const NAME: &'static str = "log.checkpoint";
+    type Reply = Reply<Checkpoint>;
+}
+
+/// Asks for the proof that the tree of `new` leaves extends that of `old`, and for the root of the latter.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Consistency {
+    pub old: u64,
+    pub new: u64,
+}
+
+impl Call for Consistency {
+    const NAME: &'static str = "log.consistency";
+    type Reply = Reply<(Hash, Vec<Hash>)>;
+}
+
+/// Asks for the next records that the filter takes, in the tree of `size` leaves.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Read {
+    pub filter: Arc<Filter>,
+    pub size: u64,
+    pub cursor: Cursor,
+}
+
+impl Call for Read {
+    const NAME: &'static str = "log.read";
+    /// Enough for a filter of 100,000 clients.
+    const MAX_REQUEST: usize = 4 * MIB;
+    const MAX_REPLY: usize = 32 * MIB;
+    type Reply = Reply<Page>;
+}
+
+/// How far a read has come. Any replica can carry on from it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub leaf: u64,
+    /// Contexts with lower numbers came in earlier pages. Numbers start again, and this is 0, in each segment.
+    pub contexts_from: u32,
+}
+
+/// Some records of one segment.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub day: Day,
+    /// The contexts that no earlier page of this segment had, each with its number.
+    pub contexts: Vec<(u32, Context)>,
+    /// Each with its position in the tree.
+    pub records: Vec<(u64, Stored)>,
+    /// Proves all the records at once.
+    pub proof: Vec<Hash>,
+    /// Set instead of the above if the segment is gone.
+    pub pruned: Option<SignedPruned>,
+    pub next: Cursor,
+}
+
+/// A record as it lies in a segment, which knows its day and numbers its contexts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    pub context: u32,
+    pub body: Body,
+    pub verdicts: Verdicts,
+    pub signature: Signature,
+}
+
+impl Stored {
+    pub fn new(record: Record, context: u32) -> Self {
+        Self { context, body: record.run.body, verdicts: record.verdicts, signature: record.run.signature }
+    }
+
+    pub fn into_record(self, day: Day, context: Hash) -> Record {
+        Record { day, run: Run { context, body: self.body, signature: self.signature }, verdicts: self.verdicts }
+    }
+}
+
+/// Asks for directory snapshots by number, so that a reader needs no line to the directory.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Snapshots(pub Vec<u64>);
+
+impl Snapshots {
+    pub const MOST: usize = 256;
+}
+
+/// A head for each number asked, in order, and each distinct set of anchors among them.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Listed {
+    pub heads: Vec<SignedHead>,
+    pub anchors: Vec<Arc<Anchors>>,
+}
+
+impl Call for Snapshots {
+    const NAME: &'static str = "log.snapshots";
+    const MAX_REPLY: usize = 32 * MIB;
+    type Reply = Reply<Listed>;
+}
+
+/// From the operator to one replica.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct GetStatus;
+
+impl Call for GetStatus {
+    const NAME: &'static str = "log.status";
+    type Reply = Result<Status, Unavailable>;
+}
+
+/// From the operator to the leader: a change to what is kept. The reply is the state after it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Retain {
+    Look,
+    /// Nothing that this filter takes may be pruned.
+    Hold {
+        name: String,
+        filter: Filter,
+    },
+    Release {
+        name: String,
+    },
+    /// Deletes the oldest segment from before this day that no hold covers, if there is one.
+    PruneOne {
+        before: Day,
+    },
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retained {
+    pub holds: BTreeMap<String, Filter>,
+    /// What this call deleted.
+    pub pruned: Option<SignedPruned>,
+    pub oldest: Option<Day>,
+    pub bytes: u64,
+}
+
+impl Call for Retain {
+    const NAME: &'static str = "log.retain";
+    const MAX_REPLY: usize = 16 * MIB;
+    type Reply = Reply<Retained>;
+}

@@ -1,0 +1,166 @@
+//! The leader's path for a write: gather calls, check their runs, commit them, and only then answer.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use alibi_records::receipts::{Context, NotSaved, Saved, with_encoding};
+use alibi_replica::{Replica, Unavailable};
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::batch::{Batcher, Pace};
+use crate::calls::Submit;
+use crate::check::{Checker, Judged};
+use crate::machine::{Append, Command, Log, Outcome};
+
+/// The most runs between arrival and answer: about a second of one core's signature checks.
+const MOST_WAITING: usize = 65_536;
+/// With the call that overfills it, a batch of the largest runs still leaves room in one command for its contexts.
+const FULL: usize = 8 * Submit::MOST;
+/// Usual contexts for a whole batch. Past this, a run is told to come again with its context.
+const CONTEXTS_BYTES: usize = 2 << 20;
+const PACE: Pace = Pace { gather: Duration::from_millis(50), step: Duration::from_millis(2), full: FULL };
+/// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
+const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
+
+type Answers = Vec<Result<Saved, NotSaved>>;
+
+#[derive(Clone)]
+pub struct Intake {
+    calls: Arc<Batcher<Waiting>>,
+    room: Arc<Semaphore>,
+    replica: Replica<Log>,
+    not_saved: Arc<Mutex<BTreeMap<NotSaved, u64>>>,
+}
+
+struct Waiting {
+    call: Submit,
+    answer: oneshot::Sender<Result<Answers, Unavailable>>,
+    room: OwnedSemaphorePermit,
+}
+
+struct Worker {
+    checker: Checker,
+    replica: Replica<Log>,
+    cores: Semaphore,
+}
+
+impl Intake {
+    pub fn start(checker: Checker, replica: Replica<Log>) -> Self {
+        let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
+        let worker = Arc::new(Worker { checker, replica: replica.clone(), cores });
+        tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
+        let calls = Arc::new(Batcher::start(PACE, move |batch| worker.clone().handle(batch)));
+        Self { calls, room: Arc::new(Semaphore::new(MOST_WAITING)), replica, not_saved: Arc::default() }
+    }
+
+    pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
+        self.replica.leading()?;
+        let (weight, urgent) = (call.runs.len().max(call.contexts.len()).max(1), call.urgent);
+        if weight > Submit::MOST {
+            return Err(Unavailable::TooLarge);
+        }
+        let answers = match self.room.clone().try_acquire_many_owned(weight as u32) {
+            Ok(room) => {
+                let (answer, answered) = oneshot::channel();
+                self.calls.push(Waiting { call, answer, room }, weight, urgent);
+                answered.await.unwrap_or(Err(Unavailable::NoQuorum))?
+            }
+            Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],
+        };
+        for why in answers.iter().filter_map(|answer| answer.as_ref().err()) {
+            *self.not_saved.lock().entry(*why).or_default() += 1;
+        }
+        Ok(answers)
+    }
+
+    pub fn not_saved(&self) -> BTreeMap<NotSaved, u64> {
+        self.not_saved.lock().clone()
+    }
+}
+
+async fn forget_idle_circuits(worker: Weak<Worker>) {
+    loop {
+        tokio::time::sleep(IDLE_CIRCUIT).await;
+        let Some(worker) = worker.upgrade() else { return };
+        tokio::task::spawn_blocking(move || worker.checker.forget_idle());
+    }
+}
+
+impl Worker {
+    async fn handle(self: Arc<Self>, batch: Vec<Waiting>) {
+        let (mut all, mut callers) = (Submit::default(), Vec::new());
+        for Waiting { call, answer, room } in batch.into_iter().filter(|waiting| !waiting.answer.is_closed()) {
+            callers.push((call.runs.len(), answer, room));
+            all.contexts.extend(call.contexts);
+            all.runs.extend(call.runs);
+        }
+        let mut answers = self.save(all).await.map(Vec::into_iter);
+        for (count, answer, _room) in callers {
+            let own = answers.as_mut().map(|answers| answers.take(count).collect());
+            let _ = answer.send(own.map_err(|why| why.clone()));
+        }
+    }
+
+    async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
+        let (core, worker) = (self.cores.acquire().await, self.clone());
+        let prepare = move || worker.prepare(worker.checker.check(&call.contexts, call.runs));
+        let (checks, append) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
+        drop(core);
+        let mut committed = Vec::new().into_iter();
+        if !append.runs.is_empty()
+            && let Outcome::Appended(answers) = self.replica.propose(&Command::Append(append)).await?
+        {
+            committed = answers.into_iter();
+        }
+        let mut answer = |()| committed.next().unwrap_or(Err(NotSaved::Unreachable));
+        Ok(checks.into_iter().map(|check| check.and_then(&mut answer)).collect())
+    }
+
+    /// Puts the runs that passed into a command, with the contexts that the open segment lacks.
+    fn prepare(
+        &self,
+        judged: Vec<Result<Judged, NotSaved>>,
+    ) -> Result<(Vec<Result<(), NotSaved>>, Append), Unavailable> {
+        let day = crate::node::today();
+        let (mut attached, mut bytes) = (HashSet::default(), 0);
+        let fits = |context: &&Context| {
+            bytes += with_encoding(context, <[u8]>::len);
+            bytes <= CONTEXTS_BYTES
+        };
+        let contexts = self.replica.local(|log| {
+            let circuits = judged.iter().flatten().map(|judged| &judged.circuit);
+            let lacking = circuits.filter(|it| !log.has_context(day, &it.hash()) && attached.insert(it.hash()));
+            lacking.map(|circuit| circuit.context()).take_while(fits).cloned().collect()
+        })?;
+        let mut append = Append { day, contexts, runs: Vec::with_capacity(judged.len()) };
+        let mut push = |judged: Judged| append.runs.push((judged.run, judged.verdicts));
+        Ok((judged.into_iter().map(|judged| judged.map(&mut push)).collect(), append))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::{Hash, Signature, codec};
+    use alibi_proof::{Reason, Timings, Verdict};
+    use alibi_records::receipts::{Body, Claim, Day, MAX_CLAIMS, Run};
+
+    use super::*;
+
+    #[test]
+    fn the_largest_batch_fits_in_one_command() {
+        let measured = Ok(Timings { rtt_us: u32::MAX, entry_rtt_us: Some(u32::MAX), exit_rtt_us: Some(u32::MAX) });
+        let claim = Claim { seq: u64::MAX, snapshot: u64::MAX, lease_age_ms: u32::MAX, measured };
+        let run = Run {
+            context: Hash::ZERO,
+            body: Body::Claims(vec![claim; MAX_CLAIMS].into()),
+            signature: Signature([0; 64]),
+        };
+        let runs = vec![(run, vec![Verdict::Unproved(Reason::TooSlow); MAX_CLAIMS].into()); FULL + Submit::MOST];
+        let command = Command::Append(Append { day: Day(u16::MAX), contexts: Vec::new(), runs });
+        assert!(codec::encode(&command).len() + CONTEXTS_BYTES < alibi_replica::MAX_COMMAND);
+    }
+}

@@ -1,0 +1,28 @@
+//! The receipt log: one replica of one shard, and the handles by which others write to it and read from it.
+//!
+//! Endpoints hand runs to a [`Submitter`]. The shard's leader checks and judges them, and every replica appends the
+//! result to the same files. What a receipt is, and how it is judged, is left to `alibi_records::receipts`; believing what
+//! is read back is left to `alibi-audit`.
+
+mod batch;
+pub mod calls;
+mod check;
+mod filter;
+mod gate;
+mod intake;
+mod machine;
+mod node;
+mod reading;
+mod retention;
+mod shards;
+mod status;
+mod store;
+mod submitter;
+
+pub use filter::Filter;
+pub use node::{Config, Server, create, run};
+pub use retention::{Pruned, SignedPruned};
+pub use shards::Shards;
+pub use status::{Status, Totals};
+pub use store::TILE_LEAVES;
+pub use submitter::Submitter;

@@ -1,0 +1,276 @@
+//! The state machine on seeded commands, with segments and generations small enough to turn over often.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc;
+
+use alibi_base::{Identity, Signature};
+use alibi_proof::{Borders, Disc, Policy, Timings, Verdict};
+use alibi_records::receipts::tree::Nodes;
+use alibi_records::receipts::{Anchor, Body, Circuits, Claim, Hop, Session, check_signatures};
+use alibi_records::snapshot::CircuitKey;
+use alibi_replica::{Options, Replica};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::TILE_LEAVES;
+use crate::calls::{Cursor, Page, Read, Submit};
+use crate::store::ReadError;
+
+const SMALL: Limits = Limits { runs_bytes: 30_000, parts_bytes: 4_000, recent_leaves: 150 };
+
+/// A machine that only hands over its files, which a replica alone can make.
+struct Lender;
+
+impl Machine for Lender {
+    type Config = mpsc::Sender<Files>;
+    type Command = ();
+    type Outcome = ();
+
+    fn open(to: &Self::Config, _: Option<&[u8]>, files: Files) -> io::Result<Self> {
+        to.send(files).map(|()| Self).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn apply(&mut self, (): ()) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn save(&self) -> Vec<u8> {
+        Vec::new()
+    }
+}
+
+async fn new_log(limits: Limits) -> Log {
+    let (folder, (lend, lent)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+    let node = alibi_rpc::Node::bind(&Identity::generate(), ([127, 0, 0, 1], 0).into()).unwrap();
+    let options = Options { data: folder.path().into(), members: vec![node.peer()], operator: node.peer().key };
+    alibi_replica::create(&options.data, &options.members).unwrap();
+    Replica::<Lender>::start(&node, options, lend).await.unwrap().stop().await;
+    Log::open(&limits, None, lent.recv().unwrap()).unwrap()
+}
+
+fn context(client: u8, exit: u8) -> Context {
+    let disc = |text: &str| Disc::new(text.parse().unwrap(), 1000);
+    let story = Some(format!("story-{}", client % 5));
+    Context {
+        session: Session { client: PublicKey([client; 32]), nonce: [client; 16], shard: 0, story },
+        policy: Policy::new(["RU".parse().unwrap()], client.is_multiple_of(4)),
+        borders: Borders::current().hash(),
+        client: disc("52.5,13.4"),
+        endpoint_name: "paris".into(),
+        endpoint: Anchor { key: PublicKey([0; 32]), circuit_key: CircuitKey([0; 32]), disc: disc("48.9,2.4") },
+        hops: [client, 255, exit].map(|key| Hop::Volunteer(PublicKey([key; 32]))),
+    }
+}
+
+/// A run of one claim, which followers take on the leader's word.
+fn run(context: &Context, rng: &mut StdRng) -> Run {
+    let leg = context.policy.never_twice.then_some(2_000);
+    let measured = Ok(Timings { rtt_us: 60_000, entry_rtt_us: leg, exit_rtt_us: leg });
+    let claim = Claim { seq: rng.random_range(0..100_000), snapshot: 1_000_000, lease_age_ms: 20_000, measured };
+    Run { context: context.hash(), body: Body::Claims(vec![claim].into()), signature: Signature(rng.random()) }
+}
+
+fn append(log: &Log, day: Day, runs: &[(Context, Run)]) -> Command {
+    let lacking = runs.iter().filter(|(_, run)| !log.has_context(day, &run.context));
+    let contexts = lacking.map(|(context, _)| context.clone()).collect();
+    Command::Append(Append {
+        day,
+        contexts,
+        runs: runs.iter().map(|(_, run)| (run.clone(), [Verdict::Proved][..].into())).collect(),
+    })
+}
+
+/// Reads as an editor does, checking each page's proof, and stepping over pruned segments.
+fn read(log: &Log, filter: &Filter, tree: TreeHead) -> Vec<(u64, Context, Record)> {
+    let (mut view, mut cursor) = (log.view(Arc::default()), Cursor::default());
+    let (mut contexts, mut found) = (BTreeMap::new(), Vec::new());
+    while cursor.leaf < tree.size {
+        let page = match view.page(filter, tree.size, cursor) {
+            Err(ReadError::Pruned(gone)) => {
+                Page { next: Cursor { leaf: gone.end(), contexts_from: 0 }, ..Page::default() }
+            }
+            page => page.unwrap(),
+        };
+        contexts.extend(page.contexts);
+        let mut leaves = Vec::new();
+        for (leaf, stored) in page.records {
+            let context: &Context = &contexts[&stored.context];
+            let record = stored.into_record(page.day, context.hash());
+            leaves.push((leaf, record.leaf()));
+            found.push((leaf, context.clone(), record));
+        }
+        assert!(leaves.is_empty() || tree.includes(&leaves, &page.proof));
+        assert!(page.next.leaf > cursor.leaf);
+        cursor = page.next;
+    }
+    found
+}
+
+fn files(log: &Log) -> Vec<(Vec<u8>, String)> {
+    let whole = |name: String| (log.files.read(&name, 0, log.files.len(&name) as usize).unwrap(), name);
+    log.files.names().into_iter().map(whole).collect()
+}
+
+fn story(number: u8) -> Filter {
+    Filter { stories: Some([format!("story-{number}")].into()), ..Filter::default() }
+}
+
+#[tokio::test]
+async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_all_that_was_saved() {
+    for seed in 0..6 {
+        let (mut steady, mut restarting) = (new_log(SMALL).await, new_log(SMALL).await);
+        let (mut rng, mut day) = (StdRng::seed_from_u64(seed), Day(100));
+        let (mut sent, mut heads) = (Vec::<(Context, Run)>::new(), Vec::new());
+        let retain = |order| Command::Retain { order, operator: PublicKey([7; 32]), today: Day(200) };
+        let (mut saved, mut pruned_days) = (BTreeMap::new(), BTreeSet::new());
+        for _ in 0..120 {
+            day.0 += u16::from(rng.random_bool(0.08));
+            let mut batch = Vec::new();
+            for _ in 0..rng.random_range(1..40) {
+                let context = context(rng.random_range(0..30), rng.random_range(0..3));
+                let retry = sent[sent.len().saturating_sub(400)..].choose(&mut rng).filter(|_| rng.random_bool(0.2));
+                batch.push(retry.cloned().unwrap_or_else(|| (context.clone(), run(&context, &mut rng))));
+            }
+            let prune = rng.random_bool(0.05).then(|| retain(Retain::PruneOne { before: Day(day.0 + 1) }));
+            let command = prune.unwrap_or_else(|| append(&steady, day, &batch));
+            restarting.apply(command.clone()).unwrap();
+            match steady.apply(command).unwrap() {
+                Outcome::Appended(answers) => {
+                    assert!(answers.iter().all(Result::is_ok));
+                    batch.iter().for_each(|(_, run)| _ = saved.entry(run.id()).or_insert(day));
+                    sent.extend(batch);
+                }
+                Outcome::Retained(segment) => pruned_days.extend(segment.map(|segment| segment.day)),
+                Outcome::Refused(why) => panic!("{why}"),
+            }
+            if rng.random_bool(0.3) {
+                restarting = Log::open(&SMALL, Some(&restarting.save()), restarting.files.clone()).unwrap();
+            }
+            heads.push(steady.head());
+        }
+        assert!((&steady.state, files(&steady)) == (&restarting.state, files(&restarting)), "seed {seed}");
+        assert!(steady.totals().retries > 100 && steady.state.segments.len() > 10);
+
+        let all = read(&steady, &Filter::default(), steady.head());
+        let found: BTreeSet<_> = all.iter().map(|(.., record)| record.run.id()).collect();
+        assert!(saved.iter().all(|(run, day)| found.contains(run) || pruned_days.contains(day)));
+        assert!(found.iter().all(|run| saved.contains_key(run)));
+        for old in heads.into_iter().step_by(7) {
+            let mut view = steady.view(Arc::default());
+            // A checkpoint that ends inside a pruned tile can be proved up to that tile only.
+            let Ok(proof) = view.consistency(old.size, steady.head().size) else {
+                assert!(view.consistency(old.size - old.size % TILE_LEAVES, steady.head().size).is_ok());
+                continue;
+            };
+            assert!(steady.head().extends(&old, &proof));
+            let filter = Filter { from: Some(Day(102)), ..story(rng.random_range(0..5)) };
+            let taken = |(leaf, context, record): &&(u64, Context, Record)| {
+                *leaf < old.size && filter.takes_day(record.day) && filter.takes_session(&context.session)
+            };
+            assert!(read(&steady, &filter, old).iter().eq(all.iter().filter(taken)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn pruning_takes_only_segments_that_are_old_enough_and_not_held() {
+    let (mut log, mut rng) = (new_log(SMALL).await, StdRng::seed_from_u64(0));
+    // The first and the last were saved under a wrong clock.
+    for (client, day) in [(0, 5000), (1, 1), (2, 2), (3, 3), (4, 4), (5, 0)] {
+        let context = context(client, 0);
+        log.apply(append(&log, Day(day), &[(context.clone(), run(&context, &mut rng))])).unwrap();
+    }
+    let mut order = |order| log.apply(Command::Retain { order, operator: PublicKey([7; 32]), today: Day(9) }).unwrap();
+    order(Retain::Hold { name: "case".into(), filter: story(2) });
+    order(Retain::Hold { name: "later".into(), filter: Filter { from: Some(Day(2)), ..story(1) } });
+    assert!(matches!(order(Retain::PruneOne { before: Day(11) }), Outcome::Refused(_)));
+    while let Outcome::Retained(Some(_)) = order(Retain::PruneOne { before: Day(4) }) {}
+    let kept = read(&log, &Filter::default(), log.head());
+    assert_eq!(kept.iter().map(|(.., record)| record.day.0).collect::<Vec<_>>(), [5000, 2, 4, 0]);
+}
+
+#[tokio::test]
+async fn a_run_whose_context_missed_a_new_segment_is_not_called_saved() {
+    let (mut log, mut rng, context) = (new_log(SMALL).await, StdRng::seed_from_u64(0), context(1, 1));
+    log.apply(append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))])).unwrap();
+    let late = append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))]);
+    log.apply(append(&log, Day(2), &[(context.clone(), run(&context, &mut rng))])).unwrap();
+    assert!(matches!(log.apply(late).unwrap(), Outcome::Appended(answers) if answers == [Err(NotSaved::NeedContext)]));
+    assert_eq!(log.totals().runs, 2);
+}
+
+#[tokio::test]
+async fn runs_of_one_claim_take_under_96_bytes_and_come_back_over_many_pages() {
+    let (mut log, mut rng) = (new_log(Limits::FORMAT_1).await, StdRng::seed_from_u64(0));
+    for batch in 0..220 {
+        let contexts = (0..1000).map(|number| context((number % 250) as u8, batch / 4));
+        let runs: Vec<_> = contexts.map(|context| (context.clone(), run(&context, &mut rng))).collect();
+        log.apply(append(&log, Day(1), &runs)).unwrap();
+    }
+    assert!(log.stored_bytes() <= 96 * 220_000, "{} bytes", log.stored_bytes());
+    assert_eq!(log.stored_bytes(), files(&log).iter().map(|(bytes, _)| bytes.len() as u64).sum::<u64>());
+    assert_eq!(read(&log, &Filter::default(), log.head()).len(), 220_000);
+}
+
+#[tokio::test]
+async fn no_damaged_message_or_state_causes_a_panic() {
+    let (mut log, mut rng) = (new_log(SMALL).await, StdRng::seed_from_u64(0));
+    let runs: Vec<_> = (0..200).map(|n| (context(n % 4, 0), run(&context(n % 4, 0), &mut rng))).collect();
+    log.apply(append(&log, Day(1), &runs)).unwrap();
+    let (circuits, mut view, head) = (Circuits::default(), log.view(Arc::default()), log.head());
+    let submit = Submit { urgent: true, contexts: vec![runs[0].0.clone().into()], runs: vec![runs[0].1.clone()] };
+    let request = Read { filter: story(1).into(), size: head.size, cursor: Cursor::default() };
+    let page = view.page(&story(1), head.size, Cursor::default()).unwrap();
+    let mut damage = |mut bytes: Vec<u8>| {
+        for _ in 0..rng.random_range(1..4) {
+            let at = rng.random_range(0..bytes.len());
+            match rng.random_range(0..4) {
+                0 => drop(bytes.splice(at..=at, [0xff; 9].into_iter().chain([1]).skip(rng.random_range(0..9)))),
+                _ => bytes[at] = rng.random(),
+            }
+        }
+        bytes
+    };
+    let mut decoded = 0;
+    for _ in 0..4000 {
+        if let Ok(Submit { contexts, runs, .. }) = codec::decode(&damage(codec::encode(&submit))) {
+            for circuit in contexts.iter().flat_map(|context| circuits.add(context)) {
+                let mut claims = runs.iter().flat_map(Run::claims);
+                assert!(!claims.any(|claim| circuit.judge(claim, |_| None).is_proved()));
+                assert!(!check_signatures(runs.iter().map(|run| circuit.signature(run))).contains(&true));
+                decoded += 1;
+            }
+        }
+        if let Ok(Read { filter, size, cursor }) = codec::decode(&damage(codec::encode(&request))) {
+            let _ = view.page(&filter, size.min(head.size), cursor);
+        }
+        if let Ok(Page { records, proof, day, .. }) = codec::decode(&damage(codec::encode(&page))) {
+            let genuine = records == page.records && proof == page.proof && day == page.day;
+            let hash = |number| if number == page.contexts[0].0 { page.contexts[0].1.hash() } else { Hash::ZERO };
+            let leaf = |(leaf, stored): (u64, crate::calls::Stored)| {
+                let context = hash(stored.context);
+                (leaf, stored.into_record(day, context).leaf())
+            };
+            assert_eq!(head.includes(&records.into_iter().map(leaf).collect::<Vec<_>>(), &proof), genuine);
+        }
+        let _ = State::decode(&damage(log.save()));
+    }
+    assert!(decoded > 500);
+    assert!(State::decode(&codec::encode(&(FORMAT + 1, &log.state))).unwrap_err().to_string().contains("format"));
+}
+
+#[test]
+fn only_idle_circuits_are_forgotten() {
+    let circuits = Circuits::default();
+    let [busy, idle] = [1, 4].map(|client| circuits.add(&context(client, 0)).unwrap().hash());
+    let forgotten = Arc::downgrade(&circuits.get(&idle).unwrap());
+    for _ in 0..2 {
+        assert!(forgotten.upgrade().is_some());
+        circuits.forget_idle();
+        assert!(circuits.get(&busy).is_some());
+    }
+    assert!(forgotten.upgrade().is_none() && circuits.get(&idle).is_none());
+    assert_eq!(circuits.add(&context(4, 0)).unwrap().hash(), idle);
+}

@@ -1,0 +1,186 @@
+//! One replica's process: who may call what.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use alibi_base::{BadInput, Home, Peer, PublicKey};
+use alibi_directory::Follower;
+use alibi_records::Network;
+use alibi_records::receipts::Day;
+use alibi_records::roster::Role;
+use alibi_replica::{Options, Replica, Unavailable, runtime};
+use alibi_rpc::{Call, Node};
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::Status;
+use crate::calls::{Consistency, GetStatus, Latest, Read, Reply, Retain, Retained, Snapshots, Submit};
+use crate::check::Checker;
+use crate::gate::{Gate, is_reader};
+use crate::intake::Intake;
+use crate::machine::{Command, Log, Outcome};
+use crate::reading::Reading;
+use crate::store::Limits;
+
+/// How long `--create` waits to find itself in the roster.
+const CREATE_TIME: Duration = Duration::from_secs(30);
+const ROSTER_POLL: Duration = Duration::from_millis(20);
+/// Twice the age that a follower's read reaches. Past it, a key that the roster lacks may have been enrolled since.
+const IN_TOUCH: Duration = Duration::from_secs(5);
+const METRICS_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough for a usual batch at full speed.
+const REUSED_BYTES: i32 = 4 << 20;
+
+/// A replica's shard, address and peers are in the directory's roster, so it has nothing to set.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {}
+
+/// Formats one replica of a new shard, whose replicas must all be in the roster.
+pub fn create(home: &Home) -> anyhow::Result<()> {
+    runtime(REUSED_BYTES)?.block_on(Server::create(home))
+}
+
+/// Runs a replica until the process ends.
+pub fn run(home: &Home) -> anyhow::Result<()> {
+    runtime(REUSED_BYTES)?.block_on(async {
+        let _server = Server::start(home).await?;
+        std::future::pending().await
+    })
+}
+
+pub(crate) fn today() -> Day {
+    Day::of(SystemTime::UNIX_EPOCH + alibi_net::clock::wall())
+}
+
+/// A running replica, for a program that has a runtime of its own.
+pub struct Server {
+    node: Node,
+    metrics: tokio::task::JoinHandle<()>,
+}
+
+/// What the roster says of this replica.
+struct Enrolment {
+    network: Network,
+    directory: Follower,
+    shard: u16,
+    own: Peer,
+    members: Vec<Peer>,
+}
+
+impl Enrolment {
+    async fn wait(home: &Home) -> anyhow::Result<Self> {
+        let Config {} = home.config()?;
+        let (network, identity) = (Network::of(home)?, home.identity()?);
+        let directory = Follower::start(&crate::shards::caller(&network, &identity)?, &network);
+        tracing::info!(key = %identity.public(), "waiting for the directory to list this key as a log replica");
+        loop {
+            let role = directory.view().roster.role(&identity.public()).cloned();
+            if let Some(Role::Log { shard, address }) = role {
+                let (own, members) =
+                    (Peer { key: identity.public(), address }, directory.view().roster.log_replicas(shard));
+                return Ok(Self { network, directory, shard, own, members });
+            }
+            tokio::time::sleep(ROSTER_POLL).await;
+        }
+    }
+}
+
+impl Server {
+    pub async fn create(home: &Home) -> anyhow::Result<()> {
+        let enrolment = tokio::time::timeout(CREATE_TIME, Enrolment::wait(home)).await;
+        let enrolment = enrolment.context("the directory is down, or has not enrolled this key as a log replica")??;
+        Ok(alibi_replica::create(&home.data(), &enrolment.members)?)
+    }
+
+    pub async fn start(home: &Home) -> anyhow::Result<Self> {
+        let signing_key = home.signing_key()?;
+        if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
+            return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
+        }
+        let Enrolment { network, directory, shard, own, members } = Enrolment::wait(home).await?;
+        let node = Node::bind(&home.identity()?, own.address)?;
+        node.ready_when(|| false);
+        let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
+        let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
+        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone());
+        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica));
+        let metrics = tokio::spawn(publish_metrics(log.clone(), intake.clone()));
+        serve(&node, log, intake);
+        node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
+        tracing::info!(shard, address = %own.address, "serving");
+        Ok(Self { node, metrics })
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.node.close();
+        self.metrics.abort();
+    }
+}
+
+fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
+    let endpoint = with_role(&log, |role| matches!(role, Role::Endpoint { .. }));
+    let operators = log.network.operator_keys.clone();
+    let operator = move |key: &PublicKey| operators.contains(key);
+
+    let it = intake.clone();
+    node.serve(endpoint, move |_, call: Submit| it.clone().submit(call));
+    serve_readers(node, &log, |log, _, _, Latest| log.latest());
+    serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
+    serve_readers(node, &log, |log, _, _, call: Snapshots| log.snapshots(call));
+    serve_readers::<Read, _>(node, &log, Reading::read);
+    let it = log.clone();
+    node.serve(operator.clone(), move |caller, order: Retain| retain(it.clone(), caller, order));
+    node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
+}
+
+fn with_role(log: &Reading, allowed: fn(&Role) -> bool) -> impl Fn(&PublicKey) -> bool + use<> {
+    let directory = log.directory.clone();
+    move |key| directory.view().roster.role(key).is_some_and(allowed)
+}
+
+/// This replica's own roster turns strangers away, and the gate has the last word.
+fn serve_readers<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
+    node: &Node,
+    log: &Arc<Reading>,
+    handler: fn(Arc<Reading>, PublicKey, Role, C) -> F,
+) {
+    let (gate, it) = (Gate { own: node.peer().key, directory: log.directory.clone() }, log.clone());
+    node.serve_or_refuse(with_role(log, is_reader), move |reader, call| {
+        let (gate, log) = (gate.clone(), it.clone());
+        async move { Ok(handler(log, reader, gate.admit(&reader).await?, call).await) }
+    });
+}
+
+fn status(log: &Reading, intake: &Intake) -> Result<Status, Unavailable> {
+    log.replica.local(|state| Status {
+        shard: log.shard,
+        totals: state.totals().clone(),
+        stored_bytes: state.stored_bytes(),
+        not_saved: intake.not_saved(),
+    })
+}
+
+async fn publish_metrics(log: Arc<Reading>, intake: Intake) {
+    loop {
+        tokio::time::sleep(METRICS_INTERVAL).await;
+        status(&log, &intake).iter().for_each(Status::publish);
+    }
+}
+
+async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
+    let mut pruned = None;
+    if !matches!(order, Retain::Look) {
+        let segment = match log.replica.propose_to_free(&Command::Retain { order, operator, today: today() }).await? {
+            Outcome::Retained(segment) => segment,
+            Outcome::Refused(why) => return Ok(Err(why)),
+            Outcome::Appended(_) => unreachable!("nothing was appended"),
+        };
+        pruned = segment.and_then(|segment| segment.pruning(log.shard)).map(|record| record.sign(&log.signing_key));
+    }
+    let retained =
+        |log: &Log| Retained { holds: log.holds().clone(), pruned, oldest: log.oldest(), bytes: log.stored_bytes() };
+    log.replica.read(retained).await.map(Ok)
+}

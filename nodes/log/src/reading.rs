@@ -1,0 +1,144 @@
+//! Serving editors, and clients their own receipts. Any replica that has caught up does this.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use alibi_base::{Hash, Identity, PublicKey};
+use alibi_directory::Follower;
+use alibi_records::Network;
+use alibi_records::receipts::Checkpoint;
+use alibi_records::receipts::tree::Nodes;
+use alibi_records::roster::Role;
+use alibi_replica::{Replica, Unavailable};
+use tokio::sync::Semaphore;
+
+use crate::Filter;
+use crate::calls::{Consistency, Cursor, Listed, Page, Read, Refusal, Reply, Snapshots};
+use crate::machine::Log;
+use crate::store::{Dictionaries, ReadError, View};
+
+/// Reads beyond this many wait their turn, which bounds their memory and leaves cores for writes.
+const READS_AT_ONCE: usize = 4;
+
+pub struct Reading {
+    pub shard: u16,
+    pub network: Network,
+    pub signing_key: Identity,
+    pub directory: Follower,
+    pub replica: Replica<Log>,
+    dictionaries: Arc<Dictionaries>,
+    turns: Arc<Semaphore>,
+}
+
+impl Reading {
+    pub fn new(
+        shard: u16,
+        network: Network,
+        signing_key: Identity,
+        directory: Follower,
+        replica: Replica<Log>,
+    ) -> Self {
+        let (dictionaries, turns) = (Arc::default(), Arc::new(Semaphore::new(READS_AT_ONCE)));
+        Self { shard, network, signing_key, directory, replica, dictionaries, turns }
+    }
+
+    pub async fn latest(self: Arc<Self>) -> Reply<Checkpoint> {
+        let head = self.replica.read(Log::head).await?;
+        Ok(Ok(Checkpoint::sign(&self.network, self.shard, &head, &self.signing_key)))
+    }
+
+    pub async fn consistency(self: Arc<Self>, Consistency { old, new }: Consistency) -> Reply<(Hash, Vec<Hash>)> {
+        if old > new {
+            return Ok(Err(Refusal::OutOfRange));
+        }
+        self.with_view(new, move |view| Ok((view.root(0..old)?, view.consistency(old, new)?))).await
+    }
+
+    pub async fn read(
+        self: Arc<Self>,
+        reader: PublicKey,
+        role: Role,
+        Read { filter, size, cursor }: Read,
+    ) -> Reply<Page> {
+        let filter = match narrow(Arc::unwrap_or_clone(filter), reader, &role) {
+            Ok(filter) => filter,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        Ok(match self.with_view(size, move |view| view.page(&filter, size, cursor)).await? {
+            Err(Refusal::Pruned(record)) => {
+                let next = Cursor { leaf: record.pruned.leaves.end, contexts_from: 0 };
+                Ok(Page { pruned: Some(*record), next, ..Page::default() })
+            }
+            other => other,
+        })
+    }
+
+    pub async fn snapshots(self: Arc<Self>, Snapshots(numbers): Snapshots) -> Reply<Listed> {
+        if numbers.len() > Snapshots::MOST {
+            return Ok(Err(Refusal::OutOfRange));
+        }
+        let _turn = self.turns.acquire().await;
+        let (mut listed, mut roots, mut fetched) = (Listed::default(), BTreeSet::new(), BTreeMap::new());
+        for number in numbers {
+            let known = self.directory.known_snapshot(number).map(|(head, _)| head);
+            if known.is_none() && !fetched.contains_key(&number) {
+                // Deltas bring many consecutive heads at once, without each one's anchors.
+                let deltas = self.directory.deltas(number).await.map_err(|_| Unavailable::CatchingUp)?;
+                fetched = deltas.into_iter().map(|delta| (delta.head.head.number, delta.head)).collect();
+            }
+            let Some(head) = known.or_else(|| fetched.get(&number).copied()) else {
+                return Ok(Err(Refusal::OutOfRange));
+            };
+            listed.heads.push(head);
+            if roots.insert(head.head.anchors_root) {
+                let snapshot = self.directory.snapshot(number).await.ok().flatten();
+                listed.anchors.push(snapshot.ok_or(Unavailable::CatchingUp)?.1);
+            }
+        }
+        Ok(Ok(listed))
+    }
+
+    /// Works, off the async threads, on a view that has at least `size` leaves.
+    async fn with_view<T: Send + 'static>(
+        &self,
+        size: u64,
+        work: impl FnOnce(&mut View) -> Result<T, ReadError> + Send + 'static,
+    ) -> Reply<T> {
+        let turn = self.turns.clone().acquire_owned().await;
+        let view = |log: &Log| (log.head().size >= size).then(|| log.view(self.dictionaries.clone()));
+        let view = match self.replica.local(view)? {
+            Some(view) => Some(view),
+            None => self.replica.read(view).await?,
+        };
+        let Some(mut view) = view else { return Ok(Err(Refusal::OutOfRange)) };
+        let work = move || (work(&mut view), turn).0;
+        match tokio::task::spawn_blocking(work).await.map_err(|_| Unavailable::CatchingUp)? {
+            Ok(done) => Ok(Ok(done)),
+            Err(ReadError::OutOfRange) => Ok(Err(Refusal::OutOfRange)),
+            Err(ReadError::Pruned(segment)) => {
+                let record = segment.pruning(self.shard).ok_or(Unavailable::CatchingUp)?;
+                Ok(Err(Refusal::Pruned(record.sign(&self.signing_key).into())))
+            }
+            Err(ReadError::Io(why)) => {
+                tracing::warn!(%why, "could not read the log; the reader will try another replica");
+                Err(Unavailable::CatchingUp)
+            }
+        }
+    }
+}
+
+/// Confines a filter to what the reader may see. Asking for more by name is refused, so that it never looks empty.
+fn narrow(mut filter: Filter, reader: PublicKey, role: &Role) -> Result<Filter, Refusal> {
+    match role {
+        Role::Editor { stories: None } => {}
+        Role::Editor { stories: Some(given) } => {
+            let asked = filter.stories.get_or_insert_with(|| given.iter().cloned().collect());
+            if let Some(story) = asked.iter().find(|story| !given.contains(story)) {
+                return Err(Refusal::NotYourStory(story.clone()));
+            }
+        }
+        Role::Client if *filter.clients.get_or_insert_with(|| [reader].into()) == [reader].into() => {}
+        _ => return Err(Refusal::NotYours),
+    }
+    Ok(filter)
+}

@@ -1,0 +1,53 @@
+//! The signed record that pruning leaves.
+
+use std::ops::Range;
+
+use alibi_base::{Identity, PublicKey, Signature, codec};
+use alibi_records::Network;
+use alibi_records::receipts::Day;
+use serde::{Deserialize, Serialize};
+
+const PURPOSE: &str = "alibi pruning 1";
+
+/// A segment's records were deleted. Its hashes stay in the tree, so every proof that was given still holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pruned {
+    pub shard: u16,
+    pub leaves: Range<u64>,
+    /// The day of its receipts.
+    pub day: Day,
+    pub receipts: u64,
+    pub ordered_by: PublicKey,
+    pub ordered_on: Day,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedPruned {
+    pub pruned: Pruned,
+    pub signature: Signature,
+}
+
+impl Pruned {
+    pub(crate) fn sign(self, log_key: &Identity) -> SignedPruned {
+        SignedPruned { signature: log_key.sign(PURPOSE, &codec::encode(&self)), pruned: self }
+    }
+}
+
+impl SignedPruned {
+    #[must_use]
+    pub fn is_signed(&self, network: &Network) -> bool {
+        network.log_keys.iter().any(|key| key.verifies(PURPOSE, &codec::encode(&self.pruned), &self.signature))
+    }
+}
+
+impl std::fmt::Display for Pruned {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { shard, day, receipts, ordered_by, ordered_on, .. } = self;
+        write!(
+            f,
+            "shard {shard}: {receipts} receipts of {day} were pruned on {ordered_on}, by operator {ordered_by:.12}"
+        )
+    }
+}

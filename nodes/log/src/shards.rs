@@ -1,0 +1,100 @@
+//! A reader's or the operator's line to every shard.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use alibi_base::{BadInput, Identity, Peer};
+use alibi_records::Network;
+use alibi_records::receipts::Day;
+use alibi_replica::{Group, GroupError};
+use alibi_rpc::{Call, Node};
+use anyhow::Context;
+
+use crate::calls::{GetStatus, Reply, Retain, Retained};
+use crate::{Filter, SignedPruned, Status};
+
+/// Long enough for a page of receipts over a slow line.
+const CALL_TIME: Duration = Duration::from_secs(120);
+const STATUS_TIME: Duration = Duration::from_secs(3);
+
+/// The shards that the directory listed when it was asked.
+#[derive(Clone)]
+pub struct Shards {
+    node: Node,
+    shards: Vec<(Vec<Peer>, Group)>,
+}
+
+impl Shards {
+    /// Needs a tokio runtime, and a key that is an editor's, a client's or the operator's.
+    pub async fn find(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
+        let node = caller(network, identity)?;
+        let listed = alibi_directory::log_shards(&node, network)
+            .await
+            .context("cannot find the log (is this key enrolled, and the directory up?)")?;
+        let shards = listed.into_iter().map(|members| (members.clone(), Group::new(&node, &members))).collect();
+        Ok(Self { node, shards })
+    }
+
+    pub fn numbers(&self) -> std::ops::Range<u16> {
+        0..self.shards.len() as u16
+    }
+
+    /// Asks any replica of a shard. A [`Refusal`](crate::calls::Refusal) can be had by downcasting the error.
+    pub async fn read<T, C: Call<Reply = Reply<T>>>(&self, shard: u16, call: &C) -> anyhow::Result<T> {
+        let reply = self.shards[usize::from(shard)].1.call_any(call, CALL_TIME).await;
+        Ok(reply.with_context(|| format!("cannot read log shard {shard}"))??)
+    }
+
+    /// For the operator: every replica's counters, or why it gave none.
+    pub async fn statuses(&self) -> Vec<(Peer, Result<Status, GroupError>)> {
+        let ask = |&peer: &Peer| {
+            let node = self.node.clone();
+            (peer, tokio::spawn(async move { Ok(node.call(peer, &GetStatus, STATUS_TIME).await??) }))
+        };
+        let asked: Vec<_> = self.shards.iter().flat_map(|(members, _)| members).map(ask).collect();
+        let mut statuses = Vec::new();
+        for (peer, answer) in asked {
+            statuses.push((peer, answer.await.unwrap_or(Err(alibi_rpc::Error::TimedOut.into()))));
+        }
+        statuses
+    }
+
+    /// For the operator: gives every shard an order, and returns each one's state after it.
+    pub async fn retain(&self, order: &Retain) -> anyhow::Result<Vec<Retained>> {
+        let mut states = Vec::new();
+        for shard in self.numbers() {
+            states.push(self.order(shard, order).await?);
+        }
+        Ok(states)
+    }
+
+    /// For the operator: the holds that any shard has.
+    pub async fn holds(&self) -> anyhow::Result<BTreeMap<String, Filter>> {
+        Ok(self.retain(&Retain::Look).await?.into_iter().flat_map(|state| state.holds).collect())
+    }
+
+    /// For the operator: deletes every segment from before that day which no hold covers.
+    pub async fn prune(&self, before: Day, mut done: impl FnMut(&SignedPruned)) -> anyhow::Result<()> {
+        // A shard that was added after a hold was placed has not heard of it.
+        for (name, filter) in self.holds().await? {
+            self.retain(&Retain::Hold { name, filter }).await?;
+        }
+        for shard in self.numbers() {
+            while let Some(record) = self.order(shard, &Retain::PruneOne { before }).await?.pruned {
+                done(&record);
+            }
+        }
+        Ok(())
+    }
+
+    async fn order(&self, shard: u16, order: &Retain) -> anyhow::Result<Retained> {
+        let reply = self.shards[usize::from(shard)].1.call(order, CALL_TIME).await;
+        Ok(reply.with_context(|| format!("log shard {shard} did not take the order"))??)
+    }
+}
+
+/// A port from which to call the directory and the log.
+pub(crate) fn caller(network: &Network, identity: &Identity) -> anyhow::Result<Node> {
+    let directory = network.directory.first().ok_or(BadInput::new("network.toml lists no directory"))?;
+    Ok(Node::caller(identity, directory.address)?)
+}

@@ -1,0 +1,172 @@
+//! A segment's contexts, taken apart so that each session, policy, endpoint and relay in them is stored once.
+//!
+//! A whole context takes about 300 bytes, and a new one under a known session about 25.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use alibi_base::{Hash, codec};
+use alibi_proof::{Disc, Policy};
+use alibi_records::receipts::{Anchor, Context, Hop, Session};
+use alibi_replica::Files;
+use foldhash::HashMap;
+use parking_lot::{ArcRwLockReadGuard, RawRwLock, RwLock, RwLockUpgradableReadGuard};
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use super::{Segment, invalid};
+use crate::Filter;
+
+/// How many segments' contexts readers keep in memory.
+const CACHED: usize = 4;
+
+/// Parts are numbered in the order of their file, and refer to earlier ones by number.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+enum Part {
+    Session(Box<Session>),
+    Rule(Box<(Policy, Hash)>),
+    Endpoint(Box<(String, Anchor)>),
+    Hop(Box<Hop>),
+    Context { session: u32, rule: u32, client: Disc, endpoint: u32, hops: [u32; 3] },
+}
+
+/// The reading side: parts by number.
+#[derive(Default)]
+pub struct Dictionary {
+    /// Each with its hash once needed, if it is a context.
+    parts: Vec<(Part, OnceLock<Hash>)>,
+    bytes: u64,
+}
+
+impl Dictionary {
+    /// Reads whatever the segment has gained.
+    fn catch_up(&mut self, files: &Files, segment: &Segment) -> io::Result<()> {
+        let bytes = files.read(&segment.parts_file(), self.bytes, (segment.parts_bytes - self.bytes) as usize)?;
+        let mut rest = bytes.as_slice();
+        while !rest.is_empty() {
+            let (part, after) = codec::decode_prefix(rest).map_err(|_| invalid("contexts"))?;
+            self.parts.push((part, OnceLock::new()));
+            self.bytes += (rest.len() - after.len()) as u64;
+            rest = after;
+        }
+        Ok(())
+    }
+
+    fn part(&self, number: u32) -> Option<&Part> {
+        self.parts.get(number as usize).map(|(part, _)| part)
+    }
+
+    pub fn context(&self, number: u32) -> io::Result<Context> {
+        self.assemble(number).ok_or_else(|| invalid("contexts"))
+    }
+
+    fn assemble(&self, number: u32) -> Option<Context> {
+        let &Part::Context { session, rule, client, endpoint, hops } = self.part(number)? else { return None };
+        let (Part::Session(session), Part::Rule(rule), Part::Endpoint(endpoint)) =
+            (self.part(session)?, self.part(rule)?, self.part(endpoint)?)
+        else {
+            return None;
+        };
+        let [Part::Hop(entry), Part::Hop(middle), Part::Hop(exit)] =
+            [self.part(hops[0])?, self.part(hops[1])?, self.part(hops[2])?]
+        else {
+            return None;
+        };
+        let ((policy, borders), (endpoint_name, endpoint)) = (*rule.clone(), *endpoint.clone());
+        let (session, hops) = (*session.clone(), [**entry, **middle, **exit]);
+        Some(Context { session, policy, borders, client, endpoint_name, endpoint, hops })
+    }
+
+    pub fn hash(&self, number: u32) -> io::Result<Hash> {
+        let (_, known) = self.parts.get(number as usize).ok_or_else(|| invalid("contexts"))?;
+        match known.get() {
+            Some(hash) => Ok(*hash),
+            None => self.context(number).map(|context| *known.get_or_init(|| context.hash())),
+        }
+    }
+
+    /// For each part, whether it is a session that the filter takes, or a context of one.
+    pub fn taken(&self, filter: &Filter) -> Vec<bool> {
+        let mut taken = Vec::with_capacity(self.parts.len());
+        for (part, _) in &self.parts {
+            taken.push(match part {
+                Part::Session(session) => filter.takes_session(session),
+                Part::Context { session, .. } => taken.get(*session as usize) == Some(&true),
+                _ => false,
+            });
+        }
+        taken
+    }
+}
+
+/// The dictionaries that were read lately. A segment only grows, so none goes stale.
+pub struct Dictionaries(Cache<u64, Arc<RwLock<Dictionary>>>);
+
+impl Default for Dictionaries {
+    fn default() -> Self {
+        Self(Cache::new(CACHED))
+    }
+}
+
+impl Dictionaries {
+    /// A dictionary with at least this much of the segment.
+    pub fn get(&self, files: &Files, segment: &Segment) -> io::Result<ArcRwLockReadGuard<RawRwLock, Dictionary>> {
+        let shared = self.0.get_or_insert_with(&segment.leaves.start, || io::Result::Ok(Arc::default()))?;
+        let dictionary = shared.upgradable_read();
+        if dictionary.bytes < segment.parts_bytes {
+            RwLockUpgradableReadGuard::upgrade(dictionary).catch_up(files, segment)?;
+        } else {
+            drop(dictionary);
+        }
+        Ok(shared.read_arc())
+    }
+}
+
+/// The writing side: numbers by content.
+#[derive(Default)]
+pub struct Numbering {
+    /// A context is found by its own hash, and any other part by the hash of its bytes.
+    numbers: HashMap<Hash, u32>,
+}
+
+impl Numbering {
+    pub fn of(dictionary: &Dictionary) -> io::Result<Self> {
+        let key = |(number, (part, _)): (u32, &(Part, _))| match part {
+            Part::Context { .. } => dictionary.hash(number).map(|hash| (hash, number)),
+            _ => Ok((part.hash(), number)),
+        };
+        Ok(Self { numbers: (0..).zip(&dictionary.parts).map(key).collect::<io::Result<_>>()? })
+    }
+
+    pub fn get(&self, context: &Hash) -> Option<u32> {
+        self.numbers.get(context).copied()
+    }
+
+    /// Numbers a context, and writes those of its parts that are new.
+    pub fn add(&mut self, context: Context, hash: Hash, out: &mut Vec<u8>) -> u32 {
+        let Context { session, policy, borders, client, endpoint_name, endpoint, hops } = context;
+        let mut shared = |part: Part| self.number(part.hash(), &part, out);
+        let context = Part::Context {
+            session: shared(Part::Session(session.into())),
+            rule: shared(Part::Rule((policy, borders).into())),
+            client,
+            endpoint: shared(Part::Endpoint((endpoint_name, endpoint).into())),
+            hops: hops.map(|hop| shared(Part::Hop(hop.into()))),
+        };
+        self.number(hash, &context, out)
+    }
+
+    fn number(&mut self, key: Hash, part: &Part, out: &mut Vec<u8>) -> u32 {
+        let next = self.numbers.len() as u32;
+        *self.numbers.entry(key).or_insert_with(|| {
+            out.extend(codec::encode(part));
+            next
+        })
+    }
+}
+
+impl Part {
+    fn hash(&self) -> Hash {
+        Hash::of("part", self)
+    }
+}

@@ -1,0 +1,58 @@
+//! Appending to the open segment.
+
+use std::io;
+
+use alibi_base::Hash;
+use alibi_records::receipts::{Context, with_encoding};
+use alibi_replica::Files;
+
+use super::parts::Numbering;
+use super::{Dictionaries, Segment, TILE_LEAVES};
+use crate::calls::Stored;
+
+/// What appending needs in memory. All of it can be rebuilt from the segment's files.
+#[derive(Default)]
+pub struct Writer {
+    numbering: Numbering,
+    parts: Vec<u8>,
+    runs: Vec<u8>,
+    tiles: Vec<u8>,
+}
+
+impl Writer {
+    pub fn resume(files: &Files, segment: &Segment) -> io::Result<Self> {
+        let numbering = Numbering::of(&*Dictionaries::default().get(files, segment)?)?;
+        Ok(Self { numbering, ..Self::default() })
+    }
+
+    pub fn number(&self, context: &Hash) -> Option<u32> {
+        self.numbering.get(context)
+    }
+
+    /// A context is added just before its first record, so that readers meet contexts in the order of their numbers.
+    pub fn add_context(&mut self, context: Context, hash: Hash) -> u32 {
+        self.numbering.add(context, hash, &mut self.parts)
+    }
+
+    pub fn push(&mut self, segment: &mut Segment, record: &Stored) {
+        segment.receipts += record.verdicts.len() as u64;
+        segment.leaves.end += 1;
+        with_encoding(record, |bytes| self.runs.extend_from_slice(bytes));
+        if segment.leaves.end.is_multiple_of(TILE_LEAVES) {
+            let end = u32::try_from(segment.runs_bytes + self.runs.len() as u64).expect("a segment is far under 4 GiB");
+            self.tiles.extend(end.to_le_bytes());
+        }
+    }
+
+    pub fn flush(&mut self, files: &Files, segment: &mut Segment) {
+        segment.parts_bytes += self.parts.len() as u64;
+        segment.runs_bytes += self.runs.len() as u64;
+        let names = [segment.parts_file(), segment.runs_file(), segment.tiles_file()];
+        for (name, bytes) in names.iter().zip([&mut self.parts, &mut self.runs, &mut self.tiles]) {
+            if !bytes.is_empty() {
+                files.append(name, bytes);
+                bytes.clear();
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! What a planner serves.
+
+use alibi_base::PublicKey;
+use alibi_protocol::advice::{Answer, Feedback, Request, Timing};
+use alibi_rpc::Call;
+use serde::{Deserialize, Serialize};
+
+/// The reply is `None` if the planner has too many requests waiting.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ask(pub Request);
+
+impl Call for Ask {
+    const NAME: &str = "planner.ask";
+    type Reply = Option<Answer>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tell(pub Vec<Feedback>);
+
+impl Call for Tell {
+    const NAME: &str = "planner.tell";
+    const MAX_REQUEST: usize = 1 << 20;
+    type Reply = ();
+}
+
+/// The reply changes whenever any planner starts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Survey(pub Vec<Timing>);
+
+impl Call for Survey {
+    const NAME: &str = "planner.survey";
+    const MAX_REQUEST: usize = 4 << 20;
+    type Reply = u64;
+}
+
+/// What another planner was told. The reply is a number that this one drew when it started.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// By surveyor.
+    pub surveys: Vec<(PublicKey, Vec<Timing>)>,
+    pub feedback: Vec<Feedback>,
+}
+
+impl Call for News {
+    const NAME: &str = "planner.news";
+    const MAX_REQUEST: usize = 4 << 20;
+    type Reply = u64;
+}

@@ -1,0 +1,73 @@
+//! The map, shared between the threads that plan and the news that changes it.
+//!
+//! A writer stops every planning thread until the slowest has finished, so news is gathered and applied a batch at a
+//! time. Nothing here blocks the threads that serve calls.
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use crate::{Map, Planning};
+use alibi_protocol::advice::{Answer, Request};
+use parking_lot::RwLock;
+use tokio::sync::{Semaphore, oneshot};
+
+const MOST_THREADS: usize = 8;
+/// A request that has waited this long is turned away, so that no plan is made for a caller who has given up.
+const LONGEST_WAIT: Duration = Duration::from_millis(600);
+const MOST_WAITING_REQUESTS: usize = 8192;
+const NEWS_EVERY: Duration = Duration::from_millis(250);
+const MOST_WAITING_NEWS: usize = 4096;
+
+type News = Box<dyn FnOnce(&mut Map) + Send>;
+
+pub struct Desk {
+    planning: Planning,
+    map: Arc<RwLock<Map>>,
+    news: mpsc::SyncSender<News>,
+    threads: rayon::ThreadPool,
+    waiting: Arc<Semaphore>,
+}
+
+impl Desk {
+    pub fn start(planning: Planning) -> anyhow::Result<Arc<Self>> {
+        let (map, (news, waiting_news)) =
+            (Arc::<RwLock<Map>>::default(), mpsc::sync_channel::<News>(MOST_WAITING_NEWS));
+        let written = map.clone();
+        std::thread::Builder::new().name("news".into()).spawn(move || {
+            while let Ok(first) = waiting_news.recv() {
+                let batch: Vec<News> =
+                    [first].into_iter().chain(waiting_news.try_iter().take(MOST_WAITING_NEWS)).collect();
+                let mut map = written.write();
+                batch.into_iter().for_each(|apply| apply(&mut map));
+                drop(map);
+                std::thread::sleep(NEWS_EVERY);
+            }
+        })?;
+        let count = std::thread::available_parallelism()?.get().min(MOST_THREADS);
+        let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build()?;
+        Ok(Arc::new(Self { planning, map, news, threads, waiting: Arc::new(Semaphore::new(MOST_WAITING_REQUESTS)) }))
+    }
+
+    /// Queues a measurement, which is dropped if too many are waiting.
+    pub fn note(&self, news: impl FnOnce(&mut Map) + Send + 'static) {
+        drop(self.news.try_send(Box::new(news)));
+    }
+
+    /// Makes a change that may not be dropped or delayed. It blocks.
+    pub fn change<T>(&self, change: impl FnOnce(&mut Map) -> T) -> T {
+        change(&mut self.map.write())
+    }
+
+    /// `None` if the planner is too busy.
+    pub async fn answer(self: Arc<Self>, request: Request) -> Option<Answer> {
+        let turn = self.waiting.clone().try_acquire_owned().ok()?;
+        let ((reply, replied), desk, asked) = (oneshot::channel(), self.clone(), Instant::now());
+        self.threads.spawn_fifo(move || {
+            let _turn = turn;
+            if asked.elapsed() < LONGEST_WAIT && !reply.is_closed() {
+                drop(reply.send(desk.planning.answer(&desk.map.read(), &request, &mut rand::rng())));
+            }
+        });
+        replied.await.ok()
+    }
+}

@@ -1,0 +1,19 @@
+//! The planner process, and the handle by which endpoints and surveyors reach the planners.
+//!
+//! A planner keeps nothing on disk. It follows the directory, hears from the surveyors, and can answer any request;
+//! callers split the goals among planners only so that each works out the geometry of its own share.
+
+mod calls;
+mod desk;
+mod hub;
+mod map;
+mod node;
+mod planners;
+mod planning;
+#[cfg(test)]
+mod tests;
+
+pub use map::{Area, Map};
+pub use node::run;
+pub use planners::{Planners, ranked};
+pub use planning::{Planning, Settings, Settings as Config};

@@ -1,0 +1,249 @@
+//! A planner's picture of the network: who is where, and what has been measured.
+
+mod links;
+mod node;
+mod places;
+mod recent;
+mod supply;
+mod tables;
+
+use std::collections::BTreeSet;
+
+use alibi_base::PublicKey;
+use alibi_records::snapshot::{Entry, Kind};
+use foldhash::HashMap;
+
+pub use self::links::Area;
+pub(crate) use self::links::{LEAST_PACE, Outlook, Spot};
+use self::links::{Links, Source};
+pub(crate) use self::node::Node;
+use self::places::Places;
+pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
+use self::supply::Supplies;
+pub(crate) use self::supply::Supply;
+use self::tables::Tables;
+pub(crate) use self::tables::{Onward, Toward};
+use alibi_protocol::advice::{Feedback, Heard, Herding, Outcome, RelayId, Timing};
+
+/// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.
+const WITNESSES: usize = 2;
+/// How long they must have missed it. Dropping an anchor ends every circuit through it, so that waits longer.
+const VOLUNTEER_GRACE_S: u32 = 5;
+const ANCHOR_GRACE_S: u32 = 45;
+/// A relay with more delay than this says nothing useful about its links.
+const CLEAN_DELAY_US: f32 = 1_000.0;
+
+/// The suspicion that even a blameless relay starts with, when blame is shared out.
+const BASE_SUSPICION: f32 = 0.05;
+/// However many relays an operator runs, they are drawn as if they were at most this share of all, or this many.
+const OPERATOR_SHARE: f32 = 0.02;
+const OPERATOR_RELAYS: f32 = 4.0;
+const REFIT_EVERY_S: u32 = 3;
+
+/// A change costs the same however many relays there are. Requests between two changes share some work, so it pays to
+/// make changes in batches.
+#[derive(Debug, Default)]
+pub struct Map {
+    nodes: HashMap<RelayId, Node>,
+    landmarks: BTreeSet<RelayId>,
+    endpoints: BTreeSet<RelayId>,
+    /// How many relays each runs.
+    operators: HashMap<PublicKey, u32>,
+    pub(crate) places: Places,
+    pub(crate) links: Links,
+    supplies: Supplies,
+    tables: Tables,
+    now_s: u32,
+}
+
+impl Map {
+    /// Adds a directory entry, or replaces the one with the same key.
+    pub fn list(&mut self, entry: &Entry) {
+        self.tables = Tables::default();
+        let id = RelayId::from(&entry.key);
+        let mut suspicion = 0.0;
+        if let Some(old) = self.nodes.get(&id) {
+            // Nobody can push a node out by making a key that starts like its own.
+            if old.entry == *entry || old.entry.key != entry.key && !entry.is_anchor() {
+                return;
+            }
+            // A restart does not clear a bad name.
+            suspicion = old.suspicion;
+            self.unlist(&old.entry.key.clone());
+        }
+        let seating = match entry.kind {
+            Kind::Volunteer { claimed } => self.places.join(claimed, Some(id), &self.links),
+            Kind::Landmark { surveyed } => {
+                self.landmarks.insert(id);
+                self.places.join(surveyed.centre, None, &self.links)
+            }
+            Kind::Endpoint { .. } => {
+                self.endpoints.insert(id);
+                let node = Node::new(entry.clone(), entry.place().into(), (0, 0));
+                return drop(self.nodes.insert(id, node));
+            }
+        };
+        *self.operators.entry(entry.operator).or_default() += 1;
+        let mut node = Node::new(entry.clone(), self.places.all()[seating.0].spot, seating);
+        node.suspicion = suspicion;
+        self.supplies.recount(&mut node);
+        self.nodes.insert(id, node);
+    }
+
+    pub fn unlist(&mut self, key: &PublicKey) {
+        self.tables = Tables::default();
+        let Some(id) = self.find(key).map(Node::id) else { return };
+        let Some(mut node) = self.nodes.remove(&id) else { return };
+        if self.endpoints.remove(&id) {
+            return;
+        }
+        self.supplies.withdraw(&mut node);
+        let Node { entry, place, seat, .. } = node;
+        let volunteer_seat = (!self.landmarks.remove(&id)).then_some(seat);
+        if let Some(moved) = self.places.leave(place, volunteer_seat).and_then(|moved| self.nodes.get_mut(&moved)) {
+            moved.seat = seat;
+        }
+        match self.operators.get_mut(&entry.operator) {
+            Some(relays) if *relays > 1 => *relays -= 1,
+            _ => drop(self.operators.remove(&entry.operator)),
+        }
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.nodes.values().map(|node| &node.entry)
+    }
+
+    /// Takes what a landmark or endpoint measured.
+    pub fn surveyed(&mut self, surveyor: &PublicKey, timings: &[Timing]) {
+        self.tables = Tables::default();
+        let surveyor = self.find(surveyor).filter(|node| node.entry.is_anchor());
+        let Some((witness, from)) = surveyor.map(|node| (node.id(), node.spot)) else { return };
+        for timing in timings {
+            let Some(node) = self.nodes.get_mut(&timing.node) else { continue };
+            let to = node.spot;
+            let (rtt_us, telling) = match timing.heard {
+                Heard::Nothing => {
+                    if node.missed_by.iter().all(|&(other, _)| other != witness) {
+                        node.missed_by.push((witness, self.now_s));
+                    }
+                    self.supplies.recount(node);
+                    continue;
+                }
+                Heard::Far { rtt_us } => {
+                    (rtt_us as f32, node.delay_us(Herding::Combined) < CLEAN_DELAY_US && !node.is_crowded())
+                }
+                Heard::Near { rtt_us, load } => {
+                    // A volunteer that is alone in its area sets that link's time, so it is also held to the slowest
+                    // that such a link plausibly is. A slow link taken for delay would count against all its others.
+                    let slowest_us = if node.entry.is_anchor() { f32::MAX } else { self.links.slowest_us(&from, &to) };
+                    let [.., link_us] = self.links.rtts_us(&from, &to);
+                    node.answered(rtt_us as f32 - link_us.min(slowest_us), load);
+                    (rtt_us as f32, !node.is_crowded())
+                }
+            };
+            node.missed_by.clear();
+            self.supplies.recount(node);
+            if telling {
+                let source = if node.entry.is_anchor() { Source::Anchors } else { Source::Surveyor };
+                self.measure(&from, &to, rtt_us, source);
+            }
+        }
+    }
+
+    /// Takes what a client learned of a circuit.
+    pub fn heard(&mut self, feedback: &Feedback) {
+        self.tables = Tables::default();
+        if let Some(pings_us) = feedback.pings_us {
+            (0..2).for_each(|hop| self.pinged(feedback.relays[hop], feedback.relays[hop + 1], &pings_us[hop..]));
+        }
+        // Blame goes mostly to a relay that is already suspected, which spares the honest ones beside it. A landmark
+        // spoils nothing on purpose, and its surveyors see whatever else is wrong with it.
+        let prior = |node: &Node| if node.entry.is_anchor() { 0.0 } else { BASE_SUSPICION + node.suspicion };
+        let priors = feedback.relays.map(|id| self.node(id).map_or(1.0, prior));
+        // A crowd explains a failure too. A spoiler that pleads one gives up as much of its room as it saves in blame.
+        let crowded = feedback.relays.iter().filter_map(|&id| self.node(id)).filter(|node| node.is_crowded());
+        let unexplained = crowded.map(|node| node.room(Herding::Combined)).fold(1.0, f32::min);
+        for (id, prior) in feedback.relays.iter().zip(priors) {
+            let Some(node) = self.nodes.get_mut(id).filter(|node| !node.entry.is_anchor()) else { continue };
+            match feedback.outcome {
+                Outcome::Good => node.blame(0.0),
+                Outcome::Spoiled => node.blame(unexplained * prior / priors.iter().sum::<f32>()),
+                Outcome::Tight => {}
+            }
+        }
+    }
+
+    /// Call this once a second. It returns the nodes that the directory should drop for their silence.
+    pub fn tick(&mut self) -> Vec<Entry> {
+        self.tables = Tables::default();
+        self.now_s += 1;
+        if self.now_s.is_multiple_of(REFIT_EVERY_S) && self.links.refit(self.now_s) {
+            self.places.rewrite_all(&self.links);
+        }
+        let surveyors = self.landmarks.len() + self.endpoints.len();
+        let mut silent = Vec::new();
+        for node in self.nodes.values_mut() {
+            node.age_one_second();
+            let (witnesses, grace_s) = if node.entry.is_anchor() {
+                (WITNESSES, ANCHOR_GRACE_S)
+            } else {
+                (WITNESSES.min(surveyors), VOLUNTEER_GRACE_S)
+            };
+            let last_needed = witnesses.checked_sub(1).and_then(|index| node.missed_by.get(index));
+            if last_needed.is_some_and(|&(_, since_s)| self.now_s - since_s >= grace_s) {
+                // If the report is lost, the surveyors say so again.
+                node.missed_by.truncate(witnesses - 1);
+                self.supplies.recount(node);
+                silent.push(node.entry.clone());
+            }
+        }
+        silent
+    }
+
+    pub(crate) fn node(&self, id: RelayId) -> Option<&Node> {
+        self.nodes.get(&id)
+    }
+
+    pub(crate) fn find(&self, key: &PublicKey) -> Option<&Node> {
+        self.node(key.into()).filter(|node| node.entry.key == *key)
+    }
+
+    pub(crate) fn landmarks(&self) -> impl Iterator<Item = &Node> {
+        self.landmarks.iter().map(|id| &self.nodes[id])
+    }
+
+    pub(crate) fn endpoints(&self) -> impl Iterator<Item = &Node> {
+        self.endpoints.iter().map(|id| &self.nodes[id])
+    }
+
+    pub(crate) fn volunteers(&self, place: usize) -> impl Iterator<Item = &Node> {
+        self.places.all()[place].volunteers.iter().map(|id| &self.nodes[id])
+    }
+
+    pub(crate) fn supply(&self, herding: Herding) -> &Supply {
+        self.supplies.under(herding)
+    }
+
+    pub(crate) fn operator_count(&self) -> usize {
+        self.operators.len()
+    }
+
+    /// From 0 to 1: what caps the share of a volunteer who runs very many relays.
+    pub(crate) fn operator_weight(&self, node: &Node) -> f32 {
+        let most = (OPERATOR_SHARE * self.nodes.len() as f32).max(OPERATOR_RELAYS);
+        if node.entry.is_anchor() { 1.0 } else { (most / self.operators[&node.entry.operator] as f32).min(1.0) }
+    }
+
+    /// Two neighbouring hops' pings differ by their link, and by what each adds on its way out.
+    fn pinged(&mut self, nearer: RelayId, farther: RelayId, pings_us: &[u32]) {
+        let (Some(nearer), Some(farther)) = (self.node(nearer), self.node(farther)) else { return };
+        let delay_us = nearer.delay_us(Herding::Combined) + farther.delay_us(Herding::Combined);
+        let (from, to) = (nearer.spot, farther.spot);
+        self.measure(&from, &to, pings_us[1] as f32 - pings_us[0] as f32 - delay_us, Source::Clients);
+    }
+
+    fn measure(&mut self, from: &Spot, to: &Spot, rtt_us: f32, source: Source) {
+        self.links.measure(from, to, rtt_us, source, self.now_s);
+        self.places.rewrite_link(from.area, to.area, &self.links);
+    }
+}

@@ -1,0 +1,128 @@
+//! What a planner has learned of one relay or endpoint, beyond what it says of itself.
+
+use alibi_base::planted::{Fault, planted};
+use alibi_records::snapshot::Entry;
+
+use super::links::Spot;
+use super::places::{Ticks, ticks};
+use super::recent::Recent;
+use super::supply::Offers;
+use alibi_protocol::advice::queue::{full_load, wait_us};
+use alibi_protocol::advice::{Herding, RelayId};
+
+/// Lateness up to this much is taken for jitter.
+const NOISE_US: f32 = 300.0;
+/// A relay that adds this much delay is drawn half as often, even for circuits that could afford it.
+const TOLERATED_DELAY_US: f32 = 1_500.0;
+/// Spare packets a second past this win no more circuits, so claiming a vast capacity gains little.
+const AMPLE_SPARE: f32 = 4_000.0;
+/// A relay whose load should make packets wait this long is crowded.
+const CROWDED_US: f32 = 100.0;
+/// How much one circuit's outcome moves a relay's suspicion.
+const OUTCOME_WEIGHT: f32 = 0.4;
+/// What is left of a suspicion a second later: half after two minutes. A shunned relay gets no good reports.
+const SUSPICION_KEPT: f32 = 0.994;
+/// How often a relay that no surveyor has reached is drawn, beside one that has answered.
+const UNHEARD_TRUST: f32 = 0.3;
+
+#[derive(Debug)]
+pub(crate) struct Node {
+    pub entry: Entry,
+    pub spot: Spot,
+    /// Unused for an endpoint.
+    pub place: usize,
+    /// A volunteer's position in its place's list.
+    pub seat: usize,
+    /// How much longer it took to answer its nearest surveyors than its claimed place explains.
+    lateness_us: Recent,
+    /// The same, at the times when no crowd explained it.
+    idle_lateness_us: Recent,
+    delay_us: f32,
+    queue_us: f32,
+    load: f32,
+    /// The queue that its load should cause.
+    expected_wait_us: f32,
+    /// From 0 to 1: its share of the blame for the latest circuits through it.
+    pub suspicion: f32,
+    /// The surveyors that cannot reach it, and since when, if nobody has reached it since.
+    pub missed_by: Vec<(RelayId, u32)>,
+    /// What the supplies hold of it.
+    pub(super) counted: Offers,
+}
+
+impl Node {
+    pub fn new(entry: Entry, spot: Spot, (place, seat): (usize, usize)) -> Self {
+        let (lateness_us, idle_lateness_us, missed_by, counted) = Default::default();
+        Self {
+            entry,
+            spot,
+            place,
+            seat,
+            lateness_us,
+            idle_lateness_us,
+            delay_us: 0.0,
+            queue_us: 0.0,
+            load: 0.0,
+            expected_wait_us: 0.0,
+            suspicion: 0.0,
+            missed_by,
+            counted,
+        }
+    }
+
+    pub fn id(&self) -> RelayId {
+        RelayId::from(&self.entry.key)
+    }
+
+    pub fn answered(&mut self, late_us: f32, load: u32) {
+        self.load = load as f32;
+        self.expected_wait_us = wait_us(self.load, self.entry.capacity.max(1) as f32);
+        if planted(Fault::ClaimedPositions) {
+            return;
+        }
+        self.lateness_us.push(late_us);
+        if !self.is_crowded() {
+            self.idle_lateness_us.push(late_us);
+        }
+        self.delay_us = (self.idle_lateness_us.steady() - NOISE_US).max(0.0);
+        self.queue_us = (self.lateness_us.least_of(2) - NOISE_US - self.delay_us).max(0.0);
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.expected_wait_us > CROWDED_US
+    }
+
+    pub fn blame(&mut self, share: f32) {
+        self.suspicion += OUTCOME_WEIGHT * (share - self.suspicion);
+    }
+
+    pub fn age_one_second(&mut self) {
+        self.suspicion *= SUSPICION_KEPT;
+    }
+
+    /// What it adds to each packet that it sends: by design, by not being where it says, or by queueing.
+    pub fn delay_us(&self, herding: Herding) -> f32 {
+        let measured_us = self.delay_us + if herding.counts_queues() { self.queue_us } else { 0.0 };
+        measured_us.max(if herding.counts_load() { self.expected_wait_us } else { 0.0 })
+    }
+
+    pub fn delay(&self, herding: Herding) -> Ticks {
+        ticks(self.delay_us(herding))
+    }
+
+    pub fn is_available(&self, herding: Herding) -> bool {
+        self.missed_by.is_empty() && self.room(herding) > 0.0
+    }
+
+    /// From 0, when it is full, to 1.
+    pub fn room(&self, herding: Herding) -> f32 {
+        let load = if herding.counts_load() { self.load } else { 0.0 };
+        ((full_load(self.entry.capacity as f32) - load) / AMPLE_SPARE).clamp(0.0, 1.0)
+    }
+
+    /// From 0 to 1: how well it has behaved.
+    pub fn trust(&self, herding: Herding) -> f32 {
+        let heard = if self.lateness_us.is_empty() { UNHEARD_TRUST } else { 1.0 };
+        heard * (1.0 - self.suspicion).powi(4) / (1.0 + (self.delay_us(herding) / TOLERATED_DELAY_US).powi(2))
+    }
+}

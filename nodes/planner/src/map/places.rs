@@ -1,0 +1,146 @@
+//! The few hundred places where relays cluster, and the predicted RTT between every two of them.
+//!
+//! A relay that joins or leaves a place that has others changes one list. The first to come writes one row and
+//! column. Nothing else in a planner depends on who the volunteers are.
+
+use alibi_proof::Point;
+use foldhash::HashMap;
+
+use super::links::{Area, Links, Outlook, Spot};
+use alibi_protocol::advice::RelayId;
+
+/// A time in units of [`TICK_US`]. Sums saturate at [`NEVER`], eight to a vector instruction.
+pub(crate) type Ticks = i16;
+pub(crate) const TICK_US: i32 = 25;
+pub(crate) const NEVER: Ticks = Ticks::MAX;
+
+pub(crate) fn ticks(time_us: f32) -> Ticks {
+    (time_us / TICK_US as f32 + 0.5) as Ticks
+}
+
+/// A place is this many to a degree, so no relay is more than 5 km from the middle of its own.
+const CELLS_PER_DEGREE: f64 = 16.0;
+/// This bounds the tables. A relay that would need one more place joins the nearest.
+const MOST_PLACES: usize = 2048;
+
+type Cell = (i16, i16);
+
+#[derive(Debug)]
+pub(crate) struct Place {
+    pub spot: Spot,
+    pub volunteers: Vec<RelayId>,
+    landmarks: usize,
+    cell: Cell,
+}
+
+#[derive(Debug)]
+pub(crate) struct Places {
+    /// An emptied place keeps its number until a new one takes it.
+    all: Vec<Place>,
+    emptied: Vec<usize>,
+    by_cell: HashMap<Cell, usize>,
+    by_area: HashMap<Area, Vec<usize>>,
+    hopeful: Vec<Ticks>,
+    sure: Vec<Ticks>,
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        let table = || vec![0; MOST_PLACES * MOST_PLACES];
+        let (by_cell, by_area) = Default::default();
+        Self { all: Vec::new(), emptied: Vec::new(), by_cell, by_area, hopeful: table(), sure: table() }
+    }
+}
+
+impl Places {
+    pub fn all(&self) -> &[Place] {
+        &self.all
+    }
+
+    pub fn in_area(&self, area: Area) -> &[usize] {
+        self.by_area.get(&area).map_or(&[], Vec::as_slice)
+    }
+
+    /// The RTT from one place to each.
+    pub fn row(&self, place: usize, outlook: Outlook) -> &[Ticks] {
+        let table = if outlook == Outlook::Sure { &self.sure } else { &self.hopeful };
+        &table[place * MOST_PLACES..][..self.all.len()]
+    }
+
+    /// Seats a volunteer, or a landmark if there is no id. Returns its place, and a volunteer's seat there.
+    pub fn join(&mut self, point: Point, volunteer: Option<RelayId>, links: &Links) -> (usize, usize) {
+        let cell = |degrees: f64, most: f64| (degrees.min(most - 1e-6) * CELLS_PER_DEGREE).floor() as i16;
+        let cell = (cell(point.lat(), 90.0), cell(point.lon(), 180.0));
+        let number = self.by_cell.get(&cell).copied().unwrap_or_else(|| self.open(cell, links));
+        let place = &mut self.all[number];
+        let seat = place.volunteers.len();
+        place.volunteers.extend(volunteer);
+        place.landmarks += usize::from(volunteer.is_none());
+        (number, seat)
+    }
+
+    /// Unseats a volunteer, or a landmark if there is no seat. Returns the volunteer that was moved to the seat.
+    pub fn leave(&mut self, number: usize, seat: Option<usize>) -> Option<RelayId> {
+        let place = &mut self.all[number];
+        match seat {
+            Some(seat) => drop(place.volunteers.swap_remove(seat)),
+            None => place.landmarks -= 1,
+        }
+        if place.volunteers.is_empty() && place.landmarks == 0 {
+            self.by_cell.remove(&place.cell);
+            let neighbours = self.by_area.entry(place.spot.area).or_default();
+            neighbours.retain(|&other| other != number);
+            if neighbours.is_empty() {
+                self.by_area.remove(&place.spot.area);
+            }
+            self.emptied.push(number);
+        }
+        place.volunteers.get(seat?).copied()
+    }
+
+    /// Brings the tables up to date after one link was measured.
+    pub fn rewrite_link(&mut self, from: Area, to: Area, links: &Links) {
+        for here in 0..self.in_area(from).len() {
+            for there in 0..self.in_area(to).len() {
+                self.rewrite(self.in_area(from)[here], self.in_area(to)[there], links);
+            }
+        }
+    }
+
+    pub fn rewrite_all(&mut self, links: &Links) {
+        for from in 0..self.all.len() {
+            (0..=from).for_each(|to| self.rewrite(from, to, links));
+        }
+    }
+
+    fn open(&mut self, cell: Cell, links: &Links) -> usize {
+        let middle = |index: i16| (f64::from(index) + 0.5) / CELLS_PER_DEGREE;
+        let spot = Spot::from(Point::from_degrees(middle(cell.0), middle(cell.1)).expect("a cell is on the map"));
+        let place = Place { spot, volunteers: Vec::new(), landmarks: 0, cell };
+        let number = match self.emptied.pop() {
+            Some(number) => {
+                self.all[number] = place;
+                number
+            }
+            None if self.all.len() < MOST_PLACES => {
+                self.all.push(place);
+                self.all.len() - 1
+            }
+            None => {
+                let nearness = |&number: &usize| spot.nearness(&self.all[number].spot);
+                return (0..MOST_PLACES).min_by_key(nearness).expect("there are places");
+            }
+        };
+        self.by_cell.insert(cell, number);
+        self.by_area.entry(spot.area).or_default().push(number);
+        (0..self.all.len()).for_each(|other| self.rewrite(number, other, links));
+        number
+    }
+
+    fn rewrite(&mut self, from: usize, to: usize, links: &Links) {
+        let [_, hopeful, sure] = links.rtts_us(&self.all[from].spot, &self.all[to].spot).map(ticks);
+        for index in [from * MOST_PLACES + to, to * MOST_PLACES + from] {
+            (self.hopeful[index], self.sure[index]) = (hopeful, sure);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! A running planner.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Map, Planning};
+use alibi_base::{BadInput, Home, PublicKey};
+use alibi_directory::{Fault, Finding, Follower, Update};
+use alibi_protocol::advice::{Answer, Request};
+use alibi_records::Network;
+use alibi_records::roster::Role;
+use alibi_rpc::Node;
+use tokio::time::MissedTickBehavior;
+
+use crate::Config;
+use crate::calls::{Ask, News, Survey, Tell};
+use crate::desk::Desk;
+use crate::hub::Hub;
+
+struct Planner(Arc<Desk>);
+
+/// Serves plans until the process is stopped.
+pub fn run(home: &Home) -> anyhow::Result<()> {
+    let (config, identity, network): (Config, _, _) = (home.config()?, home.identity()?, Network::of(home)?);
+    let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
+    let planner = Planner(Desk::start(Planning::new(config))?);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
+        let directory = Follower::start(&Node::caller(&identity, toward.address)?, &network);
+        let mut updates = directory.subscribe();
+        directory.ready().await;
+        let Some(&Role::Planner { address }) = directory.view().roster.role(&identity.public()) else {
+            return Err(BadInput::new("the roster does not list this key as a planner's").into());
+        };
+        planner.reset(&directory);
+        let node = Node::bind(&identity, address)?;
+        planner.serve(&node, &directory);
+        tracing::info!(%address, "planning");
+
+        // This loop runs on the main thread, which serves no calls, so it may wait for the map.
+        let mut seconds = tokio::time::interval(Duration::from_secs(1));
+        seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                _ = seconds.tick() => planner.tick(&directory),
+                update = updates.recv() => planner.follow(update.unwrap_or(Update::Reset), &directory),
+            }
+        }
+    })
+}
+
+impl Planner {
+    fn serve(&self, node: &Node, directory: &Follower) {
+        let allow = || {
+            let directory = directory.clone();
+            move |key: &PublicKey| directory.view().roster.is_node(key)
+        };
+        let desk = self.0.clone();
+        node.serve(allow(), move |_, Ask(request)| answer(desk.clone(), request));
+        let all = Hub::start(node.clone(), directory.clone());
+        let (desk, hub) = (self.0.clone(), all.clone());
+        node.serve(allow(), move |_, Tell(feedback)| {
+            hub.feedback(&feedback);
+            take(&desk, News { surveys: Vec::new(), feedback });
+            std::future::ready(())
+        });
+        let (desk, hub) = (self.0.clone(), all.clone());
+        node.serve(allow(), move |surveyor, Survey(timings)| {
+            hub.timings(surveyor, &timings);
+            take(&desk, News { surveys: vec![(surveyor, timings)], feedback: Vec::new() });
+            std::future::ready(hub.all_starts())
+        });
+        let desk = self.0.clone();
+        node.serve(allow(), move |_, news: News| {
+            take(&desk, news);
+            std::future::ready(all.start)
+        });
+    }
+
+    fn follow(&self, update: Update, directory: &Follower) {
+        match update {
+            Update::Reset => self.reset(directory),
+            Update::Roster => {}
+            Update::Snapshot(delta) => self.0.change(|map| {
+                delta.dropped.iter().for_each(|key| map.unlist(key));
+                delta.listed.iter().for_each(|entry| map.list(entry));
+            }),
+        }
+    }
+
+    /// Matches the map to the whole directory, keeping what was measured of the nodes that are unchanged.
+    fn reset(&self, directory: &Follower) {
+        self.0.change(|map| {
+            let view = directory.view();
+            let gone: Vec<PublicKey> =
+                map.entries().map(|entry| entry.key).filter(|key| !view.entries.contains_key(key)).collect();
+            gone.iter().for_each(|key| map.unlist(key));
+            view.entries.values().for_each(|entry| map.list(entry));
+        });
+    }
+
+    fn tick(&self, directory: &Follower) {
+        let silent = self.0.change(Map::tick).into_iter();
+        let findings: Vec<Finding> = silent
+            .map(|entry| Finding { key: entry.key, circuit_key: entry.circuit_key, fault: Fault::Silent })
+            .collect();
+        if !findings.is_empty() {
+            let directory = directory.clone();
+            tokio::spawn(async move {
+                if let Err(error) = directory.report(findings).await {
+                    tracing::warn!(%error, "cannot report silent relays");
+                }
+            });
+        }
+    }
+}
+
+fn take(desk: &Desk, News { surveys, feedback }: News) {
+    metrics::counter!("alibi_planner_timings_total").increment(surveys.iter().map(|(_, some)| some.len() as u64).sum());
+    desk.note(move |map| {
+        surveys.iter().for_each(|(surveyor, timings)| map.surveyed(surveyor, timings));
+        feedback.iter().for_each(|feedback| map.heard(feedback));
+    });
+}
+
+async fn answer(desk: Arc<Desk>, request: Request) -> Option<Answer> {
+    let answer = desk.answer(request).await;
+    let kind = match answer {
+        Some(Answer::Plan(_)) => "plan",
+        Some(Answer::Scout(_)) => "scout",
+        Some(Answer::Refused(_)) => "refused",
+        None => "busy",
+    };
+    metrics::counter!("alibi_planner_answers_total", "answer" => kind).increment(1);
+    answer
+}

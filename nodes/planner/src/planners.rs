@@ -1,0 +1,152 @@
+//! Calling the planners: the goal's for a plan, and a hub, which tells the rest, with what was measured.
+
+use std::cmp::Reverse;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use alibi_base::{Hash, Peer, PublicKey};
+use alibi_directory::Follower;
+use alibi_protocol::advice::{Answer, Feedback, Goal, Request, Timing};
+use alibi_rpc::{Call, Node};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+
+use crate::calls::{Ask, Survey, Tell};
+
+/// Long enough for a new connection from the far side of the world.
+pub(crate) const TIMEOUT: Duration = Duration::from_millis(1500);
+const FEEDBACK_EVERY: Duration = Duration::from_millis(250);
+const MOST_WAITING_FEEDBACK: usize = 16_000;
+/// A planner that failed a call is not asked for plans for this long, or until it answers another.
+const AVOID_FOR: Duration = Duration::from_secs(10);
+
+/// So many planners share the work of passing news on, while they answer.
+const HUBS: usize = 3;
+
+/// The planners that the roster lists. Clones share one state.
+#[derive(Clone)]
+pub struct Planners(Arc<Shared>);
+
+struct Shared {
+    node: Node,
+    directory: Follower,
+    feedback: Mutex<Vec<Feedback>>,
+    failed_at: Mutex<HashMap<PublicKey, Instant>>,
+    /// The latest reply to a survey.
+    starts: Mutex<Option<u64>>,
+}
+
+/// The planners in the order in which to ask them about a goal, by rendezvous hashing. When one joins or dies, only
+/// the goals for which it comes first change hands.
+pub fn ranked(goal: &Goal, mut planners: Vec<Peer>) -> Vec<Peer> {
+    // Most of the geometry is the client's ways to the landmarks, which its goals share whatever their endpoint.
+    let goal = Hash::of("alibi planner goal", &(goal.client, &goal.policy.never));
+    planners.sort_by_cached_key(|planner| Reverse(Hash::of_parts(&[&goal.0, &planner.key.0])));
+    planners
+}
+
+impl Planners {
+    /// Call this inside a tokio runtime.
+    pub fn new(node: Node, directory: Follower) -> Self {
+        let (feedback, failed_at, starts) = Default::default();
+        let shared = Arc::new(Shared { node, directory, feedback, failed_at, starts });
+        tokio::spawn(pass_on_feedback(Arc::downgrade(&shared)));
+        Self(shared)
+    }
+
+    /// `None` if no planner answers, or the goal's is too busy.
+    pub async fn plan(&self, request: &Request) -> Option<Answer> {
+        let mut planners = ranked(&request.goal, self.0.directory.view().roster.planners());
+        planners.retain(|planner| !self.0.is_avoided(planner));
+        let ask = Ask(request.clone());
+        for planner in planners {
+            // A busy planner's goals are not passed on: the others would have to work out their geometry anew.
+            if let Some(answer) = self.0.call(planner, &ask).await {
+                return answer;
+            }
+        }
+        None
+    }
+
+    /// Queues clients' feedback for every planner. It is dropped if too much is waiting.
+    pub fn feedback(&self, feedback: impl IntoIterator<Item = Feedback>) {
+        let mut waiting = self.0.feedback.lock();
+        let room = MOST_WAITING_FEEDBACK.saturating_sub(waiting.len());
+        waiting.extend(feedback.into_iter().take(room));
+    }
+
+    /// Gives a surveyor's timings to every planner. Returns whether one of them has started since it was last given
+    /// any, and so knows none of the earlier ones.
+    pub async fn survey(&self, timings: Vec<Timing>) -> bool {
+        let starts = self.0.call_hub(&Survey(timings)).await;
+        starts.is_some_and(|starts| self.0.starts.lock().replace(starts) != Some(starts))
+    }
+}
+
+impl Shared {
+    fn is_avoided(&self, planner: &Peer) -> bool {
+        self.failed_at.lock().get(&planner.key).is_some_and(|failed_at| failed_at.elapsed() < AVOID_FOR)
+    }
+
+    async fn call<C: Call>(&self, planner: Peer, call: &C) -> Option<C::Reply> {
+        let reply = self.node.call(planner, call, TIMEOUT).await.ok();
+        match reply {
+            Some(_) => self.failed_at.lock().remove(&planner.key),
+            None => self.failed_at.lock().insert(planner.key, Instant::now()),
+        };
+        reply
+    }
+
+    /// Calls this node's hub, or failing that the next planner that answers.
+    async fn call_hub<C: Call>(&self, call: &C) -> Option<C::Reply> {
+        let mut planners = self.directory.view().roster.planners();
+        let hubs = planners.len().min(HUBS);
+        planners[..hubs].rotate_left(usize::from(self.node.peer().key.0[0]).checked_rem(hubs)?);
+        planners.retain(|planner| !self.is_avoided(planner));
+        for planner in planners {
+            if let Some(reply) = self.call(planner, call).await {
+                return Some(reply);
+            }
+        }
+        None
+    }
+}
+
+/// This also calls each avoided planner with nothing to say, and so notices at once when it is back.
+async fn pass_on_feedback(shared: Weak<Shared>) {
+    loop {
+        tokio::time::sleep(FEEDBACK_EVERY).await;
+        let Some(shared) = shared.upgrade() else { return };
+        let feedback = std::mem::take(&mut *shared.feedback.lock());
+        let planners = shared.directory.view().roster.planners();
+        for planner in planners.into_iter().filter(|planner| shared.is_avoided(planner)) {
+            let shared = shared.clone();
+            tokio::spawn(async move { shared.call(planner, &Tell(Vec::new())).await });
+        }
+        if !feedback.is_empty() {
+            tokio::spawn(async move { shared.call_hub(&Tell(feedback)).await });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_proof::{Disc, Point, Policy};
+
+    use super::*;
+
+    #[test]
+    fn goals_split_evenly_and_only_a_dead_planners_goals_move() {
+        let planner = |number| Peer { key: PublicKey([number; 32]), address: ([127, 0, 0, 1], 1).into() };
+        let four: Vec<Peer> = (0..4).map(planner).collect();
+        let mut shares = [0; 4];
+        for radius_m in 0..4000 {
+            let client = Disc::new(Point::from_degrees(50.0, 8.0).unwrap(), radius_m);
+            let goal = Goal { client, endpoint: PublicKey([9; 32]), policy: Policy::new([], true) };
+            let (before, after) = (ranked(&goal, four.clone()), ranked(&goal, four[..3].to_vec()));
+            shares[usize::from(before[0].key.0[0])] += 1;
+            assert_eq!(after[0], before[usize::from(before[0] == four[3])]);
+        }
+        assert!(shares.iter().all(|share| (900..1100).contains(share)), "{shares:?}");
+    }
+}

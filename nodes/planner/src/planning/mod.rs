@@ -1,0 +1,136 @@
+//! Answering a request from the map.
+//!
+//! The costly part, geometry, depends only on the ends, the policy and the landmarks, and is kept. The part that
+//! depends on volunteers is a few passes over the table of places, cheap enough to do afresh for every request. So no
+//! plan is ever stale, and each client gets a draw of its own.
+
+mod bounds;
+mod diagnosis;
+mod draw;
+mod field;
+mod ladder;
+mod scene;
+mod scouting;
+mod search;
+mod setting;
+mod shapes;
+
+use alibi_proof::Reason;
+use foldhash::HashSet;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use self::bounds::Geometry;
+use self::ladder::{FAIR_SLACK, LEAST_SLACK, Ladder, ROOMY_SLACK, SAFE_SLACK};
+use self::scene::{Forecast, Scene};
+use self::setting::Setting;
+use crate::map::{Map, Node, Outlook, TICK_US};
+use alibi_protocol::advice::{Answer, Cause, Herding, Plan, Refusal, Request, Route};
+
+/// These two keep a plan under 3 KB.
+const MOST_RELAYS: usize = 18;
+const MOST_ROUTES: usize = 32;
+
+/// A planner's settings.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub herding: Herding,
+    /// Whether circuits may pass through landmarks. They time the relays either way.
+    pub landmarks: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { herding: Herding::default(), landmarks: true }
+    }
+}
+
+/// Makes plans, on any number of threads, and remembers the geometry of the goals most in use.
+pub struct Planning {
+    settings: Settings,
+    geometry: Geometry,
+}
+
+impl Planning {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, geometry: Geometry::new() }
+    }
+
+    pub fn answer(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Answer {
+        self.advise(map, request, random).unwrap_or_else(|cause| {
+            let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TooFewRelays);
+            let bureaus = if elsewhere { self.other_bureaus(map, &request.goal) } else { Vec::new() };
+            Answer::Refused(Refusal { cause, bureaus })
+        })
+    }
+
+    /// Tries what is sure, then what a few pings could make sure, then what might work.
+    fn advise(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Result<Answer, Cause> {
+        if !request.is_within_limits() {
+            return Err(Cause::BadPolicy(Reason::PastLimits));
+        }
+        let setting = &Setting::new(&self.geometry, self.settings, map, request)?;
+        let sure = Scene::new(setting, Outlook::Sure);
+        let ladder = Ladder::new(&sure);
+        if !ladder.has_a_way() {
+            return Err(self.cause(&ladder, random));
+        }
+        let routes = ladder.descend(LEAST_SLACK, random);
+        let best = routes.iter().map(|route| route.slack).max();
+        if best < Some(SAFE_SLACK) && setting.request.may_scout {
+            let scouts = scouting::scouts(&sure, best);
+            if !scouts.is_empty() {
+                return Ok(Answer::Scout(scouts));
+            }
+        }
+        if !routes.is_empty() {
+            return Ok(Answer::Plan(assemble(&sure, &routes)));
+        }
+        let hopeful = Scene::new(setting, Outlook::Hopeful);
+        let routes = Ladder::new(&hopeful).descend(FAIR_SLACK, random);
+        if routes.is_empty() { Err(self.cause(&ladder, random)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
+    }
+}
+
+/// The routes that were drawn, and then others through the same relays, so that one dead relay spoils few of them.
+fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
+    let mut named = HashSet::default();
+    let has_room = |route: &&Forecast| {
+        named.extend(route.ids());
+        named.len() <= MOST_RELAYS
+    };
+    let drawn = &drawn[..drawn.iter().take_while(has_room).count()];
+    let least_slack = drawn.iter().map(|route| route.slack).fold(ROOMY_SLACK, i32::min);
+    let mut routes = drawn.to_vec();
+    let drawn = &drawn[..drawn.len().min(MOST_RELAYS / 3)];
+    for shift in 1..drawn.len().pow(2) {
+        for first in 0..drawn.len() {
+            let from = [first, first + shift, first + shift + shift / drawn.len()];
+            let mixed = scene.forecast(std::array::from_fn(|hop| drawn[from[hop] % drawn.len()].hops[hop]));
+            let useful = |mixed: &Forecast| routes.iter().all(|route| route.ids() != mixed.ids());
+            routes.extend(mixed.filter(|mixed| mixed.slack >= least_slack).filter(useful));
+        }
+    }
+    let mut relays: Vec<&Node> = Vec::new();
+    let mut index_of = |node: &'a Node| {
+        let known = relays.iter().position(|other| other.id() == node.id());
+        known.unwrap_or_else(|| {
+            relays.push(node);
+            relays.len() - 1
+        }) as u8
+    };
+    let micros = |ticks: i32| (ticks * TICK_US) as u32;
+    let route = |route: &Forecast<'a>| Route {
+        hops: route.hops.map(&mut index_of),
+        rtt_us: micros(route.rtt),
+        slack_us: micros(route.slack),
+        crowded: route.hops.iter().any(|node| node.is_crowded()),
+    };
+    let routes = routes.iter().take(MOST_ROUTES).map(route).collect();
+    let relays = relays.into_iter().map(|node| node.entry.clone()).collect();
+    Plan { herding: scene.setting.settings.herding, relays, routes }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,182 @@
+//! Plans against brute force over all triples, and against plans made from nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alibi_proof::{Borders, Disc, Terms, Timings};
+use alibi_records::snapshot::Entry;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+
+use super::*;
+use crate::tests::{ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, survey, volunteer};
+use alibi_protocol::advice::{Heard, RelayId, Timing};
+
+const CITIES: [(f64, f64); 12] = [
+    (38.7, -9.1),
+    (40.4, -3.7),
+    (48.9, 2.4),
+    (48.6, 2.1),
+    (52.4, 4.9),
+    (50.1, 8.7),
+    (52.5, 13.4),
+    (52.2, 21.0),
+    (59.3, 18.1),
+    (41.9, 12.5),
+    (38.0, 23.7),
+    (44.4, 26.1),
+];
+const FORBIDDEN: [&[&str]; 7] = [&[], &["RU"], &["CH"], &["GB"], &["DE"], &["TR", "BY"], &["AT"]];
+
+/// Each circuit's RTT and slack.
+type Circuits = BTreeMap<[RelayId; 3], (i32, i32)>;
+
+fn city(random: &mut SmallRng) -> (f64, f64) {
+    CITIES[random.random_range(0..CITIES.len())]
+}
+
+/// A map with no nodes that knows the links among most of the cities, from landmarks that have since gone.
+fn charted_map() -> Map {
+    let landmarks: Vec<Entry> = (0..9).map(|number| landmark(number, CITIES[number as usize])).collect();
+    let mut map = map_of(&landmarks);
+    for from in &landmarks {
+        let far = |to: &Entry| Heard::Far { rtt_us: fibre_us(from.place(), to.place()) };
+        let timings: Vec<_> = landmarks.iter().map(|to| Timing { node: (&to.key).into(), heard: far(to) }).collect();
+        map.surveyed(&from.key, &timings);
+    }
+    landmarks.iter().for_each(|landmark| map.unlist(&landmark.key));
+    map
+}
+
+fn charted_map_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Map {
+    let mut map = charted_map();
+    entries.into_iter().for_each(|entry| map.list(entry));
+    map
+}
+
+fn any_relay(number: u32, random: &mut SmallRng) -> Entry {
+    let make = if random.random_ratio(1, 5) { landmark } else { volunteer };
+    Entry { operator: key(random.random_range(0..9)), ..make(number, city(random)) }
+}
+
+fn any_request(random: &mut SmallRng) -> Request {
+    let never = FORBIDDEN[random.random_range(0..FORBIDDEN.len())];
+    Request::new(goal(city(random), never, never.is_empty() || random.random_ratio(1, 4)))
+}
+
+/// Every ordered triple that is predicted to prove and has no relay in a forbidden region.
+fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlook) -> Circuits {
+    let listed = map.entries().filter(|entry| entry.endpoint_name().is_none());
+    let relays: Vec<RelayId> = listed.map(|entry| RelayId::from(&entry.key)).collect();
+    let all = Setting::new(&planning.geometry, planning.settings, map, request).map(|setting| {
+        let scene = Scene::new(&setting, outlook);
+        let nodes: Vec<&Node> = relays.iter().filter_map(|&id| map.node(id)).filter(|it| setting.allows(it)).collect();
+        let nodes = || nodes.iter().copied();
+        let triples = nodes().flat_map(|a| nodes().flat_map(move |b| nodes().map(move |c| [a, b, c])));
+        let provable = triples.filter_map(|hops| scene.forecast(hops)).filter(|it| it.slack >= LEAST_SLACK);
+        provable.map(|it| (it.ids(), (it.rtt, it.slack))).collect()
+    });
+    all.unwrap_or_default()
+}
+
+/// A plan's circuits, after checking each against the proof's own terms.
+fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut SmallRng) -> Circuits {
+    let Answer::Plan(plan) = planning.answer(map, request, random) else { return Circuits::new() };
+    let (goal, endpoint) = (&request.goal, map.node(id(ENDPOINT)).unwrap().entry.surveyed().unwrap());
+    let circuit = |route: &Route| {
+        let hops = plan.hops(route).expect("three operators");
+        let landmarks: Vec<Disc> = hops.iter().filter_map(|hop| hop.surveyed()).collect();
+        let terms = Terms::new(Borders::current(), &goal.policy, goal.client, &landmarks, endpoint).unwrap();
+        let timings = Timings { rtt_us: route.rtt_us, entry_rtt_us: Some(0), exit_rtt_us: Some(0) };
+        assert!(landmarks.len() <= 2 && terms.judge(&timings, 0).is_proved());
+        if !goal.policy.never_twice {
+            assert!(terms.max_rtt_us().unwrap().abs_diff(route.rtt_us + route.slack_us) <= 2 * TICK_US as u32);
+        }
+        (hops.map(|hop| RelayId::from(&hop.key)), (route.rtt_us as i32 / TICK_US, route.slack_us as i32 / TICK_US))
+    };
+    plan.routes.iter().map(circuit).collect()
+}
+
+#[test]
+fn plans_match_brute_force_over_all_triples() {
+    let (mut refused, mut by_landmark, mut direct) = (0, 0, 0);
+    for seed in 0..2000 {
+        let (random, herding) = (&mut SmallRng::seed_from_u64(seed), Herding::ALL[seed as usize % 4]);
+        let planning = Planning::new(Settings { herding, ..Settings::default() });
+        let mut map = charted_map_of([&endpoint(ENDPOINT, "bureau", city(random))]);
+        (0..random.random_range(3..20)).for_each(|number| map.list(&any_relay(number, random)));
+        survey(&mut map, |entry| if entry.key.0[0] < 40 { 20 * u32::from(entry.key.0[1]) } else { 0 });
+        let request = any_request(random);
+        let mut all = brute_force(&planning, &map, &request, Outlook::Sure);
+        if all.is_empty() {
+            all = brute_force(&planning, &map, &request, Outlook::Hopeful);
+            all.retain(|_, &mut (_, slack)| slack >= FAIR_SLACK);
+        }
+        // Only a roomy circuit with one landmark comes before a safe one with none.
+        let landmarks = |ids: &[RelayId; 3]| ids.iter().filter(|&&id| map.node(id).unwrap().entry.is_anchor()).count();
+        let is_direct = |ids: &[RelayId; 3]| landmarks(ids) == 0;
+        let has_room = all.iter().any(|(ids, (_, slack))| landmarks(ids) < 2 && *slack >= ROOMY_SLACK);
+        let safe = if has_room { ROOMY_SLACK } else { SAFE_SLACK };
+        let safe_and_direct = all.iter().filter(|(ids, (_, slack))| is_direct(ids) && *slack >= safe);
+        let least_safe_rtt = safe_and_direct.map(|(_, &(rtt, _))| rtt).min();
+
+        let offered = planned(&planning, &map, &request, random);
+        assert_eq!(offered.is_empty(), all.is_empty(), "seed {seed}");
+        assert!(offered.iter().all(|(ids, times)| all.get(ids) == Some(times)), "seed {seed}");
+        assert!(!has_room || offered.values().any(|&(_, slack)| slack >= ROOMY_SLACK), "seed {seed}");
+        assert!(least_safe_rtt.is_none() || offered.keys().any(is_direct), "seed {seed}");
+        if least_safe_rtt.is_some() && herding == Herding::Fastest && !request.goal.policy.never_twice {
+            assert_eq!(offered.values().map(|it| it.0).min(), least_safe_rtt, "seed {seed}");
+        }
+        refused += u32::from(all.is_empty());
+        direct += u32::from(least_safe_rtt.is_some());
+        by_landmark += u32::from(!all.is_empty() && !all.keys().any(is_direct));
+    }
+    assert!(refused > 50 && by_landmark > 20 && direct > 50, "{refused} {by_landmark} {direct}");
+}
+
+#[test]
+fn draws_reach_every_triple_that_brute_force_finds_ample() {
+    let (planning, random) = (Planning::new(Settings::default()), &mut SmallRng::seed_from_u64(1));
+    let mut map = charted_map_of([&endpoint(ENDPOINT, "bureau", CITIES[2])]);
+    (0..9).for_each(|number| map.list(&volunteer(number, CITIES[number as usize])));
+    survey(&mut map, |_| 0);
+    let request = Request::new(goal(CITIES[0], &["TR"], false));
+    let all = brute_force(&planning, &map, &request, Outlook::Sure);
+    let drawn: BTreeSet<_> = (0..3000).flat_map(|_| planned(&planning, &map, &request, random).into_keys()).collect();
+    let ample: BTreeSet<_> = all.iter().filter(|(_, (_, slack))| slack * TICK_US >= 10_000).map(|it| *it.0).collect();
+    assert!((5..all.len()).contains(&ample.len()), "{} of {}", ample.len(), all.len());
+    assert!(drawn.is_superset(&ample));
+}
+
+#[test]
+fn after_joins_leaves_and_moves_plans_match_those_made_from_nothing() {
+    let settings = Settings { herding: Herding::Fastest, ..Settings::default() };
+    let (kept, mut provable) = (Planning::new(settings), 0);
+    for seed in 0..40 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let bureau = endpoint(ENDPOINT, "bureau", city(random));
+        let (mut map, mut listed) = (charted_map_of([&bureau]), BTreeMap::new());
+        let requests = [(); 4].map(|()| any_request(random));
+        for change in 1..=200 {
+            let number = random.random_range(0..24);
+            if random.random_ratio(3, 5) {
+                map.list(listed.entry(number).insert_entry(any_relay(number, random)).get());
+            } else if let Some(number) = listed.keys().copied().choose(random) {
+                map.unlist(&listed.remove(&number).unwrap().key);
+            }
+            if change % 10 != 0 {
+                continue;
+            }
+            let (fresh, fresh_map) = (Planning::new(settings), charted_map_of(listed.values().chain([&bureau])));
+            for request in &requests {
+                let all = brute_force(&kept, &map, request, Outlook::Sure);
+                assert_eq!(all, brute_force(&fresh, &fresh_map, request, Outlook::Sure), "seed {seed}");
+                let mut best = |planning, map| planned(planning, map, request, random).values().map(|it| it.0).min();
+                assert_eq!(best(&kept, &map), best(&fresh, &fresh_map), "seed {seed}");
+                provable += u32::from(!all.is_empty());
+            }
+        }
+    }
+    assert!(provable > 150, "{provable}");
+}

@@ -1,0 +1,172 @@
+use alibi_base::codec;
+
+use super::*;
+use alibi_protocol::advice::{Cause, Feedback, Herding, Outcome, Ping, Refusal};
+
+fn refusal(answer: Answer) -> Refusal {
+    match answer {
+        Answer::Refused(refusal) => refusal,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_vast_claimed_capacity_wins_no_circuits() {
+    let mut network = Iberia::new(|number, entry| entry.capacity = if number < 10 { u32::MAX } else { 8000 });
+    assert!((0.08..0.12).contains(&network.share_of(0..10)));
+}
+
+#[test]
+fn an_operator_of_half_the_relays_gets_a_small_share() {
+    let mut network = Iberia::new(|number, entry| entry.operator = key(number.max(49)));
+    assert!(network.share_of(0..50) < 0.12);
+}
+
+#[test]
+fn relays_that_add_delay_or_are_elsewhere_stop_being_drawn() {
+    let mut network = Iberia::new(|_, _| {});
+    let slow: Vec<PublicKey> = (0..10).map(key).collect();
+    survey(&mut network.map, |entry| if slow.contains(&entry.key) { 10_000 } else { 0 });
+    assert!(network.share_of(0..10) < 0.005);
+}
+
+#[test]
+fn a_ping_to_a_relay_that_is_elsewhere_promises_no_fast_link_to_its_neighbours() {
+    let planning = Planning::new(Settings { herding: Herding::Fastest, ..Settings::default() });
+    let mut network = Iberia { planning, ..Iberia::new(|_, _| {}) };
+    survey(&mut network.map, |entry| if entry.key == key(0) { 4_000 } else { 0 });
+    let [by_liar, by_honest] = [0, 2].map(|number| {
+        let pings = vec![Ping { relay: id(number), rtt_us: fibre_us(point(LISBON), point(MADRID)) }];
+        let Answer::Plan(plan) = network.answer(&Request { pings, ..Request::new(Iberia::goal()) }) else { panic!() };
+        plan.routes[0].rtt_us
+    });
+    assert!(by_honest.abs_diff(by_liar) < 400, "{by_honest} {by_liar}");
+}
+
+#[test]
+fn a_relay_that_only_claims_the_clients_city_does_not_hide_her_link_to_a_landmark() {
+    let (almaty, bishkek) = ((43.24, 76.89), (42.5, 72.3));
+    let mut network = Iberia::new(|_, _| {});
+    [landmark(200, almaty), volunteer(201, bishkek)].iter().for_each(|entry| network.map.list(entry));
+    let from_paris = Heard::Near { rtt_us: fibre_us(point(PARIS), point(almaty)), load: 0 };
+    network.map.surveyed(&key(200), &[Timing { node: id(201), heard: from_paris }; 5]);
+    let answer = network.answer(&Request::new(goal(bishkek, &[], true)));
+    let Answer::Plan(plan) = answer else { panic!("{answer:?}") };
+    assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap()[0].key == key(200)));
+}
+
+#[test]
+fn a_relay_that_only_claims_a_landmarks_city_does_not_slow_its_link_to_the_bureau() {
+    let mut map = map_of(&[endpoint(ENDPOINT, "paris", PARIS), landmark(200, MADRID), volunteer(201, MADRID)]);
+    let true_us = fibre_us(point(PARIS), point(MADRID));
+    for (number, rtt_us) in [(201, 200_000), (200, true_us), (201, 200_000)] {
+        map.surveyed(&key(ENDPOINT), &[Timing { node: id(number), heard: Heard::Far { rtt_us } }; 5]);
+    }
+    let predicted_us = map.links.rtts_us(&point(PARIS).into(), &point(MADRID).into());
+    assert!(predicted_us.iter().all(|&rtt_us| true_us.abs_diff(rtt_us as u32) < 200), "{predicted_us:?}");
+}
+
+#[test]
+fn relays_that_spoil_circuits_stop_being_drawn_and_the_others_do_not() {
+    let mut network = Iberia::new(|_, _| {});
+    let spoilers: Vec<RelayId> = (0..10).map(id).collect();
+    for _ in 0..1000 {
+        let plan = network.plan();
+        let relays = plan.hops(&plan.routes[0]).unwrap().map(|hop| RelayId::from(&hop.key));
+        let outcome = if relays.iter().any(|id| spoilers.contains(id)) { Outcome::Spoiled } else { Outcome::Good };
+        network.map.heard(&Feedback { relays, outcome, pings_us: None });
+    }
+    assert!(network.share_of(0..10) < 0.01);
+    assert!((0.09..0.13).contains(&network.share_of(10..20)));
+}
+
+#[test]
+fn full_relays_are_passed_over_until_none_is_left() {
+    let mut network = Iberia::new(|_, _| {});
+    let full = |number| Timing { node: id(number), heard: Heard::Near { rtt_us: 600, load: 9000 } };
+    network.map.surveyed(&key(ENDPOINT), &(0..90).map(full).collect::<Vec<_>>());
+    assert_eq!(network.share_of(90..100), 1.0);
+    network.map.surveyed(&key(ENDPOINT), &(90..100).map(full).collect::<Vec<_>>());
+    assert_eq!(refusal(network.answer(&Request::new(Iberia::goal()))).cause, Cause::Busy);
+}
+
+#[test]
+fn it_takes_two_surveyors_to_have_a_relay_dropped() {
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&landmark(200, MADRID));
+    let silence = [0, 1].map(|number| Timing { node: id(number), heard: Heard::Nothing });
+    let dropped = |map: &mut Map| (0..60).flat_map(|_| map.tick()).map(|entry| entry.key).collect::<Vec<_>>();
+    network.map.surveyed(&key(200), &silence);
+    network.map.surveyed(&key(200), &silence);
+    network.map.surveyed(&key(5), &silence);
+    assert_eq!(dropped(&mut network.map), []);
+    assert_eq!(network.share_of(0..2), 0.0);
+    network.map.surveyed(&key(ENDPOINT), &silence[..1]);
+    assert_eq!(dropped(&mut network.map), [key(0)]);
+}
+
+#[test]
+fn a_plan_is_small_and_keeps_the_guards() {
+    let mut network = Iberia::new(|_, _| {});
+    let guards = vec![id(3), id(4), id(5)];
+    let answer = network.answer(&Request { guards: guards.clone(), ..Request::new(Iberia::goal()) });
+    assert!(codec::encode(&answer).len() < 2400);
+    let Answer::Plan(plan) = answer else { panic!("{answer:?}") };
+    let entries: Vec<RelayId> = plan.routes.iter().map(|route| (&plan.hops(route).unwrap()[0].key).into()).collect();
+    assert_eq!(entries[..3], guards);
+}
+
+#[test]
+fn refusals_name_their_cause_and_a_bureau_that_works() {
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&endpoint(300, "lisbon", LISBON));
+    network.map.list(&volunteer(301, LISBON));
+    let mut refuse = |goal| refusal(network.answer(&Request::new(goal)));
+    let code = |code: &str| vec![code.parse().unwrap()];
+    assert_eq!(refuse(goal(LISBON, &["PT", "CN"], false)).cause, Cause::ClientInside(code("PT")));
+    assert_eq!(refuse(goal(LISBON, &["ES"], false)).cause, Cause::NoWayAround);
+    assert_eq!(refuse(goal((45.76, 4.84), &[], true)).cause, Cause::SameCountry);
+    assert!(matches!(refuse(goal(LISBON, &[], false)).cause, Cause::BadPolicy(_)));
+    let inside = refuse(goal((38.6, -8.9), &["FR"], false));
+    assert_eq!(inside, Refusal { cause: Cause::EndpointInside(code("FR")), bureaus: vec!["lisbon".into()] });
+
+    let pings = vec![Ping { relay: id(0), rtt_us: 200_000 }];
+    let slow = refusal(network.answer(&Request { pings, ..Request::new(Iberia::goal()) }));
+    assert!(matches!(slow.cause, Cause::SlowLastMile { adds_us: 190_000..200_000 }), "{slow:?}");
+}
+
+#[test]
+fn one_slow_link_is_not_taken_for_a_slow_last_mile_before_others_are_pinged() {
+    let pings = vec![Ping { relay: id(0), rtt_us: 200_000 }];
+    let answer = Iberia::new(|_, _| {}).answer(&Request { pings, may_scout: true, ..Request::new(Iberia::goal()) });
+    assert!(matches!(&answer, Answer::Scout(relays) if relays.len() == 1), "{answer:?}");
+}
+
+#[test]
+fn a_landmark_leads_around_a_country_and_is_used_only_then() {
+    let (sydney, santiago, singapore) = ((-33.9, 151.2), (-33.4, -70.7), (1.3, 103.8));
+    let mut network = Iberia::new(|_, _| {});
+    [landmark(200, santiago), landmark(201, singapore), volunteer(202, sydney)]
+        .iter()
+        .for_each(|it| network.map.list(it));
+    assert!(!network.plan().relays.iter().any(Entry::is_anchor));
+
+    let request = Request::new(goal(sydney, &["CN"], false));
+    let Answer::Plan(plan) = network.answer(&request) else { panic!("no plan") };
+    assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap().iter().any(|hop| hop.key == key(200))));
+    network.planning = Planning::new(Settings { landmarks: false, ..Settings::default() });
+    assert_eq!(refusal(network.answer(&request)).cause, Cause::NoWayAround);
+}
+
+#[test]
+fn a_remote_landmark_with_slow_links_is_still_the_only_entry_in_reach() {
+    let (almaty, bishkek) = ((43.24, 76.89), (42.5, 72.3));
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&landmark(200, almaty));
+    let slow =
+        Timing { node: id(200), heard: Heard::Near { rtt_us: 4 * fibre_us(point(PARIS), point(almaty)), load: 0 } };
+    network.map.surveyed(&key(ENDPOINT), &[slow; 5]);
+    let answer = network.answer(&Request::new(goal(bishkek, &[], true)));
+    let Answer::Plan(plan) = answer else { panic!("{answer:?}") };
+    assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap()[0].key == key(200)));
+}

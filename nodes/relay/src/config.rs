@@ -1,0 +1,163 @@
+//! A relay's `node.toml`, and making a home from a volunteer's options.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use alibi_base::{BadInput, Home, Identity, files};
+use alibi_onion::CELL_BYTES;
+use alibi_proof::Point;
+use alibi_protocol::advice::Herding;
+use alibi_records::Network;
+use alibi_records::registration::Endorsement;
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+/// What IPv6 and UDP add to a datagram, and more than IPv4 and UDP do.
+pub(crate) const HEADER_BYTES: usize = 48;
+const DEFAULT_PORT: u16 = 7400;
+const DEFAULT_RATE_MBIT: f64 = 20.0;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where clients and other relays reach it, over UDP.
+    pub listen: SocketAddr,
+    /// Where it says that it is. Only a landmark's place enters a proof.
+    pub position: Point,
+    /// The packets a second that it offers to send. It admits circuits up to most of this.
+    pub capacity: u32,
+    /// Names its operator, so that no circuit has two of one person's relays. Without one, it is its own.
+    #[serde(default)]
+    pub endorsement: Option<Endorsement>,
+    /// Whether it also times the other relays. The directory must have enrolled its key as a landmark.
+    #[serde(default)]
+    pub landmark: bool,
+    #[serde(default)]
+    pub herding: Herding,
+    #[serde(default)]
+    pub caps: Caps,
+}
+
+/// Limits that hold whatever clients do.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Caps {
+    /// The megabits a second that it may send.
+    pub rate_mbit: Option<f64>,
+    /// The gigabytes that it may send and receive, together, in a calendar month (UTC).
+    pub monthly_gb: Option<f64>,
+}
+
+impl Config {
+    pub fn of(home: &Home) -> Result<Self, BadInput> {
+        let config: Self = home.config()?;
+        config.check().map_err(|why| files::blame(&home.config_path(), why))?;
+        Ok(config)
+    }
+
+    /// Its capacity, within its rate cap.
+    pub fn offered_per_s(&self) -> u32 {
+        self.caps.rate_mbit.map_or(self.capacity, |mbit| cells_per_s(mbit).min(self.capacity))
+    }
+
+    fn check(&self) -> Result<(), BadInput> {
+        let within = |name: &str, cap: Option<f64>, least: f64, most: f64| match cap {
+            Some(cap) if !(least..=most).contains(&cap) => {
+                Err(BadInput(format!("{name} must be between {least} and {most}, not {cap}")))
+            }
+            _ => Ok(()),
+        };
+        within("the rate in Mbit/s", self.caps.rate_mbit, 0.1, 100_000.0)?;
+        within("the monthly cap in GB", self.caps.monthly_gb, 0.0001, 1e9)?;
+        within("the capacity", Some(self.capacity.into()), 1.0, u32::MAX.into())?;
+        within("the port", Some(self.listen.port().into()), 1.0, u16::MAX.into())
+    }
+}
+
+fn cells_per_s(mbit: f64) -> u32 {
+    (mbit * 1e6 / 8.0 / (CELL_BYTES + HEADER_BYTES) as f64) as u32
+}
+
+/// A volunteer's options. Each one that is given replaces what the home has.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Settings {
+    /// A `network.toml` to copy.
+    pub network: Option<PathBuf>,
+    pub position: Option<Point>,
+    pub listen: Option<SocketAddr>,
+    pub rate_mbit: Option<f64>,
+    /// `Some(None)` lifts the cap.
+    pub monthly_gb: Option<Option<f64>>,
+    /// A key file that all of one person's relays share. It is made if it is missing.
+    pub operator_key: Option<PathBuf>,
+}
+
+impl Settings {
+    /// Makes the home or updates it. Bad input changes nothing.
+    pub fn apply(&self, home: &Home) -> anyhow::Result<()> {
+        let existing = home.config_path().exists().then(|| home.config()).transpose()?;
+        if existing.is_some() && *self == Self::default() {
+            return Ok(());
+        }
+        let network = match &self.network {
+            Some(path) => Network::read(path)?,
+            None if existing.is_none() => return Err(missing(home, "--network with the network's network.toml").into()),
+            None => Network::of(home)?,
+        };
+        let mut config = self.merge(home, existing)?;
+        let identity = Key::at(home.identity_path())?;
+        let operator = self.operator_key.clone().map(Key::at).transpose()?;
+        if let Some(operator) = &operator {
+            config.endorsement = Some(Endorsement::new(&operator.identity, &identity.identity.public()));
+        }
+        let write = || {
+            std::fs::create_dir_all(home.path())?;
+            operator.iter().chain([&identity]).try_for_each(Key::save_if_new)?;
+            files::write_toml(&home.network_path(), &network)?;
+            files::write_toml(&home.config_path(), &config)
+        };
+        write().with_context(|| format!("cannot set up the relay in {}", home.path().display()))
+    }
+
+    fn merge(&self, home: &Home, existing: Option<Config>) -> Result<Config, BadInput> {
+        let mut config = match existing {
+            Some(config) => config,
+            None => Config {
+                listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into(),
+                position: self.position.ok_or_else(|| missing(home, "--place with this machine's city or LAT,LON"))?,
+                capacity: cells_per_s(DEFAULT_RATE_MBIT),
+                endorsement: None,
+                landmark: false,
+                herding: Herding::default(),
+                caps: Caps { rate_mbit: Some(DEFAULT_RATE_MBIT), monthly_gb: None },
+            },
+        };
+        config.listen = self.listen.unwrap_or(config.listen);
+        config.position = self.position.unwrap_or(config.position);
+        config.caps.monthly_gb = self.monthly_gb.unwrap_or(config.caps.monthly_gb);
+        if let Some(mbit) = self.rate_mbit {
+            (config.capacity, config.caps.rate_mbit) = (cells_per_s(mbit), Some(mbit));
+        }
+        config.check().map(|()| config)
+    }
+}
+
+fn missing(home: &Home, option: &str) -> BadInput {
+    BadInput(format!("{} holds no relay yet: to make one, give {option}", home.path().display()))
+}
+
+/// The key in a file, or a new one for it.
+struct Key {
+    path: PathBuf,
+    identity: Identity,
+}
+
+impl Key {
+    fn at(path: PathBuf) -> Result<Self, BadInput> {
+        Ok(Self { identity: if path.exists() { Identity::read(&path)? } else { Identity::generate() }, path })
+    }
+
+    fn save_if_new(&self) -> std::io::Result<()> {
+        if self.path.exists() { Ok(()) } else { self.identity.write(&self.path) }
+    }
+}

@@ -1,0 +1,130 @@
+//! What a relay sends and takes on: its outbox, its admission rule and its rate cap.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use crate::admission::Admission;
+use alibi_base::Stamp;
+use alibi_net::udp::Outbox;
+use alibi_onion::client::Cause;
+use alibi_onion::relay::{Application, Host};
+use alibi_onion::survey::Load;
+use alibi_onion::{Outgoing, Pacer};
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::config::HEADER_BYTES;
+use crate::scope::Scope;
+
+/// The rate cap counts in units of this size, rounded up.
+const UNIT_BYTES: usize = 96;
+/// How much of the rate may leave at once. Beyond it packets are dropped, since a queue would spoil proofs.
+const BURST: Duration = Duration::from_millis(250);
+/// Packets are metered in lots of this share of a second's capacity, which moves the measured rate by 1% of it.
+const LOTS_PER_S: u32 = 200;
+const LARGEST_LOT: u32 = 64;
+
+/// Counts since the relay started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub circuits_admitted: u64,
+    /// Turned away or closed, for lack of capacity.
+    pub circuits_refused: u64,
+    pub packets_sent: u64,
+    pub packets_over_rate: u64,
+    /// Sent and received.
+    pub bytes: u64,
+}
+
+pub struct Uplink {
+    pub outbox: Outbox,
+    pub now: Stamp,
+    /// The address at which the datagram in hand arrived. What it causes leaves from there.
+    pub local: Option<IpAddr>,
+    admission: Admission,
+    /// How many of the packets sent the admission rule has been told of, and the rate that it made of them.
+    metered: u64,
+    pub packets_per_s: u32,
+    /// While it sheds, it asks the admission rule about every cell.
+    shedding: bool,
+    pub totals: Totals,
+    pub offered_per_s: u32,
+    rate: Option<Pacer>,
+    scope: Scope,
+}
+
+impl Uplink {
+    pub fn new(config: &Config, scope: Scope) -> Self {
+        let gap =
+            config.caps.rate_mbit.map(|mbit| Duration::from_nanos((8e3 * UNIT_BYTES as f64 / mbit).ceil() as u64));
+        Self {
+            outbox: Outbox::default(),
+            now: Stamp::default(),
+            local: None,
+            admission: Admission::new(config.offered_per_s(), config.herding),
+            metered: 0,
+            packets_per_s: 0,
+            shedding: false,
+            totals: Totals::default(),
+            offered_per_s: config.offered_per_s(),
+            rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
+            scope,
+        }
+    }
+
+    fn meter(&mut self) {
+        self.admission.sent(self.now, (self.totals.packets_sent - self.metered) as usize);
+        (self.metered, self.packets_per_s) = (self.totals.packets_sent, self.admission.load(self.now));
+    }
+
+    pub fn count(&mut self, datagram: &[u8]) {
+        self.totals.bytes += (datagram.len() + HEADER_BYTES) as u64;
+    }
+
+    /// Queues a datagram whatever the rate.
+    pub fn push(&mut self, to: SocketAddr, tag: u64, bytes: &[u8]) {
+        self.totals.packets_sent += 1;
+        self.count(bytes);
+        self.outbox.push(to, self.local.filter(|local| local.is_ipv4() == to.is_ipv4()), tag, bytes);
+    }
+}
+
+impl Host for Uplink {
+    fn send(&mut self, Outgoing { to, bytes, tag, .. }: Outgoing<'_>) {
+        let units = (bytes.len() + HEADER_BYTES).div_ceil(UNIT_BYTES) as u32;
+        if self.rate.as_mut().is_none_or(|rate| rate.take_several(self.now, units)) {
+            self.push(to, tag, bytes);
+        } else {
+            self.totals.packets_over_rate += 1;
+        }
+    }
+
+    /// A circuit without payload is light, and a client needs one to find any other, so load never bars it.
+    fn admit(&mut self, now: Stamp, application: &Application) -> Result<(), Cause> {
+        if !self.scope.allows(application.next) {
+            return Err(Cause::ForbiddenAddress);
+        }
+        self.meter();
+        if application.carries_payload && !self.admission.admit(now, application.beside, application.tolerant) {
+            self.totals.circuits_refused += 1;
+            return Err(Cause::Busy);
+        }
+        self.totals.circuits_admitted += 1;
+        Ok(())
+    }
+
+    fn sheds(&mut self, now: Stamp, circuits: usize, tolerant: bool) -> bool {
+        let lot = (self.offered_per_s / LOTS_PER_S).clamp(1, LARGEST_LOT);
+        if self.shedding || self.totals.packets_sent - self.metered >= lot.into() {
+            self.meter();
+            self.shedding = self.admission.shed(now, circuits, tolerant);
+            self.totals.circuits_refused += u64::from(self.shedding);
+        }
+        self.shedding
+    }
+
+    fn load(&mut self, _: Stamp) -> Load {
+        self.meter();
+        Load { packets_per_s: self.packets_per_s, circuits: 0 }
+    }
+}

@@ -1,0 +1,239 @@
+//! One surveyor, with no I/O: entries, answers and the time go in; challenges, timings and findings come out.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_directory::{Fault, Finding};
+use alibi_onion::survey::{Answer, Challenge};
+use alibi_protocol::advice::{Heard, RelayId, Timing};
+use alibi_records::snapshot::Entry;
+use foldhash::HashMap;
+use rand::seq::IndexedRandom;
+
+use crate::places::{Conflicts, rtt_us};
+use crate::schedule::{Schedule, Task};
+use crate::targets::{Target, Targets};
+
+/// Longer than any real link's RTT.
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// The period for a node that is busy, late or missing, and the shortest for anything.
+const CLOSELY: Duration = Duration::from_secs(1);
+/// Each node lengthens the period of watching by this much, which holds all surveyors to 2,000 challenges a second.
+const WATCH_PER_NODE: Duration = Duration::from_millis(1);
+/// A relay that goes unchallenged for much longer registers again.
+const LONGEST_WATCH: Duration = Duration::from_secs(10);
+/// The period for far anchors.
+const ANCHOR_PERIOD: Duration = Duration::from_secs(30);
+/// A time cannot be trusted until it is the least of a few, so the first visits come sooner.
+const EAGER_VISITS: u32 = 3;
+const EAGER_ANCHOR_PERIOD: Duration = Duration::from_secs(4);
+/// The time that a sweep spends on each area, eagerly and later. Every circuit ends on an endpoint's link, and few
+/// pass a landmark.
+const ENDPOINT_SWEEP: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(150)];
+const LANDMARK_SWEEP: [Duration; 2] = [Duration::from_millis(40), Duration::from_millis(300)];
+const MISSES_FOR_SILENCE: u32 = 2;
+/// A relay is watched closely above this share of its capacity, or when it answers this much later than it can.
+const BUSY_SHARE: f32 = 0.4;
+const LATE_US: u32 = 3_000;
+/// Late answers earn at most one extra challenge in this time. When many are late the cause is seldom theirs, and more
+/// challenges would add to it.
+const LATE_GAP: Duration = Duration::from_millis(100);
+/// After a pause, overdue challenges are spread out, since a burst would queue and spoil its own timings.
+const MOST_AT_ONCE: usize = 16;
+
+/// Decides whom to challenge, and what the answers show.
+#[derive(Debug)]
+pub struct Surveyor {
+    own: PublicKey,
+    sweep: [Duration; 2],
+    targets: Targets,
+    schedule: Schedule,
+    conflicts: Conflicts,
+    /// By nonce.
+    waiting: HashMap<u64, (PublicKey, Stamp)>,
+    expiries: VecDeque<(Stamp, u64)>,
+    last_answer: Stamp,
+    /// Until when the extra challenges for late answers are used up.
+    late_turn: Stamp,
+    timings: Vec<Timing>,
+}
+
+impl Surveyor {
+    pub fn new(own: PublicKey) -> Self {
+        let (targets, schedule, conflicts, waiting, expiries, last_answer, late_turn, timings) = Default::default();
+        Self {
+            own,
+            sweep: LANDMARK_SWEEP,
+            targets,
+            schedule,
+            conflicts,
+            waiting,
+            expiries,
+            last_answer,
+            late_turn,
+            timings,
+        }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.targets.nodes.keys()
+    }
+
+    /// Follows a change in the directory. A surveyor that is not itself listed as an anchor challenges nobody.
+    pub fn update<'a>(&mut self, now: Stamp, dropped: &[PublicKey], listed: impl Iterator<Item = &'a Entry>) {
+        let surveyors = self.targets.surveyors.clone();
+        dropped.iter().for_each(|key| self.targets.unlist(key));
+        let mut changed = Vec::new();
+        for entry in listed.filter(|entry| self.targets.list(entry)) {
+            changed.push(entry.key);
+            if entry.key == self.own {
+                self.sweep = if entry.endpoint_name().is_some() { ENDPOINT_SWEEP } else { LANDMARK_SWEEP };
+            }
+        }
+        for key in dropped.iter().chain(&changed) {
+            self.conflicts.forget(key);
+            if *key == self.own {
+                self.conflicts = Conflicts::default();
+            }
+        }
+        if self.targets.surveyors != surveyors {
+            changed = self.keys().copied().collect();
+        }
+        changed.into_iter().for_each(|key| self.plan_first_visit(now, key));
+    }
+
+    /// Measures everything again, as after a start.
+    pub fn start_over(&mut self, now: Stamp) {
+        self.targets.nodes.values_mut().for_each(|target| target.visits = 0);
+        self.targets.areas.values_mut().for_each(|neighbourhood| neighbourhood.visits = 0);
+        self.keys().copied().collect::<Vec<_>>().into_iter().for_each(|key| self.plan_first_visit(now, key));
+    }
+
+    /// When to call [`Self::poll`].
+    pub fn deadline(&self) -> Option<Stamp> {
+        self.schedule.next()
+    }
+
+    /// The challenges that are due. They must leave no earlier than `now`.
+    pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
+        while let Some((_, nonce)) = self.expiries.pop_front_if(|(expiry, _)| *expiry <= now) {
+            if let Some((key, sent)) = self.waiting.remove(&nonce) {
+                self.missed(now, key, sent);
+            }
+        }
+        let mut challenges = Vec::new();
+        while challenges.len() < MOST_AT_ONCE
+            && let Some(task) = self.schedule.take(now)
+        {
+            let Some(node) = self.visit(now, task) else { continue };
+            let nonce = rand::random();
+            self.waiting.insert(nonce, (node, now));
+            self.expiries.push_back((now + TIMEOUT, nonce));
+            challenges.push((self.targets.nodes[&node].peer.address, Challenge { node, nonce }));
+        }
+        challenges
+    }
+
+    /// Takes an answer that arrived no later than `now`.
+    pub fn answered(&mut self, now: Stamp, answer: &Answer) {
+        let Some(&(key, sent)) = self.waiting.get(&answer.nonce) else { return };
+        let [Some(own), Some(target)] = self.targets.nodes.get_disjoint_mut([&self.own, &key]) else { return };
+        self.last_answer = now;
+        // Another key means that the run that is listed has ended.
+        if answer.circuit_key != target.circuit_key.0 {
+            return;
+        }
+        self.waiting.remove(&answer.nonce);
+        let rtt_us = rtt_us(sent, now);
+        let load = answer.load.packets_per_s;
+        (target.misses, target.least_rtt_us) = (0, target.least_rtt_us.min(rtt_us));
+        let heard = if target.watched { Heard::Near { rtt_us, load } } else { Heard::Far { rtt_us } };
+        self.timings.push(Timing { node: RelayId::from(&key), heard });
+        if target.watched && load as f32 > BUSY_SHARE * target.capacity as f32 {
+            self.schedule.after(sent, CLOSELY, Task::Node(key));
+        } else if target.watched && rtt_us - target.least_rtt_us > LATE_US && self.late_turn <= now + CLOSELY {
+            self.late_turn = self.late_turn.max(now) + LATE_GAP;
+            self.schedule.after(sent, CLOSELY, Task::Node(key));
+        }
+        if self.conflicts.timed(now, own, target, rtt_us) {
+            // It may be this surveyor that is misplaced, and the other anchors can tell.
+            for &anchor in self.targets.surveyors.keys() {
+                self.schedule.once_within(now, EAGER_ANCHOR_PERIOD, Task::Node(anchor));
+            }
+        }
+    }
+
+    pub fn take_timings(&mut self) -> Vec<Timing> {
+        std::mem::take(&mut self.timings)
+    }
+
+    /// The nodes whose places are contradicted. They stay in the list until the directory drops them.
+    pub fn findings(&self, now: Stamp) -> Vec<Finding> {
+        let finding = |key| {
+            Some(Finding { key, circuit_key: self.targets.nodes.get(&key)?.circuit_key, fault: Fault::Contradicted })
+        };
+        self.conflicts.misplaced(now, self.own, &self.targets).into_iter().filter_map(finding).collect()
+    }
+
+    fn plan_first_visit(&mut self, now: Stamp, key: PublicKey) {
+        let Some(target) = self.targets.assign(&self.own, &key).cloned() else { return };
+        if let Some(period) = self.node_period(&target) {
+            self.schedule.once_within(now, period, Task::Node(key));
+        }
+        let area = target.place.centre.into();
+        // Each area is planned once, by its first volunteer.
+        if let Some(neighbourhood) = self.targets.areas.get(&area).filter(|it| it.volunteers[0] == key) {
+            self.schedule.once_within(now, self.area_period(neighbourhood.visits), Task::Area(area));
+        }
+    }
+
+    /// Plans a task's next turn, and returns the node to challenge now.
+    fn visit(&mut self, now: Stamp, task: Task) -> Option<PublicKey> {
+        self.targets.surveyors.get(&self.own)?;
+        let (key, period) = match task {
+            Task::Node(key) => {
+                self.targets.nodes.get_mut(&key)?.visits += 1;
+                (key, self.node_period(&self.targets.nodes[&key])?)
+            }
+            Task::Area(area) => {
+                let neighbourhood = self.targets.areas.get_mut(&area)?;
+                neighbourhood.visits += 1;
+                let (key, visits) = (*neighbourhood.volunteers.choose(&mut rand::rng())?, neighbourhood.visits);
+                (key, self.area_period(visits))
+            }
+        };
+        self.schedule.after(now, period, task);
+        Some(key)
+    }
+
+    /// `None` for a node that only the sweep reaches.
+    fn node_period(&self, target: &Target) -> Option<Duration> {
+        let eager = target.visits < EAGER_VISITS;
+        if target.watched {
+            let period = (WATCH_PER_NODE * self.targets.nodes.len() as u32).min(LONGEST_WATCH);
+            Some(if eager { period / 2 } else { period }.max(CLOSELY))
+        } else {
+            let period = if eager { EAGER_ANCHOR_PERIOD } else { ANCHOR_PERIOD };
+            let shared = || period * self.targets.sharers(&self.own) * self.targets.sharers(&target.peer.key);
+            (target.is_anchor && target.peer.key != self.own).then(shared)
+        }
+    }
+
+    fn area_period(&self, visits: u32) -> Duration {
+        let alone = (self.sweep[usize::from(visits >= EAGER_VISITS)] * self.targets.areas.len() as u32).max(CLOSELY);
+        alone * self.targets.sharers(&self.own)
+    }
+
+    fn missed(&mut self, now: Stamp, key: PublicKey, sent: Stamp) {
+        // If nobody answered meanwhile, it is this surveyor that was cut off or paused.
+        let at_fault = self.last_answer > sent && now < sent + 3 * TIMEOUT;
+        let Some(target) = self.targets.nodes.get_mut(&key).filter(|target| target.watched && at_fault) else { return };
+        target.misses += 1;
+        if target.misses >= MISSES_FOR_SILENCE {
+            self.timings.push(Timing { node: RelayId::from(&key), heard: Heard::Nothing });
+        }
+        self.schedule.by(now, Task::Node(key));
+    }
+}

@@ -1,0 +1,116 @@
+//! Whom one surveyor challenges, as the directory changes.
+
+use std::collections::BTreeMap;
+
+use alibi_base::{Peer, PublicKey};
+use alibi_planner::Area;
+use alibi_proof::Disc;
+use alibi_records::snapshot::{CircuitKey, Entry};
+use foldhash::HashMap;
+
+/// How many of its nearest surveyors watch a volunteer, and an anchor.
+const WATCHERS: usize = 2;
+const ANCHOR_WATCHERS: usize = 3;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Target {
+    pub peer: Peer,
+    pub circuit_key: CircuitKey,
+    /// A volunteer's has no radius.
+    pub place: Disc,
+    pub is_anchor: bool,
+    pub is_endpoint: bool,
+    pub capacity: u32,
+    pub watched: bool,
+    pub visits: u32,
+    /// Challenges in a row that it has not answered.
+    pub misses: u32,
+    pub least_rtt_us: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Neighbourhood {
+    pub volunteers: Vec<PublicKey>,
+    pub visits: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Targets {
+    pub nodes: HashMap<PublicKey, Target>,
+    pub areas: HashMap<Area, Neighbourhood>,
+    /// The direction of each from the Earth's centre.
+    pub surveyors: BTreeMap<PublicKey, [f64; 3]>,
+    /// How many endpoint instances each area has. They share the work of one, since they share its links.
+    instances: HashMap<Area, u32>,
+}
+
+impl Targets {
+    /// Adds an entry in place of any with its key. Returns false if that changes nothing.
+    pub fn list(&mut self, entry: &Entry) -> bool {
+        let place = entry.surveyed().unwrap_or(entry.place().into());
+        let same = |old: &Target| (old.peer, old.circuit_key, old.place) == (entry.peer(), entry.circuit_key, place);
+        if self.nodes.get(&entry.key).is_some_and(|old| same(old) && old.is_anchor == entry.is_anchor()) {
+            return false;
+        }
+        self.unlist(&entry.key);
+        if entry.is_anchor() {
+            self.surveyors.insert(entry.key, place.centre.unit_vector());
+        } else {
+            self.areas.entry(place.centre.into()).or_default().volunteers.push(entry.key);
+        }
+        let target = Target {
+            peer: entry.peer(),
+            circuit_key: entry.circuit_key,
+            place,
+            is_anchor: entry.is_anchor(),
+            is_endpoint: entry.endpoint_name().is_some(),
+            capacity: entry.capacity,
+            watched: false,
+            visits: 0,
+            misses: 0,
+            least_rtt_us: u32::MAX,
+        };
+        if target.is_endpoint {
+            *self.instances.entry(place.centre.into()).or_default() += 1;
+        }
+        self.nodes.insert(entry.key, target);
+        true
+    }
+
+    pub fn unlist(&mut self, key: &PublicKey) {
+        let Some(target) = self.nodes.remove(key) else { return };
+        self.surveyors.remove(key);
+        let area = target.place.centre.into();
+        if let Some(count) = self.instances.get_mut(&area).filter(|_| target.is_endpoint) {
+            *count -= 1;
+        }
+        if let Some(neighbourhood) = self.areas.get_mut(&area) {
+            neighbourhood.volunteers.retain(|other| other != key);
+            if neighbourhood.volunteers.is_empty() {
+                self.areas.remove(&area);
+            }
+        }
+    }
+
+    /// Among how many a node's part in timing far links is shared.
+    pub fn sharers(&self, key: &PublicKey) -> u32 {
+        let endpoint = self.nodes.get(key).filter(|target| target.is_endpoint);
+        endpoint.map_or(1, |target| self.instances[&target.place.centre.into()])
+    }
+
+    /// Decides whether this surveyor watches a node. All surveyors rank themselves alike, and so need not confer.
+    pub fn assign(&mut self, own: &PublicKey, key: &PublicKey) -> Option<&Target> {
+        let target = self.nodes.get_mut(key)?;
+        let toward = target.place.centre.unit_vector();
+        let rank = |(surveyor, direction): (&PublicKey, &[f64; 3])| {
+            (direction.iter().zip(toward).map(|(a, b)| a * b).sum::<f64>(), *surveyor)
+        };
+        let own_rank = self.surveyors.get_key_value(own).filter(|_| own != key).map(rank);
+        let watchers = if target.is_anchor { ANCHOR_WATCHERS } else { WATCHERS };
+        target.watched = own_rank.is_some_and(|own_rank| {
+            let others = self.surveyors.iter().filter(|&(surveyor, _)| surveyor != key);
+            others.filter(|&other| rank(other) > own_rank).nth(watchers - 1).is_none()
+        });
+        Some(target)
+    }
+}

@@ -1,0 +1,111 @@
+//! Files, and what people type.
+
+use std::fs;
+use std::hint::black_box;
+
+use alibi_audit::{Trust, verify_file};
+use alibi_base::{Hash, Home, PublicKey, codec};
+use alibi_inbox::upload::{Answer, Ask, measure};
+use alibi_places::{PolicyText, describe, locate};
+use alibi_protocol::Invitation;
+use alibi_records::receipts::Day;
+use serde_json::Value;
+
+use crate::samples::{self, NETWORK};
+use crate::values;
+
+/// The files of homes, each with a home that has it. An input's first byte picks one.
+pub const SETTINGS: [(&str, &str); 8] = [
+    (".", "layout.toml"),
+    ("bo", "network.toml"),
+    ("bo", "node.toml"),
+    ("bo", "contacts.toml"),
+    ("bo", "position.toml"),
+    ("bo", "identity.key"),
+    ("volunteer-0", "node.toml"),
+    ("alibi-network/hosts/127.0.77.1/endpoint-7400", "node.toml"),
+];
+
+/// Nothing is said to be stored unless it is there, with the hash that was offered.
+pub fn inbox(input: &[u8]) -> bool {
+    let Some(asks) = values::<Ask>(input) else { return false };
+    let folder = tempfile::tempdir().unwrap();
+    let store = alibi_inbox::Store::open(folder.path()).unwrap();
+    for ask in asks {
+        if let Answer::Stored(path) = codec::decode(&store.answer(&ask.encode()).unwrap()).unwrap() {
+            let Ask::Offer { manifest, .. } = ask else { panic!("only an offer is answered so") };
+            let path = fs::canonicalize(folder.path().join(path)).unwrap();
+            assert!(path.starts_with(folder.path().canonicalize().unwrap().join("files")));
+            assert_eq!(measure(fs::File::open(path).unwrap()).unwrap(), (manifest.size, manifest.sha256));
+        }
+    }
+    true
+}
+
+/// An export passes only if each of its lines means what a genuine one does.
+pub fn export(input: &[u8]) -> bool {
+    let Ok(checked) = verify_file(input, Trust::Network(NETWORK.clone())) else { return false };
+    if checked.passed() && checked.bundle.is_none() {
+        let lines = std::str::from_utf8(input).unwrap().trim_start_matches('\u{feff}').lines();
+        for line in lines.filter(|line| !line.trim().is_empty()) {
+            let mut line: Value = serde_json::from_str(line.trim_start_matches('\u{feff}')).unwrap();
+            line["evidence"]["checkpoint"].take();
+            assert!(samples::GENUINE_LINES.contains(&line), "a changed line passed: {line}");
+        }
+    }
+    true
+}
+
+pub fn typed(input: &[u8]) -> bool {
+    let Some((kind, Ok(text))) = input.split_first().map(|(kind, text)| (kind, std::str::from_utf8(text))) else {
+        return false;
+    };
+    let (list, never_twice) = (vec![text.to_owned()], PolicyText { never_twice: true, ..PolicyText::default() });
+    match kind {
+        b'n' => policy(&PolicyText { never: list, ..PolicyText::default() }),
+        b'o' => policy(&PolicyText { only: list, ..PolicyText::default() }),
+        b'a' => policy(&PolicyText { alliances: list, ..never_twice }),
+        b'm' => policy(&PolicyText { margin: Some(text.to_owned()), ..never_twice }),
+        b'd' => text.parse::<Day>().inspect(|day| assert_eq!(day.to_string().parse().ok(), Some(*day))).is_ok(),
+        b'k' => text.parse::<PublicKey>().is_ok() && text.parse::<Hash>().is_ok(),
+        b'i' => text.parse::<Invitation>().is_ok(),
+        _ => false,
+    }
+}
+
+/// It is apart from the rest of what people type, since searching the cities is slow.
+pub fn place(input: &[u8]) -> bool {
+    std::str::from_utf8(input).is_ok_and(|text| locate(text).is_ok())
+}
+
+/// Whatever is accepted is a policy that the proof takes.
+fn policy(text: &PolicyText) -> bool {
+    let Ok(policy) = text.parse() else { return false };
+    assert!(alibi_proof::Borders::current().regions(&policy).is_ok() && !describe(&policy).is_empty());
+    true
+}
+
+pub fn geojson(input: &[u8]) -> bool {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, input).unwrap();
+    policy(&PolicyText { areas: vec![file.path().to_owned()], ..PolicyText::default() })
+}
+
+pub fn settings(input: &[u8]) -> bool {
+    let Some((&which, text)) = input.split_first() else { return false };
+    let Some(&(stored, name)) = SETTINGS.get(usize::from(which)) else { return false };
+    let folder = tempfile::tempdir().unwrap();
+    for (_, other) in SETTINGS.iter().filter(|(home, _)| *home == stored) {
+        fs::write(folder.path().join(other), samples::stored(&format!("{stored}/{other}"))).unwrap();
+    }
+    fs::write(folder.path().join(name), text).unwrap();
+    let home = Home::new(folder.path());
+    match stored {
+        "." => {
+            alibi_operator::Layout::read(&folder.path().join(name)).map(|it| black_box(it.addresses().count())).is_ok()
+        }
+        "bo" => alibi_client::Reporter::open(home).is_ok_and(|it| it.profile(Default::default(), None).is_ok()),
+        "volunteer-0" => alibi_relay::Config::of(&home).map(|config| black_box(config.offered_per_s())).is_ok(),
+        _ => home.config::<alibi_endpoint::Config>().is_ok(),
+    }
+}

@@ -1,0 +1,134 @@
+//! Messages from peers that hold the right keys.
+
+use std::hint::black_box;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use alibi_base::{Stamp, codec};
+use alibi_client::chooser::{Chooser, Memory};
+use alibi_directory::View;
+use alibi_log::calls::{Listed, Page, Read, Retain, Retained, Submit};
+use alibi_planner::Planning;
+use alibi_protocol::service::{Reply, Request};
+use alibi_protocol::{Dismissal, Down, Hello, Invitation, Up};
+use alibi_records::receipts::{Checkpoint, Circuits, Context, Run, check_signatures};
+use alibi_records::registration::{self, Answer};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+
+use crate::samples::{self, ENTRIES, NETWORK};
+use crate::values;
+
+pub fn registration(input: &[u8]) -> bool {
+    black_box(codec::decode::<Answer>(input).ok());
+    let Some(Ok(request)) = registration::Request::decode(input) else { return false };
+    if let Some(registration) = request.registration.filter(registration::Registration::is_signed) {
+        assert_eq!(registration, samples::registration());
+    }
+    true
+}
+
+/// All that an enrolled client can have an endpoint pass on to the planners and the log.
+pub fn to_endpoint(input: &[u8]) -> bool {
+    black_box((Hello::decode(input).is_ok_and(|hello| hello.is_signed(&[])), values::<Request>(input)));
+    let Some(messages) = values::<Up>(input) else { return false };
+    let (mut map, planning) = (LazyLock::new(samples::map), Planning::new(Default::default()));
+    for message in messages {
+        match message {
+            Up::Plan { request, .. } => drop(planning.answer(&map, &request, &mut SmallRng::seed_from_u64(0))),
+            Up::Feedback(feedback) => map.heard(&feedback),
+            Up::Claims(claims) => claims.context.iter().for_each(|context| judge(context, &claims.run)),
+            _ => {}
+        }
+    }
+    true
+}
+
+fn judge(context: &Context, run: &Run) {
+    let Ok(circuit) = Circuits::default().add(context) else { return };
+    black_box((run.id(), run.is_well_formed(), check_signatures([circuit.signature(run)])));
+    for claim in run.claims() {
+        assert!(!circuit.judge(claim, |_| None).is_proved(), "proved with no endpoint listed");
+        black_box(
+            circuit.judge(claim, |key| {
+                samples::RECEIPT.listing.anchors.iter().map(|it| &it.entry).find(|it| it.key == *key)
+            }),
+        );
+    }
+}
+
+pub fn to_client(input: &[u8]) -> bool {
+    black_box((values::<Reply>(input), values::<Dismissal>(input), values::<Invitation>(input)));
+    let memory = codec::decode::<Memory>(input).unwrap_or_default();
+    let (mut chooser, mut now) = (Chooser::new(samples::goal(), memory, 0), Stamp::default());
+    black_box(chooser.next(now));
+    let Some(messages) = values::<Down>(input) else { return false };
+    for message in messages {
+        match message {
+            Down::Plan { answer, .. } => chooser.answered(now, answer),
+            Down::Lease(lease) => {
+                let Ok(head) = lease.head.verify(&NETWORK.snapshot_keys) else { continue };
+                let genuine = &samples::RECEIPT.listing;
+                assert_eq!(lease.head, genuine.head);
+                for entry in lease.anchors.iter().flatten().filter_map(|anchor| head.check(anchor).ok()) {
+                    assert!(genuine.anchors.iter().any(|anchor| anchor.entry == *entry), "a forged anchor passed");
+                }
+            }
+            _ => {}
+        }
+        now = now + Duration::from_secs(1);
+        if let alibi_client::chooser::Step::Refuse { refusal, .. } = chooser.next(now) {
+            black_box(refusal.to_string());
+        }
+    }
+    true
+}
+
+/// What calls carry among the cooperative's nodes, the operator and editors.
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    Submit(Submit),
+    Checkpoint(String),
+    Read(Read),
+    Page(Page),
+    Listed(Listed),
+    Retain(Retain),
+    Retained(Retained),
+    LogStatus(alibi_log::Status),
+    ReplicaStatus(alibi_replica::Status),
+    Survey(Vec<alibi_protocol::advice::Timing>),
+}
+
+pub fn calls(input: &[u8]) -> bool {
+    black_box(codec::decode::<View>(input).ok());
+    let Some(calls) = values::<Call>(input) else { return false };
+    let mut map = LazyLock::new(samples::map);
+    for call in calls {
+        match call {
+            Call::Submit(submit) => {
+                submit.contexts.iter().zip(&submit.runs).for_each(|(context, run)| judge(context, run))
+            }
+            Call::Checkpoint(note) => {
+                let checkpoint: Checkpoint = codec::decode(&codec::encode(&note)).unwrap();
+                let genuine = samples::RECEIPT.checkpoint.verify(&NETWORK, 0).unwrap();
+                assert!(checkpoint.verify(&NETWORK, 0).ok().is_none_or(|head| head == genuine));
+            }
+            Call::Read(read) => drop(black_box(read.filter.to_string())),
+            Call::Page(page) => {
+                let head = samples::RECEIPT.checkpoint.verify(&NETWORK, 0).unwrap();
+                let leaf = |(index, stored): (u64, alibi_log::calls::Stored)| {
+                    (index, stored.into_record(page.day, alibi_base::Hash::ZERO).leaf())
+                };
+                let leaves: Vec<_> = page.records.into_iter().map(leaf).collect();
+                assert!(leaves.is_empty() || !head.includes(&leaves, &page.proof), "a forged record is included");
+            }
+            Call::Survey(timings) => {
+                map.surveyed(&ENTRIES[0].key, &timings);
+                map.tick();
+            }
+            _ => {}
+        }
+    }
+    true
+}

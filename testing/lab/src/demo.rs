@@ -1,0 +1,237 @@
+//! `alibi demo`: a small network of real processes, used through the commands that reporters and editors use.
+
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use alibi_earth::NodeId;
+use alibi_net::seam;
+use alibi_protocol::Invitation;
+use alibi_records::roster::{Member, Role};
+use alibi_world::{Client, Endpoint, Hijack, Place, Policy, Relay, World};
+use anyhow::{Context, ensure};
+use serde_json::Value;
+
+use crate::stage::{Folders, Stage, echo};
+
+const PARIS: Place = Place::new(48.8566, 2.3522);
+const MADRID: Place = Place::new(40.4168, -3.7038);
+const SYDNEY: Place = Place::new(-33.8688, 151.2093);
+const SAO_PAULO: Place = Place::new(-23.55, -46.63);
+const REPORTERS: [(&str, Place); 2] = [("Madrid, ES", MADRID), ("Sydney, AU", SYDNEY)];
+const BUREAU: &str = "paris";
+const VOLUNTEERS_A_CITY: u32 = 5;
+/// Long enough for a hijack to begin between a request and its reply. The endpoint's hold is subtracted.
+const SERVICE_MS: f64 = 300.0;
+/// Where someone who keeps the demo up may start services of her own, to try files and the proxy.
+const LOCAL_SERVICES: [(&str, u16); 2] = [("inbox", 7800), ("web", 8000)];
+const RECEIPTS: &str = "receipts.jsonl";
+
+struct Demo<'a> {
+    stage: &'a Stage,
+    folder: &'a Path,
+}
+
+/// Fails unless every step came out as it says. With `keep`, the network then stays up until the process is ended.
+pub fn demo(keep: bool) -> anyhow::Result<()> {
+    let (start, folder) = (Instant::now(), tempfile::Builder::new().prefix("alibi-demo-").tempdir()?.keep());
+    let folders = Folders { logs: folder.join("logs"), data: folder.join("nodes"), scratch: Some(folder.clone()) };
+    let mut stage = Stage::new(world(), &folders, None)?;
+    stage.local_services = &LOCAL_SERVICES;
+    let demo = Demo { stage: &stage, folder: &folder };
+    println!("Starting a network on this machine. Each packet is delayed as it would be between the real places.");
+    let shown = stage.open().and_then(|()| {
+        let processes: usize = stage.processes.usage().values().map(|role| role.processes).sum();
+        println!("{} processes are up after {:.1} s.", processes - 1, start.elapsed().as_secs_f64());
+        demo.show()
+    });
+    shown.inspect_err(|_| print_logs(stage.logs()))?;
+    println!("\nEvery step came out as it should, in {:.1} s.", start.elapsed().as_secs_f64());
+    if keep {
+        demo.suggest()?;
+        loop {
+            std::thread::park();
+        }
+    }
+    Ok(())
+}
+
+fn world() -> World {
+    let mut world = World::default();
+    world.settings.network.stretch = [1.0, 1.05];
+    (world.settings.infrastructure.shards, world.settings.infrastructure.planners) = (1, 1);
+    for (city, centre) in [("paris", PARIS), ("madrid", MADRID), ("sydney", SYDNEY)] {
+        let volunteer = |n| Relay::new(format!("{city}-{n}"), centre.travel(f64::from(n) * 70.0, 8_000.0));
+        world.relays.extend((0..VOLUNTEERS_A_CITY).map(volunteer));
+    }
+    for (city, place) in [("paris", PARIS), ("sydney", SYDNEY), ("sao-paulo", SAO_PAULO)] {
+        world.relays.push(Relay::landmark(format!("landmark-{city}"), place));
+    }
+    world.endpoints.push(Endpoint { name: BUREAU.into(), place: PARIS, service_ms: SERVICE_MS });
+    world.clients.extend(REPORTERS.map(|(city, place)| Client::new(city.into(), place, 0, Policy::default())));
+    world
+}
+
+impl Demo<'_> {
+    fn show(&self) -> anyhow::Result<()> {
+        let [madrid, sydney] = [0, 1].map(|client| self.stage.cast.client(client));
+        std::thread::scope(|scope| {
+            let other = scope.spawn(|| self.join(sydney));
+            self.join(madrid).and(other.join().expect("joining doesn't panic"))
+        })?;
+        println!("Reporters in Madrid and Sydney have joined. Their bureau is in Paris.");
+
+        println!("\n1. From Madrid, never through Russia. A fast enough round trip had no time to go there.");
+        let receipt = self.receipt(madrid, "straight", &["--never", "RU"])?;
+        ensure!(receipt["verdict"] == "proved", "the first round trip should have been Proved");
+
+        println!("\n2. From Sydney, never through China, which the direct way crosses. A landmark gives the alibi.");
+        let receipt = self.receipt(sydney, "around", &["--never", "CN"])?;
+        ensure!(receipt["verdict"] == "proved" && landmark(&receipt).is_some(), "it should have gone around China");
+
+        println!("\n3. From Sydney, never twice: no country may carry both the first leg and the last.");
+        let receipt = self.receipt(sydney, "twice", &["--never-twice"])?;
+        ensure!(receipt["verdict"] == "proved" && receipt["exit_rtt_us"].is_u64(), "both legs should have been timed");
+
+        println!("\n4. From Madrid again, but the reply is hijacked through Russia. It arrives, too late to prove.");
+        let receipt = self.hijacked("RU", || self.receipt(madrid, "hijacked", &["--never", "RU"]))?;
+        ensure!(receipt["verdict"] == "unproved", "a hijacked round trip must not be Proved");
+
+        println!("\n5. From Madrid, never through France. No circuit could prove that, so nothing is sent.");
+        let served = self.stage.served.load(Ordering::Relaxed);
+        let refused = !self.send(madrid, "refused", &["--never", "FR"])?.status.success();
+        ensure!(refused && served == self.stage.served.load(Ordering::Relaxed), "it should have been refused");
+        self.audit()
+    }
+
+    fn audit(&self) -> anyhow::Result<()> {
+        let (editor, stories) = (self.editor(), ["--story", "straight", "--story", "around", "--story", "twice"]);
+        println!("\n6. An editor audits the first three stories, and anyone can recheck their receipts offline.");
+        let audit = self.aloud(editor, &[&["audit"][..], &stories, &["--export", RECEIPTS]].concat())?;
+        let verify = self.aloud(editor, &["verify", RECEIPTS, "--network", "network.toml"])?;
+        ensure!(audit.status.success() && verify.status.success(), "the audit should have passed");
+        Ok(())
+    }
+
+    fn editor(&self) -> NodeId {
+        self.stage.cast.runner(0)
+    }
+
+    /// Turns a client of the world into a reporter who has used an invitation.
+    fn join(&self, reporter: NodeId) -> anyhow::Result<()> {
+        let (stage, member) = (self.stage, self.stage.cast.member(reporter));
+        let invited = Member { key: member.key, name: member.name.clone(), role: Role::Invitation };
+        stage.runtime.block_on(stage.admin.enrol(vec![invited]))?;
+        let invitation = Invitation::new(&stage.cast.identity(reporter), stage.network.clone(), stage.contacts(0));
+        let arguments = ["join", &invitation.to_string(), "--at", &member.name, "--bureau", BUREAU];
+        let joined = self.command(reporter, &arguments)?.output()?;
+        ensure!(joined.status.success(), "cannot join: {}", String::from_utf8_lossy(&joined.stderr));
+        Ok(())
+    }
+
+    /// Runs `step`, and hijacks every link from the moment that its request reaches the service.
+    fn hijacked<T>(&self, country: &str, step: impl FnOnce() -> anyhow::Result<T> + Send) -> anyhow::Result<T>
+    where
+        T: Send,
+    {
+        let hijack =
+            Hijack { country: country.parse()?, share: 1.0, for_s: 0.0, within_km: None, from: None, to: None };
+        let (stage, served) = (self.stage, self.stage.served.load(Ordering::Relaxed));
+        let reroute = |hijack| {
+            stage.earth.set_hijack(0, hijack);
+            stage.wire.reroute();
+        };
+        let outcome = std::thread::scope(|scope| {
+            let step = scope.spawn(step);
+            while !step.is_finished() && stage.served.load(Ordering::Relaxed) == served {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            reroute(Some(hijack));
+            step.join().expect("a step doesn't panic")
+        });
+        reroute(None);
+        outcome
+    }
+
+    fn send(&self, reporter: NodeId, story: &str, policy: &[&str]) -> anyhow::Result<Output> {
+        self.aloud(
+            reporter,
+            &[&["send", "Hello"][..], policy, &["--story", story, "--service", echo::SERVICE]].concat(),
+        )
+    }
+
+    /// Sends a message, and then fetches and describes its receipt.
+    fn receipt(&self, reporter: NodeId, story: &str, policy: &[&str]) -> anyhow::Result<Value> {
+        let sent = self.send(reporter, story, policy)?;
+        ensure!(sent.stdout == b"Hello", "the reply did not come");
+        self.command(self.editor(), &["audit", "--story", story, "--export", RECEIPTS])?.output()?;
+        let line = std::fs::read(self.stage.home(self.editor()).path().join(RECEIPTS))?;
+        let receipt: Value = serde_json::from_slice(&line).context("the log should hold one receipt of it")?;
+        ensure!(sent.status.success() == (receipt["verdict"] == "proved"), "send's exit code disagrees with the log");
+
+        let times = [("rtt_us", "round trip"), ("entry_rtt_us", "entry leg"), ("exit_rtt_us", "exit leg")];
+        let time = |(field, name): (&str, &str)| Some(format!("{name} {:.1} ms", receipt[field].as_f64()? / 1e3));
+        let mut facts: Vec<_> = times.into_iter().filter_map(time).collect();
+        facts.extend(landmark(&receipt).map(|place| format!("by the landmark at {},{}", place["lat"], place["lon"])));
+        println!("     The log's receipt: {}, {}.", receipt["verdict"].as_str().unwrap_or_default(), facts.join(", "));
+        Ok(receipt)
+    }
+
+    /// A command as one person would run it: at her place, and in her own folder.
+    fn command(&self, person: NodeId, arguments: &[&str]) -> anyhow::Result<Command> {
+        let (mut command, home) = (self.stage.command(person)?, self.stage.home(person));
+        std::fs::create_dir_all(home.path())?;
+        command.args(arguments).env("ALIBI_HOME", home.path()).current_dir(home.path());
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        Ok(command)
+    }
+
+    fn aloud(&self, person: NodeId, arguments: &[&str]) -> anyhow::Result<Output> {
+        println!("   $ alibi {}", arguments.join(" "));
+        let output = self.command(person, arguments)?.output()?;
+        for stream in [&output.stdout, &output.stderr] {
+            String::from_utf8_lossy(stream).lines().for_each(|line| println!("{}", format!("     {line}").trim_end()));
+        }
+        Ok(output)
+    }
+
+    /// Writes a small script for each person, which runs this program at her place.
+    fn suggest(&self) -> anyhow::Result<()> {
+        use std::os::unix::fs::PermissionsExt;
+        let quoted = |path: &Path| format!("'{}'", path.display().to_string().replace('\'', r"'\''"));
+        let (cast, program) = (&self.stage.cast, quoted(&std::env::current_exe()?));
+        for (name, person) in [("madrid", cast.client(0)), ("sydney", cast.client(1)), ("editor", self.editor())] {
+            let (seam, home) = (self.stage.wire.seam(person), quoted(self.stage.home(person).path()));
+            let script = self.folder.join(name);
+            std::fs::write(
+                &script,
+                format!("#!/bin/sh\n{}={seam} ALIBI_HOME={home} exec {program} \"$@\"\n", seam::VARIABLE),
+            )?;
+            std::fs::set_permissions(&script, std::fs::Permissions::from_mode(0o700))?;
+        }
+        alibi_base::files::write_toml(&self.folder.join("network.toml"), &self.stage.network)?;
+        println!(
+            "\nThe network stays up until Ctrl-C. In another terminal, each of these scripts is `alibi` for one person:\n\n  \
+             cd {}\n  \
+             ./madrid send 'Hello again' --service echo --never RU,BY --story mine\n  \
+             ./sydney doctor --never CN\n  \
+             ./editor audit --story mine --never RU --export mine.jsonl\n  \
+             ./editor verify mine.jsonl --network network.toml",
+            quoted(self.folder)
+        );
+        Ok(())
+    }
+}
+
+fn landmark(receipt: &Value) -> Option<&Value> {
+    receipt["circuit"].as_array()?.iter().map(|hop| &hop["landmark"]).find(|landmark| landmark.is_object())
+}
+
+/// The folder is about to be deleted.
+fn print_logs(folder: &Path) {
+    for log in folder.read_dir().into_iter().flatten().flatten() {
+        let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+        text.lines().for_each(|line| eprintln!("{}: {line}", log.file_name().display()));
+    }
+}

@@ -1,0 +1,85 @@
+//! Reading the log after a run, as an editor would.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+
+use alibi_audit::{Editor, Filter};
+use alibi_base::{Hash, PublicKey};
+use alibi_judge::{Disc, Judge, Receipt, Terms};
+use alibi_proof::{Country, SPEED_M_PER_S};
+use alibi_records::receipts::{ClaimId, Context, SessionId};
+use alibi_world::{Countries, Place, Policy};
+
+use super::recorder::trip_id;
+use crate::stage::Stage;
+use crate::stage::cast::Part;
+
+/// Gives the judge all the receipts of this host's clients, and exports those of the clients that are `kept`.
+/// After a resume, only the `sessions` since then count: the record of the earlier ones died with the host.
+pub fn read_back(
+    stage: &Stage,
+    judge: &mut Judge,
+    kept: &[bool],
+    sessions: Option<BTreeSet<SessionId>>,
+    export: File,
+) -> anyhow::Result<()> {
+    let filter = |wanted: &dyn Fn(usize) -> bool| {
+        let own = stage.cast.on_host(stage.host).map(|(_, member)| member);
+        let chosen = own.filter(|member| matches!(member.part, Part::Client(client) if wanted(client)));
+        let clients: BTreeSet<PublicKey> = chosen.map(|member| member.key).collect();
+        let clients = (clients.len() < stage.world.clients.len()).then_some(clients);
+        Filter { clients, sessions: sessions.clone(), ..Filter::default() }
+    };
+    let (all, sample) = (filter(&|_| true), filter(&|client| kept[client]));
+    let is_idle = |filter: &Filter| filter.clients.as_ref().is_some_and(BTreeSet::is_empty);
+    if is_idle(&all) {
+        return Ok(());
+    }
+    stage.runtime.block_on(async {
+        let editor = Editor::connect(stage.network.clone(), stage.cast.identity(stage.cast.runner(stage.host))).await?;
+        let mut circuits = foldhash::HashMap::<Hash, Terms>::default();
+        editor
+            .scan(&all, |circuit, claim, verdict| {
+                let timings = claim.measured.ok();
+                judge.receipt(&Receipt {
+                    id: trip_id(ClaimId { session: circuit.session(), seq: claim.seq }),
+                    proved: verdict.is_proved(),
+                    terms: circuits.entry(circuit.hash()).or_insert_with(|| terms(circuit.context())),
+                    snapshot: claim.snapshot,
+                    age_ms: claim.lease_age_ms,
+                    rtt_us: timings.map(|timings| timings.rtt_us),
+                    entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),
+                    exit_rtt_us: timings.and_then(|timings| timings.exit_rtt_us),
+                });
+            })
+            .await?;
+        let mut export = BufWriter::with_capacity(1 << 20, export);
+        if !is_idle(&sample) {
+            editor.export(&sample, &mut export).await?;
+        }
+        Ok(export.flush()?)
+    })
+}
+
+fn terms(context: &Context) -> Terms {
+    let disc = |disc: alibi_proof::Disc| Disc {
+        centre: Place::new(disc.centre.lat(), disc.centre.lon()),
+        radius_m: disc.radius_m,
+    };
+    let policy = &context.policy;
+    Terms {
+        client: disc(context.client),
+        landmarks: context.hops.map(|hop| hop.landmark().map(|anchor| disc(anchor.disc))),
+        endpoint: disc(context.endpoint.disc),
+        policy: Policy { never: countries(&policy.never), never_twice: policy.never_twice },
+        alliances: policy.alliances.iter().map(|alliance| countries(&alliance.members)).collect(),
+        margin_ppm: policy.margin_ppm,
+        speed_m_per_s: SPEED_M_PER_S,
+    }
+}
+
+fn countries(codes: &BTreeSet<Country>) -> Countries {
+    let codes: Vec<_> = codes.iter().map(Country::to_string).collect();
+    codes.join(" ").parse().expect("the lab's clients name only countries of the world's")
+}

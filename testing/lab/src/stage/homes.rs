@@ -1,0 +1,119 @@
+//! The home folder of each node. Nothing here is synced: a host that lost power writes its homes again.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::num::NonZero;
+
+use alibi_earth::NodeId;
+use alibi_endpoint::{Protocol, Service};
+use alibi_proof::Disc;
+use alibi_records::registration::Endorsement;
+use alibi_records::roster::{self, Role};
+use alibi_records::{DirectoryReplica, Network};
+use alibi_world::Place;
+
+use super::addresses::{NODE_PORT, REGISTRY_PORT, SERVICE_PORT};
+use super::cast::{Cast, Member, Part};
+use super::{Stage, cores, echo, point};
+
+pub const OPERATOR_KEY: &str = "operator";
+const SNAPSHOT_KEY: &str = "snapshots";
+const LOG_KEY: &str = "checkpoints";
+/// How exactly the cooperative knows where its landmarks and endpoints stand.
+const SURVEYED_RADIUS_M: u32 = 1_000;
+const ROUND_TRIPS_AN_ENDPOINT_THREAD: f64 = 6_000.0;
+
+pub fn network(cast: &Cast) -> Network {
+    let replica = |id| {
+        let member = cast.member(id);
+        DirectoryReplica { key: member.key, address: member.at(NODE_PORT), registry: member.at(REGISTRY_PORT) }
+    };
+    let keys = |name| vec![cast.shared_key(name).public()];
+    Network {
+        format: Network::FORMAT,
+        name: "lab".into(),
+        operator_keys: keys(OPERATOR_KEY),
+        snapshot_keys: keys(SNAPSHOT_KEY),
+        log_keys: keys(LOG_KEY),
+        directory: cast.directory.clone().map(replica).collect(),
+    }
+}
+
+impl Stage {
+    pub(super) fn write_home(&self, id: NodeId) -> anyhow::Result<()> {
+        let (home, member) = (self.home(id), self.cast.member(id));
+        fs::create_dir_all(home.data())?;
+        fs::write(home.identity_path(), self.cast.identity(id).key_file())?;
+        fs::write(home.network_path(), toml::to_string(&self.network)?)?;
+        if member.part.is_replica() {
+            // A host that resumes may have missed the end of a disk fault.
+            fs::write(self.disk_faults(id), "")?;
+        }
+        match member.part {
+            Part::Directory(_) => fs::write(home.signing_key_path(), self.cast.shared_key(SNAPSHOT_KEY).key_file())?,
+            Part::Log { .. } => fs::write(home.signing_key_path(), self.cast.shared_key(LOG_KEY).key_file())?,
+            _ => {}
+        }
+        let claimed =
+            if let Part::Relay(index) = member.part { self.world.relays[index].claimed } else { member.place };
+        self.configure(id, claimed)
+    }
+
+    /// Writes a node's settings, in which it claims to be at the given place.
+    pub fn configure(&self, id: NodeId, claimed: Place) -> anyhow::Result<()> {
+        let (member, position) = (self.cast.member(id), point(claimed));
+        let listen = member.at(NODE_PORT);
+        let settings = match member.part {
+            Part::Relay(index) => {
+                let relay = &self.world.relays[index];
+                let operator = self.cast.shared_key(&format!("operator {}", relay.operator));
+                toml::to_string(&alibi_relay::Config {
+                    listen,
+                    position,
+                    capacity: relay.claimed_capacity,
+                    endorsement: Some(Endorsement::new(&operator, &member.key)),
+                    landmark: relay.landmark,
+                    herding: self.herding,
+                    caps: Default::default(),
+                })?
+            }
+            Part::Endpoint(index) => {
+                let service = Service { address: member.at(SERVICE_PORT), protocol: Protocol::Framed };
+                let mut services = BTreeMap::from([(echo::SERVICE.to_owned(), service)]);
+                let local = |port| Service { address: ([127, 0, 0, 1], port).into(), protocol: Protocol::Plain };
+                services.extend(self.local_services.iter().map(|&(name, port)| (name.to_owned(), local(port))));
+                toml::to_string(&alibi_endpoint::Config { listen, position, threads: self.threads(index), services })?
+            }
+            Part::Planner(_) => {
+                toml::to_string(&alibi_planner::Config { herding: self.herding, ..Default::default() })?
+            }
+            Part::Directory(_) | Part::Log { .. } | Part::Client(_) | Part::Runner => String::new(),
+        };
+        Ok(fs::write(self.home(id).config_path(), settings)?)
+    }
+
+    /// An endpoint would take every core, but here it shares the machine with all the others.
+    fn threads(&self, endpoint: usize) -> Option<NonZero<usize>> {
+        let rates = self.world.clients.iter().zip(self.world.peak_rates());
+        let per_second: f64 = rates.filter(|(client, _)| client.endpoint == endpoint).map(|(_, rate)| rate).sum();
+        let each = per_second / self.world.settings.infrastructure.endpoint_instances as f64;
+        NonZero::new((1 + (each / ROUND_TRIPS_AN_ENDPOINT_THREAD) as usize).min(cores()))
+    }
+
+    /// A member's line in the roster. A volunteer has none.
+    pub(super) fn enrolment(&self, member: &Member) -> Option<roster::Member> {
+        let (surveyed, address) = (Disc::new(point(member.place), SURVEYED_RADIUS_M), member.at(NODE_PORT));
+        let role = match member.part {
+            Part::Relay(index) => self.world.relays[index].landmark.then_some(Role::Landmark { surveyed })?,
+            Part::Endpoint(_) => Role::Endpoint { surveyed },
+            Part::Client(_) => Role::Client,
+            Part::Log { shard, .. } => Role::Log { shard: shard as u16, address },
+            Part::Planner(_) => Role::Planner { address },
+            Part::Runner => Role::Editor { stories: None },
+            Part::Directory(_) => return None,
+        };
+        let name =
+            if let Part::Endpoint(index) = member.part { &self.world.endpoints[index].name } else { &member.name };
+        Some(roster::Member { key: member.key, name: name.clone(), role })
+    }
+}

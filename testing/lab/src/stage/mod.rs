@@ -1,0 +1,239 @@
+//! One host's share of a running network: its wire, its nodes' homes and their processes.
+
+mod addresses;
+pub mod cast;
+mod cores;
+pub mod echo;
+mod homes;
+mod opening;
+pub mod physics;
+pub mod processes;
+mod split;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use addresses::{Block, NODE_PORT};
+use alibi_base::{BadInput, Hash, Home};
+use alibi_directory::{Admin, Follower};
+use alibi_earth::{NodeId, Wire};
+use alibi_net::seam;
+use alibi_proof::Point;
+use alibi_protocol::Contacts;
+use alibi_protocol::advice::Herding;
+use alibi_records::Network;
+use alibi_world::{Place, World};
+use anyhow::{Context, ensure};
+use cast::{Cast, Part};
+use cores::Seating;
+pub use cores::cores;
+use physics::Earth;
+use processes::Processes;
+use serde::Deserialize;
+pub use split::Split;
+
+const ASK_REPLICA: Duration = Duration::from_millis(500);
+
+/// Where a run keeps things.
+#[derive(Debug, Clone)]
+pub struct Folders {
+    pub logs: PathBuf,
+    /// For the nodes' homes.
+    pub data: PathBuf,
+    /// To be deleted when the run ends, however it ends.
+    pub scratch: Option<PathBuf>,
+}
+
+pub struct Stage {
+    /// First, so that the nodes are gone before the wire and the addresses are.
+    pub processes: Processes,
+    pub world: Arc<World>,
+    pub cast: Cast,
+    pub network: Network,
+    pub host: usize,
+    pub wire: Wire,
+    pub earth: Arc<Earth>,
+    pub admin: Admin,
+    pub directory: Follower,
+    operator: alibi_rpc::Node,
+    pub runtime: tokio::runtime::Runtime,
+    /// How many requests have reached this host's services.
+    pub served: Arc<AtomicU64>,
+    /// Plain services that endpoints list beside the lab's own, by their ports on 127.0.0.1.
+    pub local_services: &'static [(&'static str, u16)],
+    herding: Herding,
+    pub(crate) seating: Seating,
+    logs: PathBuf,
+    data: PathBuf,
+    _block: Block,
+}
+
+impl Stage {
+    /// Starts the wire, and puts this process behind it, which can be done only once. No node runs yet.
+    pub fn new(world: World, folders: &Folders, split: Option<&Split>) -> anyhow::Result<Self> {
+        let processes = Processes::new(folders.scratch.as_deref())?;
+        let herding = herding(&world)?;
+        let (block, secret) = match split {
+            Some(split) => (split.claim()?, split.secret(world.settings.seed)),
+            None => (Block::claim_any()?, Hash(rand::random())),
+        };
+        let (host, hosts) = split.map_or((0, Vec::new()), |split| (split.host, split.hosts.clone()));
+        let spread = split.map_or(Split::ALONE, Split::spread);
+        let per_second = world.peak_rates().iter().sum::<f64>();
+        let seating = Seating::take(per_second / (spread.hosts - spread.replica_hosts) as f64)?;
+        let cast = Cast::new(&world, secret, &block, spread)?;
+        let earth = Arc::new(Earth::new(&world, &cast).map_err(BadInput::new)?);
+        let cores = seating.cores.clone();
+        let settings = alibi_earth::Settings { address: block.wire(), cores, seed: world.settings.seed, hosts, host };
+        let wire = Wire::start(settings, wire_nodes(&world, &cast), earth.clone()).context("cannot start the wire")?;
+        ensure!(wire.seam(cast.runner(host)).enter(), "a process can run only one network");
+
+        fs::create_dir_all(&folders.logs).map_err(|why| alibi_base::files::blame(&folders.logs, why))?;
+        let logs = std::path::absolute(&folders.logs)?;
+        let data = std::path::absolute(&folders.data)?;
+
+        let network = homes::network(&cast);
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let inside = runtime.enter();
+        let operator = alibi_rpc::Node::caller(&cast.shared_key(homes::OPERATOR_KEY), network.directory[0].address)?;
+        let (admin, directory) = (Admin::new(&operator, &network), Follower::start(&operator, &network));
+        drop(inside);
+        Ok(Self {
+            processes,
+            world: Arc::new(world),
+            cast,
+            network,
+            host,
+            wire,
+            earth,
+            admin,
+            directory,
+            operator,
+            runtime,
+            served: Arc::default(),
+            local_services: &[],
+            herding,
+            seating,
+            logs,
+            data,
+            _block: block,
+        })
+    }
+
+    pub fn home(&self, id: NodeId) -> Home {
+        // A world's names are the user's text, and may hold anything.
+        let name: String = self.cast.member(id).name.chars().filter(char::is_ascii_alphanumeric).take(32).collect();
+        Home::new(self.data.join(format!("{id}-{name}")))
+    }
+
+    pub fn logs(&self) -> &Path {
+        &self.logs
+    }
+
+    /// The file by which a replica's disk is made slow or full.
+    pub fn disk_faults(&self, id: NodeId) -> PathBuf {
+        self.home(id).path().join("disk-faults")
+    }
+
+    pub fn is_here(&self, id: NodeId) -> bool {
+        self.cast.member(id).host == self.host
+    }
+
+    /// This program as the given node: behind the wire, and logging to its role's file.
+    pub fn command(&self, id: NodeId) -> anyhow::Result<Command> {
+        let member = self.cast.member(id);
+        let log = if member.part.is_replica() { &member.name } else { member.part.role() };
+        let mut command = self.processes.command();
+        command.env(seam::VARIABLE, self.wire.seam(id).to_string());
+        command.stderr(File::options().create(true).append(true).open(self.logs.join(format!("{log}.log")))?);
+        Ok(command)
+    }
+
+    fn node_command(&self, id: NodeId) -> anyhow::Result<Command> {
+        let (mut command, part) = (self.command(id)?, self.cast.member(id).part);
+        match part {
+            Part::Relay(index) if !self.world.relays[index].behaviours.is_empty() => {
+                command.args(["lab", "hostile"]).args(crate::hostile::arguments(self, index))
+            }
+            _ if part.is_replica() => command.arg(part.role()).env("ALIBI_DISK_FAULTS", self.disk_faults(id)),
+            _ => command.arg(part.role()),
+        };
+        command.arg("--home").arg(self.home(id).path());
+        Ok(command)
+    }
+
+    /// Starts a node other than a client, unless it is running.
+    pub fn launch(&self, id: NodeId) -> anyhow::Result<()> {
+        let member = self.cast.member(id);
+        if !self.processes.is_running(id) {
+            let mut command = self.node_command(id)?;
+            let child = match member.part {
+                Part::Relay(_) => command.spawn().inspect(|relay| self.wire.seat(id, relay)),
+                Part::Endpoint(_) => self.seating.ahead(|| command.spawn()),
+                _ => self.seating.behind(|| command.spawn()),
+            };
+            let child = child.with_context(|| format!("cannot start {}", member.name))?;
+            self.processes.adopt(id, member.part.role(), child);
+        }
+        Ok(())
+    }
+
+    pub fn adjust_clock(&self, id: NodeId, step_ms: i64, slew_ppm: i64) -> std::io::Result<()> {
+        let address = std::net::SocketAddrV4::new(self.cast.member(id).addresses[0], NODE_PORT);
+        self.wire.adjust_clock(address, step_ms, slew_ppm)
+    }
+
+    /// Which of these replicas leads, if one of them answers that it does.
+    pub fn leader(&self, replicas: &[NodeId]) -> Option<NodeId> {
+        self.first_replica(replicas, |status| status.phase == alibi_replica::Phase::Leading && status.has_quorum)
+    }
+
+    /// The first of these replicas to answer with a status that passes the test.
+    pub fn first_replica(&self, replicas: &[NodeId], test: impl Fn(&alibi_replica::Status) -> bool) -> Option<NodeId> {
+        self.runtime.block_on(async {
+            let mut asking = tokio::task::JoinSet::new();
+            for &id in replicas {
+                let (node, peer) = (self.operator.clone(), self.cast.member(id).peer());
+                asking.spawn(async move { (id, alibi_replica::status(&node, peer, ASK_REPLICA).await) });
+            }
+            while let Some(Ok((id, status))) = asking.join_next().await {
+                if status.is_ok_and(|status| test(&status)) {
+                    return Some(id);
+                }
+            }
+            None
+        })
+    }
+
+    /// What an invitation would list now. `salt` picks the relays.
+    pub fn contacts(&self, salt: u64) -> Contacts {
+        Contacts::sample(self.directory.view().entries.values(), salt)
+    }
+}
+
+/// The herding strategy that a world names.
+pub fn herding(world: &World) -> Result<Herding, BadInput> {
+    let named = world.settings.infrastructure.herding.as_deref().map(toml::Value::from).map(Herding::deserialize);
+    named.unwrap_or(Ok(Herding::default())).map_err(|why| BadInput(format!("herding: {}", why.message())))
+}
+
+pub fn point(place: Place) -> Point {
+    Point::from_degrees(place.lat, place.lon).expect("a world's places are checked")
+}
+
+fn wire_nodes(world: &World, cast: &Cast) -> Vec<alibi_earth::Node> {
+    let node = |member: &cast::Member| {
+        let relay = if let Part::Relay(index) = member.part { Some(&world.relays[index]) } else { None };
+        let (place, capacity) = (physics::degrees(member.place), relay.map(|relay| f64::from(relay.capacity)));
+        let node = alibi_earth::Node::new(member.host, member.addresses.clone(), place, capacity);
+        if let Some(relay) = relay.filter(|relay| relay.added_delay_ms > 0.0) {
+            node.set_added_delay(Duration::from_secs_f64(relay.added_delay_ms / 1e3));
+        }
+        node
+    };
+    cast.members.iter().map(node).collect()
+}

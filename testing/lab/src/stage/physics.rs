@@ -1,0 +1,83 @@
+//! The world's link model, as the wire asks for it.
+
+use std::collections::BTreeMap;
+
+use alibi_earth::{NodeId, Physics, Way};
+use alibi_world::{Action, FIBRE_M_PER_US, Hijack, Links, Node, Place, World, WorldError};
+use parking_lot::RwLock;
+
+use super::cast::Cast;
+
+pub struct Earth {
+    links: Links,
+    loss: f64,
+    /// By node id: what the world calls it, and its last mile in microseconds.
+    nodes: Vec<(Option<Node>, f64)>,
+    /// Those in force, by their index among the world's events.
+    hijacks: RwLock<BTreeMap<usize, Hijack>>,
+}
+
+impl Earth {
+    pub fn new(world: &World, cast: &Cast) -> Result<Self, WorldError> {
+        let with_last_mile = |node| match node {
+            Some(Node::Client(index)) => (node, world.clients[index].last_mile_ms * 1e3),
+            _ => (node, 0.0),
+        };
+        for event in &world.events {
+            if let Action::Hijack(hijack) = &event.action {
+                // An outline is built on first use, and every lane would stand still meanwhile.
+                alibi_atlas::Outline::of(hijack.country);
+            }
+        }
+        Ok(Self {
+            links: Links::new(&world.settings)?,
+            loss: world.settings.network.loss,
+            nodes: cast.members.iter().map(|member| with_last_mile(member.part.node())).collect(),
+            hijacks: RwLock::default(),
+        })
+    }
+
+    /// Starts a hijack, or with `None` ends it. The wire must then reroute.
+    pub fn set_hijack(&self, event: usize, hijack: Option<Hijack>) {
+        match hijack {
+            Some(hijack) => self.hijacks.write().insert(event, hijack),
+            None => self.hijacks.write().remove(&event),
+        };
+    }
+}
+
+impl Physics for Earth {
+    fn way(&self, from: (NodeId, [f64; 2]), to: (NodeId, [f64; 2])) -> Way {
+        let ((sender, near_mile_us), (receiver, far_mile_us)) =
+            (self.nodes[from.0 as usize], self.nodes[to.0 as usize]);
+        let (from, to) = (place(from.1), place(to.1));
+        let hijacked = sender.zip(receiver).and_then(|(sender, receiver)| {
+            let take = |(&event, hijack)| self.links.hijacked(event, hijack, (sender, from), (receiver, to));
+            self.hijacks.read().iter().rev().find_map(take)
+        });
+        let link = hijacked.unwrap_or_else(|| self.links.plain(from, to));
+        Way {
+            delay_ns: nanoseconds(link.delay_us + near_mile_us + far_mile_us),
+            jitter_ns: link.jitter_us * 1e3,
+            loss: self.loss,
+            via: link.via.map(degrees),
+        }
+    }
+
+    fn straight_ns(&self, from: [f64; 2], to: [f64; 2]) -> u64 {
+        nanoseconds(place(from).distance_m(place(to)) / FIBRE_M_PER_US)
+    }
+}
+
+/// Rounded up, so that nothing beats light.
+fn nanoseconds(microseconds: f64) -> u64 {
+    (microseconds * 1e3).ceil() as u64
+}
+
+pub fn place([lat, lon]: [f64; 2]) -> Place {
+    Place::new(lat, lon)
+}
+
+pub fn degrees(place: Place) -> [f64; 2] {
+    [place.lat, place.lon]
+}

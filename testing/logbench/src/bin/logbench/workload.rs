@@ -1,0 +1,113 @@
+//! The runs that `fenwater`'s clients would sign: their places, policies, endpoints and uneven rates.
+
+use std::fmt;
+use std::str::FromStr;
+
+use alibi_base::{Identity, PublicKey};
+use alibi_logbench::{Reporter, Signed};
+use alibi_proof::{Disc, Point, Policy};
+use alibi_records::receipts::{Hop, MAX_CLAIMS, Session};
+use alibi_records::snapshot::Entry;
+use alibi_world::{Client, Place, World};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Distribution, Exp1, Poisson};
+use rayon::prelude::*;
+
+const UNPROVED_SHARE: f64 = 0.02;
+/// A client's circuit lasts this many claims on average.
+const CLAIMS_A_CIRCUIT: f64 = 150.0;
+/// A client lets claims gather for this long, less the time of the data cells that it keeps in hand.
+const GATHER_SECONDS: f64 = 2.1;
+const CELLS_IN_HAND: f64 = 6.0;
+
+#[derive(Clone, Copy)]
+pub enum Mix {
+    Fenwater,
+    Fixed(usize),
+}
+
+impl FromStr for Mix {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match (text, text.parse()) {
+            ("fenwater", _) => Ok(Self::Fenwater),
+            (_, Ok(claims @ 1..=MAX_CLAIMS)) => Ok(Self::Fixed(claims)),
+            _ => Err(format!("expected fenwater, or 1 to {MAX_CLAIMS}")),
+        }
+    }
+}
+
+impl fmt::Display for Mix {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Fenwater => f.write_str("fenwater"),
+            Self::Fixed(claims) => claims.fmt(f),
+        }
+    }
+}
+
+pub fn point(place: Place) -> Point {
+    Point::from_degrees(place.lat, place.lon).expect("a world's places are on the map")
+}
+
+/// What the directory lists.
+pub struct Listed<'a> {
+    pub endpoints: &'a [Entry],
+    pub landmarks: &'a [Entry],
+    pub snapshots: std::ops::RangeInclusive<u64>,
+}
+
+/// About that many receipts, as runs in the order of their times, each with its endpoint's number.
+pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(usize, Signed)> {
+    let rng = |salt: usize| StdRng::seed_from_u64(world.settings.seed << 32 | salt as u64);
+    let volunteers: Vec<Hop> = (0..world.relays.len()).map(|_| Hop::Volunteer(PublicKey(rand::random()))).collect();
+    let start = |(number, client)| {
+        let mut rng = rng(number);
+        Some((reporter(client, listed, &volunteers, &mut rng)?, client, rng))
+    };
+    let reporters: Vec<_> = world.clients.par_iter().enumerate().filter_map(start).collect();
+    let seconds = receipts as f64 / reporters.iter().map(|(_, client, _)| client.per_minute / 60.0).sum::<f64>();
+    let (first, last) = listed.snapshots.clone().into_inner();
+
+    let sign = |(mut reporter, client, mut rng): (Reporter, &Client, StdRng)| {
+        let (rate, mut at, mut runs) = (client.per_minute / 60.0, 0.0, Vec::new());
+        loop {
+            let gathered = || Poisson::new(GATHER_SECONDS * rate - CELLS_IN_HAND).ok();
+            let length = match mix {
+                Mix::Fixed(length) => length,
+                Mix::Fenwater => MAX_CLAIMS.min(1 + gathered().map_or(0.0, |more| more.sample(&mut rng)) as usize),
+            };
+            at += length as f64 / rate * rng.sample::<f64, _>(Exp1);
+            if at >= seconds {
+                return runs;
+            }
+            if rng.random_bool(length as f64 / CLAIMS_A_CIRCUIT) {
+                reporter.change(|context| context.hops[2] = *volunteers.choose(&mut rng).expect("there are relays"));
+            }
+            let snapshot = first + ((last - first + 1) as f64 * at / seconds) as u64;
+            let proves = (0..length).map(|_| !rng.random_bool(UNPROVED_SHARE));
+            runs.push((at, client.endpoint, reporter.run(snapshot, proves)));
+        }
+    };
+    let mut runs: Vec<_> = reporters.into_par_iter().flat_map_iter(sign).collect();
+    runs.par_sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+    runs.into_iter().map(|(_, endpoint, signed)| (endpoint, signed)).collect()
+}
+
+/// A client on a circuit that can prove, with a landmark if it needs one. `None` if it would be refused.
+fn reporter(client: &Client, listed: &Listed, volunteers: &[Hop], rng: &mut StdRng) -> Option<Reporter> {
+    let identity = Identity::from_seed(rng.random());
+    let story = Some(format!("story-{}", rng.random_range(0..200)));
+    let session = Session::start(identity.public(), rng.random(), 1, story);
+    let never = client.policy.never.iter().filter_map(|country| country.to_string().parse().ok());
+    let (policy, place) = (Policy::new(never, client.policy.never_twice), Disc::coarse(point(client.place)));
+    let [entry, middle, exit] = volunteers.choose_multiple_array(rng)?;
+    let endpoint = &listed.endpoints[client.endpoint];
+    let through = |middle| {
+        Reporter::new(identity.clone(), session.clone(), policy.clone(), place, [entry, middle, exit], endpoint)
+    };
+    through(middle).or_else(|| listed.landmarks.iter().map(Hop::of).find_map(through))
+}
