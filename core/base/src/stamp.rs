@@ -9,13 +9,21 @@ use std::time::Duration;
 pub struct Stamp {
     pub raw_ns: u64,
     pub boot_ns: u64,
+    /// How long the machine has been suspended in all. Only a suspend changes it.
+    pub asleep_ns: u64,
 }
 
 impl Stamp {
-    /// The longer of the two clocks' intervals: for an RTT or a lease's age.
+    /// Whether the machine was suspended between the two, however briefly.
+    pub fn slept_since(self, earlier: Self) -> bool {
+        self.asleep_ns != earlier.asleep_ns
+    }
+
+    /// The longer of the two clocks' intervals: for an RTT or a lease's age. The raw clock gets back the time that
+    /// it missed in suspend, or a suspend under a slow slew would shorten both.
     pub fn at_most_since(self, earlier: Self) -> Duration {
         let (raw, boot) = self.both_since(earlier);
-        Duration::from_nanos(raw.max(boot))
+        Duration::from_nanos(raw.saturating_add(self.asleep_ns.saturating_sub(earlier.asleep_ns)).max(boot))
     }
 
     /// The shorter of the two clocks' intervals: for a hold that will be subtracted.
@@ -34,7 +42,7 @@ impl std::ops::Add<Duration> for Stamp {
 
     fn add(self, wait: Duration) -> Self {
         let nanos = u64::try_from(wait.as_nanos()).unwrap_or(u64::MAX);
-        Self { raw_ns: self.raw_ns.saturating_add(nanos), boot_ns: self.boot_ns.saturating_add(nanos) }
+        Self { raw_ns: self.raw_ns.saturating_add(nanos), boot_ns: self.boot_ns.saturating_add(nanos), ..self }
     }
 }
 
@@ -44,8 +52,15 @@ mod tests {
 
     #[test]
     fn a_suspend_lengthens_an_rtt_but_not_a_hold() {
-        let later = Stamp { raw_ns: 10, boot_ns: 500 };
+        let later = Stamp { raw_ns: 10, boot_ns: 500, asleep_ns: 490 };
         assert_eq!(later.at_most_since(Stamp::default()), Duration::from_nanos(500));
         assert_eq!(later.at_least_since(Stamp::default()), Duration::from_nanos(10));
+    }
+
+    #[test]
+    fn a_suspend_shows_and_counts_in_full_under_a_slew_that_cancels_it() {
+        let later = Stamp { raw_ns: 1_000, boot_ns: 920 + 80, asleep_ns: 80 };
+        assert!(later.slept_since(Stamp::default()) && !(later + Duration::from_secs(1)).slept_since(later));
+        assert_eq!(later.at_most_since(Stamp::default()), Duration::from_nanos(1_080));
     }
 }

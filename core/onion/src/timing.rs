@@ -6,9 +6,9 @@ const MILLION: u128 = 1_000_000;
 /// How much faster or slower than true time a raw clock may run.
 const DRIFT_PPM: u128 = 200;
 
-/// At least the true time between two stamps of one machine.
+/// At least the true time between two stamps of one machine. Across a suspend it is too long to prove anything.
 pub fn elapsed_us(now: Stamp, since: Stamp) -> u32 {
-    round_up_us(elapsed_ns(now, since))
+    if now.slept_since(since) { u32::MAX } else { round_up_us(elapsed_ns(now, since)) }
 }
 
 /// At most the time that the endpoint's clock ran between a cell's arrival and its answer's leaving.
@@ -44,7 +44,7 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(2);
         let read = |true_ns: u64, ppm: i64| {
             let ns = (i128::from(true_ns) * i128::from(1_000_000 + ppm) / 1_000_000) as u64;
-            Stamp { raw_ns: ns, boot_ns: ns }
+            Stamp { raw_ns: ns, boot_ns: ns, asleep_ns: 0 }
         };
         for _ in 0..100_000 {
             let (rtt_us, hold_ms) = (rng.random_range(1..300_000), rng.random_range(0..60_000));

@@ -71,4 +71,5 @@ reasons! {
     BadMargin "bad_margin" "the margin is not between 2% and 100%",
     EmptyPolicy "empty_policy" "the policy asks for nothing",
     PastLimits "past_limits" "there are more areas, alliances or landmarks than a proof may have",
+    Suspended "suspended" "the client was suspended while it was on its way",
 }

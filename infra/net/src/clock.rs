@@ -1,16 +1,61 @@
 //! The clocks. Stamp before sending and after receiving.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::Stamp;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustix::time::{ClockId, clock_gettime};
 
 /// The moment, on the two clocks that verdicts use.
 pub fn now() -> Stamp {
-    let (raw_ns, boot_ns) = (raw_ns(), read(ClockId::Boottime));
-    Stamp { raw_ns, boot_ns: boot_ns.saturating_add_signed(skew().map_or(0, |skew| skew.slewed_ns(raw_ns))) }
+    let (raw_ns, (boot_ns, lead_ns)) = (raw_ns(), boot_and_lead_ns());
+    Stamp {
+        raw_ns,
+        boot_ns: boot_ns.saturating_add_signed(skew().map_or(0, |skew| skew.slewed_ns(raw_ns))),
+        asleep_ns: SUSPENDS.asleep_ns(lead_ns, || boot_and_lead_ns().1),
+    }
+}
+
+/// The boot-time clock, and at least its lead over the monotonic clock. Both slew alike, so only a suspend adds to it.
+fn boot_and_lead_ns() -> (u64, i64) {
+    let (monotonic_ns, boot_ns) = (read(ClockId::Monotonic), read(ClockId::Boottime));
+    (boot_ns, boot_ns as i64 - monotonic_ns as i64)
+}
+
+/// Turns readings of that lead, each too long by the time between two clocks' readings, into a total that stands still.
+struct Suspends {
+    lead_ns: AtomicI64,
+    asleep_ns: AtomicU64,
+    settling: Mutex<()>,
+}
+
+static SUSPENDS: Suspends = Suspends::new();
+
+impl Suspends {
+    /// Far less than any machine takes to sleep and wake.
+    const SHORTEST_NS: u64 = 100_000;
+    const TRIES: usize = 16;
+    const UNREAD: i64 = i64::MIN;
+
+    const fn new() -> Self {
+        Self { lead_ns: AtomicI64::new(Self::UNREAD), asleep_ns: AtomicU64::new(0), settling: Mutex::new(()) }
+    }
+
+    fn asleep_ns(&self, lead_ns: i64, read_again: impl Fn() -> i64) -> u64 {
+        if lead_ns.abs_diff(self.lead_ns.load(Ordering::Acquire)) > Self::SHORTEST_NS {
+            // Usually the thread was only stopped between the two clocks, and the next reading agrees again.
+            let _alone = self.settling.lock();
+            let known_ns = self.lead_ns.load(Ordering::Acquire);
+            let least_ns = (0..Self::TRIES).map(|_| read_again()).fold(i64::MAX, i64::min);
+            if least_ns.abs_diff(known_ns) > Self::SHORTEST_NS {
+                let slept_ns = if known_ns == Self::UNREAD { 0 } else { least_ns.abs_diff(known_ns) };
+                self.asleep_ns.fetch_add(slept_ns, Ordering::Release);
+                self.lead_ns.store(least_ns, Ordering::Release);
+            }
+        }
+        self.asleep_ns.load(Ordering::Acquire)
+    }
 }
 
 /// The raw clock alone. All processes of one machine share it, and nothing can adjust it.
@@ -69,6 +114,21 @@ pub(crate) fn read(clock: ClockId) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_millisecond_asleep_shows_and_a_stopped_thread_does_not() {
+        let (suspends, lead_ns) = (Suspends::new(), 7_000_000_000);
+        assert_eq!(suspends.asleep_ns(lead_ns + 30, || lead_ns + 20), 0);
+        assert_eq!(suspends.asleep_ns(lead_ns + 50_000_000, || lead_ns + 25), 0);
+        assert_eq!(suspends.asleep_ns(lead_ns + 1_000_030, || lead_ns + 1_000_020), 1_000_000);
+        assert_eq!(suspends.asleep_ns(lead_ns + 1_000_040, || unreachable!()), 1_000_000);
+    }
+
+    #[test]
+    fn a_running_machine_is_never_seen_to_sleep() {
+        let start = now();
+        assert!((0..500_000).all(|_| !now().slept_since(start)));
+    }
 
     #[test]
     fn a_slew_builds_on_the_one_before() {

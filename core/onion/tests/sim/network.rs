@@ -148,7 +148,7 @@ impl Network {
     pub fn now(&self, node: usize) -> Stamp {
         let (raw_ppm, boot_ppm) = Self::rates(node);
         let read = |ppm: u128| (self.time.as_nanos() * ppm).div_ceil(1_000_000) as u64;
-        Stamp { raw_ns: read(raw_ppm), boot_ns: read(boot_ppm) }
+        Stamp { raw_ns: read(raw_ppm), boot_ns: read(boot_ppm), asleep_ns: 0 }
     }
 
     fn rates(node: usize) -> (u128, u128) {

@@ -92,7 +92,7 @@ impl Reading {
         let wall_wait_ns = u64::try_from(i128::from(self.wall_ns) - stamped.as_nanos() as i128).unwrap_or(0);
         let wait_ns = (wall_wait_ns - wall_wait_ns.div_ceil(SLEW_PART))
             .min(self.now.at_least_since(self.steady_since).as_nanos() as u64);
-        Stamp { raw_ns: self.now.raw_ns - wait_ns, boot_ns: self.now.boot_ns - wait_ns }
+        Stamp { raw_ns: self.now.raw_ns - wait_ns, boot_ns: self.now.boot_ns - wait_ns, ..self.now }
     }
 }
 
@@ -111,7 +111,7 @@ mod tests {
     fn no_step_or_slew_puts_an_arrival_too_early() {
         const WALL_NS: i64 = 1 << 60;
         let mut random = StdRng::seed_from_u64(1);
-        let at = |ns: i64| Stamp { raw_ns: ns as u64, boot_ns: ns as u64 };
+        let at = |ns: i64| Stamp { raw_ns: ns as u64, boot_ns: ns as u64, asleep_ns: 0 };
         for _ in 0..100_000 {
             let (arrived_ns, slew_percent) = (random.random_range(0..9_000_000), random.random_range(-25..=25));
             let read_ns = arrived_ns + random.random_range(0..5_000_000);
@@ -129,7 +129,7 @@ mod tests {
 
     #[test]
     fn a_packet_from_before_a_reported_step_arrives_no_earlier_than_the_report() {
-        let at = |ns| Stamp { raw_ns: ns, boot_ns: ns };
+        let at = |ns| Stamp { raw_ns: ns, boot_ns: ns, asleep_ns: 0 };
         let reading = Steady { since: at(700), lead_ns: 1 << 50 }.reading(900, (1 << 50) + 900, at(900));
         assert_eq!(reading.moment(Duration::from_nanos(5)), at(700));
     }
