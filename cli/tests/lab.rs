@@ -86,7 +86,6 @@ fn bad_input_is_refused_and_harms_nothing() {
     let folder = folder_with_world(1);
     let folder = folder.path();
     ran(folder, "lab world atlantis --out other").fails(2, "atlantis");
-    ran(folder, "lab world demo --out other --herding cats").fails(2, "cats");
     ran(folder, "lab run nowhere --out run").fails(2, "world.toml");
     ran(folder, "lab run world --out run --keep-clients 2").fails(2, "from 0 to 1");
     ran(folder, "lab run world --out run --hosts 127.0.0.1:9 --host 1 --begin-at 1").fails(2, "no host 1");

@@ -92,7 +92,7 @@ fn make(folder: &Folder, layout: &Layout, first_shard: u16) -> anyhow::Result<Ma
             capacity: LANDMARK_CAPACITY,
             endorsement: None,
             landmark: true,
-            herding: Default::default(),
+            retired: Default::default(),
             caps: Default::default(),
         };
         made.homes.push(folder.add_node(Program::Relay, site.address, &identity, &config)?);

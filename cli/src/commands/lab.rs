@@ -49,9 +49,6 @@ pub enum Lab {
         /// A folder of measured pings to take delays from
         #[arg(long, value_name = "DIR")]
         pings: Option<PathBuf>,
-        /// How circuits are chosen: fastest, spare, queues or combined
-        #[arg(long, value_name = "NAME")]
-        herding: Option<String>,
     },
     /// Start every node of a world, drive it, judge the promises and stop. Exits 1 if a promise broke
     Run {
@@ -122,14 +119,11 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn lab(command: Lab) -> anyhow::Result<ExitCode> {
     match command {
-        Lab::World { name, out, scale, load, seed, short, duration_s, pings, herding } => {
+        Lab::World { name, out, scale, load, seed, short, duration_s, pings } => {
             let pings = pings.map(std::path::absolute).transpose()?;
             let world =
                 alibi_world::generate(&name, &alibi_world::Options { scale, load, seed, short, duration_s, pings });
-            let mut world = world.map_err(BadInput::new)?;
-            world.settings.infrastructure.herding = herding;
-            alibi_lab::herding(&world)?;
-            world.write(&out).map_err(BadInput::new)?;
+            world.map_err(BadInput::new)?.write(&out).map_err(BadInput::new)?;
         }
         Lab::Run { world, out, keep_clients, data, split } => {
             let Split { hosts, host, begin_at, replica_hosts, linger_s, resume } = split;

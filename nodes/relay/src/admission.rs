@@ -2,7 +2,6 @@
 
 use alibi_base::Stamp;
 
-use alibi_protocol::advice::Herding;
 use alibi_protocol::advice::queue::{ADMIT_SHARES, ADMIT_WAIT_US, SHED_SHARES, load_for};
 
 /// The same for a *tolerant* circuit, whose client says that it has ample slack.
@@ -25,7 +24,6 @@ const RELIEF_PACKETS: f32 = 3.0;
 pub struct Admission {
     /// For ordinary circuits, and for tolerant ones.
     limits: [Limit; 2],
-    enforced: bool,
     updated: Stamp,
     /// Packets a second, as an exponential average.
     rate: f32,
@@ -66,10 +64,10 @@ impl Limit {
 
 impl Admission {
     /// `capacity` is in packets a second.
-    pub fn new(capacity: u32, herding: Herding) -> Self {
+    pub fn new(capacity: u32) -> Self {
         let limits = [ADMIT_WAIT_US, TOLERANT_WAIT_US].map(|wait_us| Limit::new(wait_us, capacity.max(1) as f32));
         let (updated, rate, circuits, open) = Default::default();
-        Self { limits, enforced: herding.counts_load(), updated, rate, circuits, open }
+        Self { limits, updated, rate, circuits, open }
     }
 
     /// Counts packets that the relay sent.
@@ -87,7 +85,7 @@ impl Admission {
         let expected =
             self.rate + unseen * (self.rate / self.circuits.max(open as f32 / 2.0).max(1.0)).max(LEAST_SHARE);
         let limit = &self.limits[usize::from(tolerant)];
-        let admitted = !self.enforced || open == 0 || expected <= limit.full_load && !limit.is_over(0.75, self.rate);
+        let admitted = open == 0 || expected <= limit.full_load && !limit.is_over(0.75, self.rate);
         self.open = (open + usize::from(admitted)) as f32;
         admitted
     }
@@ -96,7 +94,7 @@ impl Admission {
     /// its shedding load at once, and picks circuits in proportion to their load.
     pub fn shed(&mut self, now: Stamp, open: usize, tolerant: bool) -> bool {
         self.age(now);
-        let shed = self.enforced && open > 1 && self.limits[usize::from(tolerant)].is_over(1.0, self.rate);
+        let shed = open > 1 && self.limits[usize::from(tolerant)].is_over(1.0, self.rate);
         if shed {
             self.limits.iter_mut().for_each(|limit| limit.add(-RELIEF_PACKETS));
         }
@@ -128,8 +126,8 @@ mod tests {
 
     /// Offers a circuit every 10 ms to a relay of 1,000 packets a second, which is full at 524. Returns the highest and
     /// last loads.
-    fn crowd(herding: Herding, tolerant: bool, per_circuit: impl Fn(u64) -> f32) -> (f32, f32) {
-        let mut admission = Admission::new(1000, herding);
+    fn crowd(tolerant: bool, per_circuit: impl Fn(u64) -> f32) -> (f32, f32) {
+        let mut admission = Admission::new(1000);
         let (mut open, mut owed, mut peak, mut load) = (0, 0.0, 0.0_f32, 0.0);
         for ms in 0..30_000 {
             let now = Stamp::default() + Duration::from_millis(ms);
@@ -146,20 +144,19 @@ mod tests {
 
     #[test]
     fn a_crowd_fills_a_relay_without_overloading_it() {
-        let (peak, last) = crowd(Herding::Spare, false, |_| 8.0);
+        let (peak, last) = crowd(false, |_| 8.0);
         assert!(peak < 800.0 && last > 500.0, "{peak} {last}");
-        assert!(crowd(Herding::Fastest, false, |_| 8.0).1 > 10_000.0);
     }
 
     #[test]
     fn a_tolerant_crowd_fills_it_further() {
-        let (peak, last) = crowd(Herding::Spare, true, |_| 8.0);
+        let (peak, last) = crowd(true, |_| 8.0);
         assert!(peak < 1000.0 && last > 730.0, "{peak} {last}");
     }
 
     #[test]
     fn circuits_that_speed_up_are_shed_until_the_rest_fit() {
-        let (_, last) = crowd(Herding::Spare, false, |ms| if ms < 20_000 { 4.0 } else { 16.0 });
+        let (_, last) = crowd(false, |ms| if ms < 20_000 { 4.0 } else { 16.0 });
         assert!((500.0..720.0).contains(&last), "{last}");
     }
 }

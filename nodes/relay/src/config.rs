@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use alibi_base::{BadInput, Home, Identity, files};
 use alibi_onion::CELL_BYTES;
 use alibi_proof::Point;
-use alibi_protocol::advice::Herding;
 use alibi_records::Network;
 use alibi_records::registration::Endorsement;
 use anyhow::Context;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 /// What IPv6 and UDP add to a datagram, and more than IPv4 and UDP do.
@@ -32,8 +32,9 @@ pub struct Config {
     /// Whether it also times the other relays. The directory must have enrolled its key as a landmark.
     #[serde(default)]
     pub landmark: bool,
-    #[serde(default)]
-    pub herding: Herding,
+    /// A key that releases up to 0.3.0 wrote.
+    #[serde(default, rename = "herding", skip_serializing)]
+    pub retired: IgnoredAny,
     #[serde(default)]
     pub caps: Caps,
 }
@@ -128,7 +129,7 @@ impl Settings {
                 capacity: cells_per_s(DEFAULT_RATE_MBIT),
                 endorsement: None,
                 landmark: false,
-                herding: Herding::default(),
+                retired: IgnoredAny,
                 caps: Caps { rate_mbit: Some(DEFAULT_RATE_MBIT), monthly_gb: None },
             },
         };
@@ -159,5 +160,18 @@ impl Key {
 
     fn save_if_new(&self) -> std::io::Result<()> {
         if self.path.exists() { Ok(()) } else { self.identity.write(&self.path) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_that_earlier_releases_wrote_still_open() {
+        let stored =
+            "listen = '0.0.0.0:7400'\nposition = { lat = 50.0, lon = 8.0 }\ncapacity = 400\nherding = 'combined'";
+        let config: Config = toml::from_str(stored).unwrap();
+        assert!(config.capacity == 400 && !toml::to_string(&config).unwrap().contains("herding"));
     }
 }

@@ -61,7 +61,7 @@ impl Uplink {
             outbox: Outbox::default(),
             now: Stamp::default(),
             local: None,
-            admission: Admission::new(config.offered_per_s(), config.herding),
+            admission: Admission::new(config.offered_per_s()),
             metered: 0,
             packets_per_s: 0,
             shedding: false,

@@ -14,7 +14,7 @@ use alibi_protocol::{Dismissal, Down, Hello, Invitation, Up};
 use alibi_records::receipts::{Checkpoint, Circuits, Context, Run, check_signatures};
 use alibi_records::registration::{self, Answer};
 use rand::SeedableRng;
-use rand::rngs::SmallRng;
+use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use crate::samples::{self, ENTRIES, NETWORK};
@@ -36,7 +36,7 @@ pub fn to_endpoint(input: &[u8]) -> bool {
     let (mut map, planning) = (LazyLock::new(samples::map), Planning::new(Default::default()));
     for message in messages {
         match message {
-            Up::Plan { request, .. } => drop(planning.answer(&map, &request, &mut SmallRng::seed_from_u64(0))),
+            Up::Plan { request, .. } => drop(planning.answer(&map, &request, &mut StdRng::seed_from_u64(0))),
             Up::Feedback(feedback) => map.heard(&feedback),
             Up::Claims(claims) => claims.context.iter().for_each(|context| judge(context, &claims.run)),
             _ => {}
@@ -61,7 +61,8 @@ fn judge(context: &Context, run: &Run) {
 pub fn to_client(input: &[u8]) -> bool {
     black_box((values::<Reply>(input), values::<Dismissal>(input), values::<Invitation>(input)));
     let memory = codec::decode::<Memory>(input).unwrap_or_default();
-    let (mut chooser, mut now) = (Chooser::new(samples::goal(), memory, 0), Stamp::default());
+    let (mut chooser, mut now) =
+        (Chooser::new(samples::goal(), memory, &mut StdRng::seed_from_u64(0)), Stamp::default());
     black_box(chooser.next(now));
     let Some(messages) = values::<Down>(input) else { return false };
     for message in messages {

@@ -17,7 +17,7 @@ use alibi_records::registration::{Descriptor, Endorsement, Registration, Request
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rand::SeedableRng;
-use rand::rngs::SmallRng;
+use rand::rngs::StdRng;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -135,7 +135,7 @@ pub fn ups() -> Vec<Vec<u8>> {
 }
 
 pub fn downs() -> Vec<Vec<u8>> {
-    let (request, random) = (alibi_protocol::advice::Request::new(goal()), &mut SmallRng::seed_from_u64(0));
+    let (request, random) = (alibi_protocol::advice::Request::new(goal()), &mut StdRng::seed_from_u64(0));
     let plan =
         Down::Plan { nonce: 1, answer: Some(Planning::new(Default::default()).answer(&map(), &request, random)) };
     let (head, anchors) = (RECEIPT.listing.head, Some(RECEIPT.listing.anchors.clone()));

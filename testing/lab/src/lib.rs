@@ -16,5 +16,5 @@ mod timeline;
 pub use demo::demo;
 pub use load::crew::run as crew;
 pub use run::{Options, merge, run};
+pub use stage::Split;
 pub use stage::processes::reap;
-pub use stage::{Split, herding};

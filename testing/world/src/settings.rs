@@ -53,8 +53,6 @@ pub struct Infrastructure {
     /// Skips a replica's wipe, rollback or corruption if so many others are still catching up after theirs that
     /// the good disks would be no majority.
     pub keep_majority: bool,
-    /// The clients' herding strategy by name, if not the product's default.
-    pub herding: Option<String>,
 }
 
 impl Default for Settings {
@@ -85,7 +83,6 @@ impl Default for Infrastructure {
             planners: 3,
             endpoint_instances: 1,
             keep_majority: false,
-            herding: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A client's side of planning: when to ask, which relays to draw, whether to keep them, and how long to wait.
 
 mod guards;
+mod memory;
 mod patience;
 mod step;
 mod trial;
@@ -12,19 +13,15 @@ use std::time::Duration;
 use alibi_base::{Peer, Stamp};
 use alibi_proof::{Terms, Timings};
 use alibi_records::snapshot::Entry;
-use rand::rngs::SmallRng;
+use rand::rngs::StdRng;
+use rand::{CryptoRng, Rng, SeedableRng};
 
-use rand::{Rng, SeedableRng};
-use serde::{Deserialize, Serialize};
-
-use self::guards::Guards;
+pub use self::memory::Memory;
 use self::patience::{Patience, Service, Setback};
 pub use self::step::{Ending, Losses, Step};
 use self::trial::{AMPLE_US, Trial, clamp, tightness};
 pub use self::trial::{Probing, is_clear_miss, slack_us};
-use alibi_protocol::advice::{
-    Answer, Cause, Feedback, Goal, Herding, Outcome, Ping, Plan, Refusal, RelayId, Request, Route,
-};
+use alibi_protocol::advice::{Answer, Cause, Feedback, Goal, Outcome, Ping, Refusal, RelayId, Request, Route};
 
 /// Circuits tried from one plan before a new one is asked for. Asking costs more packets than being turned away, so a
 /// circuit that finds a relay full counts only every second time.
@@ -50,19 +47,12 @@ const MOST_FEEDBACK: usize = 8;
 
 type Triple = [RelayId; 3];
 
-/// What is worth keeping across restarts, for one [`Goal`].
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Memory {
-    guards: Guards,
-    plan: Option<Plan>,
-}
-
 /// Chooses one session's circuits, one at a time.
 #[derive(Debug)]
 pub struct Chooser {
     goal: Goal,
     memory: Memory,
-    random: SmallRng,
+    random: StdRng,
     /// A step that has been decided but not yet taken, or a wait that has not yet run out.
     pending: Option<Step>,
     attempt: Option<Attempt>,
@@ -93,12 +83,11 @@ struct Attempt {
 }
 
 impl Chooser {
-    /// `seed` must be secret and random: whoever knows it knows the draws.
-    pub fn new(goal: Goal, memory: Memory, seed: u64) -> Self {
+    pub fn new(goal: Goal, memory: Memory, random: &mut impl CryptoRng) -> Self {
         Self {
             goal,
             memory,
-            random: SmallRng::seed_from_u64(seed),
+            random: StdRng::from_rng(random),
             pending: None,
             attempt: None,
             tried: Vec::new(),
@@ -344,9 +333,7 @@ impl Chooser {
     fn draw(&mut self) -> Option<Step> {
         let mut usable = self.usable();
         let plan = self.memory.plan.as_ref()?;
-        let (relays, route) = if plan.herding == Herding::Fastest {
-            usable.into_iter().min_by_key(|(_, route)| route.rtt_us)?
-        } else {
+        let (relays, route) = {
             // Whichever relay spoiled the last circuit, one that shares none with it avoids that relay.
             let last = self.tried.last().map_or(&[][..], |relays| &relays[1..]);
             let rank = |(relays, route): &(Triple, Route)| {

@@ -68,7 +68,7 @@ impl Core {
     fn next_step(&mut self, turn: &mut Turn) -> Option<Stage> {
         if self.choosing.chooser.is_none() {
             let goal = self.goal()?;
-            self.choosing.pursue(goal, turn.shared.random.random());
+            self.choosing.pursue(goal, &mut turn.shared.random);
         }
         let endpoint = self.choosing.goal()?.endpoint;
         if matches!(self.leases.listing(&endpoint), Listing::Absent) && !self.leases.is_doubted() {

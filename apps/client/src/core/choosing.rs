@@ -6,6 +6,7 @@ use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{LinkId, Outgoing, Purpose};
 use alibi_protocol::advice::{Goal, Request};
 use alibi_records::snapshot::Entry;
+use rand::CryptoRng;
 
 use super::turn::{Action, Turn, micros};
 use crate::Refusal;
@@ -68,11 +69,11 @@ impl Choosing {
     }
 
     /// Takes up a goal, with the guards and plan that were kept for it.
-    pub fn pursue(&mut self, goal: Goal, seed: u64) {
+    pub fn pursue(&mut self, goal: Goal, random: &mut impl CryptoRng) {
         let goal_name = name(&goal);
         let known = self.memories.iter().position(|(name, _)| *name == goal_name);
         let memory = known.map(|index| self.memories.remove(index).1).unwrap_or_default();
-        self.chooser = Some(Box::new(Chooser::new(goal, memory, seed)));
+        self.chooser = Some(Box::new(Chooser::new(goal, memory, random)));
     }
 
     /// Tells the driver of the challenges whose answers it need no longer pass on.

@@ -1,6 +1,5 @@
 //! What clients and planners say to each other, through an endpoint.
 
-mod herding;
 pub mod queue;
 mod refusal;
 
@@ -9,7 +8,6 @@ use alibi_proof::{Disc, Policy};
 use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
 
-pub use self::herding::Herding;
 pub use self::refusal::{Cause, Refusal};
 
 /// Slack at which about one round trip in a hundred fails.
@@ -101,7 +99,6 @@ pub enum Answer {
 /// A few relays, and the circuits through them that should prove. It encodes to under 3 KB.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
-    pub herding: Herding,
     pub relays: Vec<Entry>,
     pub routes: Vec<Route>,
 }
@@ -119,10 +116,11 @@ pub struct Route {
 }
 
 impl Plan {
-    /// A route's relays, unless it names one that the plan lacks or they may not share a circuit.
+    /// A route's relays, unless it names one that the plan lacks, they may not share a circuit, or the entry is the
+    /// cooperative's, which must never see a client's address.
     pub fn hops(&self, route: &Route) -> Option<[&Entry; 3]> {
         let [entry, middle, exit] = route.hops.map(|index| self.relays.get(usize::from(index)));
-        Some([entry?, middle?, exit?]).filter(|hops| may_share_circuit(hops))
+        Some([entry?, middle?, exit?]).filter(|hops| !hops[0].is_anchor() && may_share_circuit(hops))
     }
 }
 

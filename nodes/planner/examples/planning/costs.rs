@@ -11,7 +11,7 @@ use alibi_protocol::advice::Request;
 use alibi_records::snapshot::Entry;
 use alibi_world::World;
 use rand::SeedableRng;
-use rand::rngs::SmallRng;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -26,7 +26,7 @@ fn cpu_time() -> Duration {
 }
 
 pub fn measure(world: &World, settings: Settings) -> anyhow::Result<()> {
-    let mut stage = Stage::new(world, settings.herding)?;
+    let mut stage = Stage::new(world)?;
     stage.survey_for(SURVEY_S);
     let request = |client| Request { may_scout: true, ..Request::new(stage.goal(client)) };
     let requests: Vec<Request> = world.clients.iter().filter(|client| client.per_minute > 0.0).map(request).collect();
@@ -47,7 +47,7 @@ pub fn measure(world: &World, settings: Settings) -> anyhow::Result<()> {
 
 /// Answers every client once, with nothing remembered.
 fn from_cold(map: &Map, settings: Settings, requests: &[Request]) -> Duration {
-    let (planning, mut random, mut seen) = (Planning::new(settings), SmallRng::seed_from_u64(0), HashSet::new());
+    let (planning, mut random, mut seen) = (Planning::new(settings), StdRng::seed_from_u64(0), HashSet::new());
     let (mut new, mut known, mut longest) = (Vec::new(), Vec::new(), 0);
     for request in requests {
         let start = cpu_time();
@@ -81,7 +81,7 @@ fn after_batch(entries: &[Entry], copies: usize, settings: Settings, requests: &
     let (sample, mut extra) = (&requests[..requests.len().min(BATCHES)], Duration::ZERO);
     let time = |map: &Map, request| {
         let start = cpu_time();
-        black_box(planning.answer(map, request, &mut SmallRng::seed_from_u64(0)));
+        black_box(planning.answer(map, request, &mut StdRng::seed_from_u64(0)));
         cpu_time() - start
     };
     for request in sample {
@@ -95,7 +95,7 @@ fn after_batch(entries: &[Entry], copies: usize, settings: Settings, requests: &
 
 /// The mean cost of a join, a leave or a move.
 fn change(entries: &[Entry], copies: usize) -> Duration {
-    let ((relays, mut map), mut random) = (copied(entries, copies), SmallRng::seed_from_u64(0));
+    let ((relays, mut map), mut random) = (copied(entries, copies), StdRng::seed_from_u64(0));
     // Each is drawn beforehand: a relay that leaves and joins again, and a place to which it then moves.
     let mut draw = || relays.choose(&mut random).expect("there are relays").clone();
     let turns: Vec<[Entry; 2]> = (0..CHANGES / 4).map(|_| [draw(), draw()]).collect();
@@ -119,7 +119,7 @@ fn throughput(map: &Map, settings: Settings, requests: &[Request], planners: usi
     std::thread::scope(|scope| {
         for share in &shares {
             scope.spawn(move || {
-                let (planning, mut random) = (Planning::new(settings), SmallRng::seed_from_u64(0));
+                let (planning, mut random) = (Planning::new(settings), StdRng::seed_from_u64(0));
                 share.iter().for_each(|request| drop(black_box(planning.answer(map, request, &mut random))));
             });
         }

@@ -13,11 +13,8 @@ mod uplink;
 use std::path::PathBuf;
 
 use alibi_planner::Settings;
-use alibi_protocol::advice::Herding;
 use alibi_world::{Options, World};
 use clap::{Parser, ValueEnum};
-use serde::Deserialize;
-use serde::de::value::{self, StrDeserializer};
 
 #[derive(Parser)]
 struct Arguments {
@@ -52,9 +49,6 @@ struct Arguments {
     /// A folder of measured pings.
     #[arg(long)]
     pings: Option<PathBuf>,
-    /// fastest, spare, queues or combined.
-    #[arg(long, default_value = "combined")]
-    herding: String,
     /// Keep landmarks out of circuits, but let them survey.
     #[arg(long)]
     no_landmarks: bool,
@@ -84,8 +78,7 @@ impl Arguments {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let herding = Herding::deserialize(StrDeserializer::<value::Error>::new(&arguments.herding))?;
-    let settings = Settings { herding, landmarks: !arguments.no_landmarks };
+    let settings = Settings { landmarks: !arguments.no_landmarks, ..Settings::default() };
     match arguments.task {
         Task::Costs => costs::measure(&arguments.world()?, settings),
         Task::Rehearse => rehearsal::run(&arguments.world()?, settings, arguments.late_us),

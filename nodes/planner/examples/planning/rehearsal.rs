@@ -63,7 +63,7 @@ struct Rehearsal<'a> {
 }
 
 pub fn run(world: &World, settings: Settings, late_us: f64) -> anyhow::Result<()> {
-    let (mut stage, planning) = (Stage::new(world, settings.herding)?, Planning::new(settings));
+    let (mut stage, planning) = (Stage::new(world)?, Planning::new(settings));
     stage.late_us = late_us;
     let mut play = Rehearsal { stage, planning, hostile: world.hostile_relays(), tally: Tally::default() };
     play.stage.survey_for(HEAD_START_S);
@@ -71,7 +71,11 @@ pub fn run(world: &World, settings: Settings, late_us: f64) -> anyhow::Result<()
         let due = play.stage.now + STARTS_WITHIN.mul_f64(play.stage.random.random());
         Player {
             client,
-            chooser: Chooser::new(play.stage.goal(client), Memory::default(), seed),
+            chooser: Chooser::new(
+                play.stage.goal(client),
+                Memory::default(),
+                &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(seed),
+            ),
             state: State::Working,
             factor: 1.0,
             due,

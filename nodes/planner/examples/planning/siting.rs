@@ -1,6 +1,5 @@
 //! Where landmarks would help: moves one at a time to another site, for as long as that lets more of the load prove.
 
-use alibi_protocol::advice::Herding;
 use alibi_world::{Client, Relay, World};
 use anyhow::Context;
 use foldhash::HashMap;
@@ -69,7 +68,7 @@ fn demands_of(mut world: World, sites: &[Relay], arguments: &Arguments) -> anyho
     world.clients.sort_by(|a, b| b.per_minute.total_cmp(&a.per_minute));
     world.clients.truncate(arguments.clients.unwrap_or(usize::MAX));
     let load: f64 = world.clients.iter().map(|client| client.per_minute).sum();
-    let stage = Stage::new(&world, Herding::default())?;
+    let stage = Stage::new(&world)?;
     let links = Links::new(&stage);
     let demand = |client: &Client| {
         let ways = links.ways(client);

@@ -7,11 +7,11 @@ use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_onion::survey::{Answer, Load};
 use alibi_planner::Map;
 use alibi_proof::{Disc, Point, Policy};
-use alibi_protocol::advice::{Feedback, Goal, Herding};
+use alibi_protocol::advice::{Feedback, Goal};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use alibi_survey::Surveyor;
 use alibi_world::{Client, Links, Place, World};
-use rand::rngs::SmallRng;
+use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::uplink::Uplink;
@@ -32,7 +32,7 @@ pub struct Stage<'a> {
     pub uplinks: Vec<Uplink>,
     pub map: Map,
     pub now: Stamp,
-    pub random: SmallRng,
+    pub random: StdRng,
     pub challenges: u64,
     pub feedback: Vec<Feedback>,
     pub late_us: f64,
@@ -58,7 +58,7 @@ pub fn number(address: SocketAddr) -> usize {
 }
 
 impl<'a> Stage<'a> {
-    pub fn new(world: &'a World, herding: Herding) -> anyhow::Result<Self> {
+    pub fn new(world: &'a World) -> anyhow::Result<Self> {
         let surveyed = |place| Disc::new(point(place), ANCHOR_RADIUS_M);
         let relays = world.relays.iter().map(|relay| {
             let kind = match relay.landmark {
@@ -85,8 +85,8 @@ impl<'a> Stage<'a> {
             (number(anchor.address), surveyor)
         };
         let surveyors = entries.iter().filter(|entry| entry.is_anchor()).map(surveyor).collect();
-        let (links, random) = (Links::new(&world.settings)?, SmallRng::seed_from_u64(world.settings.seed));
-        let uplinks = world.relays.iter().map(|relay| Uplink::new(relay, herding)).collect();
+        let (links, random) = (Links::new(&world.settings)?, StdRng::seed_from_u64(world.settings.seed));
+        let uplinks = world.relays.iter().map(Uplink::new).collect();
         Ok(Self {
             world,
             entries,

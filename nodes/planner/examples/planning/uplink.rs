@@ -1,7 +1,6 @@
 //! A relay's uplink as a queue, with the product's own admission in front of it.
 
 use alibi_base::Stamp;
-use alibi_protocol::advice::Herding;
 use alibi_relay::Admission;
 use alibi_world::Relay;
 use rand::Rng;
@@ -25,8 +24,8 @@ pub struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(relay: &Relay, herding: Herding) -> Self {
-        let (admission, capacity) = (Admission::new(relay.claimed_capacity, herding), relay.capacity.into());
+    pub fn new(relay: &Relay) -> Self {
+        let (admission, capacity) = (Admission::new(relay.claimed_capacity), relay.capacity.into());
         Self { admission, circuits: 0, is_up: relay.starts_up, packets: 0, capacity, utilisation: 0.0, backlog_s: 0.0 }
     }
 

@@ -16,14 +16,14 @@ use foldhash::HashMap;
 pub use self::links::Area;
 pub(crate) use self::links::{LEAST_PACE, Outlook, Spot};
 use self::links::{Links, Source};
-pub(crate) use self::node::Node;
+pub(crate) use self::node::{Node, Traffic};
 use self::places::Places;
 pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
 use self::supply::Supplies;
 pub(crate) use self::supply::Supply;
 use self::tables::Tables;
 pub(crate) use self::tables::{Onward, Toward};
-use alibi_protocol::advice::{Feedback, Heard, Herding, Outcome, RelayId, Timing};
+use alibi_protocol::advice::{Feedback, Heard, Outcome, RelayId, Timing};
 
 /// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.
 const WITNESSES: usize = 2;
@@ -130,7 +130,7 @@ impl Map {
                     continue;
                 }
                 Heard::Far { rtt_us } => {
-                    (rtt_us as f32, node.delay_us(Herding::Combined) < CLEAN_DELAY_US && !node.is_crowded())
+                    (rtt_us as f32, node.delay_us(Traffic::Present) < CLEAN_DELAY_US && !node.is_crowded())
                 }
                 Heard::Near { rtt_us, load } => {
                     // A volunteer that is alone in its area sets that link's time, so it is also held to the slowest
@@ -162,7 +162,7 @@ impl Map {
         let priors = feedback.relays.map(|id| self.node(id).map_or(1.0, prior));
         // A crowd explains a failure too. A spoiler that pleads one gives up as much of its room as it saves in blame.
         let crowded = feedback.relays.iter().filter_map(|&id| self.node(id)).filter(|node| node.is_crowded());
-        let unexplained = crowded.map(|node| node.room(Herding::Combined)).fold(1.0, f32::min);
+        let unexplained = crowded.map(|node| node.room(Traffic::Present)).fold(1.0, f32::min);
         for (id, prior) in feedback.relays.iter().zip(priors) {
             let Some(node) = self.nodes.get_mut(id).filter(|node| !node.entry.is_anchor()) else { continue };
             match feedback.outcome {
@@ -220,8 +220,8 @@ impl Map {
         self.places.all()[place].volunteers.iter().map(|id| &self.nodes[id])
     }
 
-    pub(crate) fn supply(&self, herding: Herding) -> &Supply {
-        self.supplies.under(herding)
+    pub(crate) fn supply(&self, traffic: Traffic) -> &Supply {
+        self.supplies.under(traffic)
     }
 
     pub(crate) fn operator_count(&self) -> usize {
@@ -237,7 +237,7 @@ impl Map {
     /// Two neighbouring hops' pings differ by their link, and by what each adds on its way out.
     fn pinged(&mut self, nearer: RelayId, farther: RelayId, pings_us: &[u32]) {
         let (Some(nearer), Some(farther)) = (self.node(nearer), self.node(farther)) else { return };
-        let delay_us = nearer.delay_us(Herding::Combined) + farther.delay_us(Herding::Combined);
+        let delay_us = nearer.delay_us(Traffic::Present) + farther.delay_us(Traffic::Present);
         let (from, to) = (nearer.spot, farther.spot);
         self.measure(&from, &to, pings_us[1] as f32 - pings_us[0] as f32 - delay_us, Source::Clients);
     }

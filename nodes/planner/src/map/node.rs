@@ -7,8 +7,8 @@ use super::links::Spot;
 use super::places::{Ticks, ticks};
 use super::recent::Recent;
 use super::supply::Offers;
+use alibi_protocol::advice::RelayId;
 use alibi_protocol::advice::queue::{full_load, wait_us};
-use alibi_protocol::advice::{Herding, RelayId};
 
 /// Lateness up to this much is taken for jitter.
 const NOISE_US: f32 = 300.0;
@@ -24,6 +24,17 @@ const OUTCOME_WEIGHT: f32 = 0.4;
 const SUSPICION_KEPT: f32 = 0.994;
 /// How often a relay that no surveyor has reached is drawn, beside one that has answered.
 const UNHEARD_TRUST: f32 = 0.3;
+
+/// Whether to count the load that relays now carry. What would prove on idle ones tells a crowd from a lasting cause.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Traffic {
+    Present,
+    Idle,
+}
+
+impl Traffic {
+    pub const ALL: [Self; 2] = [Self::Present, Self::Idle];
+}
 
 #[derive(Debug)]
 pub(crate) struct Node {
@@ -101,28 +112,30 @@ impl Node {
     }
 
     /// What it adds to each packet that it sends: by design, by not being where it says, or by queueing.
-    pub fn delay_us(&self, herding: Herding) -> f32 {
-        let measured_us = self.delay_us + if herding.counts_queues() { self.queue_us } else { 0.0 };
-        measured_us.max(if herding.counts_load() { self.expected_wait_us } else { 0.0 })
+    pub fn delay_us(&self, traffic: Traffic) -> f32 {
+        match traffic {
+            Traffic::Present => (self.delay_us + self.queue_us).max(self.expected_wait_us),
+            Traffic::Idle => self.delay_us,
+        }
     }
 
-    pub fn delay(&self, herding: Herding) -> Ticks {
-        ticks(self.delay_us(herding))
+    pub fn delay(&self, traffic: Traffic) -> Ticks {
+        ticks(self.delay_us(traffic))
     }
 
-    pub fn is_available(&self, herding: Herding) -> bool {
-        self.missed_by.is_empty() && self.room(herding) > 0.0
+    pub fn is_available(&self, traffic: Traffic) -> bool {
+        self.missed_by.is_empty() && self.room(traffic) > 0.0
     }
 
     /// From 0, when it is full, to 1.
-    pub fn room(&self, herding: Herding) -> f32 {
-        let load = if herding.counts_load() { self.load } else { 0.0 };
+    pub fn room(&self, traffic: Traffic) -> f32 {
+        let load = if traffic == Traffic::Present { self.load } else { 0.0 };
         ((full_load(self.entry.capacity as f32) - load) / AMPLE_SPARE).clamp(0.0, 1.0)
     }
 
     /// From 0 to 1: how well it has behaved.
-    pub fn trust(&self, herding: Herding) -> f32 {
+    pub fn trust(&self, traffic: Traffic) -> f32 {
         let heard = if self.lateness_us.is_empty() { UNHEARD_TRUST } else { 1.0 };
-        heard * (1.0 - self.suspicion).powi(4) / (1.0 + (self.delay_us(herding) / TOLERATED_DELAY_US).powi(2))
+        heard * (1.0 - self.suspicion).powi(4) / (1.0 + (self.delay_us(traffic) / TOLERATED_DELAY_US).powi(2))
     }
 }

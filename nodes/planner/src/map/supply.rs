@@ -3,12 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{NEVER, Node, Ticks};
-use alibi_protocol::advice::Herding;
+use super::{NEVER, Node, Ticks, Traffic};
 
-/// One for each design of herding, since they disagree on who is full and who is slow.
+/// One for each kind of traffic.
 #[derive(Debug, Default)]
-pub(super) struct Supplies([Supply; Herding::ALL.len()]);
+pub(super) struct Supplies([Supply; Traffic::ALL.len()]);
 
 #[derive(Debug, Default)]
 pub(crate) struct Supply {
@@ -28,21 +27,21 @@ pub(super) struct Offer {
     crowded: bool,
 }
 
-pub(super) type Offers = [Offer; Herding::ALL.len()];
+pub(super) type Offers = [Offer; Traffic::ALL.len()];
 
 impl Supplies {
-    pub fn under(&self, herding: Herding) -> &Supply {
-        &self.0[herding as usize]
+    pub fn under(&self, traffic: Traffic) -> &Supply {
+        &self.0[traffic as usize]
     }
 
     /// Call this after any change to a node.
     pub fn recount(&mut self, node: &mut Node) {
-        let offer = |herding| Offer {
-            delay: (!node.entry.is_anchor() && node.is_available(herding)).then(|| node.delay(herding)),
-            crowded: node.is_crowded() || node.room(herding) <= 0.0,
+        let offer = |traffic| Offer {
+            delay: (!node.entry.is_anchor() && node.is_available(traffic)).then(|| node.delay(traffic)),
+            crowded: node.is_crowded() || node.room(traffic) <= 0.0,
         };
         if node.entry.endpoint_name().is_none() {
-            self.count_as(Herding::ALL.map(offer), node);
+            self.count_as(Traffic::ALL.map(offer), node);
         }
     }
 
@@ -93,7 +92,7 @@ impl Supply {
 
 #[cfg(test)]
 mod tests {
-    use rand::rngs::SmallRng;
+    use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
     use super::*;
@@ -102,7 +101,7 @@ mod tests {
 
     #[test]
     fn after_any_changes_the_supply_is_what_a_pass_over_all_relays_finds() {
-        let random = &mut SmallRng::seed_from_u64(0);
+        let random = &mut StdRng::seed_from_u64(0);
         let mut map = map_of(&[landmark(100, (50.1, 8.7)), landmark(101, (48.9, 2.4))]);
         for _ in 0..5_000 {
             let (number, surveyor) = (random.random_range(0..20), key(random.random_range(100..102)));
@@ -114,12 +113,12 @@ mod tests {
                 3 => map.surveyed(&surveyor, &[Timing { node: id(number), heard: Heard::Nothing }]),
                 _ => map.surveyed(&surveyor, &[Timing { node: id(number), heard: near }]),
             }
-            for (herding, supply) in Herding::ALL.map(|herding| (herding, map.supply(herding))) {
-                let held_back = |node: &Node| node.is_crowded() || node.room(herding) <= 0.0;
+            for (traffic, supply) in Traffic::ALL.map(|traffic| (traffic, map.supply(traffic))) {
+                let held_back = |node: &Node| node.is_crowded() || node.room(traffic) <= 0.0;
                 assert_eq!(supply.some_crowded(), map.nodes.values().any(held_back));
                 for place in 0..map.places.all().len() {
-                    let available = || map.volunteers(place).filter(|node| node.is_available(herding));
-                    let least = available().map(|node| node.delay(herding)).min().unwrap_or(NEVER);
+                    let available = || map.volunteers(place).filter(|node| node.is_available(traffic));
+                    let least = available().map(|node| node.delay(traffic)).min().unwrap_or(NEVER);
                     assert_eq!((supply.counts[place], supply.least_delays[place]), (available().count() as u32, least));
                 }
             }

@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::{Map, NEVER, Node, Outlook, Ticks, ticks};
-use alibi_protocol::advice::{Herding, RelayId};
+use super::{Map, NEVER, Node, Outlook, Ticks, Traffic, ticks};
+use alibi_protocol::advice::RelayId;
 
 #[derive(Debug, Default)]
 pub(super) struct Tables {
@@ -19,7 +19,7 @@ pub(super) struct Tables {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Toward {
     pub endpoint: RelayId,
-    pub herding: Herding,
+    pub traffic: Traffic,
     pub outlook: Outlook,
     /// How many times a round trip crosses each outer leg.
     pub crossings: Ticks,
@@ -49,7 +49,7 @@ impl Map {
             let link = |rtts_us: [f32; 3]| ticks(rtts_us[toward.outlook as usize]);
             let last: Vec<Ticks> = self.links_from(&endpoint.spot).into_iter().map(link).collect();
             let through = |hop: usize, after: &[Ticks]| {
-                let delays = self.supply(toward.herding).least_delays.iter();
+                let delays = self.supply(toward.traffic).least_delays.iter();
                 self.extend(
                     toward.outlook,
                     delays.zip(after).map(|(&delay, after)| toward.toll(delay, hop).saturating_add(*after)),

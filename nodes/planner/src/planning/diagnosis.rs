@@ -2,14 +2,14 @@
 
 use rand::Rng;
 
+use super::Planning;
 use super::ladder::{LEAST_SLACK, Ladder, SAFE_SLACK, fits};
 use super::scene::Scene;
 use super::setting::Setting;
 use super::shapes::Class;
-use super::{Planning, Settings};
-use crate::map::{Map, Node, Outlook, Spot, TICK_US, ticks};
+use crate::map::{Map, Node, Outlook, Spot, TICK_US, Traffic, ticks};
 use alibi_protocol::advice::LEG_WORTH;
-use alibi_protocol::advice::{Cause, Goal, Herding, Request};
+use alibi_protocol::advice::{Cause, Goal, Request};
 
 /// A last mile shorter than this may be only noise.
 const NOTABLE_LAST_MILE_US: f32 = 1_000.0;
@@ -46,18 +46,17 @@ impl Planning {
     /// Why a ladder gave no circuit.
     pub(super) fn cause(&self, ladder: &Ladder, random: &mut impl Rng) -> Cause {
         let setting = ladder.scene.setting;
-        let mut would_do = |settings, shunned| {
+        let mut would_do = |shunned| {
             let request = Request { shunned, ..setting.request.clone() };
-            Setting::new(&self.geometry, settings, setting.map, &request).is_ok_and(|setting| {
+            Setting::new(&self.geometry, self.settings, Traffic::Idle, setting.map, &request).is_ok_and(|setting| {
                 !Ladder::new(&Scene::new(&setting, ladder.scene.toward.outlook)).descend(LEAST_SLACK, random).is_empty()
             })
         };
         let (relays, stopped): (Vec<_>, Vec<_>) =
             setting.request.shunned.iter().partition(|&&id| setting.map.node(id).is_some());
-        let idle = Settings { herding: Herding::Fastest, ..self.settings };
-        if (setting.supply.some_crowded() || !relays.is_empty()) && would_do(idle, stopped.clone()) {
+        if (setting.supply.some_crowded() || !relays.is_empty()) && would_do(stopped.clone()) {
             Cause::Busy
-        } else if !stopped.is_empty() && would_do(idle, Vec::new()) {
+        } else if !stopped.is_empty() && would_do(Vec::new()) {
             Cause::ProbesFail
         } else {
             lasting_cause(ladder)

@@ -42,7 +42,7 @@ impl<'a> Lane<'_, 'a> {
         random: &mut impl Rng,
     ) -> Option<&'a Node> {
         let setting = self.scene().setting;
-        let (map, herding) = (setting.map, setting.settings.herding);
+        let (map, traffic) = (setting.map, setting.traffic);
         let places = self.next_places(chosen, budget);
         let mut proposals: Vec<(i32, &Node)> = match self.shape.landmark_at(chosen.len()) {
             Some(landmark) => vec![(places.first()?.0, landmark)],
@@ -52,14 +52,14 @@ impl<'a> Lane<'_, 'a> {
                 let mut propose = || {
                     let index = by_size.sample(random);
                     let any = std::iter::repeat_with(|| map.node(*volunteers(index).choose(random)?));
-                    Some((places[index].0, any.take(PROPOSALS).flatten().find(|node| node.is_available(herding))?))
+                    Some((places[index].0, any.take(PROPOSALS).flatten().find(|node| node.is_available(traffic))?))
                 };
                 (0..PROPOSALS).filter_map(|_| propose()).collect()
             }
         };
         proposals.retain(|&(least, node)| self.admits(chosen, node, budget - least));
         let weight = |node: &Node| {
-            let merit = node.room(herding) * node.trust(herding) * map.operator_weight(node) * favour(node);
+            let merit = node.room(traffic) * node.trust(traffic) * map.operator_weight(node) * favour(node);
             merit * self.prospects(chosen, node, budget)
         };
         let by_weight = WeightedIndex::new(proposals.iter().map(|(_, node)| weight(node))).ok()?;

@@ -80,7 +80,7 @@ impl<'a> Field<'a> {
     }
 
     fn toll_of(&self, hop: usize, node: &Node) -> Ticks {
-        self.toll(hop, node.place, node.delay(self.scene.toward.herding))
+        self.toll(hop, node.place, node.delay(self.scene.toward.traffic))
     }
 
     fn least_through(&self, landmarks: Landmarks, chain: &Chain) -> Option<Ticks> {
@@ -136,11 +136,6 @@ impl<'f, 'a> Shape<'f, 'a> {
     /// The longest RTT that leaves this much slack.
     pub fn budget(&self, slack: i32) -> i32 {
         capped(self.limit - slack).into()
-    }
-
-    /// Whether this relay is of the kind that its entry must be.
-    pub fn may_start_at(&self, entry: &Node) -> bool {
-        self.landmarks[0].map_or(!entry.entry.is_anchor(), |landmark| landmark.id() == entry.id())
     }
 
     /// The landmark that must take this hop.

@@ -13,7 +13,6 @@ use super::scene::{Forecast, Scene};
 use super::search;
 use super::shapes::{Chain, Class};
 use crate::map::{Node, TICK_US};
-use alibi_protocol::advice::Herding;
 use alibi_protocol::advice::{LEAST_US, LEG_WORTH};
 
 /// The slack of each level, in microseconds. The steps shrink as each comes to matter more.
@@ -88,7 +87,7 @@ impl<'a> Ladder<'a> {
     pub fn descend(&self, least: i32, random: &mut impl Rng) -> Vec<Forecast<'a>> {
         let setting = self.scene.setting;
         let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
-        guards.retain(|guard| guard.entry.endpoint_name().is_none() && setting.allows(guard));
+        guards.retain(|guard| !guard.entry.is_anchor() && setting.allows(guard));
         let (mut routes, mut lowest) = (Vec::new(), Class::ALL.map(|_| None));
         let last = LEVELS_US.iter().rposition(|level_us| level_us / TICK_US >= least).unwrap_or(0);
         for (level, class) in rungs().filter(|&(level, _)| level <= last) {
@@ -98,11 +97,10 @@ impl<'a> Ladder<'a> {
             if setting.request.goal.policy.never_twice && !shapes.is_empty() {
                 shapes = self.shapes(level, class).into_iter().filter(|shape| fits(shape, slack(level))).collect();
             }
-            if setting.settings.herding != Herding::Fastest && !shapes.is_empty() {
+            if !shapes.is_empty() {
                 draw_rung(&shapes, level, &mut guards, &mut routes, random);
             }
-            let thorough = setting.settings.herding == Herding::Fastest || is_landing(level);
-            if thorough && routes.is_empty() {
+            if is_landing(level) && routes.is_empty() {
                 routes = search::fastest(&shapes, slack(level), WANTED_ROUTES);
             }
             let direct = routes.iter().filter(|route| route.hops.iter().all(|node| !node.entry.is_anchor()));
@@ -155,8 +153,7 @@ fn draw_rung<'a>(
 ) {
     let repeat_favour = if level < SHARING { 0.0 } else { REPEAT_FAVOUR };
     let mut add = |guard: Option<&'a Node>, routes: &mut Vec<Forecast<'a>>| -> Option<()> {
-        let suits = |shape: &&Shape| guard.is_none_or(|guard| shape.may_start_at(guard));
-        let lane = shapes.iter().filter(suits).collect::<Vec<_>>().choose(random)?.lane();
+        let lane = shapes.choose(random)?.lane();
         let favour = |node: &Node| {
             let mut planned = routes.iter().flat_map(|route| route.hops).filter(|other| !other.entry.is_anchor());
             if planned.any(|other| other.entry.operator == node.entry.operator) { repeat_favour } else { 1.0 }

@@ -17,32 +17,35 @@ mod shapes;
 
 use alibi_proof::Reason;
 use foldhash::HashSet;
-use rand::Rng;
+use rand::CryptoRng;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use self::bounds::Geometry;
 use self::ladder::{FAIR_SLACK, LEAST_SLACK, Ladder, ROOMY_SLACK, SAFE_SLACK};
 use self::scene::{Forecast, Scene};
 use self::setting::Setting;
-use crate::map::{Map, Node, Outlook, TICK_US};
-use alibi_protocol::advice::{Answer, Cause, Herding, Plan, Refusal, Request, Route};
+use crate::map::{Map, Node, Outlook, TICK_US, Traffic};
+use alibi_protocol::advice::{Answer, Cause, Plan, Refusal, Request, Route};
 
 /// These two keep a plan under 3 KB.
 const MOST_RELAYS: usize = 18;
 const MOST_ROUTES: usize = 32;
 
 /// A planner's settings.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    pub herding: Herding,
+    /// A key that releases up to 0.3.0 wrote.
+    #[serde(rename = "herding", skip_serializing)]
+    pub retired: IgnoredAny,
     /// Whether circuits may pass through landmarks. They time the relays either way.
     pub landmarks: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { herding: Herding::default(), landmarks: true }
+        Self { retired: IgnoredAny, landmarks: true }
     }
 }
 
@@ -57,7 +60,7 @@ impl Planning {
         Self { settings, geometry: Geometry::new() }
     }
 
-    pub fn answer(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Answer {
+    pub fn answer(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Answer {
         self.advise(map, request, random).unwrap_or_else(|cause| {
             let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TooFewRelays);
             let bureaus = if elsewhere { self.other_bureaus(map, &request.goal) } else { Vec::new() };
@@ -66,11 +69,11 @@ impl Planning {
     }
 
     /// Tries what is sure, then what a few pings could make sure, then what might work.
-    fn advise(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Result<Answer, Cause> {
+    fn advise(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Result<Answer, Cause> {
         if !request.is_within_limits() {
             return Err(Cause::BadPolicy(Reason::PastLimits));
         }
-        let setting = &Setting::new(&self.geometry, self.settings, map, request)?;
+        let setting = &Setting::new(&self.geometry, self.settings, Traffic::Present, map, request)?;
         let sure = Scene::new(setting, Outlook::Sure);
         let ladder = Ladder::new(&sure);
         if !ladder.has_a_way() {
@@ -129,7 +132,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
     };
     let routes = routes.iter().take(MOST_ROUTES).map(route).collect();
     let relays = relays.into_iter().map(|node| node.entry.clone()).collect();
-    Plan { herding: scene.setting.settings.herding, relays, routes }
+    Plan { relays, routes }
 }
 
 #[cfg(test)]

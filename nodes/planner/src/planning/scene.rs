@@ -29,8 +29,7 @@ impl<'a> Scene<'a> {
         let goal = &setting.request.goal;
         // Never-twice adds a doorbell and its token to each outer leg.
         let crossings = 1 + Ticks::from(goal.policy.never_twice);
-        let toward =
-            Toward { endpoint: (&goal.endpoint).into(), herding: setting.settings.herding, outlook, crossings };
+        let toward = Toward { endpoint: (&goal.endpoint).into(), traffic: setting.traffic, outlook, crossings };
         Self { setting, toward, first: setting.first_links(outlook), onward: setting.map.onward(toward) }
     }
 
@@ -47,13 +46,13 @@ impl<'a> Scene<'a> {
     pub fn forecast(&self, hops: [&'a Node; 3]) -> Option<Forecast<'a>> {
         let (setting, [entry, middle, exit]) = (self.setting, hops);
         let stopped = setting.request.shunned.contains(&RelayId::of_circuit(hops.map(Node::id)));
-        if stopped || !may_share_circuit(&hops.map(|node| &node.entry)) {
+        if stopped || entry.entry.is_anchor() || !may_share_circuit(&hops.map(|node| &node.entry)) {
             return None;
         }
         let limit = setting.limit_by(hops.iter().filter_map(|node| node.entry.surveyed()));
         let (first, last) = (i32::from(self.first[entry.place]), i32::from(self.onward.last[exit.place]));
         let inner: i32 = [entry, exit].iter().map(|end| i32::from(self.row(middle.place)[end.place])).sum();
-        let delays = hops.map(|node| node.delay(self.toward.herding));
+        let delays = hops.map(|node| node.delay(self.toward.traffic));
         let tolls: i32 = (0..3).map(|hop| i32::from(self.toward.toll(delays[hop], hop))).sum();
         let rtt = i32::from(self.toward.crossings) * (first + last) + inner + tolls;
         let legs = [first + i32::from(delays[0]), last + i32::from(delays[2])];

@@ -4,11 +4,11 @@ use alibi_base::Peer;
 use foldhash::{HashMap, HashSet};
 
 use super::field::Shape;
-use super::ladder::{FAIR_SLACK, Ladder, fits};
+use super::ladder::{Ladder, fits};
 use super::scene::Scene;
 use super::search;
 use super::shapes::Class;
-use crate::map::{Area, Node, Outlook, TICK_US};
+use crate::map::{Area, Outlook, TICK_US};
 use alibi_protocol::advice::GOOD_US;
 
 const MOST_SCOUTS: usize = 24;
@@ -20,9 +20,6 @@ const WORTH_SCOUTING: i32 = 300 / TICK_US;
 const LEAST_DOUBT: i32 = 400 / TICK_US;
 
 /// One relay in each of the areas where a fast first link is likeliest to beat the best slack so far.
-///
-/// A ping shows the client's address. So a landmark is named only if no volunteer is near it and no fair circuit is sure,
-/// when it may well become the entry.
 pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
     let (setting, map, slack) = (sure.setting, sure.setting.map, best.unwrap_or(0) + WORTH_SCOUTING);
     let lucky = sure.with_first(setting.first_links(Outlook::Lucky));
@@ -30,23 +27,15 @@ pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
     let mut shapes: Vec<Shape> = ladder.all_shapes(&Class::ALL).filter(|shape| fits(shape, slack)).collect();
     shapes.sort_by_key(|shape| shape.least - shape.limit);
 
-    // For each place, the most slack that luck could give, and the landmark there if that must be the entry.
-    let mut promise: HashMap<usize, (i32, Option<&Node>)> = HashMap::default();
-    let mut note = |place: usize, room: i32, landmark| {
-        // With no limit on the whole round trip, only the first link itself matters.
-        let room = if setting.request.goal.policy.never_once() { room } else { -i32::from(lucky.first[place]) };
-        let known = promise.entry(place).or_insert((room, landmark));
-        if room > known.0 {
-            *known = (room, landmark);
-        }
-    };
-    for shape in shapes.iter().filter(|shape| shape.landmark_at(0).is_none()).take(MOST_SHAPES) {
+    // For each place, the most slack that luck could give.
+    let mut promise: HashMap<usize, i32> = HashMap::default();
+    for shape in shapes.iter().take(MOST_SHAPES) {
         for (least, place) in shape.lane().next_places(&[], shape.budget(slack)) {
-            note(place, shape.limit - least, None);
+            // With no limit on the whole round trip, only the first link itself matters.
+            let never_once = setting.request.goal.policy.never_once();
+            let room = if never_once { shape.limit - least } else { -i32::from(lucky.first[place]) };
+            promise.entry(place).and_modify(|known| *known = room.max(*known)).or_insert(room);
         }
-    }
-    for (shape, landmark) in shapes.iter().filter_map(|shape| Some((shape, shape.landmark_at(0)?))) {
-        note(landmark.place, shape.limit - shape.least, Some(landmark));
     }
 
     // A long link promises more, but less surely. So places rank by how little of their luck they would need.
@@ -55,16 +44,15 @@ pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
         let doubt = i32::from(sure.first[place]) - i32::from(lucky.first[place]);
         if room < wanted { (room - wanted) as f32 } else { (room - wanted) as f32 / doubt.max(LEAST_DOUBT) as f32 }
     };
-    let mut places: Vec<_> = promise.into_iter().map(|(place, (room, at))| (odds(place, room), place, at)).collect();
+    let mut places: Vec<_> = promise.into_iter().map(|(place, room)| (odds(place, room), place)).collect();
     places.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
 
     let mut covered: HashSet<Area> = setting.pings_us().map(|(node, _)| node.spot.area).collect();
-    let scout = |(_, place, landmark): (f32, usize, Option<&Node>)| {
+    let scout = |(_, place): (f32, usize)| {
         let area = Some(map.places.all()[place].spot.area).filter(|area| !covered.contains(area))?;
         let near = [place].into_iter().chain(map.places.in_area(area).iter().copied());
         let quickest = near.filter_map(|place| search::shortlist(setting, place).first().copied());
-        let volunteer = quickest.min_by_key(|node| node.delay(setting.settings.herding));
-        let node = volunteer.or(landmark.filter(|_| best < Some(FAIR_SLACK)))?;
+        let node = quickest.min_by_key(|node| node.delay(setting.traffic))?;
         covered.insert(area).then(|| node.entry.peer())
     };
     places.into_iter().filter_map(scout).take(MOST_SCOUTS).collect()

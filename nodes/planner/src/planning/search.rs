@@ -37,7 +37,7 @@ pub(super) fn fastest<'a>(shapes: &[Shape<'_, 'a>], slack: i32, wanted: usize) -
 /// A place's quickest usable volunteers, of different operators.
 pub(super) fn shortlist<'a>(setting: &Setting<'a>, place: usize) -> Vec<&'a Node> {
     let mut volunteers: Vec<&Node> = setting.map.volunteers(place).collect();
-    volunteers.sort_by_key(|node| node.delay(setting.settings.herding));
+    volunteers.sort_by_key(|node| node.delay(setting.traffic));
     let mut shortlist: Vec<&Node> = Vec::new();
     for node in volunteers {
         if shortlist.len() < SHORTLIST && shortlist.iter().all(|other| apart(node, other)) && setting.allows(node) {

@@ -8,7 +8,7 @@ use foldhash::HashSet;
 
 use super::Settings;
 use super::bounds::{Bounds, Geometry, Leg, UNLIMITED};
-use crate::map::{Area, LEAST_PACE, Map, Node, Outlook, Spot, Supply, Ticks, ticks};
+use crate::map::{Area, LEAST_PACE, Map, Node, Outlook, Spot, Supply, Ticks, Traffic, ticks};
 use alibi_protocol::advice::{Cause, RelayId, Request};
 
 /// A ping is the least of a few, and the mean is this much more.
@@ -23,6 +23,7 @@ const TELLING_AREAS: usize = 3;
 pub(super) struct Setting<'a> {
     pub map: &'a Map,
     pub settings: Settings,
+    pub traffic: Traffic,
     pub request: &'a Request,
     pub bounds: Arc<Bounds>,
     /// The client, then the endpoint.
@@ -43,18 +44,25 @@ pub(super) struct Approach {
 
 impl<'a> Setting<'a> {
     /// An error is a refusal that no relay could change.
-    pub fn new(geometry: &'a Geometry, settings: Settings, map: &'a Map, request: &'a Request) -> Result<Self, Cause> {
+    pub fn new(
+        geometry: &'a Geometry,
+        settings: Settings,
+        traffic: Traffic,
+        map: &'a Map,
+        request: &'a Request,
+    ) -> Result<Self, Cause> {
         let goal = &request.goal;
         let endpoint = map.find(&goal.endpoint).filter(|node| node.entry.endpoint_name().is_some());
         let discs = [goal.client, endpoint.and_then(|node| node.entry.surveyed()).ok_or(Cause::UnknownEndpoint)?];
         let bounds = geometry.bounds(goal, discs[1]).map_err(Cause::BadPolicy)?;
         bounds.hopeless.clone().map_or(Ok(()), Err)?;
         let forbidden = Borders::current().regions(&goal.policy).map_err(Cause::BadPolicy)?;
-        let (ends, supply) = (discs.map(|disc| disc.centre.into()), map.supply(settings.herding));
+        let (ends, supply) = (discs.map(|disc| disc.centre.into()), map.supply(traffic));
         let (approaches, client_links_us) = Default::default();
         Ok(Self {
             map,
             settings,
+            traffic,
             request,
             bounds,
             ends,
@@ -102,7 +110,7 @@ impl<'a> Setting<'a> {
 
     /// Whether a relay may be in any circuit for this request.
     pub fn allows(&self, node: &Node) -> bool {
-        node.is_available(self.settings.herding)
+        node.is_available(self.traffic)
             && !self.request.shunned.contains(&node.id())
             && !self.forbidden.touches(node.entry.place().into())
     }
@@ -111,7 +119,7 @@ impl<'a> Setting<'a> {
     pub fn pings_us(&self) -> impl Iterator<Item = (&'a Node, f32)> {
         self.request.pings.iter().filter_map(|ping| {
             let node = self.map.node(ping.relay)?;
-            Some((node, ping.rtt_us as f32 - node.delay_us(self.settings.herding).min(BELIEVED_DELAY_US)))
+            Some((node, ping.rtt_us as f32 - node.delay_us(self.traffic).min(BELIEVED_DELAY_US)))
         })
     }
 

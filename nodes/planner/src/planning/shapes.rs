@@ -16,7 +16,7 @@ pub(super) enum Class {
     Direct,
     /// A landmark as the middle relay, where it sees neither end.
     Middle,
-    /// A landmark as the entry or the exit.
+    /// A landmark as the exit.
     Outer,
     /// Two landmarks, for a way around with two corners, or for ends with no volunteer near them.
     Pair,
@@ -30,8 +30,8 @@ impl Class {
         match self {
             Self::Direct => &[&[]],
             Self::Middle => &[&[1]],
-            Self::Outer => &[&[0], &[2]],
-            Self::Pair => &[&[1, 2], &[0, 1], &[0, 2]],
+            Self::Outer => &[&[2]],
+            Self::Pair => &[&[1, 2]],
         }
     }
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_proof::{Borders, Disc, Terms, Timings};
 use alibi_records::snapshot::Entry;
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
+use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::tests::{ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, survey, volunteer};
@@ -31,7 +31,7 @@ const FORBIDDEN: [&[&str]; 7] = [&[], &["RU"], &["CH"], &["GB"], &["DE"], &["TR"
 /// Each circuit's RTT and slack.
 type Circuits = BTreeMap<[RelayId; 3], (i32, i32)>;
 
-fn city(random: &mut SmallRng) -> (f64, f64) {
+fn city(random: &mut StdRng) -> (f64, f64) {
     CITIES[random.random_range(0..CITIES.len())]
 }
 
@@ -54,12 +54,12 @@ fn charted_map_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Map {
     map
 }
 
-fn any_relay(number: u32, random: &mut SmallRng) -> Entry {
+fn any_relay(number: u32, random: &mut StdRng) -> Entry {
     let make = if random.random_ratio(1, 5) { landmark } else { volunteer };
     Entry { operator: key(random.random_range(0..9)), ..make(number, city(random)) }
 }
 
-fn any_request(random: &mut SmallRng) -> Request {
+fn any_request(random: &mut StdRng) -> Request {
     let never = FORBIDDEN[random.random_range(0..FORBIDDEN.len())];
     Request::new(goal(city(random), never, never.is_empty() || random.random_ratio(1, 4)))
 }
@@ -68,7 +68,7 @@ fn any_request(random: &mut SmallRng) -> Request {
 fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlook) -> Circuits {
     let listed = map.entries().filter(|entry| entry.endpoint_name().is_none());
     let relays: Vec<RelayId> = listed.map(|entry| RelayId::from(&entry.key)).collect();
-    let all = Setting::new(&planning.geometry, planning.settings, map, request).map(|setting| {
+    let all = Setting::new(&planning.geometry, planning.settings, Traffic::Present, map, request).map(|setting| {
         let scene = Scene::new(&setting, outlook);
         let nodes: Vec<&Node> = relays.iter().filter_map(|&id| map.node(id)).filter(|it| setting.allows(it)).collect();
         let nodes = || nodes.iter().copied();
@@ -80,7 +80,7 @@ fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlo
 }
 
 /// A plan's circuits, after checking each against the proof's own terms.
-fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut SmallRng) -> Circuits {
+fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRng) -> Circuits {
     let Answer::Plan(plan) = planning.answer(map, request, random) else { return Circuits::new() };
     let (goal, endpoint) = (&request.goal, map.node(id(ENDPOINT)).unwrap().entry.surveyed().unwrap());
     let circuit = |route: &Route| {
@@ -101,8 +101,8 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut Small
 fn plans_match_brute_force_over_all_triples() {
     let (mut refused, mut by_landmark, mut direct) = (0, 0, 0);
     for seed in 0..2000 {
-        let (random, herding) = (&mut SmallRng::seed_from_u64(seed), Herding::ALL[seed as usize % 4]);
-        let planning = Planning::new(Settings { herding, ..Settings::default() });
+        let random = &mut StdRng::seed_from_u64(seed);
+        let planning = Planning::new(Settings::default());
         let mut map = charted_map_of([&endpoint(ENDPOINT, "bureau", city(random))]);
         (0..random.random_range(3..20)).for_each(|number| map.list(&any_relay(number, random)));
         survey(&mut map, |entry| if entry.key.0[0] < 40 { 20 * u32::from(entry.key.0[1]) } else { 0 });
@@ -125,9 +125,6 @@ fn plans_match_brute_force_over_all_triples() {
         assert!(offered.iter().all(|(ids, times)| all.get(ids) == Some(times)), "seed {seed}");
         assert!(!has_room || offered.values().any(|&(_, slack)| slack >= ROOMY_SLACK), "seed {seed}");
         assert!(least_safe_rtt.is_none() || offered.keys().any(is_direct), "seed {seed}");
-        if least_safe_rtt.is_some() && herding == Herding::Fastest && !request.goal.policy.never_twice {
-            assert_eq!(offered.values().map(|it| it.0).min(), least_safe_rtt, "seed {seed}");
-        }
         refused += u32::from(all.is_empty());
         direct += u32::from(least_safe_rtt.is_some());
         by_landmark += u32::from(!all.is_empty() && !all.keys().any(is_direct));
@@ -137,7 +134,7 @@ fn plans_match_brute_force_over_all_triples() {
 
 #[test]
 fn draws_reach_every_triple_that_brute_force_finds_ample() {
-    let (planning, random) = (Planning::new(Settings::default()), &mut SmallRng::seed_from_u64(1));
+    let (planning, random) = (Planning::new(Settings::default()), &mut StdRng::seed_from_u64(1));
     let mut map = charted_map_of([&endpoint(ENDPOINT, "bureau", CITIES[2])]);
     (0..9).for_each(|number| map.list(&volunteer(number, CITIES[number as usize])));
     survey(&mut map, |_| 0);
@@ -151,10 +148,10 @@ fn draws_reach_every_triple_that_brute_force_finds_ample() {
 
 #[test]
 fn after_joins_leaves_and_moves_plans_match_those_made_from_nothing() {
-    let settings = Settings { herding: Herding::Fastest, ..Settings::default() };
+    let settings = Settings::default();
     let (kept, mut provable) = (Planning::new(settings), 0);
     for seed in 0..40 {
-        let random = &mut SmallRng::seed_from_u64(seed);
+        let random = &mut StdRng::seed_from_u64(seed);
         let bureau = endpoint(ENDPOINT, "bureau", city(random));
         let (mut map, mut listed) = (charted_map_of([&bureau]), BTreeMap::new());
         let requests = [(); 4].map(|()| any_request(random));
@@ -172,8 +169,8 @@ fn after_joins_leaves_and_moves_plans_match_those_made_from_nothing() {
             for request in &requests {
                 let all = brute_force(&kept, &map, request, Outlook::Sure);
                 assert_eq!(all, brute_force(&fresh, &fresh_map, request, Outlook::Sure), "seed {seed}");
-                let mut best = |planning, map| planned(planning, map, request, random).values().map(|it| it.0).min();
-                assert_eq!(best(&kept, &map), best(&fresh, &fresh_map), "seed {seed}");
+                let mut refuses = |planning, map| planned(planning, map, request, random).is_empty();
+                assert_eq!(refuses(&kept, &map), refuses(&fresh, &fresh_map), "seed {seed}");
                 provable += u32::from(!all.is_empty());
             }
         }

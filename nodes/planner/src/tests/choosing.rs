@@ -6,7 +6,7 @@ use alibi_proof::{Borders, Terms, Timings};
 
 use super::*;
 use alibi_client::chooser::{Chooser, Ending, Losses, Memory, Probing, Step};
-use alibi_protocol::advice::{Cause, Herding};
+use alibi_protocol::advice::Cause;
 
 const DIVERTED: Losses = Losses { all: 4, narrow: 0 };
 const JITTERED: Losses = Losses { all: 4, narrow: 4 };
@@ -22,7 +22,7 @@ impl Client {
     fn new(memory: Memory, seed: u64) -> Self {
         let goal = Iberia::goal();
         let terms = Terms::new(Borders::current(), &goal.policy, goal.client, &[], point(PARIS).into()).unwrap();
-        Self { chooser: Chooser::new(goal, memory, seed), terms, now: Stamp::default() }
+        Self { chooser: Chooser::new(goal, memory, &mut StdRng::seed_from_u64(seed)), terms, now: Stamp::default() }
     }
 
     /// Follows the chooser to its next circuit, or to a refusal. With no network, no planner answers.
@@ -71,9 +71,8 @@ fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
 }
 
 #[test]
-fn a_planner_that_always_offers_the_fastest_moves_on_when_those_are_stopped() {
-    let planning = Planning::new(Settings { herding: Herding::Fastest, ..Settings::default() });
-    let mut network = Iberia { planning, ..Iberia::new(|_, _| {}) };
+fn a_planner_moves_on_from_the_circuits_that_are_stopped() {
+    let mut network = Iberia::new(|_, _| {});
     (6..100).for_each(|number| network.map.unlist(&key(number)));
     let (mut client, mut used) = (Client::new(Memory::default(), 1), BTreeSet::new());
     // There are so many ways to take three of six.

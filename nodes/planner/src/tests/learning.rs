@@ -1,7 +1,7 @@
 use alibi_base::codec;
 
 use super::*;
-use alibi_protocol::advice::{Cause, Feedback, Herding, Outcome, Ping, Refusal};
+use alibi_protocol::advice::{Cause, Feedback, Outcome, Ping, Refusal};
 
 fn refusal(answer: Answer) -> Refusal {
     match answer {
@@ -32,27 +32,14 @@ fn relays_that_add_delay_or_are_elsewhere_stop_being_drawn() {
 
 #[test]
 fn a_ping_to_a_relay_that_is_elsewhere_promises_no_fast_link_to_its_neighbours() {
-    let planning = Planning::new(Settings { herding: Herding::Fastest, ..Settings::default() });
-    let mut network = Iberia { planning, ..Iberia::new(|_, _| {}) };
+    let mut network = Iberia::new(|_, _| {});
     survey(&mut network.map, |entry| if entry.key == key(0) { 4_000 } else { 0 });
     let [by_liar, by_honest] = [0, 2].map(|number| {
         let pings = vec![Ping { relay: id(number), rtt_us: fibre_us(point(LISBON), point(MADRID)) }];
         let Answer::Plan(plan) = network.answer(&Request { pings, ..Request::new(Iberia::goal()) }) else { panic!() };
-        plan.routes[0].rtt_us
+        plan.routes.iter().map(|route| route.rtt_us).min().unwrap()
     });
     assert!(by_honest.abs_diff(by_liar) < 400, "{by_honest} {by_liar}");
-}
-
-#[test]
-fn a_relay_that_only_claims_the_clients_city_does_not_hide_her_link_to_a_landmark() {
-    let (almaty, bishkek) = ((43.24, 76.89), (42.5, 72.3));
-    let mut network = Iberia::new(|_, _| {});
-    [landmark(200, almaty), volunteer(201, bishkek)].iter().for_each(|entry| network.map.list(entry));
-    let from_paris = Heard::Near { rtt_us: fibre_us(point(PARIS), point(almaty)), load: 0 };
-    network.map.surveyed(&key(200), &[Timing { node: id(201), heard: from_paris }; 5]);
-    let answer = network.answer(&Request::new(goal(bishkek, &[], true)));
-    let Answer::Plan(plan) = answer else { panic!("{answer:?}") };
-    assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap()[0].key == key(200)));
 }
 
 #[test]
@@ -159,14 +146,12 @@ fn a_landmark_leads_around_a_country_and_is_used_only_then() {
 }
 
 #[test]
-fn a_remote_landmark_with_slow_links_is_still_the_only_entry_in_reach() {
+fn a_landmark_is_never_the_entry_nor_pinged_even_if_nothing_else_is_in_reach() {
     let (almaty, bishkek) = ((43.24, 76.89), (42.5, 72.3));
     let mut network = Iberia::new(|_, _| {});
     network.map.list(&landmark(200, almaty));
-    let slow =
-        Timing { node: id(200), heard: Heard::Near { rtt_us: 4 * fibre_us(point(PARIS), point(almaty)), load: 0 } };
-    network.map.surveyed(&key(ENDPOINT), &[slow; 5]);
-    let answer = network.answer(&Request::new(goal(bishkek, &[], true)));
-    let Answer::Plan(plan) = answer else { panic!("{answer:?}") };
-    assert!(plan.routes.iter().all(|route| plan.hops(route).unwrap()[0].key == key(200)));
+    let request = Request { may_scout: true, guards: vec![id(200)], ..Request::new(goal(bishkek, &[], true)) };
+    assert_eq!(refusal(network.answer(&request)).cause, Cause::NoNearRelay);
+    network.map.list(&volunteer(201, almaty));
+    assert!(!matches!(network.answer(&request), Answer::Refused(_)));
 }

@@ -7,7 +7,7 @@ use alibi_base::{Hash, PublicKey};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::SeedableRng;
-use rand::rngs::SmallRng;
+use rand::rngs::StdRng;
 
 use crate::{Map, Planning, Settings};
 use alibi_protocol::advice::{Answer, Goal, Heard, Plan, RelayId, Request, Timing};
@@ -80,7 +80,7 @@ pub(crate) fn survey(map: &mut Map, extra_us: impl Fn(&Entry) -> u32) {
 struct Iberia {
     map: Map,
     planning: Planning,
-    random: SmallRng,
+    random: StdRng,
 }
 
 impl Iberia {
@@ -92,7 +92,7 @@ impl Iberia {
             map.list(&entry);
         }
         survey(&mut map, |_| 0);
-        Self { map, planning: Planning::new(Settings::default()), random: SmallRng::seed_from_u64(1) }
+        Self { map, planning: Planning::new(Settings::default()), random: StdRng::seed_from_u64(1) }
     }
 
     fn goal() -> Goal {

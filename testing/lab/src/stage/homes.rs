@@ -73,7 +73,7 @@ impl Stage {
                     capacity: relay.claimed_capacity,
                     endorsement: Some(Endorsement::new(&operator, &member.key)),
                     landmark: relay.landmark,
-                    herding: self.herding,
+                    retired: Default::default(),
                     caps: Default::default(),
                 })?
             }
@@ -84,9 +84,7 @@ impl Stage {
                 services.extend(self.local_services.iter().map(|&(name, port)| (name.to_owned(), local(port))));
                 toml::to_string(&alibi_endpoint::Config { listen, position, threads: self.threads(index), services })?
             }
-            Part::Planner(_) => {
-                toml::to_string(&alibi_planner::Config { herding: self.herding, ..Default::default() })?
-            }
+            Part::Planner(_) => toml::to_string(&alibi_planner::Config::default())?,
             Part::Directory(_) | Part::Log { .. } | Part::Client(_) | Part::Runner => String::new(),
         };
         Ok(fs::write(self.home(id).config_path(), settings)?)

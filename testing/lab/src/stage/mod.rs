@@ -24,7 +24,6 @@ use alibi_earth::{NodeId, Wire};
 use alibi_net::seam;
 use alibi_proof::Point;
 use alibi_protocol::Contacts;
-use alibi_protocol::advice::Herding;
 use alibi_records::Network;
 use alibi_world::{Place, World};
 use anyhow::{Context, ensure};
@@ -33,7 +32,6 @@ use cores::Seating;
 pub use cores::cores;
 use physics::Earth;
 use processes::Processes;
-use serde::Deserialize;
 pub use split::Split;
 
 const ASK_REPLICA: Duration = Duration::from_millis(500);
@@ -65,7 +63,6 @@ pub struct Stage {
     pub served: Arc<AtomicU64>,
     /// Plain services that endpoints list beside the lab's own, by their ports on 127.0.0.1.
     pub local_services: &'static [(&'static str, u16)],
-    herding: Herding,
     pub(crate) seating: Seating,
     logs: PathBuf,
     data: PathBuf,
@@ -76,7 +73,6 @@ impl Stage {
     /// Starts the wire, and puts this process behind it, which can be done only once. No node runs yet.
     pub fn new(world: World, folders: &Folders, split: Option<&Split>) -> anyhow::Result<Self> {
         let processes = Processes::new(folders.scratch.as_deref())?;
-        let herding = herding(&world)?;
         let (block, secret) = match split {
             Some(split) => (split.claim()?, split.secret(world.settings.seed)),
             None => (Block::claim_any()?, Hash(rand::random())),
@@ -116,7 +112,6 @@ impl Stage {
             runtime,
             served: Arc::default(),
             local_services: &[],
-            herding,
             seating,
             logs,
             data,
@@ -213,12 +208,6 @@ impl Stage {
     pub fn contacts(&self, salt: u64) -> Contacts {
         Contacts::sample(self.directory.view().entries.values(), salt)
     }
-}
-
-/// The herding strategy that a world names.
-pub fn herding(world: &World) -> Result<Herding, BadInput> {
-    let named = world.settings.infrastructure.herding.as_deref().map(toml::Value::from).map(Herding::deserialize);
-    named.unwrap_or(Ok(Herding::default())).map_err(|why| BadInput(format!("herding: {}", why.message())))
 }
 
 pub fn point(place: Place) -> Point {

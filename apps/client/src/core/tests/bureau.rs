@@ -7,7 +7,7 @@ use alibi_base::{Hash, Identity, Stamp, codec};
 use alibi_onion::Endpoint;
 use alibi_onion::endpoint::{Event, Handle};
 use alibi_proof::{Borders, Reason, Terms, Verdict};
-use alibi_protocol::advice::{Answer, Herding, Plan, Route};
+use alibi_protocol::advice::{Answer, Plan, Route};
 use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Up};
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
@@ -98,7 +98,7 @@ impl Bureau {
     fn plan(&self) -> Option<Answer> {
         let routes =
             self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: false }).collect();
-        let plan = Plan { herding: Herding::default(), relays: self.planned.clone(), routes };
+        let plan = Plan { relays: self.planned.clone(), routes };
         (!self.planner_down).then_some(Answer::Plan(plan))
     }
 
