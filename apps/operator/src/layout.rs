@@ -38,6 +38,9 @@ pub struct Site {
     pub place: Point,
     #[serde(default = "default_radius_m")]
     pub radius_m: u32,
+    /// The operator's statement that the host is one physical machine, which nothing pauses or migrates.
+    #[serde(default)]
+    pub steady: bool,
     /// For an endpoint.
     #[serde(default)]
     pub services: BTreeMap<String, Service>,

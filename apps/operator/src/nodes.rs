@@ -85,7 +85,8 @@ fn make(folder: &Folder, layout: &Layout, first_shard: u16) -> anyhow::Result<Ma
         made.members.push(Member { key, name: address.to_string(), role: Role::Planner { address } });
     }
     for site in &layout.landmarks {
-        let (identity, role) = (Identity::generate(), Role::Landmark { surveyed: site.surveyed() });
+        let (identity, role) =
+            (Identity::generate(), Role::Landmark { surveyed: site.surveyed(), steady: site.steady });
         let config = alibi_relay::Config {
             listen: site.address,
             position: site.place,
@@ -99,7 +100,8 @@ fn make(folder: &Folder, layout: &Layout, first_shard: u16) -> anyhow::Result<Ma
         made.members.push(Member { key: identity.public(), name: site.name.clone(), role });
     }
     for site in &layout.endpoints {
-        let (identity, role) = (Identity::generate(), Role::Endpoint { surveyed: site.surveyed() });
+        let (identity, role) =
+            (Identity::generate(), Role::Endpoint { surveyed: site.surveyed(), steady: site.steady });
         let services = site.services.clone();
         let config = alibi_endpoint::Config { listen: site.address, position: site.place, threads: None, services };
         made.homes.push(folder.add_node(Program::Endpoint, site.address, &identity, &config)?);
@@ -121,25 +123,26 @@ impl Session {
         Ok(homes)
     }
 
-    /// Records an anchor's surveyed place, which lifts any suspension. Returns its home, with the new place.
-    pub async fn resurvey(&self, who: &str, surveyed: Disc) -> anyhow::Result<Option<Home>> {
+    /// Records an anchor's surveyed place, which lifts any suspension, and whether it is steady if that has changed.
+    /// Returns its home, with the new place.
+    pub async fn resurvey(&self, who: &str, surveyed: Disc, steady: Option<bool>) -> anyhow::Result<Option<Home>> {
         let member = match &self.find(who).await?[..] {
             [member] => member.clone(),
             _ => return Err(BadInput(format!("several members are called {who:?}: give the key of one")).into()),
         };
         let (home, position) = (self.folder.find_home(&member.key)?, surveyed.centre);
         let role = match member.role {
-            Role::Landmark { .. } => {
+            Role::Landmark { steady: was, .. } => {
                 if let Some(home) = &home {
                     files::write_toml(&home.config_path(), &alibi_relay::Config { position, ..home.config()? })?;
                 }
-                Role::Landmark { surveyed }
+                Role::Landmark { surveyed, steady: steady.unwrap_or(was) }
             }
-            Role::Endpoint { .. } => {
+            Role::Endpoint { steady: was, .. } => {
                 if let Some(home) = &home {
                     files::write_toml(&home.config_path(), &alibi_endpoint::Config { position, ..home.config()? })?;
                 }
-                Role::Endpoint { surveyed }
+                Role::Endpoint { surveyed, steady: steady.unwrap_or(was) }
             }
             _ => return Err(BadInput(format!("{who:?} is neither a landmark nor an endpoint")).into()),
         };

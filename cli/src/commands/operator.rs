@@ -90,6 +90,9 @@ pub enum Action {
         /// It must truly be within this many metres of there
         #[arg(long, value_name = "METRES", default_value_t = 1000)]
         radius_m: u32,
+        /// Whether its host is one physical machine that nothing pauses or migrates. Left out, that stays as it was
+        #[arg(long, value_name = "true|false")]
+        steady: Option<bool>,
     },
     /// Take a dead replica out of its group, and add a new one
     ReplaceReplica {
@@ -202,8 +205,8 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
         Action::Add { layout } => to_start(&session(folder)?.add(&Layout::read(&layout)?).await?),
-        Action::Resurvey { who, place, radius_m } => {
-            let home = session(folder)?.resurvey(&who, Disc::new(place, radius_m)).await?;
+        Action::Resurvey { who, place, radius_m, steady } => {
+            let home = session(folder)?.resurvey(&who, Disc::new(place, radius_m), steady).await?;
             home.inspect(|home| println!("Copy {} to its host, and restart it.", home.config_path().display()));
         }
         Action::ReplaceReplica { old, new } => {
@@ -258,8 +261,12 @@ fn describe(role: &Role) -> String {
         Role::Invitation => "unused invitation".to_owned(),
         Role::Editor { stories: None } => "editor of every story".to_owned(),
         Role::Editor { stories: Some(stories) } => format!("editor of {}", stories.join(", ")),
-        Role::Landmark { surveyed } => format!("landmark at {}", surveyed.centre),
-        Role::Endpoint { surveyed } => format!("endpoint at {}", surveyed.centre),
+        Role::Landmark { surveyed, steady } => {
+            format!("{}landmark at {}", if *steady { "steady " } else { "" }, surveyed.centre)
+        }
+        Role::Endpoint { surveyed, steady } => {
+            format!("{}endpoint at {}", if *steady { "steady " } else { "" }, surveyed.centre)
+        }
         Role::Planner { .. } => "planner".to_owned(),
         Role::Log { shard, .. } => format!("replica of log-{shard}"),
         Role::Banned => "banned".to_owned(),

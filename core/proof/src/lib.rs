@@ -13,6 +13,7 @@ mod place;
 mod policy;
 mod regions;
 mod sphere;
+mod stage;
 mod terms;
 mod twice;
 mod verdict;
@@ -23,9 +24,10 @@ pub use length::{AtLeast, AtMost, Margin};
 pub use place::{Disc, Point};
 pub use policy::{Alliance, Policy};
 pub use regions::Regions;
-pub use terms::Terms;
+pub use stage::Stage;
+pub use terms::{Landmark, Terms};
 pub use twice::LegLimits;
-pub use verdict::{Reason, Timings, Verdict};
+pub use verdict::{Reason, StageTimes, Timings, Verdict};
 
 /// 0.69 c, rounded up. The fastest solid-core fibre runs at 0.685 c.
 pub const SPEED_M_PER_S: u32 = 206_856_797;

@@ -1,16 +1,22 @@
 //! The inequalities. Nothing else makes a [`Verdict::Proved`].
 
-use alibi_base::planted::{Fault, planted};
-use serde::{Deserialize, Serialize};
+use crate::stage::Leg;
+use crate::{Borders, Disc, LEASE_MS, LegLimits, Policy, Reason, Stage, Timings, Verdict, twice};
 
-use crate::{AtLeast, Borders, Disc, LEASE_MS, LegLimits, Policy, Reason, Timings, Verdict, twice};
+/// A waypoint between a circuit's ends. A volunteer is never one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Landmark {
+    pub disc: Disc,
+    /// Whether it stamps cells, and so ends a stage.
+    pub steady: bool,
+}
 
 /// The times that one circuit's round trips must meet under one policy.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Terms {
-    least_rtt_us: u32,
-    /// The first time that is too slow for never-once, if the policy asks for that.
-    too_slow_us: Option<u32>,
+    /// The circuit as one stage, for a round trip without stage times.
+    whole: Stage,
+    stages: Vec<Stage>,
     /// Present if the policy asks for never-twice.
     legs: Option<Vec<LegLimits>>,
 }
@@ -18,10 +24,7 @@ pub struct Terms {
 impl Terms {
     pub const MOST_LANDMARKS: usize = 3;
 
-    /// Does all of a circuit's geometry. `landmarks` are in the circuit's order; a volunteer is never one of them.
-    ///
-    /// An error is the reason why every round trip on such a circuit is Unproved. Terms that are merely impossible
-    /// to meet are no error: see [`Self::attainable`].
+    /// The terms of a circuit in which no landmark ends a stage.
     pub fn new(
         borders: &Borders,
         policy: &Policy,
@@ -29,50 +32,66 @@ impl Terms {
         landmarks: &[Disc],
         endpoint: Disc,
     ) -> Result<Self, Reason> {
+        let landmarks: Vec<Landmark> = landmarks.iter().map(|&disc| Landmark { disc, steady: false }).collect();
+        Self::staged(borders, policy, client, &landmarks, endpoint)
+    }
+
+    /// Does all of a circuit's geometry. `landmarks` are in the circuit's order.
+    ///
+    /// An error is the reason why every round trip on such a circuit is Unproved. Terms that are merely impossible
+    /// to meet are no error: see [`Self::attainable`].
+    pub fn staged(
+        borders: &Borders,
+        policy: &Policy,
+        client: Disc,
+        landmarks: &[Landmark],
+        endpoint: Disc,
+    ) -> Result<Self, Reason> {
         let margin = policy.check()?;
         if landmarks.len() > Self::MOST_LANDMARKS {
             return Err(Reason::PastLimits);
         }
-        let waypoints = [&[client], landmarks, &[endpoint]].concat();
-        let legs = || waypoints.windows(2).map(|leg| (leg[0], leg[1]));
-        // Each leg is travelled twice, and each time either of its ends may be nearer by its radius.
-        let less_radii = |length: AtLeast| {
-            legs().fold(length, |rest, (from, to)| rest - from.radius() - from.radius() - to.radius() - to.radius())
-        };
-        let first_reaching = |length| margin.longest_short_of(length).map_or(0, |time_us| time_us.saturating_add(1));
-
-        let direct: Vec<AtLeast> = legs().map(|(from, to)| borders.distance(from.centre, to.centre)).collect();
-        let straight: AtLeast = direct.iter().copied().sum();
-        let too_slow_us = if policy.never_once() {
-            let regions = borders.regions(policy)?;
-            let detours = legs().enumerate().map(|(detoured, (from, to))| {
-                let others = direct.iter().enumerate().filter(|&(leg, _)| leg != detoured).map(|(_, &length)| length);
-                regions.detour(from.centre, to.centre) + others.sum()
-            });
-            let detour = detours.min().expect("there is a leg");
-            // A packet can detour one way and come straight back, so the detour counts once.
-            let other_way = if planted(Fault::DoubledDetour) { detour } else { straight };
-            let too_slow_us = first_reaching(less_radii(detour + other_way));
-            Some(if planted(Fault::RoundedUp) { too_slow_us.next_multiple_of(5_000) } else { too_slow_us })
-        } else {
-            None
-        };
+        let regions = policy.never_once().then(|| borders.regions(policy)).transpose()?;
+        let (mut legs, mut stages, mut from, mut first_leg) = (Vec::new(), Vec::new(), client, 0);
+        for &Landmark { disc: to, steady } in landmarks.iter().chain([&Landmark { disc: endpoint, steady: true }]) {
+            let detour = regions.as_ref().map(|regions| regions.detour(from.centre, to.centre));
+            legs.push(Leg { ends: [from, to], direct: borders.distance(from.centre, to.centre), detour });
+            from = to;
+            if steady {
+                stages.push(Stage::new(&legs[first_leg..], margin));
+                first_leg = legs.len();
+            }
+        }
         let frontier = || twice::frontier(borders, &policy.alliances, margin, [client, endpoint]);
-        Ok(Self {
-            least_rtt_us: first_reaching(less_radii(straight + straight)),
-            too_slow_us,
-            legs: policy.never_twice.then(frontier).transpose()?,
-        })
+        Ok(Self { whole: Stage::new(&legs, margin), stages, legs: policy.never_twice.then(frontier).transpose()? })
     }
 
-    /// The shortest RTT that the declared positions allow. Anything faster shows that one of them is wrong.
+    /// The shortest whole RTT that the declared positions allow.
     pub fn least_rtt_us(&self) -> u32 {
-        self.least_rtt_us
+        self.whole.least_rtt_us()
     }
 
-    /// The longest RTT under the never-once bound (0 if none is), or `None` if the policy forbids no region.
+    /// The longest RTT that proves never-once without stage times (0 if none does), or `None` if the policy forbids
+    /// no region.
     pub fn max_rtt_us(&self) -> Option<u32> {
-        self.too_slow_us.map(|time_us| time_us.saturating_sub(1))
+        self.whole.max_rtt_us()
+    }
+
+    /// One more than there are steady landmarks, from the client on.
+    pub fn stages(&self) -> &[Stage] {
+        &self.stages
+    }
+
+    /// Each time that never-once judges, with its limits: the stages' if there are any, and otherwise the RTT.
+    pub fn timed<'a>(&'a self, timings: &'a Timings) -> impl Iterator<Item = (&'a Stage, u32)> {
+        let whole = timings.stages.is_empty().then_some((&self.whole, timings.rtt_us));
+        self.stages.iter().zip(timings.stages.iter().copied()).chain(whole)
+    }
+
+    /// The stage that was nearest to its never-once limit or furthest past it, and the microseconds that it had to spare.
+    pub fn tightest(&self, timings: &Timings) -> Option<(usize, i64)> {
+        let spare_us = |(stage, rtt_us): (&Stage, u32)| Some(i64::from(stage.max_rtt_us()?) - i64::from(rtt_us));
+        self.timed(timings).filter_map(spare_us).enumerate().min_by_key(|&(_, spare_us)| spare_us)
     }
 
     /// The ways to meet never-twice, by rising entry limit and falling exit limit; any one suffices. Empty if both
@@ -88,7 +107,7 @@ impl Terms {
 
     /// Whether any times at all would be Proved.
     pub fn attainable(&self) -> bool {
-        self.too_slow_us.is_none_or(|too_slow_us| self.least_rtt_us < too_slow_us) && self.legs_allow(0, 0)
+        self.stages.iter().all(|stage| !stage.is_too_slow(stage.least_rtt_us())) && self.legs_allow(0, 0)
     }
 
     /// Judges a round trip that ended when its directory lease was `lease_age_ms` old.
@@ -97,14 +116,18 @@ impl Terms {
     }
 
     fn flaw(&self, timings: &Timings, lease_age_ms: u32) -> Option<Reason> {
-        // This comes first, so that nothing hides the alarm.
-        if timings.rtt_us < self.least_rtt_us {
+        if !timings.stages.is_empty() && timings.stages.len() != self.stages.len() {
+            return Some(Reason::WrongStages);
+        }
+        // This comes before the rest, so that nothing hides the alarm.
+        let too_fast = |(stage, rtt_us): (&Stage, u32)| rtt_us < stage.least_rtt_us();
+        if too_fast((&self.whole, timings.rtt_us)) || self.timed(timings).any(too_fast) {
             return Some(Reason::TooFast);
         }
-        if lease_age_ms > LEASE_MS && !planted(Fault::IgnoreLease) {
+        if lease_age_ms > LEASE_MS {
             return Some(Reason::StaleLease);
         }
-        if self.too_slow_us.is_some_and(|too_slow_us| timings.rtt_us >= too_slow_us) {
+        if self.timed(timings).any(|(stage, rtt_us)| stage.is_too_slow(rtt_us)) {
             return Some(Reason::TooSlow);
         }
         match timings.entry_rtt_us.zip(timings.exit_rtt_us) {

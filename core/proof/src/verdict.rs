@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A round trip's times, each rounded up and each the worst of its cells.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Timings {
     /// Client to endpoint and back, less the endpoint's hold.
     pub rtt_us: u32,
@@ -11,6 +11,39 @@ pub struct Timings {
     pub entry_rtt_us: Option<u32>,
     /// Endpoint to exit relay and back. Only never-twice circuits time it.
     pub exit_rtt_us: Option<u32>,
+    pub stages: StageTimes,
+}
+
+/// Each stage's time there and back, from the client on. It derefs to a slice, which is empty if no landmark stamped.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub enum StageTimes {
+    #[default]
+    None,
+    Two([u32; 2]),
+    Three([u32; 3]),
+}
+
+impl StageTimes {
+    /// A single stage is the whole round trip, and has no time of its own. No circuit has more than three.
+    pub fn new(times_us: &[u32]) -> Self {
+        match *times_us {
+            [first, second] => Self::Two([first, second]),
+            [first, second, third] => Self::Three([first, second, third]),
+            _ => Self::None,
+        }
+    }
+}
+
+impl std::ops::Deref for StageTimes {
+    type Target = [u32];
+
+    fn deref(&self) -> &[u32] {
+        match self {
+            Self::None => &[],
+            Self::Two(times_us) => times_us,
+            Self::Three(times_us) => times_us,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,4 +105,5 @@ reasons! {
     EmptyPolicy "empty_policy" "the policy asks for nothing",
     PastLimits "past_limits" "there are more areas, alliances or landmarks than a proof may have",
     Suspended "suspended" "the client was suspended while it was on its way",
+    WrongStages "wrong_stages" "the stage times do not match the circuit's steady landmarks",
 }

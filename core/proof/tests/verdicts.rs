@@ -3,7 +3,9 @@
 use alibi_base::{Hash, codec};
 use alibi_places::cities;
 use alibi_proof::Verdict::{Proved, Unproved};
-use alibi_proof::{Alliance, AtLeast, Borders, Disc, LEASE_MS, Point, Policy, Reason, Terms, Timings};
+use alibi_proof::{
+    Alliance, AtLeast, Borders, Disc, LEASE_MS, Landmark, Point, Policy, Reason, StageTimes, Terms, Timings,
+};
 
 const BERLIN: &str = "52.52,13.40";
 const PARIS: &str = "48.86,2.35";
@@ -23,7 +25,12 @@ fn terms(policy: &Policy, route: &[&str]) -> Result<Terms, Reason> {
 }
 
 fn timed(rtt_us: u32, legs: Option<(u32, u32)>) -> Timings {
-    Timings { rtt_us, entry_rtt_us: legs.map(|legs| legs.0), exit_rtt_us: legs.map(|legs| legs.1) }
+    Timings {
+        rtt_us,
+        entry_rtt_us: legs.map(|legs| legs.0),
+        exit_rtt_us: legs.map(|legs| legs.1),
+        stages: Default::default(),
+    }
 }
 
 #[test]
@@ -35,6 +42,45 @@ fn never_once_proves_only_between_its_limits_and_on_a_live_lease() {
     assert_eq!([judge(least - 1, 0), judge(0, u32::MAX)], [Unproved(Reason::TooFast); 2]);
     assert_eq!([judge(most + 1, 0), judge(u32::MAX, 0)], [Unproved(Reason::TooSlow); 2]);
     assert_eq!(judge(most, LEASE_MS + 1), Unproved(Reason::StaleLease));
+}
+
+/// Athens to Paris by Lisbon and Dublin, which only the first leg takes near Turkey.
+fn around_turkey(steady: [bool; 2]) -> Terms {
+    let [client, first, second, endpoint] =
+        ["38.0,23.7", "38.7,-9.1", "53.3,-6.3", PARIS].map(|place| Disc::new(place.parse().unwrap(), 1_000));
+    let landmarks = [Landmark { disc: first, steady: steady[0] }, Landmark { disc: second, steady: steady[1] }];
+    Terms::staged(Borders::current(), &policy("TR", false), client, &landmarks, endpoint).unwrap()
+}
+
+#[test]
+fn each_stage_answers_only_for_itself() {
+    let terms = around_turkey([true; 2]);
+    let judge =
+        |times: &[u32]| terms.judge(&Timings { stages: StageTimes::new(times), ..timed(times.iter().sum(), None) }, 0);
+    let most: Vec<u32> = terms.stages().iter().map(|stage| stage.max_rtt_us().unwrap()).collect();
+    assert_eq!(judge(&most), Proved);
+    assert_eq!(judge(&[most.iter().sum()]), Unproved(Reason::TooSlow), "one RTT has only the tightest leg's room");
+    for (index, stage) in terms.stages().iter().enumerate() {
+        // However quick the others are, they lend it nothing.
+        let mut times: Vec<u32> = terms.stages().iter().map(|stage| stage.least_rtt_us() + 5).collect();
+        times[index] = most[index] + 1;
+        assert_eq!(judge(&times), Unproved(Reason::TooSlow));
+        let mut times = most.clone();
+        times[index] = stage.least_rtt_us() - 1;
+        assert_eq!(judge(&times), Unproved(Reason::TooFast));
+    }
+    assert_eq!(judge(&most[..2]), Unproved(Reason::WrongStages));
+}
+
+#[test]
+fn a_landmark_that_is_not_steady_is_a_waypoint_inside_a_stage() {
+    let limits = |steady| around_turkey(steady).stages().to_vec();
+    let (both, second, neither) = (limits([true; 2]), limits([false, true]), around_turkey([false; 2]));
+    assert_eq!((second.len(), second[1]), (2, both[2]));
+    let joined_us = both[0].max_rtt_us().unwrap() + both[1].least_rtt_us();
+    assert!(second[0].max_rtt_us().unwrap().abs_diff(joined_us) <= 2);
+    let staged = Timings { stages: StageTimes::Two([40_000, 10_000]), ..timed(neither.least_rtt_us(), None) };
+    assert_eq!(neither.judge(&staged, 0), Unproved(Reason::WrongStages));
 }
 
 #[test]
@@ -176,7 +222,9 @@ fn terms_are_the_same_to_the_bit_on_every_platform_and_in_every_release() {
             let policy =
                 Policy { areas: vec![area], ..Policy::new([borders.countries()[i as usize % 250]], i % 10 == 0) };
             let detour_m = borders.regions(&policy).unwrap().detour(a.centre, c.centre).metres();
-            Hash::of("terms", &(digest, detour_m, Terms::new(borders, &policy, a, &[b], c).unwrap()))
+            let terms = Terms::new(borders, &policy, a, &[b], c).unwrap();
+            let too_slow_us = terms.max_rtt_us().map(|max_us| max_us.saturating_add(u32::from(max_us > 0)));
+            Hash::of("terms", &(digest, detour_m, terms.least_rtt_us(), too_slow_us, terms.leg_limits()))
         });
         assert_eq!(digest.to_string(), pinned);
     }

@@ -38,7 +38,7 @@ impl Contacts {
         let (mut bureaus, mut landmarks, mut volunteers) = (Vec::new(), Vec::new(), Vec::new());
         for entry in entries {
             match &entry.kind {
-                Kind::Endpoint { name, surveyed } => {
+                Kind::Endpoint { name, surveyed, .. } => {
                     bureaus.push(Bureau { name: name.clone(), peer: entry.peer(), place: *surveyed });
                 }
                 Kind::Landmark { .. } => landmarks.push(entry),

@@ -9,6 +9,7 @@ pub mod receipts;
 pub mod registration;
 pub mod roster;
 pub mod snapshot;
+mod stored;
 
 pub use footing::Footing;
 pub use network::{DirectoryReplica, Network};

@@ -24,7 +24,7 @@ pub struct Member {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(from = "crate::stored::Role", into = "crate::stored::Role")]
 pub enum Role {
     /// A reporter's client.
     Client,
@@ -36,9 +36,11 @@ pub enum Role {
     },
     Landmark {
         surveyed: Disc,
+        steady: bool,
     },
     Endpoint {
         surveyed: Disc,
+        steady: bool,
     },
     Planner {
         address: SocketAddr,
@@ -55,7 +57,7 @@ impl Role {
     /// A landmark's or endpoint's place.
     pub fn surveyed(&self) -> Option<Disc> {
         match self {
-            Self::Landmark { surveyed } | Self::Endpoint { surveyed } => Some(*surveyed),
+            Self::Landmark { surveyed, .. } | Self::Endpoint { surveyed, .. } => Some(*surveyed),
             _ => None,
         }
     }

@@ -9,7 +9,7 @@ use alibi_base::{Hash, Identity, Peer, PublicKey, Signature, codec};
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::merkle;
+use crate::{merkle, stored};
 
 const HEAD_PURPOSE: &str = "alibi snapshot head 1";
 
@@ -33,18 +33,21 @@ pub struct Entry {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, rename_all = "snake_case")]
+#[serde(from = "stored::Kind", into = "stored::Kind")]
 pub enum Kind {
     /// `claimed` is only the volunteer's word: it may guide a plan, and never enters an inequality.
     Volunteer {
         claimed: Point,
     },
+    /// `steady` is the operator's statement that the host is one physical machine, which nothing pauses or migrates.
     Landmark {
         surveyed: Disc,
+        steady: bool,
     },
     Endpoint {
         name: String,
         surveyed: Disc,
+        steady: bool,
     },
 }
 
@@ -57,7 +60,7 @@ impl Entry {
     pub fn surveyed(&self) -> Option<Disc> {
         match self.kind {
             Kind::Volunteer { .. } => None,
-            Kind::Landmark { surveyed } | Kind::Endpoint { surveyed, .. } => Some(surveyed),
+            Kind::Landmark { surveyed, .. } | Kind::Endpoint { surveyed, .. } => Some(surveyed),
         }
     }
 
@@ -65,12 +68,17 @@ impl Entry {
     pub fn place(&self) -> Point {
         match self.kind {
             Kind::Volunteer { claimed } => claimed,
-            Kind::Landmark { surveyed } | Kind::Endpoint { surveyed, .. } => surveyed.centre,
+            Kind::Landmark { surveyed, .. } | Kind::Endpoint { surveyed, .. } => surveyed.centre,
         }
     }
 
     pub fn is_anchor(&self) -> bool {
         self.surveyed().is_some()
+    }
+
+    /// Only a steady landmark may end a stage.
+    pub fn is_steady(&self) -> bool {
+        matches!(self.kind, Kind::Landmark { steady: true, .. } | Kind::Endpoint { steady: true, .. })
     }
 
     pub fn endpoint_name(&self) -> Option<&str> {

@@ -223,9 +223,11 @@ impl Record {
             None => {}
         }
         let kind = match roster.get(key) {
-            Some(Member { role: Role::Landmark { surveyed }, .. }) => Kind::Landmark { surveyed: *surveyed },
-            Some(Member { role: Role::Endpoint { surveyed }, name, .. }) => {
-                Kind::Endpoint { name: name.clone(), surveyed: *surveyed }
+            Some(Member { role: Role::Landmark { surveyed, steady }, .. }) => {
+                Kind::Landmark { surveyed: *surveyed, steady: *steady }
+            }
+            Some(Member { role: Role::Endpoint { surveyed, steady }, name, .. }) => {
+                Kind::Endpoint { name: name.clone(), surveyed: *surveyed, steady: *steady }
             }
             _ => Kind::Volunteer { claimed },
         };

@@ -152,7 +152,12 @@ mod tests {
 
     #[test]
     fn the_largest_batch_fits_in_one_command() {
-        let measured = Ok(Timings { rtt_us: u32::MAX, entry_rtt_us: Some(u32::MAX), exit_rtt_us: Some(u32::MAX) });
+        let measured = Ok(Timings {
+            rtt_us: u32::MAX,
+            entry_rtt_us: Some(u32::MAX),
+            exit_rtt_us: Some(u32::MAX),
+            stages: Default::default(),
+        });
         let claim = Claim { seq: u64::MAX, snapshot: u64::MAX, lease_age_ms: u32::MAX, measured };
         let run = Run {
             context: Hash::ZERO,

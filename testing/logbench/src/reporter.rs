@@ -49,6 +49,7 @@ impl Reporter {
             rtt_us: terms.max_rtt_us().unwrap_or(2 * terms.least_rtt_us()),
             entry_rtt_us: legs.map(|legs| legs.entry_rtt_us),
             exit_rtt_us: legs.map(|legs| legs.exit_rtt_us),
+            stages: Default::default(),
         };
         terms.attainable().then(|| Self { identity, hash: context.hash(), context: context.into(), best, next_seq: 0 })
     }

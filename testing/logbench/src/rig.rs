@@ -215,7 +215,11 @@ impl Rig {
         let mut identities = Vec::new();
         for &(name, place) in places {
             let surveyed = Disc::new(place, 1000);
-            let role = if name.is_some() { Role::Endpoint { surveyed } } else { Role::Landmark { surveyed } };
+            let role = if name.is_some() {
+                Role::Endpoint { surveyed, steady: false }
+            } else {
+                Role::Landmark { surveyed, steady: false }
+            };
             let identity = self.enrol(name.unwrap_or("landmark"), role).await?;
             self.register(&identity, place).await?;
             identities.push(identity);

@@ -8,7 +8,8 @@ use alibi_records::snapshot::{self, CircuitKey, Head, Kind};
 
 use super::*;
 
-const FAST: Timings = Timings { rtt_us: 10_000, entry_rtt_us: None, exit_rtt_us: None };
+const FAST: Timings =
+    Timings { rtt_us: 10_000, entry_rtt_us: None, exit_rtt_us: None, stages: alibi_proof::StageTimes::None };
 const SLOW: Timings = Timings { rtt_us: 500_000, ..FAST };
 
 /// Logs a claim with these times as Proved, after `lie` has had its way with the record and the snapshot's anchors.
@@ -19,7 +20,8 @@ fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::E
     let network =
         Network { format: 1, name: "a test".into(), operator_keys: vec![], snapshot_keys, log_keys, directory: vec![] };
     let disc = |place: &str| Disc::new(place.parse().unwrap(), 1000);
-    let (key, kind) = (PublicKey([4; 32]), Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35") });
+    let (key, kind) =
+        (PublicKey([4; 32]), Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35"), steady: false });
     let (address, circuit_key) = (([127, 0, 0, 1], 1).into(), CircuitKey([5; 32]));
     let endpoint = snapshot::Entry { key, address, circuit_key, operator: key, capacity: 1, kind };
     let context = Context {

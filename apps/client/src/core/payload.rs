@@ -25,7 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const MOST_WAITING: usize = 1024;
 
 pub fn timings(Timed { rtt_us, entry_rtt_us, exit_rtt_us }: Timed) -> Timings {
-    Timings { rtt_us, entry_rtt_us, exit_rtt_us }
+    Timings { rtt_us, entry_rtt_us, exit_rtt_us, stages: Default::default() }
 }
 
 fn reason(flaw: Flaw) -> Reason {

@@ -2,7 +2,7 @@
 
 use crate::snapshot::{CircuitKey, Entry};
 use alibi_base::{Hash, PublicKey};
-use alibi_proof::{Disc, Policy};
+use alibi_proof::{Borders, Disc, Landmark, Policy, Reason, Terms};
 use serde::{Deserialize, Serialize};
 
 /// The longest story label or endpoint name, in bytes.
@@ -49,6 +49,8 @@ pub struct Anchor {
 pub enum Hop {
     Volunteer(PublicKey),
     Landmark(Anchor),
+    /// A landmark that stamps cells, and so ends a stage.
+    SteadyLandmark(Anchor),
 }
 
 alibi_base::byte_string!(
@@ -65,6 +67,13 @@ impl Context {
     /// The circuit's landmarks, from entry to exit.
     pub fn landmarks(&self) -> impl Iterator<Item = &Anchor> {
         self.hops.iter().filter_map(Hop::landmark)
+    }
+
+    /// The times that this circuit must meet under a policy, which need not be its own.
+    pub fn terms(&self, borders: &Borders, policy: &Policy) -> Result<Terms, Reason> {
+        let landmark = |hop: &Hop| Some(Landmark { disc: hop.landmark()?.disc, steady: hop.is_steady() });
+        let landmarks: Vec<Landmark> = self.hops.iter().filter_map(landmark).collect();
+        Terms::staged(borders, policy, self.client, &landmarks, self.endpoint.disc)
     }
 
     /// Whether it is within the limits on size.
@@ -101,19 +110,24 @@ impl Hop {
             let disc = Disc { centre: entry.place(), radius_m: 0 };
             anchor = anchor.or(Some(Anchor { key: entry.key, circuit_key: entry.circuit_key, disc }));
         }
-        anchor.map_or(Self::Volunteer(entry.key), Self::Landmark)
+        anchor.map_or(Self::Volunteer(entry.key), if entry.is_steady() { Self::SteadyLandmark } else { Self::Landmark })
     }
 
     pub fn key(&self) -> PublicKey {
         match self {
-            Self::Volunteer(key) | Self::Landmark(Anchor { key, .. }) => *key,
+            Self::Volunteer(key) => *key,
+            Self::Landmark(anchor) | Self::SteadyLandmark(anchor) => anchor.key,
         }
     }
 
     pub fn landmark(&self) -> Option<&Anchor> {
         match self {
             Self::Volunteer(_) => None,
-            Self::Landmark(anchor) => Some(anchor),
+            Self::Landmark(anchor) | Self::SteadyLandmark(anchor) => Some(anchor),
         }
+    }
+
+    pub fn is_steady(&self) -> bool {
+        matches!(self, Self::SteadyLandmark(_))
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::snapshot::{Anchors, ProvenAnchor, SignedHead};
 use alibi_base::{Hash, PublicKey, codec};
-use alibi_proof::{Alliance, Country, Disc, Reason, SPEED_M_PER_S, Terms, Verdict};
+use alibi_proof::{Alliance, Country, Disc, Reason, SPEED_M_PER_S, Stage, Terms, Verdict};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -74,9 +74,14 @@ pub struct Receipt {
     pub entry_rtt_us: Option<u32>,
     #[serde(deserialize_with = "nullable")]
     pub exit_rtt_us: Option<u32>,
-    /// The longest RTT under the never-once bound.
+    /// The longest RTT under the never-once bound, unless it was timed in stages.
     #[serde(deserialize_with = "nullable")]
     pub max_rtt_us: Option<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stage_rtt_us: Vec<u32>,
+    /// The longest time under the never-once bound, for each of those stages.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub max_stage_rtt_us: Vec<u32>,
     pub margin_ppm: u32,
     pub speed_m_per_s: u32,
     pub session: String,
@@ -124,7 +129,18 @@ pub struct Endpoint {
 pub struct Relay {
     pub relay: String,
     #[serde(deserialize_with = "nullable")]
-    pub landmark: Option<Place>,
+    pub landmark: Option<Landmark>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Landmark {
+    pub lat: f64,
+    pub lon: f64,
+    pub radius_m: u32,
+    /// Whether it ends a stage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub steady: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -199,6 +215,8 @@ impl Receipt {
         let Context { session, policy, borders, client, endpoint_name, endpoint, hops } = circuit.context();
         let Place { lat, lon, radius_m } = endpoint.disc.into();
         let timings = claim.measured.ok();
+        let stages = timings.map(|timings| timings.stages).unwrap_or_default();
+        let limits = circuit.terms().filter(|_| !stages.is_empty()).map_or(&[][..], Terms::stages);
         let allies = |Alliance { name, members }: &Alliance| Allies {
             name: name.clone(),
             members: members.iter().copied().collect(),
@@ -211,7 +229,10 @@ impl Receipt {
             endpoint: Endpoint { name: endpoint_name.clone(), lat, lon, radius_m },
             circuit: hops.map(|hop| Relay {
                 relay: hop.key().to_string(),
-                landmark: hop.landmark().map(|anchor| anchor.disc.into()),
+                landmark: hop.landmark().map(|anchor| {
+                    let Place { lat, lon, radius_m } = anchor.disc.into();
+                    Landmark { lat, lon, radius_m, steady: hop.is_steady() }
+                }),
             }),
             regions: Regions {
                 never: policy.never.iter().copied().collect(),
@@ -228,7 +249,9 @@ impl Receipt {
             rtt_us: timings.map(|timings| timings.rtt_us),
             entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),
             exit_rtt_us: timings.and_then(|timings| timings.exit_rtt_us),
-            max_rtt_us: circuit.terms().and_then(Terms::max_rtt_us),
+            max_rtt_us: circuit.terms().and_then(Terms::max_rtt_us).filter(|_| stages.is_empty()),
+            stage_rtt_us: stages.to_vec(),
+            max_stage_rtt_us: limits.iter().filter_map(Stage::max_rtt_us).collect(),
             margin_ppm: policy.margin_ppm,
             speed_m_per_s: SPEED_M_PER_S,
             session: circuit.session().to_string(),

@@ -9,7 +9,7 @@ use alibi_base::{Hash, PublicKey};
 use alibi_proof::{Borders, Disc, Reason, Terms, Verdict};
 use quick_cache::sync::Cache;
 
-use crate::receipts::{Anchor, Claim, ClientKey, Context, Flaw, NotSaved, Run, SessionId, Unconfirmed};
+use crate::receipts::{Anchor, Claim, ClientKey, Context, Flaw, Hop, NotSaved, Run, SessionId, Unconfirmed};
 
 /// About 80 MB of contexts, and several times the circuits that one shard has open at full load.
 const CACHED: usize = 100_000;
@@ -60,11 +60,12 @@ impl Circuits {
             return Err(NotSaved::Malformed);
         }
         let borders = Borders::by_hash(&context.borders).ok_or(NotSaved::UnknownBorders)?;
-        let landmarks: Vec<Disc> = context.landmarks().map(|landmark| landmark.disc).collect();
+        let landmark = |hop: &Hop| Some((hop.landmark()?.disc, hop.is_steady()));
+        let landmarks: Vec<(Disc, bool)> = context.hops.iter().filter_map(landmark).collect();
         let (policy, client, endpoint) = (&context.policy, context.client, context.endpoint.disc);
         let geometry = Hash::of("geometry", &(context.borders, policy, client, &landmarks, endpoint));
         let terms = self.terms.get(&geometry).unwrap_or_else(|| {
-            let terms = Terms::new(borders, policy, client, &landmarks, endpoint).map(Arc::new);
+            let terms = context.terms(borders, policy).map(Arc::new);
             self.terms.insert(geometry, terms.clone());
             terms
         });
@@ -104,7 +105,10 @@ impl Circuit {
             (Err(reason), _) => Verdict::Unproved(*reason),
             _ if !self.anchors_match(listed) => Verdict::Unproved(Reason::AnchorsNotInSnapshot),
             (_, Err(reason)) => Verdict::Unproved(*reason),
-            (Ok(timings), Ok(terms)) => terms.judge(timings, claim.lease_age_ms),
+            (Ok(timings), Ok(terms)) => {
+                let (timings, lease_age_ms) = super::planted::flatter(terms, *timings, claim.lease_age_ms);
+                terms.judge(&timings, lease_age_ms)
+            }
         }
     }
 
@@ -119,12 +123,16 @@ impl Circuit {
         (rechecked == logged).then_some(()).ok_or(Flaw::Verdict { logged, rechecked })
     }
 
-    /// Every waypoint but the client must have been surveyed where the context says. The circuit key shows that
-    /// it had not restarted, perhaps elsewhere, since the snapshot.
+    /// Every waypoint but the client must have been surveyed where the context says, and be steady if it ends a stage.
+    /// The circuit key shows that it had not restarted, perhaps elsewhere, since the snapshot.
     fn anchors_match<'a>(&self, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> bool {
         let entry = |anchor: &Anchor| listed(&anchor.key).filter(|entry| Anchor::of(entry).as_ref() == Some(anchor));
-        let is_landmark = |anchor| entry(anchor).is_some_and(|entry| matches!(entry.kind, Kind::Landmark { .. }));
+        let is_as_listed = |hop: &Hop| {
+            let fits =
+                |entry: &Entry| matches!(entry.kind, Kind::Landmark { steady, .. } if steady || !hop.is_steady());
+            hop.landmark().is_none_or(|anchor| entry(anchor).is_some_and(fits))
+        };
         entry(&self.context.endpoint).and_then(Entry::endpoint_name) == Some(&self.context.endpoint_name)
-            && (self.context.landmarks().all(is_landmark) || planted(Fault::ClaimedPositions))
+            && (self.context.hops.iter().all(is_as_listed) || planted(Fault::ClaimedPositions))
     }
 }

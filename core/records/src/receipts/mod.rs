@@ -10,6 +10,7 @@ mod context;
 mod day;
 mod export;
 mod judge;
+mod planted;
 mod record;
 mod run;
 mod signatures;

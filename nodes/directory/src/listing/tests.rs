@@ -58,7 +58,7 @@ impl Directory {
 }
 
 fn landmark(place: &str) -> Role {
-    Role::Landmark { surveyed: Disc::new(place.parse::<Point>().unwrap(), 1000) }
+    Role::Landmark { surveyed: Disc::new(place.parse::<Point>().unwrap(), 1000), steady: false }
 }
 
 #[test]

@@ -67,7 +67,7 @@ fn context(client: u8, exit: u8) -> Context {
 /// A run of one claim, which followers take on the leader's word.
 fn run(context: &Context, rng: &mut StdRng) -> Run {
     let leg = context.policy.never_twice.then_some(2_000);
-    let measured = Ok(Timings { rtt_us: 60_000, entry_rtt_us: leg, exit_rtt_us: leg });
+    let measured = Ok(Timings { rtt_us: 60_000, entry_rtt_us: leg, exit_rtt_us: leg, stages: Default::default() });
     let claim = Claim { seq: rng.random_range(0..100_000), snapshot: 1_000_000, lease_age_ms: 20_000, measured };
     Run { context: context.hash(), body: Body::Claims(vec![claim].into()), signature: Signature(rng.random()) }
 }

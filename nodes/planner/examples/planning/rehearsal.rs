@@ -245,7 +245,12 @@ impl Rehearsal<'_> {
             Some(doorbell_us.max(cell_us) as u32)
         };
         let (entry_rtt_us, exit_rtt_us) = (leg(links_us[0], relays[0]), leg(links_us[3], relays[2]));
-        (!circuit.spoiled).then_some(Timings { rtt_us: rtt_us as u32, entry_rtt_us, exit_rtt_us })
+        (!circuit.spoiled).then_some(Timings {
+            rtt_us: rtt_us as u32,
+            entry_rtt_us,
+            exit_rtt_us,
+            stages: Default::default(),
+        })
     }
 
     /// Whether one of these relays is dead, or turns their circuit away.

@@ -62,13 +62,14 @@ impl<'a> Stage<'a> {
         let surveyed = |place| Disc::new(point(place), ANCHOR_RADIUS_M);
         let relays = world.relays.iter().map(|relay| {
             let kind = match relay.landmark {
-                true => Kind::Landmark { surveyed: surveyed(relay.place) },
+                true => Kind::Landmark { surveyed: surveyed(relay.place), steady: false },
                 false => Kind::Volunteer { claimed: point(relay.claimed) },
             };
             (&relay.name, &relay.operator, relay.claimed_capacity, kind)
         });
         let endpoints = world.endpoints.iter().map(|endpoint| {
-            let kind = Kind::Endpoint { name: endpoint.name.clone(), surveyed: surveyed(endpoint.place) };
+            let kind =
+                Kind::Endpoint { name: endpoint.name.clone(), surveyed: surveyed(endpoint.place), steady: false };
             (&endpoint.name, &endpoint.name, u32::MAX, kind)
         });
         let entry = |(number, (name, operator, capacity, kind)): (usize, (&String, &String, u32, Kind))| {

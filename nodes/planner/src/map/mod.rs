@@ -73,7 +73,7 @@ impl Map {
         }
         let seating = match entry.kind {
             Kind::Volunteer { claimed } => self.places.join(claimed, Some(id), &self.links),
-            Kind::Landmark { surveyed } => {
+            Kind::Landmark { surveyed, .. } => {
                 self.landmarks.insert(id);
                 self.places.join(surveyed.centre, None, &self.links)
             }

@@ -87,7 +87,8 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
         let hops = plan.hops(route).expect("three operators");
         let landmarks: Vec<Disc> = hops.iter().filter_map(|hop| hop.surveyed()).collect();
         let terms = Terms::new(Borders::current(), &goal.policy, goal.client, &landmarks, endpoint).unwrap();
-        let timings = Timings { rtt_us: route.rtt_us, entry_rtt_us: Some(0), exit_rtt_us: Some(0) };
+        let timings =
+            Timings { rtt_us: route.rtt_us, entry_rtt_us: Some(0), exit_rtt_us: Some(0), stages: Default::default() };
         assert!(landmarks.len() <= 2 && terms.judge(&timings, 0).is_proved());
         if !goal.policy.never_twice {
             assert!(terms.max_rtt_us().unwrap().abs_diff(route.rtt_us + route.slack_us) <= 2 * TICK_US as u32);

@@ -43,7 +43,7 @@ impl Client {
 
     fn probe_once(&mut self, slack_us: i32) -> Probing {
         let rtt_us = self.terms.max_rtt_us().unwrap().saturating_add_signed(-slack_us);
-        let timings = Timings { rtt_us, entry_rtt_us: None, exit_rtt_us: None };
+        let timings = Timings { rtt_us, entry_rtt_us: None, exit_rtt_us: None, stages: Default::default() };
         self.chooser.probed(self.now, &self.terms, Some(&timings))
     }
 

@@ -40,11 +40,11 @@ pub(crate) fn volunteer(number: u32, place: (f64, f64)) -> Entry {
 }
 
 pub(crate) fn landmark(number: u32, place: (f64, f64)) -> Entry {
-    node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000) })
+    node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: false })
 }
 
 pub(crate) fn endpoint(number: u32, name: &str, place: (f64, f64)) -> Entry {
-    node(number, Kind::Endpoint { name: name.into(), surveyed: Disc::new(point(place), 1000) })
+    node(number, Kind::Endpoint { name: name.into(), surveyed: Disc::new(point(place), 1000), steady: false })
 }
 
 pub(crate) fn goal(client: (f64, f64), never: &[&str], never_twice: bool) -> Goal {

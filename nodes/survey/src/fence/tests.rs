@@ -87,10 +87,10 @@ impl Scene {
             Arc::make_mut(&mut view.roster).insert(Member {
                 key,
                 name: String::new(),
-                role: Role::Landmark { surveyed },
+                role: Role::Landmark { surveyed, steady: false },
             });
             entries.extend(anchor.listed_run.map(|run| {
-                let (circuit_key, kind) = (CircuitKey([run; 32]), Kind::Landmark { surveyed });
+                let (circuit_key, kind) = (CircuitKey([run; 32]), Kind::Landmark { surveyed, steady: false });
                 Entry { key, address, circuit_key, operator: key, capacity: 1, kind }
             }));
         }

@@ -102,8 +102,10 @@ impl Stage {
     pub(super) fn enrolment(&self, member: &Member) -> Option<roster::Member> {
         let (surveyed, address) = (Disc::new(point(member.place), SURVEYED_RADIUS_M), member.at(NODE_PORT));
         let role = match member.part {
-            Part::Relay(index) => self.world.relays[index].landmark.then_some(Role::Landmark { surveyed })?,
-            Part::Endpoint(_) => Role::Endpoint { surveyed },
+            Part::Relay(index) => {
+                self.world.relays[index].landmark.then_some(Role::Landmark { surveyed, steady: false })?
+            }
+            Part::Endpoint(_) => Role::Endpoint { surveyed, steady: false },
             Part::Client(_) => Role::Client,
             Part::Log { shard, .. } => Role::Log { shard: shard as u16, address },
             Part::Planner(_) => Role::Planner { address },

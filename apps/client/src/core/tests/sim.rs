@@ -109,8 +109,12 @@ impl Sim {
             operator: identities[node].public(),
             capacity: 10_000,
             kind: match node {
-                ENDPOINT => Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place("48.86,2.35"), 1000) },
-                LANDMARK => Kind::Landmark { surveyed: Disc::new(place("50.11,8.68"), 1000) },
+                ENDPOINT => Kind::Endpoint {
+                    name: "paris".into(),
+                    surveyed: Disc::new(place("48.86,2.35"), 1000),
+                    steady: false,
+                },
+                LANDMARK => Kind::Landmark { surveyed: Disc::new(place("50.11,8.68"), 1000), steady: false },
                 _ => Kind::Volunteer { claimed: place("50.9,7.0") },
             },
         };

@@ -1,0 +1,127 @@
+//! The encodings of types that are signed or kept on disk, where those differ from the types themselves.
+//!
+//! The encoding names no field, and a variant is known by its position. So what a later release adds is a further
+//! variant here, and every earlier value keeps its bytes.
+
+use std::net::SocketAddr;
+
+use alibi_proof::{Disc, Point, Reason, StageTimes, Timings};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{roster, snapshot};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum Kind {
+    Volunteer { claimed: Point },
+    Landmark { surveyed: Disc },
+    Endpoint { name: String, surveyed: Disc },
+    SteadyLandmark { surveyed: Disc },
+    SteadyEndpoint { name: String, surveyed: Disc },
+}
+
+impl From<snapshot::Kind> for Kind {
+    fn from(kind: snapshot::Kind) -> Self {
+        match kind {
+            snapshot::Kind::Volunteer { claimed } => Self::Volunteer { claimed },
+            snapshot::Kind::Landmark { surveyed, steady: false } => Self::Landmark { surveyed },
+            snapshot::Kind::Landmark { surveyed, steady: true } => Self::SteadyLandmark { surveyed },
+            snapshot::Kind::Endpoint { name, surveyed, steady: false } => Self::Endpoint { name, surveyed },
+            snapshot::Kind::Endpoint { name, surveyed, steady: true } => Self::SteadyEndpoint { name, surveyed },
+        }
+    }
+}
+
+impl From<Kind> for snapshot::Kind {
+    fn from(kind: Kind) -> Self {
+        match kind {
+            Kind::Volunteer { claimed } => Self::Volunteer { claimed },
+            Kind::Landmark { surveyed } => Self::Landmark { surveyed, steady: false },
+            Kind::SteadyLandmark { surveyed } => Self::Landmark { surveyed, steady: true },
+            Kind::Endpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: false },
+            Kind::SteadyEndpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: true },
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Client,
+    Invitation,
+    Editor { stories: Option<Vec<String>> },
+    Landmark { surveyed: Disc },
+    Endpoint { surveyed: Disc },
+    Planner { address: SocketAddr },
+    Log { shard: u16, address: SocketAddr },
+    Banned,
+    SteadyLandmark { surveyed: Disc },
+    SteadyEndpoint { surveyed: Disc },
+}
+
+impl From<roster::Role> for Role {
+    fn from(role: roster::Role) -> Self {
+        match role {
+            roster::Role::Client => Self::Client,
+            roster::Role::Invitation => Self::Invitation,
+            roster::Role::Editor { stories } => Self::Editor { stories },
+            roster::Role::Landmark { surveyed, steady: false } => Self::Landmark { surveyed },
+            roster::Role::Landmark { surveyed, steady: true } => Self::SteadyLandmark { surveyed },
+            roster::Role::Endpoint { surveyed, steady: false } => Self::Endpoint { surveyed },
+            roster::Role::Endpoint { surveyed, steady: true } => Self::SteadyEndpoint { surveyed },
+            roster::Role::Planner { address } => Self::Planner { address },
+            roster::Role::Log { shard, address } => Self::Log { shard, address },
+            roster::Role::Banned => Self::Banned,
+        }
+    }
+}
+
+impl From<Role> for roster::Role {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Client => Self::Client,
+            Role::Invitation => Self::Invitation,
+            Role::Editor { stories } => Self::Editor { stories },
+            Role::Landmark { surveyed } => Self::Landmark { surveyed, steady: false },
+            Role::SteadyLandmark { surveyed } => Self::Landmark { surveyed, steady: true },
+            Role::Endpoint { surveyed } => Self::Endpoint { surveyed, steady: false },
+            Role::SteadyEndpoint { surveyed } => Self::Endpoint { surveyed, steady: true },
+            Role::Planner { address } => Self::Planner { address },
+            Role::Log { shard, address } => Self::Log { shard, address },
+            Role::Banned => Self::Banned,
+        }
+    }
+}
+
+/// What a claim measured. Each variant with times begins with the RTT and the two legs' times.
+#[derive(Serialize, Deserialize)]
+pub enum Measured {
+    Whole(u32, Option<u32>, Option<u32>),
+    Untimed(Reason),
+    TwoStages(u32, Option<u32>, Option<u32>, [u32; 2]),
+    ThreeStages(u32, Option<u32>, Option<u32>, [u32; 3]),
+}
+
+impl Measured {
+    pub fn serialize<S: Serializer>(measured: &Result<Timings, Reason>, to: S) -> Result<S::Ok, S::Error> {
+        let stored = match *measured {
+            Err(reason) => Self::Untimed(reason),
+            Ok(Timings { rtt_us, entry_rtt_us: entry, exit_rtt_us: exit, stages }) => match stages {
+                StageTimes::None => Self::Whole(rtt_us, entry, exit),
+                StageTimes::Two(times) => Self::TwoStages(rtt_us, entry, exit, times),
+                StageTimes::Three(times) => Self::ThreeStages(rtt_us, entry, exit, times),
+            },
+        };
+        Serialize::serialize(&stored, to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Result<Timings, Reason>, D::Error> {
+        let (rtt_us, entry_rtt_us, exit_rtt_us, stages) = match Deserialize::deserialize(from)? {
+            Self::Untimed(reason) => return Ok(Err(reason)),
+            Self::Whole(rtt_us, entry, exit) => (rtt_us, entry, exit, StageTimes::None),
+            Self::TwoStages(rtt_us, entry, exit, times) => (rtt_us, entry, exit, StageTimes::Two(times)),
+            Self::ThreeStages(rtt_us, entry, exit, times) => (rtt_us, entry, exit, StageTimes::Three(times)),
+        };
+        Ok(Ok(Timings { rtt_us, entry_rtt_us, exit_rtt_us, stages }))
+    }
+}
