@@ -5,7 +5,7 @@
 //! Verdicts are left to `alibi-proof`, cells to `alibi-onion` and draws to [`chooser`].
 
 pub mod chooser;
-mod core;
+pub mod core;
 mod driver;
 mod event;
 mod handle;
@@ -27,3 +27,4 @@ pub use position::{Expiry, Link, Position};
 pub use profile::{DEFAULT_MAX_UNPROVED, Flush, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use reporter::{Reporter, Settings};
+pub use store::{Kept, Slot};

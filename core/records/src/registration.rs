@@ -9,6 +9,8 @@ use std::time::Duration;
 use alibi_base::version::{CELLS, Mismatch};
 use alibi_base::{Identity, PublicKey, Signature, Stamp, codec};
 use alibi_proof::Point;
+use rand::rngs::StdRng;
+use rand::{CryptoRng, Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::snapshot::CircuitKey;
@@ -180,6 +182,7 @@ pub struct Registrar {
     standing: Option<Standing>,
     /// Whether this attempt still waits for its first ticket.
     asking: bool,
+    random: StdRng,
     /// For a landmark or endpoint.
     footing: Option<Footing>,
 }
@@ -192,9 +195,9 @@ pub struct Hold {
 }
 
 impl Registrar {
-    pub fn new(network: &Network, identity: Identity, descriptor: Descriptor) -> Self {
+    pub fn new(network: &Network, identity: Identity, descriptor: Descriptor, random: &mut impl CryptoRng) -> Self {
         let registries = network.directory.iter().map(|replica| replica.registry).collect();
-        let (nonce, due) = (rand::random(), Stamp::default());
+        let (nonce, due) = (random.random(), Stamp::default());
         Self {
             identity,
             descriptor,
@@ -205,6 +208,7 @@ impl Registrar {
             settled: None,
             standing: None,
             asking: false,
+            random: StdRng::from_rng(random),
             footing: None,
         }
     }
@@ -242,7 +246,7 @@ impl Registrar {
             return Vec::new();
         }
         (self.settled, self.asking) = (None, true);
-        self.due = now + jittered(self.retry);
+        self.due = now + self.jittered(self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
         let ask = Request { nonce: self.nonce, registration: None }.encode();
         self.registries.iter().map(|registry| (*registry, ask.clone())).collect()
@@ -267,11 +271,16 @@ impl Registrar {
                 }
                 (self.standing, self.settled) = (Some(standing), Some(now));
                 let wait = if self.footing.is_some() { ANCHOR_RETRY } else { NEGLECT };
-                (self.nonce, self.retry, self.due) = (rand::random(), FIRST_RETRY, now + jittered(wait));
+                (self.nonce, self.retry, self.due) = (self.random.random(), FIRST_RETRY, now + self.jittered(wait));
                 None
             }
             _ => None,
         }
+    }
+
+    /// Between one and one and a half times as long, so that nodes started together drift apart.
+    fn jittered(&mut self, wait: Duration) -> Duration {
+        wait.mul_f64(self.random.random_range(1.0..1.5))
     }
 
     /// Notes a surveyor's challenge, which suggests that the node is still listed.
@@ -281,11 +290,6 @@ impl Registrar {
             self.due = (now + NEGLECT).min(settled + REFRESH).max(self.due);
         }
     }
-}
-
-/// Between one and one and a half times as long, so that nodes started together drift apart.
-fn jittered(wait: Duration) -> Duration {
-    wait.mul_f64(rand::random_range(1.0..1.5))
 }
 
 #[cfg(test)]

@@ -20,12 +20,12 @@ use crate::registry;
 use crate::state::{Command, State};
 
 /// The least time between snapshots.
-const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
+pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
 /// The same, if only volunteers have changed. Every follower hears of each snapshot, and every client stores its number.
-const VOLUNTEERS_INTERVAL: Duration = Duration::from_secs(1);
+pub const VOLUNTEERS_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a follower's call waits for news. Its lease is renewed at least this often. It is longer than
 /// `VOLUNTEERS_INTERVAL`, so that under churn one call does for both.
-const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
+pub const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
 /// Followers are many, and each makes few calls at once.
 const CALLS_PER_CALLER: u32 = 32;
 const DELTAS_A_CALL: u64 = 256;

@@ -34,7 +34,7 @@ impl View {
         self.head.map_or(0, |signed| signed.head.number)
     }
 
-    pub(crate) fn apply(&mut self, event: &Event) {
+    pub fn apply(&mut self, event: &Event) {
         self.position += 1;
         match event {
             Event::Roster { enrolled, removed } => {

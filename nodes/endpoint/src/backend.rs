@@ -9,15 +9,14 @@ use alibi_directory::Follower;
 use alibi_log::Submitter;
 use alibi_net::clock;
 use alibi_planner::Planners;
-use alibi_proof::LEASE_MS;
-use alibi_protocol::{Contacts, Down, Lease, LeaseRequest};
+use alibi_protocol::{Contacts, Down};
 use alibi_records::Footing;
 use alibi_records::registration::Registrar;
 use alibi_stream::Streams;
 use parking_lot::Mutex;
 
-/// How long a client waits to hear that the directory cannot be read.
-const READ_PATIENCE: Duration = Duration::from_secs(3);
+use crate::{Question, READ_PATIENCE, lease};
+
 const CONTACTS_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Backend {
@@ -33,46 +32,23 @@ pub struct Backend {
 }
 
 impl Backend {
-    /// Whether a client that was revoked a lease ago is sure to be known as such. Her own program need not heed leases.
-    pub fn knows_roster(&self) -> bool {
-        self.directory.is_fresher_than(Duration::from_millis(LEASE_MS.into()))
-    }
-
-    /// Whether the request needs a new read of the directory before it can be answered.
-    pub fn must_read_for(&self, request: &LeaseRequest) -> bool {
-        request.fresh || self.directory.view().number() < request.at_least
-    }
-
-    pub async fn lease_after_read(&self, request: &LeaseRequest) -> Down {
-        match tokio::time::timeout(READ_PATIENCE, self.directory.refresh()).await {
-            Ok(Ok(())) => self.lease(request),
-            _ => Down::NoLease { nonce: request.nonce },
-        }
-    }
-
-    /// A lease on the newest read, unless that read is too old to prove anything.
-    pub fn lease(&self, request: &LeaseRequest) -> Down {
-        let lease = || {
-            // The read is taken before the view, and the clock after, so the stated age is never too short.
-            let read = self.directory.last_read()?;
-            let view = self.directory.view();
-            let age_ms = clock::now().at_most_since(read.begun).as_nanos().div_ceil(1_000_000);
-            let read_age_ms = u32::try_from(age_ms).ok().filter(|age| *age < LEASE_MS)?;
-            let head = view.head.filter(|signed| signed.head.number >= request.at_least)?;
-            let wanted = [&self.key].into_iter().chain(&request.landmarks);
-            let anchors = (request.proven_under != Some(view.anchors.root()))
-                .then(|| wanted.filter_map(|key| view.anchors.prove(key).cloned()).collect());
-            let unlisted = request.relays.iter().filter(|key| !view.entries.contains_key(key)).copied().collect();
-            Some(Lease {
-                nonce: request.nonce,
-                head,
-                read_age_ms,
-                log_shards: view.roster.log_shards(),
-                anchors,
-                unlisted,
-            })
-        };
-        lease().map_or(Down::NoLease { nonce: request.nonce }, |lease| Down::Lease(Box::new(lease)))
+    /// `None` if the client gets no answer, and must ask again.
+    pub async fn answer(&self, question: Question) -> Option<Down> {
+        Some(match question {
+            Question::Contacts => Down::Contacts(self.contacts.lock().clone()),
+            Question::Redeem { invitation, client } => {
+                Down::Redeemed { accepted: self.directory.redeem(invitation, client).await.ok()? }
+            }
+            Question::Lease(request) => match tokio::time::timeout(READ_PATIENCE, self.directory.refresh()).await {
+                Ok(Ok(())) => lease(&self.key, &self.directory, &request, clock::now()),
+                _ => Down::NoLease { nonce: request.nonce },
+            },
+            Question::Plan { nonce, request } => Down::Plan { nonce, answer: self.planners.plan(&request).await },
+            Question::Save { context, run, urgent } => {
+                let id = run.id();
+                self.log.submit(context, run, urgent).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
+            }
+        })
     }
 
     /// Samples contacts afresh after each change, off the threads whose delays are timed. Volunteers' changes may wait

@@ -9,9 +9,14 @@ mod config;
 mod control;
 mod errands;
 mod framed;
+mod leases;
 mod node;
+mod reception;
 mod services;
 mod worker;
 
 pub use config::{Config, Protocol, Service};
+pub use control::Question;
+pub use leases::{Directory, READ_PATIENCE, lease};
 pub use node::run;
+pub use reception::{Asker, Errand, Reception, Waiting};

@@ -44,7 +44,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     let ended = runtime.block_on(async {
         let node = Node::caller(&identity, config.listen)?;
         let directory = Follower::start(&node, &network);
-        let mut registrar = Registrar::new(&network, identity.clone(), descriptor);
+        let mut registrar = Registrar::new(&network, identity.clone(), descriptor, &mut rand::rng());
         let hold = registrar.hold();
         let footing = hold.footing.clone();
         alibi_survey::start(identity.public(), node.clone(), directory.clone(), hold)?;

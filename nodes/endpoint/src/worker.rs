@@ -7,14 +7,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use alibi_base::{Hash, Stamp, codec};
+use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Update;
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
-use alibi_onion::client::Trip;
-use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
+use alibi_onion::endpoint::Handle;
 use alibi_onion::survey::SURVEY_BYTES;
-use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
+use alibi_onion::{Incoming, NodeKeys, Outgoing};
 use alibi_protocol::Down;
 use alibi_protocol::service::{Failure, Reply, Request};
 use alibi_records::roster::Role;
@@ -23,25 +22,19 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::{broadcast, mpsc};
 
 use crate::backend::Backend;
-use crate::caller::Caller;
 use crate::config::{Protocol, Service};
-use crate::control::{self, Answer};
 use crate::errands::Errands;
 use crate::framed::Framed;
 use crate::services::Services;
+use crate::{Asker, Errand, Reception, Waiting};
 
 /// How often a worker looks at its registration, and at the latest for services' overdue replies.
 const TICK: Duration = Duration::from_millis(200);
-/// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
-const GRID_NS: u64 = 8_000_000;
-
-/// Who is owed a reply.
-type Asker = (Handle, Trip);
 
 /// What an errand came back with. The circuits bound how many are under way.
 enum Done {
     Reply(Asker, Reply),
-    Control(Handle, Option<Down>, Stamp),
+    Control(Waiting, Option<Down>),
     Directory { updates: broadcast::Receiver<Update>, roster_changed: bool },
 }
 
@@ -49,15 +42,13 @@ struct Worker {
     backend: Arc<Backend>,
     services: Rc<Services>,
     framed: BTreeMap<String, Framed<Asker>>,
-    circuits: Endpoint<Caller>,
+    circuits: Reception,
     arrivals: Arrivals,
     outbox: Outbox,
     errands: Errands<Done>,
     /// Streams that have something to fetch, each with its circuit.
     rung: mpsc::UnboundedReceiver<(Handle, u64)>,
     bells: mpsc::UnboundedSender<(Handle, u64)>,
-    /// The anchors root under which every circuit was last checked.
-    checked_under: Hash,
 }
 
 /// Runs until the socket fails, on a thread inside a tokio runtime. One worker of an endpoint `registers` it.
@@ -73,14 +64,13 @@ pub fn run(
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address))).collect(),
+        circuits: Reception::new(backend.key, keys, &mut rand::rng()),
         backend,
-        circuits: Endpoint::new(keys, Limits::default(), &mut rand::rng()),
         arrivals: Arrivals::new()?,
         outbox: Outbox::default(),
         errands: Errands::new()?,
         rung,
         bells,
-        checked_under: Hash::ZERO,
     };
     worker.follow(worker.backend.directory.subscribe());
     let (mut inbox, mut ready, mut next_tick) = (Inbox::default(), Vec::new(), Stamp::default());
@@ -105,13 +95,8 @@ pub fn run(
     }
 }
 
-/// If the circuit is gone or full, the reply is lost like a packet.
-fn reply(circuits: &mut Endpoint<Caller>, (circuit, trip): Asker, reply: &Reply) {
-    let _lost = circuits.reply(circuit, trip, codec::encode(reply));
-}
-
-fn replier(circuits: &mut Endpoint<Caller>) -> impl FnMut(Asker, Result<&[u8], Failure>) {
-    |asker, body| reply(circuits, asker, &body.map_or_else(Reply::Failed, |body| Reply::Body(body.to_vec())))
+fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>) {
+    |asker, body| circuits.reply(asker, &body.map_or_else(Reply::Failed, |body| Reply::Body(body.to_vec())))
 }
 
 impl Worker {
@@ -142,13 +127,9 @@ impl Worker {
                 self.outbox.decline(&datagram);
                 continue;
             }
-            let decide = |hello: Hello<'_>| match Caller::admit(&hello, &backend.key, &backend.directory.view()) {
-                Ok(data) => Decision::Accept { data, welcome: Vec::new() },
-                Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
-            };
             let arrived = reading.arrival(&datagram);
             let packet = Incoming { from: datagram.peer, bytes: datagram.bytes, tag: datagram.tag };
-            if !self.circuits.receive(arrived, packet, decide) {
+            if !self.circuits.receive(arrived, packet, &backend.directory) {
                 self.outbox.decline(&datagram);
             }
         }
@@ -168,17 +149,21 @@ impl Worker {
 
     /// Acts on the circuits' events, and then on all that errands and streams have brought.
     fn act(&mut self, now: Stamp) {
-        while let Some(event) = self.circuits.next_event() {
-            match event {
-                Event::Request { circuit, trip, request } => self.request((circuit, trip), &request, now),
-                Event::Control { circuit, message } => self.control(circuit, &message, now),
-                Event::Closed { .. } => {}
+        while let Some(errand) = self.circuits.next_errand(now, &self.backend.directory) {
+            match errand {
+                Errand::Serve { asker, client, request } => self.serve(asker, client, request, now),
+                Errand::Ask(question, waiting) => {
+                    let backend = self.backend.clone();
+                    self.errands.start(async move { Done::Control(waiting, backend.answer(question).await) });
+                }
+                Errand::Feedback(feedback) => self.backend.planners.feedback([feedback]),
             }
         }
         while let Some(done) = self.errands.finished() {
             match done {
-                Done::Reply(asker, answer) => reply(&mut self.circuits, asker, &answer),
-                Done::Control(circuit, answer, due) => answer.iter().for_each(|answer| self.tell(circuit, answer, due)),
+                Done::Reply(asker, reply) => self.circuits.reply(asker, &reply),
+                Done::Control(waiting, Some(answer)) => self.circuits.answer(waiting, &answer),
+                Done::Control(_, None) => {}
                 Done::Directory { updates, roster_changed } => {
                     self.recheck(roster_changed);
                     self.follow(updates);
@@ -188,7 +173,7 @@ impl Worker {
         while let Poll::Ready(Some((circuit, stream))) =
             self.rung.poll_recv(&mut Context::from_waker(&self.errands.waker))
         {
-            self.tell(circuit, &Down::Bell { stream }, now);
+            self.circuits.tell(circuit, &Down::Bell { stream }, now);
         }
     }
 
@@ -198,45 +183,16 @@ impl Worker {
         socket.send(&mut self.outbox);
     }
 
-    fn request(&mut self, asker @ (circuit, _): Asker, request: &[u8], now: Stamp) {
-        let Some(client) = self.circuits.data(circuit).map(|caller| caller.key) else { return };
-        if !self.backend.knows_roster() {
-            // Every release takes this as "not delivered, try again". The cause reaches her with the refused lease.
-            return reply(&mut self.circuits, asker, &Reply::Failed(Failure::Busy));
+    fn serve(&mut self, asker @ (circuit, _): Asker, client: PublicKey, request: Request, now: Stamp) {
+        if let Request::Message { service, body } = &request
+            && let Some(framed) = self.framed.get_mut(service)
+        {
+            let taken = framed.call(asker, body, now);
+            return taken.unwrap_or_else(|failure| self.circuits.reply(asker, &Reply::Failed(failure)));
         }
-        let taken = codec::decode(request).or(Err(Failure::Malformed)).and_then(|request| {
-            if let Request::Message { service, body } = &request
-                && let Some(framed) = self.framed.get_mut(service)
-            {
-                return framed.call(asker, body, now);
-            }
-            let (services, bells) = (self.services.clone(), self.bells.clone());
-            let bell_for = move |stream| Arc::new(move || _ = bells.send((circuit, stream))) as Bell;
-            self.errands.start(async move { Done::Reply(asker, services.answer(client, request, bell_for).await) });
-            Ok(())
-        });
-        taken.unwrap_or_else(|failure| reply(&mut self.circuits, asker, &Reply::Failed(failure)));
-    }
-
-    fn control(&mut self, circuit: Handle, message: &[u8], now: Stamp) {
-        let (Some(caller), Ok(message)) = (self.circuits.data_mut(circuit), codec::decode(message)) else { return };
-        let due = |within: Duration| {
-            let past_grid = Duration::from_nanos((now + within).raw_ns % GRID_NS);
-            now + within.saturating_sub(past_grid)
-        };
-        match control::answer(&self.backend, caller, message) {
-            Some(Answer::Now(answer, within)) => self.tell(circuit, &answer, due(within)),
-            Some(Answer::Later(answer, within)) => {
-                let due = due(within);
-                self.errands.start(async move { Done::Control(circuit, answer.await, due) });
-            }
-            None => {}
-        }
-    }
-
-    /// If the circuit is gone or full, the answer is lost like a packet, and the client asks again.
-    fn tell(&mut self, circuit: Handle, answer: &Down, due: Stamp) {
-        let _lost = self.circuits.send_control(circuit, codec::encode(answer), due);
+        let (services, bells) = (self.services.clone(), self.bells.clone());
+        let bell_for = move |stream| Arc::new(move || _ = bells.send((circuit, stream))) as Bell;
+        self.errands.start(async move { Done::Reply(asker, services.answer(client, request, bell_for).await) });
     }
 
     fn follow(&self, mut updates: broadcast::Receiver<Update>) {
@@ -249,15 +205,8 @@ impl Worker {
     /// Closes the circuits that the directory's news rules out.
     fn recheck(&mut self, roster_changed: bool) {
         let view = self.backend.directory.view();
-        if !roster_changed && self.checked_under == view.anchors.root() {
-            return;
-        }
-        self.checked_under = view.anchors.root();
-        self.backend.streams.retain(|client| view.roster.is_client(client));
-        let dismiss =
-            |(circuit, caller): (Handle, &Caller)| Some((circuit, caller.may_stay(&self.backend.key, &view).err()?));
-        for (circuit, dismissal) in self.circuits.circuits().filter_map(dismiss).collect::<Vec<_>>() {
-            self.circuits.close(circuit, codec::encode(&dismissal));
+        if self.circuits.recheck(&view, roster_changed) {
+            self.backend.streams.retain(|client| view.roster.is_client(client));
         }
     }
 

@@ -4,6 +4,7 @@
 //! says why it is or isn't used. It keeps nothing on disk but the month's count of bytes, and logs no address.
 
 mod admission;
+mod carrier;
 mod config;
 mod hook;
 mod month;
@@ -16,6 +17,7 @@ mod uplink;
 use alibi_base::Home;
 
 pub use admission::Admission;
+pub use carrier::{Carrier, Heard};
 pub use config::{Caps, Config, Settings};
 pub use hook::{Controls, Hook};
 pub use status::Status;

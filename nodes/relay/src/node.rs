@@ -5,19 +5,15 @@ use std::time::Duration;
 use alibi_base::{Home, Identity, PublicKey, Stamp, codec};
 use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Socket};
-use alibi_onion::relay::{Host, Limits};
-use alibi_onion::survey::SURVEY_BYTES;
-use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay};
+use alibi_onion::Incoming;
+use alibi_onion::relay::Host;
 use alibi_records::Network;
-use alibi_records::registration::{Descriptor, Endorsement, Hold, Registrar};
-use alibi_records::snapshot::CircuitKey;
+use alibi_records::registration::Hold;
 use anyhow::Context;
 
-use crate::hook::{Controls, Hooked};
+use crate::carrier::{Carrier, Heard};
 use crate::month::Month;
-use crate::scope::Scope;
 use crate::status::{self, MonthStatus, UNHEARD_S};
-use crate::uplink::Uplink;
 use crate::{Config, Hook, Status};
 
 /// How often a resting relay looks at the calendar.
@@ -29,10 +25,7 @@ const BUSY_PER_S: u32 = 10_000;
 
 pub struct Node<H> {
     socket: Socket,
-    relay: Relay,
-    uplink: Uplink,
-    hook: H,
-    registrar: Registrar,
+    carrier: Carrier<H>,
     month: Option<Month>,
     key: PublicKey,
     status_query: Vec<u8>,
@@ -50,28 +43,17 @@ impl<H: Hook> Node<H> {
         let (config, identity, network) = (Config::of(home)?, home.identity()?, Network::of(home)?);
         let socket = Socket::bind(config.listen).with_context(|| format!("cannot listen on UDP {}", config.listen))?;
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
-        let keys = NodeKeys::new(&identity, &mut rand::rng());
-        let descriptor = Descriptor {
-            port: config.listen.port(),
-            circuit_key: CircuitKey(keys.circuit_key()),
-            claimed: config.position,
-            capacity: config.offered_per_s(),
-            endorsement: config.endorsement.unwrap_or_else(|| Endorsement::new(&identity, &identity.public())),
-        };
-        let mut registrar = Registrar::new(&network, identity.clone(), descriptor);
+        let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         if config.landmark {
-            start_survey(identity.clone(), network.clone(), registrar.hold())?;
+            start_survey(identity.clone(), network.clone(), carrier.registrar.hold())?;
         }
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
         Ok(Self {
             socket,
-            relay: Relay::new(keys, Limits::default(), &mut rand::rng()),
-            uplink: Uplink::new(&config, Scope::narrowest(config.listen, &network)),
-            hook,
+            carrier,
             month,
             key: identity.public(),
             status_query: status::query(&identity).to_vec(),
-            registrar,
             started: clock::now(),
             challenged: None,
             registering: None,
@@ -86,14 +68,14 @@ impl<H: Hook> Node<H> {
         let mut inbox = Inbox::default();
         loop {
             self.wait(&mut inbox)?;
-            let (now, bytes_before) = (clock::now(), self.uplink.totals.bytes);
-            self.uplink.now = now;
+            let (now, bytes_before) = (clock::now(), self.carrier.uplink.totals.bytes);
+            self.carrier.uplink.now = now;
             inbox.datagrams().for_each(|datagram| self.receive(now, datagram));
             self.run_timers(now);
             if let Some(month) = &mut self.month {
-                month.count(self.uplink.totals.bytes - bytes_before, clock::wall())?;
+                month.count(self.carrier.uplink.totals.bytes - bytes_before, clock::wall())?;
             }
-            self.socket.send(&mut self.uplink.outbox);
+            self.socket.send(&mut self.carrier.uplink.outbox);
             if now >= self.next_report || self.is_resting() {
                 self.report(now);
             }
@@ -109,59 +91,38 @@ impl<H: Hook> Node<H> {
             return self.socket.receive(inbox, Some(REST));
         }
         let until = |due: Stamp, now_ns| Duration::from_nanos(due.raw_ns.saturating_sub(now_ns));
-        let due = self.relay.deadline().into_iter().fold(self.registrar.deadline(), Stamp::min);
-        match self.hook.deadline() {
+        let due = self.carrier.deadline();
+        match self.carrier.hook.deadline() {
             Some(exact) => self.socket.receive(inbox, Some(until(due.min(exact), clock::raw_ns()))),
-            None if self.uplink.packets_per_s > BUSY_PER_S => {
-                self.socket.receive(inbox, Some(until(due, self.uplink.now.raw_ns)))
+            None if self.carrier.uplink.packets_per_s > BUSY_PER_S => {
+                self.socket.receive(inbox, Some(until(due, self.carrier.uplink.now.raw_ns)))
             }
-            None => self.socket.doze(inbox, until(due, self.uplink.now.raw_ns)),
+            None => self.socket.doze(inbox, until(due, self.carrier.uplink.now.raw_ns)),
         }
     }
 
     fn receive(&mut self, now: Stamp, Datagram { peer, local, tag, bytes, .. }: Datagram<'_>) {
-        self.uplink.local = local;
+        self.carrier.uplink.local = local;
         if *bytes == *self.status_query && local.is_none_or(|own| own == peer.ip()) {
             let status = codec::encode(&self.status(now));
-            return self.uplink.outbox.push(peer, local, 0, &status);
+            return self.carrier.uplink.outbox.push(peer, local, 0, &status);
         }
         if self.is_resting() {
             return;
         }
-        self.uplink.count(bytes);
-        if bytes.len() != CELL_BYTES && self.registrar.is_registry(peer) {
-            match self.registrar.handle(bytes, now) {
-                Some(registration) => self.uplink.push(peer, 0, &registration),
-                None => (self.registering, self.next_report) = (None, now),
-            }
-            return;
-        }
-        if bytes.len() != SURVEY_BYTES && self.registrar.is_held(now) {
-            return;
-        }
-        let mut packet = Incoming { from: peer, bytes, tag };
-        if self.hook.incoming(now, &mut packet)
-            && self.relay.receive(now, packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook })
-        {
-            self.registrar.challenged(now);
-            if self.challenged.replace(now).is_none() {
-                self.next_report = now;
-            }
+        match self.carrier.receive(now, Incoming { from: peer, bytes, tag }) {
+            Some(Heard::Standing) => (self.registering, self.next_report) = (None, now),
+            Some(Heard::Challenge) if self.challenged.replace(now).is_none() => self.next_report = now,
+            _ => {}
         }
     }
 
     fn run_timers(&mut self, now: Stamp) {
         if self.is_resting() {
-            return self.relay.clear();
+            return self.carrier.relay.clear();
         }
-        self.uplink.local = None;
-        self.relay.tick(now);
-        self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
-        if now >= self.registrar.deadline() {
-            for (registry, request) in self.registrar.poll(now) {
-                self.registering.get_or_insert(now);
-                self.uplink.push(registry, 0, &request);
-            }
+        if self.carrier.tick(now) {
+            self.registering.get_or_insert(now);
         }
     }
 
@@ -171,18 +132,18 @@ impl<H: Hook> Node<H> {
             key: self.key,
             port: self.socket.local_addr().port(),
             running_s: seconds_since(self.started),
-            standing: self.registrar.standing(),
+            standing: self.carrier.registrar.standing(),
             unanswered_s: self.registering.map(seconds_since),
             challenged_s_ago: self.challenged.map(seconds_since),
-            circuits: self.relay.circuit_count() as u32,
-            packets_per_s: self.uplink.load(now).packets_per_s,
-            offered_per_s: self.uplink.offered_per_s,
+            circuits: self.carrier.relay.circuit_count() as u32,
+            packets_per_s: self.carrier.uplink.load(now).packets_per_s,
+            offered_per_s: self.carrier.uplink.offered_per_s,
             month: self.month.as_ref().map(|month| MonthStatus {
                 used_bytes: month.used_bytes,
                 cap_bytes: month.cap_bytes,
                 ends_in_s: month.ends.saturating_sub(clock::wall()).as_secs(),
             }),
-            totals: self.uplink.totals,
+            totals: self.carrier.uplink.totals,
         }
     }
 

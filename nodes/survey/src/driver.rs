@@ -24,9 +24,10 @@ use crate::surveyor::Surveyor;
 use crate::vetting::vet;
 
 /// Challenges that fall due within this time share one wake-up.
-const TICK: Duration = Duration::from_millis(40);
+pub const TICK: Duration = Duration::from_millis(40);
 const OVERDUE_TICK: Duration = Duration::from_millis(10);
-const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// How often timings and findings are passed on.
+pub const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 struct Driver {
     surveyor: Surveyor,
@@ -53,7 +54,7 @@ pub fn run(identity: Identity, network: Network, hold: Hold) -> anyhow::Result<(
 /// It first checks this node's own place, and only then lets it register.
 pub fn start(key: PublicKey, node: Node, directory: Follower, hold: Hold) -> io::Result<()> {
     let driver = Driver {
-        surveyor: Surveyor::new(key),
+        surveyor: Surveyor::new(key, &mut rand::rng()),
         socket: Socket::bind(SocketAddr::new(node.peer().address.ip(), 0))?,
         planners: Planners::new(node, directory.clone()),
         directory,
@@ -124,12 +125,7 @@ impl Driver {
         match update {
             Update::Roster => {}
             Update::Snapshot(delta) => self.surveyor.update(clock::now(), &delta.dropped, delta.listed.iter()),
-            Update::Reset => {
-                let view = self.directory.view();
-                let gone: Vec<_> =
-                    self.surveyor.keys().filter(|key| !view.entries.contains_key(key)).copied().collect();
-                self.surveyor.update(clock::now(), &gone, view.entries.values());
-            }
+            Update::Reset => self.surveyor.reset(clock::now(), &self.directory.view()),
         }
     }
 

@@ -16,7 +16,7 @@ mod targets;
 mod vetting;
 mod witness;
 
-pub use driver::{run, start};
+pub use driver::{REPORT_EVERY, TICK, run, start};
 pub use surveyor::Surveyor;
 
 #[cfg(test)]

@@ -6,6 +6,8 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_planner::Area;
 use foldhash::HashMap;
+use rand::Rng;
+use rand::rngs::StdRng;
 
 /// A turn comes between these shares of its period.
 const EARLIEST: f32 = 0.75;
@@ -19,13 +21,18 @@ pub(crate) enum Task {
 }
 
 /// Each task is in it at most once.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Schedule {
     queue: BTreeSet<(Stamp, Task)>,
     due: HashMap<Task, Stamp>,
+    random: StdRng,
 }
 
 impl Schedule {
+    pub fn new(random: StdRng) -> Self {
+        Self { queue: BTreeSet::new(), due: HashMap::default(), random }
+    }
+
     /// Has a task done by this time, if not before.
     pub fn by(&mut self, due: Stamp, task: Task) {
         let earliest = self.due.entry(task).or_insert(due);
@@ -36,7 +43,8 @@ impl Schedule {
 
     /// The same, at a random moment of a period that starts now.
     pub fn within(&mut self, now: Stamp, period: Duration, task: Task) {
-        self.by(now + period.mul_f32(rand::random()), task);
+        let share = self.random.random();
+        self.by(now + period.mul_f32(share), task);
     }
 
     /// The same, unless it is already due within that period. Drawing again would only ever bring it forward.
@@ -48,7 +56,8 @@ impl Schedule {
 
     /// The same, after about one period. The jitter keeps a relay from knowing when to be on its best behaviour.
     pub fn after(&mut self, now: Stamp, period: Duration, task: Task) {
-        self.by(now + period.mul_f32(rand::random_range(EARLIEST..LATEST)), task);
+        let share = self.random.random_range(EARLIEST..LATEST);
+        self.by(now + period.mul_f32(share), task);
     }
 
     pub fn next(&self) -> Option<Stamp> {

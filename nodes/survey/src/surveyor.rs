@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_directory::{Fault, Finding};
+use alibi_directory::{Fault, Finding, View};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_protocol::advice::{Heard, RelayId, Timing};
 use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{CryptoRng, Rng, SeedableRng};
 
 use crate::places::{Conflicts, rtt_us};
 use crate::schedule::{Schedule, Task};
@@ -50,6 +52,7 @@ pub struct Surveyor {
     sweep: [Duration; 2],
     targets: Targets,
     schedule: Schedule,
+    random: StdRng,
     conflicts: Conflicts,
     /// By nonce.
     waiting: HashMap<u64, (PublicKey, Stamp)>,
@@ -61,13 +64,14 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
-    pub fn new(own: PublicKey) -> Self {
-        let (targets, schedule, conflicts, waiting, expiries, last_answer, late_turn, timings) = Default::default();
+    pub fn new(own: PublicKey, random: &mut impl CryptoRng) -> Self {
+        let (targets, conflicts, waiting, expiries, last_answer, late_turn, timings) = Default::default();
         Self {
             own,
             sweep: LANDMARK_SWEEP,
             targets,
-            schedule,
+            schedule: Schedule::new(StdRng::from_rng(random)),
+            random: StdRng::from_rng(random),
             conflicts,
             waiting,
             expiries,
@@ -77,8 +81,17 @@ impl Surveyor {
         }
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.targets.nodes.keys()
+    /// Follows the whole directory afresh.
+    pub fn reset(&mut self, now: Stamp, view: &View) {
+        let gone: Vec<_> = self.keys().into_iter().filter(|key| !view.entries.contains_key(key)).collect();
+        self.update(now, &gone, view.entries.values());
+    }
+
+    /// In order, so that the same seed gives the same schedule.
+    fn keys(&self) -> Vec<PublicKey> {
+        let mut keys: Vec<_> = self.targets.nodes.keys().copied().collect();
+        keys.sort_unstable();
+        keys
     }
 
     /// Follows a change in the directory. A surveyor that is not itself listed as an anchor challenges nobody.
@@ -99,7 +112,7 @@ impl Surveyor {
             }
         }
         if self.targets.surveyors != surveyors {
-            changed = self.keys().copied().collect();
+            changed = self.keys();
         }
         changed.into_iter().for_each(|key| self.plan_first_visit(now, key));
     }
@@ -108,7 +121,7 @@ impl Surveyor {
     pub fn start_over(&mut self, now: Stamp) {
         self.targets.nodes.values_mut().for_each(|target| target.visits = 0);
         self.targets.areas.values_mut().for_each(|neighbourhood| neighbourhood.visits = 0);
-        self.keys().copied().collect::<Vec<_>>().into_iter().for_each(|key| self.plan_first_visit(now, key));
+        self.keys().into_iter().for_each(|key| self.plan_first_visit(now, key));
     }
 
     /// When to call [`Self::poll`].
@@ -128,7 +141,7 @@ impl Surveyor {
             && let Some(task) = self.schedule.take(now)
         {
             let Some(node) = self.visit(now, task) else { continue };
-            let nonce = rand::random();
+            let nonce = self.random.random();
             self.waiting.insert(nonce, (node, now));
             self.expiries.push_back((now + TIMEOUT, nonce));
             challenges.push((self.targets.nodes[&node].peer.address, Challenge { node, nonce }));
@@ -200,7 +213,7 @@ impl Surveyor {
             Task::Area(area) => {
                 let neighbourhood = self.targets.areas.get_mut(&area)?;
                 neighbourhood.visits += 1;
-                let (key, visits) = (*neighbourhood.volunteers.choose(&mut rand::rng())?, neighbourhood.visits);
+                let (key, visits) = (*neighbourhood.volunteers.choose(&mut self.random)?, neighbourhood.visits);
                 (key, self.area_period(visits))
             }
         };

@@ -42,7 +42,8 @@ fn entry(number: u8) -> Entry {
 impl World {
     fn new() -> Self {
         let (entries, now): (Vec<Entry>, _) = ((0..25).map(entry).collect(), Stamp::default());
-        let mut surveyors: Vec<Surveyor> = entries[..5].iter().map(|entry| Surveyor::new(entry.key)).collect();
+        let mut surveyors: Vec<Surveyor> =
+            entries[..5].iter().map(|entry| Surveyor::new(entry.key, &mut rand::rng())).collect();
         surveyors.iter_mut().for_each(|surveyor| surveyor.update(now, &[], entries.iter()));
         let mut map = Map::default();
         entries.iter().for_each(|entry| map.list(entry));

@@ -235,7 +235,8 @@ impl Rig {
         let (port, circuit_key) = (socket.local_addr()?.port(), CircuitKey(rand::random()));
         let endorsement = Endorsement::new(&self.operator, &identity.public());
         let descriptor = Descriptor { port, circuit_key, claimed, capacity: 1000, endorsement };
-        let (mut registrar, mut answer) = (Registrar::new(&self.network, identity.clone(), descriptor), [0; 512]);
+        let (mut registrar, mut answer) =
+            (Registrar::new(&self.network, identity.clone(), descriptor, &mut rand::rng()), [0; 512]);
         let attempt = async || {
             let (registry, mut request) = registrar.poll(registrar.deadline()).pop()?;
             loop {

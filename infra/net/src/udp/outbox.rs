@@ -48,6 +48,12 @@ impl Outbox {
         self.packets.is_empty()
     }
 
+    /// Hands over each packet's peer, tag and bytes, for a carrier other than a socket.
+    pub fn drain(&mut self, mut carry: impl FnMut(SocketAddr, u64, &[u8])) {
+        self.packets.drain(..).for_each(|Packet { peer, tag, at, .. }| carry(peer, tag, &self.bytes[at]));
+        self.bytes.clear();
+    }
+
     pub(super) fn flush(&mut self, socket: &Socket) {
         match &socket.seam {
             _ if self.is_empty() => {}

@@ -81,7 +81,7 @@ impl<'a> Stage<'a> {
         let (mut map, now) = (Map::default(), Stamp::default());
         entries.iter().filter(is_up).for_each(|entry| map.list(entry));
         let surveyor = |anchor: &Entry| {
-            let mut surveyor = Surveyor::new(anchor.key);
+            let mut surveyor = Surveyor::new(anchor.key, &mut rand::rng());
             surveyor.update(now, &[], entries.iter().filter(is_up));
             (number(anchor.address), surveyor)
         };

@@ -1,0 +1,53 @@
+//! Leases, which pass on how fresh an endpoint's copy of the directory is.
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_directory::{Follower, View};
+use alibi_proof::LEASE_MS;
+use alibi_protocol::{Down, Lease, LeaseRequest};
+
+/// How long a client waits to hear that the directory cannot be read.
+pub const READ_PATIENCE: Duration = Duration::from_secs(3);
+
+/// An endpoint's copy of the directory.
+pub trait Directory {
+    /// When the newest quorum-confirmed read began. A view that is taken afterwards is at least as new.
+    fn read_begun(&self) -> Option<Stamp>;
+
+    fn view(&self) -> impl Deref<Target = View>;
+}
+
+impl Directory for Follower {
+    fn read_begun(&self) -> Option<Stamp> {
+        self.last_read().map(|read| read.begun)
+    }
+
+    fn view(&self) -> impl Deref<Target = View> {
+        Follower::view(self)
+    }
+}
+
+/// Whether a client that was revoked a lease ago is sure to be known as such. Her own program need not heed leases.
+pub(crate) fn knows_roster(directory: &impl Directory, now: Stamp) -> bool {
+    directory.read_begun().is_some_and(|begun| now.at_most_since(begun) < Duration::from_millis(LEASE_MS.into()))
+}
+
+/// A lease on the newest read, unless that read is too old to prove anything.
+///
+/// The client adds the time since she asked, so any `now` that was read after her request arrived is late enough.
+pub fn lease(endpoint: &PublicKey, directory: &impl Directory, request: &LeaseRequest, now: Stamp) -> Down {
+    let lease = || {
+        let (begun, view) = (directory.read_begun()?, directory.view());
+        let age_ms = now.at_most_since(begun).as_nanos().div_ceil(1_000_000);
+        let read_age_ms = u32::try_from(age_ms).ok().filter(|age| *age < LEASE_MS)?;
+        let head = view.head.filter(|signed| signed.head.number >= request.at_least)?;
+        let wanted = [endpoint].into_iter().chain(&request.landmarks);
+        let anchors = (request.proven_under != Some(view.anchors.root()))
+            .then(|| wanted.filter_map(|key| view.anchors.prove(key).cloned()).collect());
+        let unlisted = request.relays.iter().filter(|key| !view.entries.contains_key(key)).copied().collect();
+        Some(Lease { nonce: request.nonce, head, read_age_ms, log_shards: view.roster.log_shards(), anchors, unlisted })
+    };
+    lease().map_or(Down::NoLease { nonce: request.nonce }, |lease| Down::Lease(Box::new(lease)))
+}

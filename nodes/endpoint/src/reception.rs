@@ -1,0 +1,147 @@
+//! All that an endpoint decides about its circuits, with no I/O. What needs another node becomes an [`Errand`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, PublicKey, Stamp, codec};
+use alibi_directory::View;
+use alibi_onion::client::Trip;
+use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
+use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
+use alibi_protocol::Down;
+use alibi_protocol::advice::Feedback;
+use alibi_protocol::service::{Failure, Reply, Request};
+use rand::CryptoRng;
+
+use crate::caller::Caller;
+use crate::control::{self, Answer, Question};
+use crate::leases::{self, Directory};
+
+/// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
+const GRID_NS: u64 = 8_000_000;
+
+/// Who is owed a reply.
+pub type Asker = (Handle, Trip);
+
+/// What a circuit needs from beyond the endpoint.
+pub enum Errand {
+    /// Have a service answer, and then call [`Reception::reply`].
+    Serve { asker: Asker, client: PublicKey, request: Request },
+    /// Find the answer, and then call [`Reception::answer`].
+    Ask(Question, Waiting),
+    /// Pass it on to the planners.
+    Feedback(Feedback),
+}
+
+/// A circuit that waits for a control message. It counts against that circuit's errands until it is dropped.
+pub struct Waiting {
+    circuit: Handle,
+    due: Stamp,
+    _errand: Arc<()>,
+}
+
+/// The circuits that arrive on one socket.
+pub struct Reception {
+    key: PublicKey,
+    circuits: Endpoint<Caller>,
+    /// The anchors root under which every circuit was last checked.
+    checked_under: Hash,
+}
+
+impl Reception {
+    pub fn new(key: PublicKey, keys: NodeKeys, random: &mut impl CryptoRng) -> Self {
+        Self { key, circuits: Endpoint::new(keys, Limits::default(), random), checked_under: Hash::ZERO }
+    }
+
+    /// Returns whether a circuit took the datagram.
+    pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
+        let decide = |hello: Hello<'_>| match Caller::admit(&hello, &self.key, &directory.view()) {
+            Ok(data) => Decision::Accept { data, welcome: Vec::new() },
+            Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
+        };
+        self.circuits.receive(arrived, packet, decide)
+    }
+
+    /// Answers the messages that have arrived, up to the first that it cannot answer by itself.
+    pub fn next_errand(&mut self, now: Stamp, directory: &impl Directory) -> Option<Errand> {
+        loop {
+            let errand = match self.circuits.next_event()? {
+                Event::Request { circuit, trip, request } => self.request((circuit, trip), &request, now, directory),
+                Event::Control { circuit, message } => self.control(circuit, &message, now, directory),
+                Event::Closed { .. } => None,
+            };
+            if errand.is_some() {
+                return errand;
+            }
+        }
+    }
+
+    /// If the circuit is gone or full, the reply is lost like a packet.
+    pub fn reply(&mut self, (circuit, trip): Asker, reply: &Reply) {
+        let _lost = self.circuits.reply(circuit, trip, codec::encode(reply));
+    }
+
+    pub fn answer(&mut self, waiting: Waiting, answer: &Down) {
+        self.tell(waiting.circuit, answer, waiting.due);
+    }
+
+    /// If the circuit is gone or full, the message is lost like a packet, and the client asks again.
+    pub fn tell(&mut self, circuit: Handle, message: &Down, due: Stamp) {
+        let _lost = self.circuits.send_control(circuit, codec::encode(message), due);
+    }
+
+    /// Closes the circuits that the directory's news rules out. Returns false if it can rule out none.
+    pub fn recheck(&mut self, view: &View, roster_changed: bool) -> bool {
+        if !roster_changed && self.checked_under == view.anchors.root() {
+            return false;
+        }
+        self.checked_under = view.anchors.root();
+        let dismiss = |(circuit, caller): (Handle, &Caller)| Some((circuit, caller.may_stay(&self.key, view).err()?));
+        let mut dismissed: Vec<_> = self.circuits.circuits().filter_map(dismiss).collect();
+        dismissed.sort_unstable_by_key(|(circuit, _)| *circuit);
+        for (circuit, dismissal) in dismissed {
+            self.circuits.close(circuit, codec::encode(&dismissal));
+        }
+        true
+    }
+
+    /// Hands out the packets to send. They must leave after `now` was read.
+    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        self.circuits.transmit(now, out);
+    }
+
+    /// When to call [`Self::transmit`] at the latest.
+    pub fn deadline(&self) -> Option<Stamp> {
+        self.circuits.deadline()
+    }
+
+    fn request(&mut self, asker: Asker, request: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
+        let client = self.circuits.data(asker.0)?.key;
+        let failure = match codec::decode(request) {
+            // She takes this as "not delivered, try again". The cause reaches her with the refused lease.
+            _ if !leases::knows_roster(directory, now) => Failure::Busy,
+            Ok(request) => return Some(Errand::Serve { asker, client, request }),
+            Err(_) => Failure::Malformed,
+        };
+        self.reply(asker, &Reply::Failed(failure));
+        None
+    }
+
+    fn control(&mut self, circuit: Handle, message: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
+        let (caller, message) = (self.circuits.data_mut(circuit)?, codec::decode(message).ok()?);
+        let due = |within: Duration| {
+            let past_grid = Duration::from_nanos((now + within).raw_ns % GRID_NS);
+            now + within.saturating_sub(past_grid)
+        };
+        match control::answer(&self.key, directory, caller, message, now)? {
+            Answer::Now(answer, within) => {
+                self.tell(circuit, &answer, due(within));
+                None
+            }
+            Answer::Later(question, within, _errand) => {
+                Some(Errand::Ask(question, Waiting { circuit, due: due(within), _errand }))
+            }
+            Answer::PassOn(feedback) => Some(Errand::Feedback(feedback)),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! All that a relay does with packets and time, with no I/O: its circuits, its uplink and its registration.
+
+use alibi_base::{Identity, Stamp};
+use alibi_net::udp::Outbox;
+use alibi_onion::relay::Limits;
+use alibi_onion::survey::SURVEY_BYTES;
+use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay};
+use alibi_records::Network;
+use alibi_records::registration::{Descriptor, Endorsement, Registrar};
+use alibi_records::snapshot::CircuitKey;
+use rand::CryptoRng;
+
+use crate::hook::{Controls, Hooked};
+use crate::scope::Scope;
+use crate::uplink::Uplink;
+use crate::{Config, Hook};
+
+/// After each batch of datagrams, and at each deadline, call [`Self::tick`] and send what is in the outbox.
+pub struct Carrier<H> {
+    pub(crate) relay: Relay,
+    pub(crate) uplink: Uplink,
+    pub(crate) registrar: Registrar,
+    pub hook: H,
+}
+
+/// What a datagram showed of the relay's place in the network.
+pub enum Heard {
+    /// The directory said whether it is listed.
+    Standing,
+    /// A surveyor reached it.
+    Challenge,
+}
+
+impl<H: Hook> Carrier<H> {
+    pub fn new(config: &Config, identity: &Identity, network: &Network, hook: H, random: &mut impl CryptoRng) -> Self {
+        let keys = NodeKeys::new(identity, random);
+        let descriptor = Descriptor {
+            port: config.listen.port(),
+            circuit_key: CircuitKey(keys.circuit_key()),
+            claimed: config.position,
+            capacity: config.offered_per_s(),
+            endorsement: config.endorsement.unwrap_or_else(|| Endorsement::new(identity, &identity.public())),
+        };
+        Self {
+            registrar: Registrar::new(network, identity.clone(), descriptor, random),
+            relay: Relay::new(keys, Limits::default(), random),
+            uplink: Uplink::new(config, Scope::narrowest(config.listen, network)),
+            hook,
+        }
+    }
+
+    pub fn receive(&mut self, now: Stamp, mut packet: Incoming<'_>) -> Option<Heard> {
+        self.uplink.now = now;
+        self.uplink.count(packet.bytes);
+        if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
+            let Some(registration) = self.registrar.handle(packet.bytes, now) else { return Some(Heard::Standing) };
+            self.uplink.push(packet.from, 0, &registration);
+            return None;
+        }
+        if packet.bytes.len() != SURVEY_BYTES && self.registrar.is_held(now) {
+            return None;
+        }
+        let challenged = self.hook.incoming(now, &mut packet)
+            && self.relay.receive(now, packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
+        challenged.then(|| {
+            self.registrar.challenged(now);
+            Heard::Challenge
+        })
+    }
+
+    /// Does what is due. Returns whether it asked to be registered.
+    pub fn tick(&mut self, now: Stamp) -> bool {
+        (self.uplink.now, self.uplink.local) = (now, None);
+        self.relay.tick(now);
+        self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
+        let requests = self.registrar.poll(now);
+        requests.iter().for_each(|(registry, request)| self.uplink.push(*registry, 0, request));
+        !requests.is_empty()
+    }
+
+    /// When the next tick is due, if the hook wants none sooner.
+    pub fn deadline(&self) -> Stamp {
+        self.relay.deadline().into_iter().fold(self.registrar.deadline(), Stamp::min)
+    }
+
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.uplink.outbox
+    }
+}
