@@ -80,6 +80,14 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     network.send("ana", "harbour", "hello").fails(1, "another network");
     ana(&network, &["confirm"]).ok();
     network.send("ana", "harbour", "hello").ok();
+    // Nothing shows a move on a hotspot, but in twenty hours she can be anywhere.
+    let date_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 20 * 3600;
+    edit_position(&network, "date_s", &date_s.to_string());
+    network.send("ana", "harbour", "hello").fails(1, "nothing was sent: you may have travelled");
+    ana(&network, &["confirm", "--fixed"]).ok();
+    edit_position(&network, "date_s", &date_s.to_string());
+    network.send("ana", "harbour", "hello").ok();
+    ana(&network, &["position", PLACE]).ok();
     edit_position(&network, "boot", "\"an earlier one\"");
     ana(&network, &["position"]).fails(1, "asleep or off");
     ana(&network, &["position", PLACE, "--fixed"]).ok();

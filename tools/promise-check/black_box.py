@@ -174,7 +174,7 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
     names = [f"reporter-{number}" for number in range(options.reporters)]
     for name in names:
         invitation = network.run("admin", "invite", name, check=True).stdout.strip()
-        network.run("join", invitation, "--home", name, "--at", PLACE, "--never", "WS", check=True)
+        network.run("join", invitation, "--home", name, "--at", PLACE, "--fixed", "--never", "WS", check=True)
     faults = Faults(network, options.seed)
     network.recover()
     with ThreadPoolExecutor(len(names) + 1) as pool:

@@ -30,7 +30,7 @@ def check(network: Network, findings: Findings) -> None:
     listener = slow_listener()
     network.found(listener.getsockname()[1])
     invitation = network.run("admin", "invite", "reporter", check=True).stdout.strip()
-    network.run("join", invitation, "--home", "reporter", "--at", PLACE, "--never", "WS", check=True)
+    network.run("join", invitation, "--home", "reporter", "--at", PLACE, "--fixed", "--never", "WS", check=True)
     with subprocess.Popen([network.program, "send", "--home", "reporter", MESSAGE], cwd=network.folder) as send:
         connection, _ = listener.accept()
         time.sleep(0.5)

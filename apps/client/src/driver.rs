@@ -136,6 +136,8 @@ impl Driver {
     }
 
     pub fn confirm_position(&mut self, client: ClientId, position: Position) {
+        // She may have confirmed it on a network that the client has not looked at yet.
+        self.turn(client);
         self.order(client, |core, now, shared| core.confirm_position(position, now, shared));
     }
 
@@ -236,6 +238,7 @@ impl Driver {
                     }
                     core.see_link(link, now, &mut self.shared);
                 }
+                core.see_date(clock::wall(), now);
                 None
             }
         };

@@ -1,7 +1,8 @@
 //! The client's position, and the events after which it can no longer be trusted.
 //!
 //! A reporter who travels on with her old position could be Proved from inside a forbidden region. So a position
-//! holds only until something suggests that the machine may have moved, and only she can renew it.
+//! holds only until something suggests that the machine may have moved, and only she can renew it. Many moves show
+//! in nothing, so unless she has marked it fixed, her disc also grows as fast as an airliner flies.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -14,18 +15,24 @@ use serde::{Deserialize, Serialize};
 pub const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A client's disc has 5 km to spare, which is this long by road in a city.
 pub const LONG_SUSPEND: Duration = Duration::from_secs(5 * 60);
+const KM_PER_HOUR: u64 = 1_000;
+/// A disc grows by this much at a time, or by an eighth of its growth so far if that is more. Each step costs a new
+/// receipt context, and a day has under 60 of them.
+const LEAST_STEP_KM: u32 = 10;
 
 /// A place that the reporter confirmed.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Position {
-    /// The coarse disc that receipts will show.
+    /// The coarse disc that held her then.
     pub disc: Disc,
-    /// An office machine's position does not expire with age alone.
+    /// The machine never moves, so its disc does not grow, and does not expire with age alone.
     pub fixed: bool,
     /// The network that the machine was on when she confirmed it.
     pub link: Link,
     /// How long ago that was.
     pub age: Duration,
+    /// The wall clock at that moment, if it is known.
+    pub date: Option<Duration>,
     /// Tells one confirmation from the next, so that an expiry on disk ends the right one.
     pub serial: u64,
     /// Set if it expired before the client was given it.
@@ -63,10 +70,39 @@ impl Position {
             fixed: false,
             link: address.into(),
             age: Duration::ZERO,
+            date: None,
             serial: 0,
             expired: None,
         }
     }
+
+    /// A disc that holds her now, wherever she has gone.
+    pub fn disc_now(&self) -> Disc {
+        self.disc_at(self.age)
+    }
+
+    fn disc_at(&self, age: Duration) -> Disc {
+        let growth_km = if self.fixed { 0 } else { growth_km(age) };
+        Disc::new(self.disc.centre, self.disc.radius_m.saturating_add(growth_km.saturating_mul(1000)))
+    }
+
+    /// The radius in km at this age, if confirming would make it smaller.
+    fn grown_km_at(&self, age: Duration) -> Option<u32> {
+        let disc = self.disc_at(age);
+        (disc != self.disc_at(Duration::ZERO)).then(|| disc.radius_m.div_ceil(1000))
+    }
+
+    /// The present radius in km, if confirming would make it smaller.
+    pub fn grown_km(&self) -> Option<u32> {
+        self.grown_km_at(self.age)
+    }
+}
+
+/// The first step that lies beyond the farthest that she can have gone.
+fn growth_km(age: Duration) -> u32 {
+    let gone_km = (age.min(LIFETIME).as_secs() + 1) * KM_PER_HOUR / 3600;
+    let mut steps = std::iter::successors(Some(LEAST_STEP_KM), |km| Some(km + LEAST_STEP_KM.max(km / 8)));
+    steps.find(|&km| u64::from(km) > gone_km).expect("the steps have no end")
 }
 
 impl From<IpAddr> for Link {
@@ -89,16 +125,43 @@ pub(crate) struct Watch {
     position: Position,
     since: Stamp,
     last_look: Stamp,
+    /// The position's age at the last look.
+    age: Duration,
     expired: Option<Expiry>,
 }
 
 impl Watch {
     pub fn new(position: Position, now: Stamp) -> Self {
-        Self { position, since: now, last_look: now, expired: None }
+        Self { age: position.age, position, since: now, last_look: now, expired: None }
     }
 
     pub fn position(&self) -> &Position {
         &self.position
+    }
+
+    /// The disc that held her at the last look.
+    pub fn disc(&self) -> Disc {
+        self.position.disc_at(self.age)
+    }
+
+    pub fn grown_km(&self) -> Option<u32> {
+        self.position.grown_km_at(self.age)
+    }
+
+    /// Returns whether this is another network. The first router seen stands in for one that was not known yet.
+    pub fn see_link(&mut self, link: &Link) -> bool {
+        let home = &mut self.position.link;
+        home.router = home.router.or(link.router);
+        home.is_left_for(link)
+    }
+
+    /// A virtual machine's clocks may all stop while its host sleeps, and then only the date, once it is set right,
+    /// shows the time that has passed. It can add to the position's age, and never take from it.
+    pub fn see_date(&mut self, date: Duration, now: Stamp) {
+        let by_date = self.position.date.map_or(Duration::ZERO, |then| date.saturating_sub(then));
+        if by_date > self.position.age + now.at_most_since(self.since) {
+            (self.position.age, self.since) = (by_date, now);
+        }
     }
 
     pub fn expired(&self) -> Option<Expiry> {
@@ -119,7 +182,47 @@ impl Watch {
         if now.at_most_since(before) - now.at_least_since(before) >= LONG_SUSPEND {
             return Some(Expiry::Suspended);
         }
-        let age = self.position.age + now.at_most_since(self.since);
-        (!self.position.fixed && age >= LIFETIME).then_some(Expiry::TooOld)
+        self.age = self.age.max(self.position.age + now.at_most_since(self.since));
+        (!self.position.fixed && self.age >= LIFETIME).then_some(Expiry::TooOld)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn warsaw() -> Position {
+        Position::exact("52.23,21.01".parse().unwrap(), [10, 0, 0, 1].into())
+    }
+
+    #[test]
+    fn the_disc_is_always_ahead_of_an_airliner_in_few_steps_and_never_far_ahead() {
+        let mut steps = BTreeSet::new();
+        for ms in (0..LIFETIME.as_millis() as u64).step_by(997) {
+            let (km, gone_km) = (growth_km(Duration::from_millis(ms)), ms as f64 / 3600.0);
+            assert!((gone_km..gone_km * 1.125 + 10.5).contains(&km.into()), "{km} km after {ms} ms");
+            steps.insert(km);
+        }
+        assert!(steps.len() < 60, "{}", steps.len());
+    }
+
+    #[test]
+    fn a_date_that_leaps_ahead_ages_a_position_and_one_set_back_does_not_renew_it() {
+        let (hour, now) = (Duration::from_secs(3600), Stamp::default());
+        let mut watch = Watch::new(Position { date: Some(100 * hour), ..warsaw() }, now);
+        for date in [102 * hour, 50 * hour] {
+            watch.see_date(date, now);
+            watch.look(now);
+            assert!(watch.disc().radius_m > 2_000_000);
+        }
+    }
+
+    #[test]
+    fn a_router_that_was_unknown_at_first_is_learned_and_then_missed() {
+        let mut watch = Watch::new(warsaw(), Stamp::default());
+        let behind = |router| Link { router: Some([router; 6]), ..warsaw().link };
+        assert_eq!([1, 1, 2].map(|router| watch.see_link(&behind(router))), [false, false, true]);
     }
 }

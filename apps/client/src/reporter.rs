@@ -3,8 +3,10 @@
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, codec, files};
+use alibi_net::clock;
 use alibi_proof::{Disc, Policy};
 use alibi_protocol::Contacts;
 use alibi_records::Network;
@@ -45,6 +47,8 @@ struct Confirmation {
     name: String,
     fixed: bool,
     serial: u32,
+    /// The wall clock, in seconds. Releases before 0.4.0 did not store it.
+    date_s: Option<u64>,
     disc: Disc,
     link: Link,
     uptime: Uptime,
@@ -86,7 +90,15 @@ impl Reporter {
         anyhow::ensure!(link.source.is_some(), "this machine is offline; set your position once it is connected");
         write(
             &self.position_path(),
-            &Confirmation { name, fixed, serial: rand::random(), disc, link, uptime: Uptime::now()? },
+            &Confirmation {
+                name,
+                fixed,
+                serial: rand::random(),
+                date_s: Some(clock::wall().as_secs()),
+                disc,
+                link,
+                uptime: Uptime::now()?,
+            },
         )
     }
 
@@ -97,8 +109,12 @@ impl Reporter {
                 "your position is not set; run `alibi position CITY` or `alibi position LAT,LON`",
             ));
         }
-        let Confirmation { name, fixed, serial, disc, link, uptime } = read(&self.position_path())?;
-        let passed = Uptime::now().map_err(BadInput::new)?.since(&uptime);
+        let Confirmation { name, fixed, serial, date_s, disc, link, uptime } = read(&self.position_path())?;
+        // Those releases asked less of a fixed machine, so she has to say it again.
+        let (fixed, date) = (fixed && date_s.is_some(), date_s.map(Duration::from_secs));
+        let by_date = date.map_or(Duration::ZERO, |date| clock::wall().saturating_sub(date));
+        let passed =
+            Uptime::now().map_err(BadInput::new)?.since(&uptime).map(|(age, asleep)| (age.max(by_date), asleep));
         let expired = match passed {
             _ if link.is_left_for(&self.link()) => Some(Expiry::NetworkChanged),
             None => (!fixed).then_some(Expiry::Suspended),
@@ -106,7 +122,7 @@ impl Reporter {
             Some((age, _)) => (!fixed && age >= LIFETIME).then_some(Expiry::TooOld),
         };
         let age = passed.map(|(age, _)| age).unwrap_or_default();
-        Ok((Position { disc, fixed, link, age, serial: serial.into(), expired }, name))
+        Ok((Position { disc, fixed, link, age, date, serial: serial.into(), expired }, name))
     }
 
     /// Why a position has expired, counting what clients saw while they ran, such as a time that contradicts it.

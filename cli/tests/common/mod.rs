@@ -210,7 +210,20 @@ impl Network {
 
     /// Makes a reporter whose home is `name`, who is in [`PLACE`] and sends to [`BUREAU`], never through [`FAR`].
     pub fn join(&self, name: &str) {
-        self.run(&["join", &self.invite(name), "--home", name, "--at", PLACE, "--bureau", BUREAU, "--never", FAR]).ok();
+        self.run(&[
+            "join",
+            &self.invite(name),
+            "--home",
+            name,
+            "--at",
+            PLACE,
+            "--fixed",
+            "--bureau",
+            BUREAU,
+            "--never",
+            FAR,
+        ])
+        .ok();
     }
 
     /// Sends a message to `echo`.

@@ -124,7 +124,7 @@ impl Demo<'_> {
         let invited = Member { key: member.key, name: member.name.clone(), role: Role::Invitation };
         stage.runtime.block_on(stage.admin.enrol(vec![invited]))?;
         let invitation = Invitation::new(&stage.cast.identity(reporter), stage.network.clone(), stage.contacts(0));
-        let arguments = ["join", &invitation.to_string(), "--at", &member.name, "--bureau", BUREAU];
+        let arguments = ["join", &invitation.to_string(), "--at", &member.name, "--fixed", "--bureau", BUREAU];
         let joined = self.command(reporter, &arguments)?.output()?;
         ensure!(joined.status.success(), "cannot join: {}", String::from_utf8_lossy(&joined.stderr));
         Ok(())

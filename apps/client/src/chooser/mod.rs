@@ -108,6 +108,11 @@ impl Chooser {
         &self.goal
     }
 
+    /// Takes the client's disc after it has grown. The next circuit comes from a plan for that.
+    pub fn widen(&mut self, client: alibi_proof::Disc) {
+        (self.goal.client, self.tries_left) = (client, 0);
+    }
+
     /// It changes after [`Self::answered`] and [`Probing::Use`].
     pub fn memory(&self) -> &Memory {
         &self.memory

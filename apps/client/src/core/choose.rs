@@ -68,7 +68,7 @@ impl Core {
     fn next_step(&mut self, turn: &mut Turn) -> Option<Stage> {
         if self.choosing.chooser.is_none() {
             let goal = self.goal()?;
-            self.choosing.pursue(goal, &mut turn.shared.random);
+            self.choosing.pursue(goal, self.watch.position().disc, &mut turn.shared.random);
         }
         let endpoint = self.choosing.goal()?.endpoint;
         if matches!(self.leases.listing(&endpoint), Listing::Absent) && !self.leases.is_doubted() {
@@ -119,7 +119,7 @@ impl Core {
             self.choosing.refusal = self.dialer.is_current.then_some(Refusal::UnknownBureau { known });
             return None;
         };
-        Some(Goal { client: self.watch.position().disc, endpoint: instance.peer.key, policy: policy.clone() })
+        Some(Goal { client: self.watch.disc(), endpoint: instance.peer.key, policy: policy.clone() })
     }
 
     /// Moves on to the bureau's next instance, and waits once all have been tried.
@@ -188,7 +188,7 @@ impl Core {
             session: session.record.clone(),
             policy: profile.policy.clone(),
             borders: borders.hash(),
-            client: self.watch.position().disc,
+            client: self.watch.disc(),
             endpoint_name: profile.endpoint.clone(),
             endpoint: Anchor::of(&endpoint)?,
             hops: hops.each_ref().map(alibi_records::receipts::Hop::of),
@@ -237,6 +237,7 @@ impl Core {
             return;
         }
         if let Some(timings) = timings {
+            lane.probes.last = Some(timings);
             lane.probes.least_rtt_us = lane.probes.least_rtt_us.min(timings.rtt_us);
             // Until the snapshot vouches for the landmarks, the fault may be the plan's and not the position's.
             if timings.rtt_us < lane.terms.least_rtt_us() && lane.vouched(&self.leases) == Some(true) {

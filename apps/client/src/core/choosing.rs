@@ -4,6 +4,7 @@ use crate::chooser::{Chooser, Memory};
 use alibi_base::{Hash, Peer, Stamp};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{LinkId, Outgoing, Purpose};
+use alibi_proof::Disc;
 use alibi_protocol::advice::{Goal, Request};
 use alibi_records::snapshot::Entry;
 use rand::CryptoRng;
@@ -50,6 +51,8 @@ pub struct Scouted {
 #[derive(Default)]
 pub struct Choosing {
     pub chooser: Option<Box<Chooser>>,
+    /// Under which its memory is kept.
+    name: Option<Hash>,
     pub stage: Stage,
     /// By the hash of each one's goal, the latest first.
     memories: Vec<(Hash, Memory)>,
@@ -68,9 +71,10 @@ impl Choosing {
         Self { memories, ..Self::default() }
     }
 
-    /// Takes up a goal, with the guards and plan that were kept for it.
-    pub fn pursue(&mut self, goal: Goal, random: &mut impl CryptoRng) {
-        let goal_name = name(&goal);
+    /// Takes up a goal, with the guards and plan that were kept for it. They go by the disc that she confirmed, so
+    /// that its growth brings no new guards.
+    pub fn pursue(&mut self, goal: Goal, confirmed: Disc, random: &mut impl CryptoRng) {
+        let goal_name = *self.name.insert(Hash::of("alibi goal 1", &Goal { client: confirmed, ..goal.clone() }));
         let known = self.memories.iter().position(|(name, _)| *name == goal_name);
         let memory = known.map(|index| self.memories.remove(index).1).unwrap_or_default();
         self.chooser = Some(Box::new(Chooser::new(goal, memory, random)));
@@ -84,8 +88,8 @@ impl Choosing {
     /// Drops the goal. The caller has stopped its circuit.
     pub fn restart(&mut self) {
         self.enter(Stage::Free);
-        if let Some(chooser) = self.chooser.take() {
-            self.memories.insert(0, (name(chooser.goal()), chooser.memory().clone()));
+        if let Some((name, chooser)) = self.name.zip(self.chooser.take()) {
+            self.memories.insert(0, (name, chooser.memory().clone()));
             self.memories.truncate(GOALS_REMEMBERED);
         }
         (self.refreshing, self.refusal) = (None, None);
@@ -149,12 +153,8 @@ impl Choosing {
     }
 
     pub fn keep(&self, turn: &mut Turn) {
-        let ours = self.chooser.iter().map(|chooser| (name(chooser.goal()), chooser.memory()));
+        let ours = self.name.into_iter().zip(self.chooser.iter().map(|chooser| chooser.memory()));
         let all: Vec<_> = ours.chain(self.memories.iter().map(|(goal, memory)| (*goal, memory))).collect();
         turn.keep(Slot::Choices, &all);
     }
-}
-
-fn name(goal: &Goal) -> Hash {
-    Hash::of("alibi goal 1", goal)
 }

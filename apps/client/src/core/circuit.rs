@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::client::{Route, Trip};
 use alibi_onion::{ClientCircuit, LinkId, RELAYS};
-use alibi_proof::Terms;
+use alibi_proof::{Terms, Timings};
 use alibi_protocol::{Hello, Up};
 use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
@@ -71,6 +71,7 @@ pub struct Probes {
     left: u8,
     next_at: Stamp,
     pub least_rtt_us: u32,
+    pub last: Option<Timings>,
 }
 
 pub enum Flight {
@@ -79,6 +80,7 @@ pub enum Flight {
     Sent {
         mark: Mark,
         under: Freshness,
+        first_payload: Stamp,
         last_payload: Stamp,
         replied: Option<Stamp>,
     },
@@ -104,7 +106,7 @@ impl Lane {
         let anchors = nodes.into_iter().filter(|node| node.is_anchor()).cloned().collect();
         let capacity = nodes[..RELAYS].iter().fold(u32::MAX, |least, relay| least.min(relay.capacity));
         let cells_per_s = capacity / if context.context.policy.never_twice { TIMED_PACKETS } else { 1 };
-        let probes = Probes { ping, left: 1, next_at: Stamp::default(), least_rtt_us: u32::MAX };
+        let probes = Probes { ping, left: 1, next_at: Stamp::default(), least_rtt_us: u32::MAX, last: None };
         Box::new(Self {
             context,
             terms,

@@ -9,6 +9,7 @@ mod choosing;
 mod circuit;
 mod control;
 mod dial;
+mod growth;
 mod knock;
 mod lease;
 mod lull;
@@ -202,9 +203,14 @@ impl Core {
         if link.source.is_some() {
             self.link = link;
         }
-        if self.watch.position().link.is_left_for(&link) {
+        if self.watch.see_link(&link) {
             self.expire_position(Expiry::NetworkChanged, &mut Turn::new(now, shared));
         }
+    }
+
+    /// Takes the wall clock, which can only age the position.
+    pub fn see_date(&mut self, date: Duration, now: Stamp) {
+        self.watch.see_date(date, now);
     }
 
     fn expire_position(&mut self, cause: Expiry, turn: &mut Turn) {
@@ -242,9 +248,7 @@ impl Core {
     /// Decides all that there is to decide. No packet leaves.
     pub fn advance(&mut self, now: Stamp, shared: &mut Shared) {
         let turn = &mut Turn::new(now, shared);
-        if let Some(cause) = self.watch.look(now) {
-            self.expire_position(cause, turn);
-        }
+        self.look_at_position(turn);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
         self.drain(turn);
         let mut riding = false;

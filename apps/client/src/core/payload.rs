@@ -56,7 +56,7 @@ impl Core {
 
     /// What makes waiting pointless.
     fn bar(&self) -> Option<Refusal> {
-        self.watch.expired().map(Refusal::Position).or(self.choosing.refusal.clone())
+        self.watch.expired().map(Refusal::Position).or_else(|| Some(self.with_growth(self.choosing.refusal.clone()?)))
     }
 
     /// The circuit on which payload may leave now, or what is being waited for.
@@ -174,8 +174,13 @@ impl Core {
                 let (tag, relays) = (flight.tag(), lane.context.relays());
                 let id = self.session.as_mut().expect("a lane has a session").number(&lane.context);
                 let under = self.leases.current().expect("payload was cleared under a lease").freshness;
-                *flight =
-                    Flight::Sent { mark: Mark { id, tag, counted: false }, under, last_payload: at, replied: None };
+                *flight = Flight::Sent {
+                    mark: Mark { id, tag, counted: false },
+                    under,
+                    first_payload: at,
+                    last_payload: at,
+                    replied: None,
+                };
                 turn.act(Action::Tell(at, Event::Sent { tag, id, relays, snapshot: under.snapshot }));
             }
             None => {}
@@ -205,8 +210,10 @@ impl Core {
     pub(super) fn finished(&mut self, index: usize, trip: Trip, outcome: Result<Timed, Flaw>, turn: &mut Turn) {
         let circuit = &mut self.circuits[index];
         let Some(lane) = &mut circuit.lane else { return };
-        let (mark, under, last_payload, replied) = match lane.flights.remove(&trip) {
-            Some(Flight::Sent { mark, under, last_payload, replied }) => (mark, under, last_payload, replied),
+        let (mark, under, first_payload, last_payload, replied) = match lane.flights.remove(&trip) {
+            Some(Flight::Sent { mark, under, first_payload, last_payload, replied }) => {
+                (mark, under, first_payload, last_payload, replied)
+            }
             Some(Flight::Queued(offer, offered)) => {
                 let place = self.waiting.partition_point(|(_, earlier)| *earlier <= offered);
                 return self.waiting.insert(place, (offer, offered));
@@ -216,6 +223,7 @@ impl Core {
         // This turn began by looking at the position, after the reply had arrived.
         let measured = match self.watch.expired() {
             Some(_) => Err(Reason::PositionExpired),
+            None if turn.now.slept_since(first_payload) => Err(Reason::Suspended),
             None => outcome.map(timings).map_err(reason),
         };
         let lease_age_ms = self.leases.age_ms(under, turn.now);

@@ -22,7 +22,7 @@ pub enum Command {
     /// Say where you are, or show what you last said
     Position(setup::Position),
     /// Confirm that you are still where you last said
-    Confirm(HomeArgs),
+    Confirm(setup::Confirm),
     /// Save or show your usual bureau and policy
     Settings(setup::Defaults),
     /// Send a message; exits 0 only if it was delivered, Proved and saved
@@ -97,7 +97,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Join(asked) => setup::join(asked),
         Command::Position(asked) => setup::position(asked),
-        Command::Confirm(home) => setup::confirm(&home),
+        Command::Confirm(asked) => setup::confirm(&asked),
         Command::Settings(asked) => setup::settings(asked),
         Command::Send(asked) => block_on(send::run(asked)),
         Command::SendFile(asked) => block_on(send_file::run(asked)),

@@ -19,6 +19,9 @@ pub struct Join {
     /// Where you are: a city, or LAT,LON
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     at: Option<String>,
+    /// This machine never moves, so its position needs no confirming
+    #[arg(long, requires = "at")]
+    fixed: bool,
     #[command(flatten)]
     defaults: Defaults,
 }
@@ -28,8 +31,17 @@ pub struct Position {
     /// A city such as "Paris, FR", or LAT,LON
     #[arg(allow_hyphen_values = true)]
     place: Option<String>,
-    /// This machine never moves, so its position outlasts a day and a restart
+    /// This machine never moves, so its position needs no confirming
     #[arg(long, requires = "place")]
+    fixed: bool,
+    #[command(flatten)]
+    home: HomeArgs,
+}
+
+#[derive(clap::Args)]
+pub struct Confirm {
+    /// This machine never moves, so its position needs no more confirming
+    #[arg(long)]
     fixed: bool,
     #[command(flatten)]
     home: HomeArgs,
@@ -62,7 +74,7 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;
     writeln!(stdout(), "Bureaus: {}", reporter.bureaus().join(", "))?;
     match place {
-        Some(place) => set_position(&reporter, place, false)?,
+        Some(place) => set_position(&reporter, place, asked.fixed)?,
         None => {
             writeln!(stdout(), "Next, say where you are: alibi position CITY")?;
             return Ok(ExitCode::SUCCESS);
@@ -84,10 +96,10 @@ fn set_position(reporter: &Reporter, Location { point, disc, name }: Location, f
     reporter.set_position(disc, name, fixed)
 }
 
-pub fn confirm(home: &HomeArgs) -> anyhow::Result<ExitCode> {
-    let reporter = home.reporter()?;
+pub fn confirm(asked: &Confirm) -> anyhow::Result<ExitCode> {
+    let reporter = asked.home.reporter()?;
     let (position, name) = reporter.position()?;
-    reporter.set_position(position.disc, name, position.fixed)?;
+    reporter.set_position(position.disc, name, position.fixed || asked.fixed)?;
     show_position(&reporter)
 }
 
@@ -98,12 +110,10 @@ fn show_position(reporter: &Reporter) -> anyhow::Result<ExitCode> {
 }
 
 pub fn in_words(position: &alibi_client::Position, name: &str) -> String {
-    let fixed = if position.fixed { ", fixed" } else { "" };
-    format!(
-        "{name}{fixed} (receipts say within {} km of {})",
-        position.disc.radius_m.div_ceil(1000),
-        position.disc.centre
-    )
+    let disc = position.disc_now();
+    let (fixed, growth) =
+        if position.fixed { (", fixed", "") } else { ("", ", and more as time passes until you confirm") };
+    format!("{name}{fixed} (receipts say within {} km of {}{growth})", disc.radius_m.div_ceil(1000), disc.centre)
 }
 
 pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {

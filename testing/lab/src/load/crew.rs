@@ -91,7 +91,11 @@ fn profile(reporter: &Reporter, contacts: Arc<Contacts>) -> Profile {
 }
 
 fn position(reporter: &Reporter) -> Position {
-    Position { serial: reporter.confirmations, ..Position::exact(reporter.confirmed.0, reporter.confirmed.1.into()) }
+    Position {
+        serial: reporter.confirmations,
+        fixed: true,
+        ..Position::exact(reporter.confirmed.0, reporter.confirmed.1.into())
+    }
 }
 
 fn policy(reporter: &Reporter) -> alibi_proof::Policy {

@@ -34,7 +34,7 @@ pub struct Bureau {
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
     pub counts: BTreeMap<SessionId, u64>,
-    contexts: BTreeMap<(Handle, Hash), Context>,
+    pub contexts: BTreeMap<(Handle, Hash), Context>,
     /// Answers: when each is ready, and how long it may then wait for a cell.
     pub answers: Vec<(Stamp, Handle, Down, Stamp)>,
 }

@@ -1,6 +1,7 @@
 //! The client's promises, on virtual time against real relays. Every test replays from its seed.
 
 mod bureau;
+mod growth;
 mod history;
 mod lulls;
 mod sim;
@@ -259,7 +260,7 @@ fn a_position_lasts_a_day_unless_it_is_fixed() {
     for fixed in [false, true] {
         let age = LIFETIME - Duration::from_secs(10);
         let mut sim = Sim::new(14, |profile| profile.position = Position { fixed, age, ..berlin(0) });
-        assert!(sim.try_one().is_proved());
+        assert_eq!(sim.try_one().is_proved(), fixed);
         assert_eq!(sim.try_one().refused, (!fixed).then_some(Refusal::Position(Expiry::TooOld)));
     }
 }

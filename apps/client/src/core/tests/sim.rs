@@ -39,7 +39,7 @@ fn address(node: usize) -> SocketAddr {
 }
 
 pub fn berlin(serial: u64) -> Position {
-    Position { serial, ..Position::exact(place("52.52,13.40"), address(CLIENT).ip()) }
+    Position { serial, fixed: true, ..Position::exact(place("52.52,13.40"), address(CLIENT).ip()) }
 }
 
 /// Packets, each with the node that it is for and its tag.

@@ -1,0 +1,59 @@
+//! What a client does when its disc grows, and when it tells the reporter that confirming her place would help.
+
+use alibi_proof::Borders;
+use alibi_protocol::advice::{Cause, GOOD_US};
+use alibi_records::receipts::Context;
+
+use super::Core;
+use super::outbox::Sealed;
+use super::turn::Turn;
+use crate::Refusal;
+use crate::chooser::{Ending, slack_us};
+
+impl Core {
+    /// Checks the position. Each turn begins here, so a reply is judged by a disc that held her when it had arrived.
+    pub(super) fn look_at_position(&mut self, turn: &mut Turn) {
+        let before = self.watch.disc();
+        match self.watch.look(turn.now) {
+            Some(cause) => self.expire_position(cause, turn),
+            None if self.watch.disc() != before => self.widen(turn),
+            None => {}
+        }
+    }
+
+    /// Puts the larger disc into every circuit, for round trips in flight too, and leaves those that it makes tight.
+    fn widen(&mut self, turn: &mut Turn) {
+        let (client, mut tight) = (self.watch.disc(), false);
+        for circuit in &mut self.circuits {
+            let chosen = circuit.is_chosen();
+            let Some(lane) = &mut circuit.lane else { continue };
+            let context = Context { client, ..lane.context.context.clone() };
+            lane.terms = context.terms(Borders::current(), &context.policy).expect("no radius makes a policy wrong");
+            lane.context = Sealed::new(context);
+            tight |= chosen && lane.probes.last.is_some_and(|last| slack_us(&lane.terms, &last) < Some(GOOD_US));
+        }
+        self.choosing.chooser().into_iter().for_each(|chooser| chooser.widen(client));
+        if tight {
+            self.leave(Ending::Closed, turn);
+        }
+    }
+
+    /// The refusal as she should hear it: with the disc's growth, if that may be all that stands in the way.
+    pub(super) fn with_growth(&self, refusal: Refusal) -> Refusal {
+        let Refusal::Plan(plan) = &refusal else { return refusal };
+        let Some(within_km) = self.watch.grown_km() else { return refusal };
+        let regions = Borders::current().regions(&self.profile.policy);
+        let inside_anyway = regions.is_ok_and(|regions| regions.touches(self.watch.position().disc));
+        let for_want_of_room = matches!(
+            plan.cause,
+            Cause::ClientInside(_)
+                | Cause::SameCountry
+                | Cause::NoWayAround
+                | Cause::TooSlow { .. }
+                | Cause::SlowLastMile { .. }
+                | Cause::NoNearRelay
+                | Cause::ProbesFail
+        );
+        if for_want_of_room && !inside_anyway { Refusal::Unconfirmed { within_km } } else { refusal }
+    }
+}
