@@ -97,12 +97,19 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
 
 #[test]
 fn a_receipt_that_the_log_could_not_take_is_saved_by_a_later_command() {
-    let mut network = Network::start();
+    let slow = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut network = Network::with_services(&format!("services.echo.address = \"{}\"", slow.local_addr().unwrap()));
     network.join("ana");
     network.add_editor("editor");
+    let mut send = network.command(&["send", "--home", "ana", "--service", "echo", "--story", "harbour", "hello"]);
+    let send = send.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut arrived, _) = slow.accept().unwrap();
     let logs = LOG_PORTS.map(|port| format!("log-{port}"));
     logs.iter().for_each(|name| network.kill(name));
-    let sent = network.send("ana", "harbour", "hello");
+    let message = std::io::read_to_string(&arrived).unwrap();
+    arrived.write_all(message.as_bytes()).unwrap();
+    drop(arrived);
+    let sent = Ran::from(send.wait_with_output().unwrap());
     assert_eq!(sent.out, "hello");
     sent.fails(1, "not saved yet");
 
@@ -149,16 +156,15 @@ fn a_send_that_is_killed_in_flight_fails_its_storys_audit_and_its_bundle() {
     network.add_editor("editor");
     network.send("ana", "harbour", "first").ok();
 
-    network.spawn("send", &["send", "--home", "ana", "--service", "mute", "--story", "harbour", "second"]);
+    let weaker = ["send", "--home", "ana", "--service", "mute", "--story", "harbour", "--never", "TO", "second"];
+    network.spawn("send", &weaker);
     let _arrived = silent.accept().unwrap();
-    // A command that runs meanwhile does not take the other for dead.
-    ana(&network, &["doctor"]).ok();
-    network.run(&["audit", "--home", "editor", "--story", "harbour"]).ok();
     network.kill("send");
 
-    ana(&network, &["doctor"]).ok();
-    network.run(&["audit", "--home", "editor", "--story", "harbour", "--bundle", "b"]).fails(1, "client died");
-    network.run(&["verify", "b", "--network", "editor/network.toml"]).fails(1, "client died");
+    // Her machine never runs again.
+    let audit = ["audit", "--home", "editor", "--story", "harbour", "--never", FAR, "--bundle", "b"];
+    network.run(&audit).fails(1, "no closing count");
+    network.run(&["verify", "b", "--network", "editor/network.toml"]).fails(1, "no closing count");
 }
 
 #[test]

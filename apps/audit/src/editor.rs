@@ -1,6 +1,6 @@
 //! Reading the log as an editor does.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use alibi_log::calls::Latest;
 use alibi_log::{Filter, Shards};
 use alibi_proof::{Policy, Verdict};
 use alibi_records::Network;
-use alibi_records::receipts::{Body, Circuit, Claim, Verifier};
+use alibi_records::receipts::{Circuit, Claim, Day, SessionId, Verifier};
 use anyhow::Context;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -31,11 +31,11 @@ pub struct Editor {
     verifier: Arc<Verifier>,
 }
 
-/// A receipt or a closing count that a read has not met before.
+/// A receipt, an opening or a closing count that a read has not met before.
 pub struct Item<'a> {
     batch: &'a Batch,
     position: usize,
-    /// `None` for a closing count.
+    /// `None` for an opening or a closing count.
     pub receipt: Option<(&'a Claim, Verdict)>,
 }
 
@@ -109,12 +109,22 @@ impl Editor {
         self.read(&pinned, filter, &mut tally, &mut show).await?;
         // A session may begin before the first day, or end after the last.
         if filter.from.is_some() || filter.to.is_some() {
-            for sessions in tally.incomplete().chunks(SESSIONS_A_READ) {
+            let mut sessions = BTreeSet::from_iter(tally.incomplete());
+            sessions.extend(self.open_as_it_begins(&pinned, filter).await?);
+            for sessions in Vec::from_iter(sessions).chunks(SESSIONS_A_READ) {
                 let rest = Filter { sessions: Some(sessions.iter().copied().collect()), ..Filter::default() };
                 self.read(&pinned, &rest, &mut tally, &mut show).await?;
             }
         }
         Ok(tally.report())
+    }
+
+    /// The sessions that could send on the filter's first day, though the log may have nothing of them from that day.
+    async fn open_as_it_begins(&self, pinned: &[Pinned], filter: &Filter) -> anyhow::Result<Vec<SessionId>> {
+        let Some(eve) = filter.from.and_then(|day| day.0.checked_sub(1)).map(Day) else { return Ok(Vec::new()) };
+        let (filter, mut tally) = (Filter { from: Some(eve), to: Some(eve), ..filter.clone() }, Tally::new(None));
+        self.read(pinned, &filter, &mut tally, &mut |_| Ok(())).await?;
+        Ok(tally.unclosed())
     }
 
     async fn pin(&self) -> anyhow::Result<Vec<Pinned>> {
@@ -168,9 +178,7 @@ fn count(batch: &Batch, tally: &mut Tally, show: &mut impl FnMut(&[Item]) -> io:
                 items.push(Item { batch, position, receipt: Some((claim, verdict)) });
             }
         }
-        if let Body::Close { count } = record.run.body
-            && tally.closing(circuit, count)
-        {
+        if tally.opening_or_closing(circuit, &record.run.body) {
             items.push(Item { batch, position, receipt: None });
         }
     }

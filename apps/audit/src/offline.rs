@@ -5,7 +5,7 @@ use std::io::{BufRead, Read};
 use alibi_base::{BadInput, Hash, PublicKey};
 use alibi_log::Filter;
 use alibi_records::Network;
-use alibi_records::receipts::{Body, Line, Verified, Verifier};
+use alibi_records::receipts::{Line, Verified, Verifier};
 use rayon::prelude::*;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
@@ -187,8 +187,8 @@ impl Opened {
         };
         if let Some((claim, verdict)) = receipt {
             self.tally.receipt(&circuit, record.day, &claim, verdict);
-        } else if let Body::Close { count } = record.run.body {
-            self.tally.closing(&circuit, count);
+        } else {
+            self.tally.opening_or_closing(&circuit, &record.run.body);
         }
         self.scope
             .takes_session(&circuit.context().session)

@@ -17,7 +17,7 @@ pub const NOT_SHOWN: [&str; 7] = [
     "the path of circuit set-up, probes, doorbells and other traffic that carries no payload",
     "the hop from the endpoint to the service behind it",
     "that a reporter's client told the truth about its own place and clock",
-    "anything sent outside Alibi or under another story, or in a session of which nothing reached the log",
+    "anything sent outside Alibi or under another story, or by a client that was altered to hide it",
     "what was sent: a receipt holds no payload",
     "that a detour was prevented: timing only detects one afterwards",
 ];

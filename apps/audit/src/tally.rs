@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use alibi_base::PublicKey;
 use alibi_log::Filter;
 use alibi_proof::{Policy, Verdict};
-use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, SessionId, UNKNOWN_COUNT};
+use alibi_records::receipts::{Body, Circuit, Claim, ClaimId, Day, SessionId, UNKNOWN_COUNT};
 use foldhash::HashMap;
 use rangemap::RangeInclusiveSet;
 
@@ -27,8 +27,7 @@ struct Session {
     failed: RangeInclusiveSet<u64>,
     /// An honest client signs one.
     counts: BTreeSet<u64>,
-    /// Whether its client said that it had died. That closes nothing, and takes nothing from a true count.
-    died: bool,
+    opened: bool,
 }
 
 impl Tally {
@@ -74,12 +73,14 @@ impl Tally {
         true
     }
 
-    /// Counts a session's closing, and says whether it is news.
-    pub fn closing(&mut self, circuit: &Circuit, count: u64) -> bool {
-        let session = self.session(circuit);
-        match count {
-            UNKNOWN_COUNT => !std::mem::replace(&mut session.died, true),
-            count => session.counts.insert(count),
+    /// Counts a run that has no claims, and says whether it is news.
+    pub fn opening_or_closing(&mut self, circuit: &Circuit, body: &Body) -> bool {
+        match *body {
+            Body::Open { .. } | Body::Close { count: UNKNOWN_COUNT } => {
+                !std::mem::replace(&mut self.session(circuit).opened, true)
+            }
+            Body::Close { count } => self.session(circuit).counts.insert(count),
+            _ => false,
         }
     }
 
@@ -89,8 +90,8 @@ impl Tally {
 
     fn session(&mut self, circuit: &Circuit) -> &mut Session {
         self.sessions.entry(circuit.session()).or_insert_with(|| {
-            let (seen, failed, counts, died) = Default::default();
-            Session { reporter: circuit.context().session.client, seen, failed, counts, died }
+            let (seen, failed, counts, opened) = Default::default();
+            Session { reporter: circuit.context().session.client, seen, failed, counts, opened }
         })
     }
 
@@ -98,6 +99,10 @@ impl Tally {
     pub fn incomplete(&self) -> Vec<SessionId> {
         let incomplete = |session: &Session| session.counts.is_empty() || !session.gaps().is_empty();
         self.sessions.iter().filter(|(_, session)| incomplete(session)).map(|(id, _)| *id).collect()
+    }
+
+    pub fn unclosed(&self) -> Vec<SessionId> {
+        self.sessions.iter().filter(|(_, session)| session.counts.is_empty()).map(|(id, _)| *id).collect()
     }
 
     pub fn report(self) -> Report {
@@ -112,7 +117,6 @@ impl Tally {
                     .note(Fault::Gap, (last - first).saturating_add(1), || format!("{}: number {}", whose(), which()));
             }
             match session.counts.first() {
-                None if session.died => report.note(Fault::Unclosed, 1, || format!("{}, whose client died", whose())),
                 None => report.note(Fault::Unclosed, 1, whose),
                 Some(&count) if session.last() >= Some(count) => report.note(Fault::Miscounted, 1, whose),
                 Some(_) => {}

@@ -44,13 +44,8 @@ pub struct Driver {
     events: Vec<(ClientId, Stamp, Event)>,
     store: Store,
     kept: HashMap<PublicKey, Kept>,
-    /// Writes that a client waits for, by ticket.
-    storing: VecDeque<(u64, ClientId, Awaited)>,
-}
-
-enum Awaited {
-    Snapshot(u64),
-    Will,
+    /// Snapshot numbers whose writes a client waits for, by ticket.
+    storing: VecDeque<(u64, ClientId, u64)>,
 }
 
 struct Seat {
@@ -173,12 +168,8 @@ impl Driver {
 
         self.shared.store_failing = self.store.is_failing();
         let durable = self.store.durable();
-        while let Some((_, client, awaited)) = self.storing.pop_front_if(|(ticket, ..)| *ticket <= durable) {
-            let core = &mut self.seats[client.0 as usize].core;
-            match awaited {
-                Awaited::Snapshot(number) => core.snapshot_stored(number),
-                Awaited::Will => core.will_stored(),
-            }
+        while let Some((_, client, number)) = self.storing.pop_front_if(|(ticket, ..)| *ticket <= durable) {
+            self.seats[client.0 as usize].core.snapshot_stored(number);
             self.timers.set(client, 0, 0);
         }
         while let Some(client) = self.stirred.pop() {
@@ -262,10 +253,7 @@ impl Driver {
                 Action::Write(slot, value) => drop(self.store.write(key, slot, value, matches!(slot, Slot::Expiry(_)))),
                 Action::StoreSnapshot { number, urgent } => {
                     let ticket = self.store.write(key, Slot::Snapshot, Some(codec::encode(&number)), urgent);
-                    self.storing.push_back((ticket, client, Awaited::Snapshot(number)));
-                }
-                Action::StoreWill(slot, value) => {
-                    self.storing.push_back((self.store.write(key, slot, Some(value), true), client, Awaited::Will));
+                    self.storing.push_back((ticket, client, number));
                 }
                 Action::Listen(link) => drop(self.listeners.insert(link, client)),
                 Action::Forget(link) => drop(self.listeners.remove(&link)),

@@ -41,6 +41,8 @@ pub enum Refusal {
     Storage,
     #[error("too many receipts are waiting to be saved, because {0}; try again later")]
     OutboxFull(NotSaved),
+    #[error("nothing is sent until the log has noted the session, and {0}; try again later")]
+    NotOpened(NotSaved),
     #[error("circuit after circuit went Unproved ({0}), so sending is paused; the network may be diverting you")]
     Paused(Reason),
     #[error("no circuit has passed its probes yet; try again shortly")]

@@ -81,6 +81,8 @@ async fn a_session_that_passes_midnight_is_audited_whole_from_either_day() {
     let mut late = room.reporter("story", never(&["RU"])).await;
     room.save(&late.run(room.snapshot, [true, false])).await;
     room.save_session(room.reporter("story", never(&["RU"])).await, 5).await;
+    let seized = room.reporter("seized", never(&["RU"])).await;
+    room.save(&seized.open()).await;
 
     // The replicas move into this process, whose clock can be stepped.
     room.rig.logs.clear();
@@ -93,9 +95,12 @@ async fn a_session_that_passes_midnight_is_audited_whole_from_either_day() {
 
     let between = Day(Day::of(std::time::SystemTime::now()).0 + 1);
     for (dates, found) in [("--from", "2 Proved, 1 Unproved"), ("--to", "7 Proved, 1 Unproved")] {
-        let printed = room.alibi(&format!("audit --home editor {dates} {between} --bundle days.bundle"), 1);
+        let printed =
+            room.alibi(&format!("audit --home editor --story story {dates} {between} --bundle days.bundle"), 1);
         assert_says(&printed, found);
         assert!(!printed.contains("no receipt") && !printed.contains("no closing count"), "{printed}");
         assert_says(&room.alibi("verify days.bundle --network editor/network.toml", 1), "The bundle is whole");
     }
+    // It may have sent on the day after it opened.
+    assert_says(&room.alibi(&format!("audit --home editor --from {between}"), 1), "no closing count");
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use alibi_proof::{Reason, Verdict};
-use alibi_records::receipts::{NotSaved, Record};
+use alibi_records::receipts::{Body, NotSaved, Record};
 use metrics::{counter, gauge};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ impl Totals {
 
     pub(crate) fn count(&mut self, record: &Record) {
         self.runs += 1;
-        self.closed_sessions += u64::from(record.verdicts.is_empty());
+        self.closed_sessions += u64::from(matches!(record.run.body, Body::Close { .. }));
         for verdict in &record.verdicts {
             match verdict {
                 Verdict::Proved => self.proved += 1,

@@ -88,6 +88,10 @@ impl Reporter {
         self.sign(claims)
     }
 
+    pub fn open(&self) -> Signed {
+        Signed { context: self.context.clone(), run: Run::open(&self.identity, self.hash, 0), verdicts: Vec::new() }
+    }
+
     pub fn close(&self) -> Signed {
         let run = Run::close(&self.identity, self.hash, self.next_seq);
         Signed { context: self.context.clone(), run, verdicts: Vec::new() }

@@ -7,7 +7,7 @@ use alibi_log::SignedPruned;
 use alibi_proof::Verdict;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{
-    Checkpoint, Circuit, Claim, Closing, Flaw, Line, Listing, Logged, Receipt, Record, check_signatures,
+    Checkpoint, Circuit, Claim, Flaw, Line, Listing, Logged, Receipt, Record, check_signatures,
 };
 use alibi_records::snapshot::{Anchors, SnapshotError, VerifiedHead};
 use anyhow::Context;
@@ -89,7 +89,7 @@ impl Batch {
         self.page.pruned.as_ref()
     }
 
-    /// Exports one receipt of the entry at this position, or with `None` the closing that it holds.
+    /// Exports one receipt of the entry at this position, or with `None` the opening or closing that it holds.
     pub(crate) fn line(&self, position: usize, receipt: Option<(&Claim, Verdict)>) -> Line {
         let Unchecked { checkpoint, tree, entries, proof, snapshots, .. } = &self.page;
         let Entry { index, circuit, record } = &entries[position];
@@ -97,7 +97,7 @@ impl Batch {
         let (path, checkpoint) = (paths[position].clone(), checkpoint.clone());
         let logged = Logged { record: record.clone(), index: *index, path, checkpoint };
         let Some((claim, verdict)) = receipt else {
-            return Line::Closing(Closing::new(circuit, &logged).expect("a record with no receipt closes").into());
+            return Line::of_session(circuit, &logged).expect("a record with no receipt opens or closes");
         };
         let (head, anchors) = &snapshots[&claim.snapshot];
         let listing = Listing::new(circuit.context(), claim, verdict, *head.signed(), anchors);

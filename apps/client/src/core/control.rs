@@ -94,6 +94,7 @@ impl Core {
             Down::Saved(saved) => {
                 let Some((context, claims)) = self.outbox.saved(&saved, turn) else { return };
                 self.circuits[index].carried = Some(context.hash);
+                self.session.iter_mut().for_each(|session| session.saved(saved.run()));
                 for (id, mark, verdict) in claims {
                     if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
                         self.count_unproved(mark.tag, context.relays(), reason, turn);
@@ -167,11 +168,8 @@ impl Core {
         let rtt = control.map_or(Duration::ZERO, |control| self.circuits[control].rtt());
         let identity = &self.profile.identity;
         self.outbox.sign(identity, Chance { riding, idle, closing, rtt }, turn);
-        if let Some(session) = self.session.as_mut().filter(|_| closing && idle) {
-            if let Some((context, count)) = session.close() {
-                self.outbox.close_session(identity, context, count, turn);
-            }
-            session.withdraw_will(turn);
+        if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|it| it.close()) {
+            self.outbox.close_session(identity, context, count, turn);
         }
         let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
             if self.outbox.expire(turn) {

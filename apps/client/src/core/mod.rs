@@ -232,10 +232,6 @@ impl Core {
         self.leases.stored(number);
     }
 
-    pub fn will_stored(&mut self) {
-        self.session.iter_mut().for_each(Session::will_stored);
-    }
-
     /// `now` must be no earlier than the datagram's arrival. Returns whether a circuit took it.
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) else {

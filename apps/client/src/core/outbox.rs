@@ -143,6 +143,11 @@ impl Outbox {
         (self.claims >= CAPACITY).then_some(self.trouble)
     }
 
+    /// Why the latest attempt to save came to nothing.
+    pub fn trouble(&self) -> NotSaved {
+        self.trouble
+    }
+
     pub fn trailer_wait_ms(&self) -> u16 {
         if self.flush == Flush::Batched { TRAILER_WAIT_MS } else { 0 }
     }
@@ -193,6 +198,11 @@ impl Outbox {
             let run = Run::sign(identity, context.hash, claims);
             self.queue(context, run, marks, since + save_within, turn);
         }
+    }
+
+    /// Sends an opening ahead of all else. It stays off the disk: while it is unsaved, no payload rests on it.
+    pub fn open_session(&mut self, context: Arc<Sealed>, run: Run, now: Stamp) {
+        self.queued.push_front(Signed { context, id: run.id(), run, marks: Vec::new(), save_by: now });
     }
 
     pub fn close_session(&mut self, identity: &Identity, context: Arc<Sealed>, count: u64, turn: &mut Turn) {
@@ -282,6 +292,7 @@ impl Outbox {
         } else if why.is_final() {
             tracing::error!("the log will never take a run of claims: {why}");
             self.forget(id, turn);
+            self.trouble = why;
         } else {
             self.trouble = why;
         }

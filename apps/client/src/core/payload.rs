@@ -13,10 +13,9 @@ use alibi_records::receipts::Claim;
 
 use super::circuit::{Flight, Role};
 use super::outbox::Mark;
-use super::session::Session;
 use super::turn::{Action, Shared, Turn};
 use super::{Core, Phase, Status, backlog};
-use crate::{Event, Expiry, Flush, Offer, Refusal};
+use crate::{Event, Expiry, Offer, Refusal};
 
 /// How long an offer waits for a circuit, a lease or room before it is refused.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -74,28 +73,27 @@ impl Core {
         if usable.ok_or(Refusal::NoCircuit)?.vouched(&self.leases) != Some(true) {
             return Err(no_lease());
         }
-        if self.session.as_ref().is_some_and(Session::awaits_will) {
-            return Err(Refusal::Storage);
+        if !self.waiting.is_empty() && !self.session.as_ref().is_some_and(|session| session.is_open(turn.now)) {
+            return Err(Refusal::NotOpened(self.outbox.trouble()));
         }
         self.outbox.full().map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
     }
 
-    /// Starts the write as soon as an offer waits on a circuit, so that it is done by the end of the probes.
-    ///
-    /// Batched clients are simulated ones, which share a disk by the thousand, and whose deaths the lab records.
-    fn prepare_to_die(&mut self, turn: &mut Turn) {
-        if self.profile.flush == Flush::AtOnce
-            && !self.waiting.is_empty()
+    /// Opens the session as soon as an offer waits on a circuit, so that the log has saved that by the end of the
+    /// probes. A client that is never asked to send leaves nothing in the log.
+    fn open_session(&mut self, now: Stamp) {
+        if !self.waiting.is_empty()
             && let Some(session) = &mut self.session
             && let Some(lane) = self.circuits.iter().find_map(|circuit| circuit.lane.as_ref())
+            && let Some(run) = session.open(&self.profile.identity, &lane.context, now)
         {
-            session.make_will(&self.profile.identity, &lane.context, turn);
+            self.outbox.open_session(lane.context.clone(), run, now);
         }
     }
 
     /// Sends or refuses the offers that wait. Returns whether any was sent.
     pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
-        self.prepare_to_die(turn);
+        self.open_session(turn.now);
         let bar = self.bar();
         let clearance = bar.clone().map_or_else(|| self.clearance(turn), Err);
         self.report(&clearance, bar.is_some(), turn);

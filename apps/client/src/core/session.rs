@@ -1,40 +1,33 @@
-//! A session's numbering, and its count of Unproved round trips on each circuit (P6).
+//! A session's opening and numbering, and its count of Unproved round trips on each circuit (P6).
 
 use std::sync::Arc;
 
 use alibi_base::planted::{Fault, planted};
-use alibi_base::{Identity, PublicKey, codec};
+use alibi_base::{Identity, PublicKey, Stamp};
 use alibi_proof::Reason;
 use alibi_protocol::advice::RelayId;
-use alibi_records::receipts::{ClaimId, Run, SessionId, UNKNOWN_COUNT};
+use alibi_records::receipts::{ClaimId, OPENING_LASTS, Run, RunId, SessionId};
 use foldhash::HashMap;
 
 use super::circuit::Lane;
 use super::outbox::Sealed;
-use super::turn::{Action, Turn};
-use crate::store::Slot;
 
 pub struct Session {
     pub record: alibi_records::receipts::Session,
     pub id: SessionId,
     max_unproved: u32,
     sent: u64,
-    /// The context of the latest round trip, under which the closing count is signed.
+    /// The context of the latest opening or round trip, under which the closing count is signed.
     last_context: Option<Arc<Sealed>>,
     /// By [`circuit_name`].
     unproved: HashMap<[RelayId; 3], u32>,
     /// Why the latest Unproved round trip was.
     pub last_reason: Reason,
-    will: Option<Will>,
-}
-
-/// A closing with no count, which the next start finds on disk and sends if this one never closes the session.
-///
-/// Without it, a client that died before its first claim was written would leave no trace of payload that had left,
-/// and the story's audit would pass. It states no number, so it is true even when it comes from an old disk.
-struct Will {
-    slot: Slot,
-    durable: bool,
+    openings: u32,
+    /// The opening that the log has yet to save, and when it was signed.
+    opening: Option<(RunId, Stamp)>,
+    /// When the latest opening that the log has saved was signed.
+    opened: Option<Stamp>,
 }
 
 /// The relays in order, so that neither a rebuild nor another order of them starts a new count. A session keeps every
@@ -56,7 +49,9 @@ impl Session {
             last_context: None,
             unproved,
             last_reason: Reason::TimedOut,
-            will: None,
+            openings: 0,
+            opening: None,
+            opened: None,
         }
     }
 
@@ -67,30 +62,28 @@ impl Session {
         ClaimId { session: self.id, seq: self.sent - 1 }
     }
 
-    /// Has the will written, once.
-    pub fn make_will(&mut self, identity: &Identity, context: &Sealed, turn: &mut Turn) {
-        if self.will.is_none() {
-            let run = Run::close(identity, context.hash, UNKNOWN_COUNT);
-            let slot = Slot::Run(run.id());
-            turn.act(Action::StoreWill(slot, codec::encode(&(&context.context, &run))));
-            self.will = Some(Will { slot, durable: false });
+    /// Signs an opening, if one is due. The next is due long before the last runs out, so payload waits only once.
+    pub fn open(&mut self, identity: &Identity, context: &Arc<Sealed>, now: Stamp) -> Option<Run> {
+        if self.opening.is_some() || self.opened.is_some_and(|at| now.at_most_since(at) < OPENING_LASTS / 2) {
+            return None;
         }
+        let run = Run::open(identity, context.hash, self.openings);
+        self.openings += 1;
+        (self.opening, self.last_context) = (Some((run.id(), now)), Some(context.clone()));
+        Some(run)
     }
 
-    pub fn will_stored(&mut self) {
-        self.will.iter_mut().for_each(|will| will.durable = true);
+    /// Takes word that the log has saved a run.
+    pub fn saved(&mut self, run: RunId) {
+        self.opened = self.opening.take_if(|(id, _)| *id == run).map(|(_, at)| at).or(self.opened);
     }
 
-    pub fn awaits_will(&self) -> bool {
-        self.will.as_ref().is_some_and(|will| !will.durable)
+    /// Whether the log knows of the session. Only then may payload leave: its client may never be heard from again.
+    pub fn is_open(&self, now: Stamp) -> bool {
+        self.opened.is_some_and(|at| now.at_most_since(at) < OPENING_LASTS)
     }
 
-    /// Call it only after the true count, if there is one, has been handed to the store.
-    pub fn withdraw_will(&mut self, turn: &mut Turn) {
-        self.will.take().into_iter().for_each(|will| turn.act(Action::Write(will.slot, None)));
-    }
-
-    /// The count to sign, and its context. It is given once, and not at all if nothing was sent.
+    /// The count to sign, and its context. It is given once, and not at all if no opening was signed.
     pub fn close(&mut self) -> Option<(Arc<Sealed>, u64)> {
         self.last_context.take().map(|context| (context, self.sent))
     }

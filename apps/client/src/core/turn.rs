@@ -25,8 +25,6 @@ pub enum Action {
         number: u64,
         urgent: bool,
     },
-    /// Write this value, and call `will_stored` once it is durable.
-    StoreWill(Slot, Vec<u8>),
     /// Datagrams with this id are for this client.
     Listen(LinkId),
     Forget(LinkId),

@@ -52,6 +52,7 @@ impl Listing {
 #[serde(untagged)]
 pub enum Line {
     Receipt(Box<Receipt>),
+    Opening(Box<Opening>),
     Closing(Box<Closing>),
 }
 
@@ -86,6 +87,18 @@ pub struct Receipt {
     pub speed_m_per_s: u32,
     pub session: String,
     pub seq: u64,
+    pub reporter: String,
+    #[serde(deserialize_with = "nullable")]
+    pub story: Option<String>,
+    pub date: String,
+    pub evidence: Evidence,
+}
+
+/// The start of a session.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Opening {
+    pub opens: String,
     pub reporter: String,
     #[serde(deserialize_with = "nullable")]
     pub story: Option<String>,
@@ -179,7 +192,7 @@ pub struct Evidence {
     pub index: u64,
     pub path: String,
     pub checkpoint: Checkpoint,
-    /// The signed snapshot head, and its anchors' entries and paths. A closing has none.
+    /// The signed snapshot head, and its anchors' entries and paths. Only a receipt has them.
     #[serde(deserialize_with = "nullable")]
     pub listing: Option<String>,
 }
@@ -193,17 +206,34 @@ impl Line {
     pub fn parse(text: &str) -> serde_json::Result<Self> {
         #[derive(Deserialize)]
         struct Kind {
+            opens: Option<serde::de::IgnoredAny>,
             closes: Option<serde::de::IgnoredAny>,
         }
         serde_json::from_str(text).map(Self::Receipt).or_else(|why| match serde_json::from_str(text)? {
-            Kind { closes: Some(_) } => serde_json::from_str(text).map(Self::Closing),
-            Kind { closes: None } => Err(why),
+            Kind { opens: Some(_), .. } => serde_json::from_str(text).map(Self::Opening),
+            Kind { closes: Some(_), .. } => serde_json::from_str(text).map(Self::Closing),
+            Kind { .. } => Err(why),
         })
+    }
+
+    /// `None` unless the record opens or closes its session.
+    pub fn of_session(circuit: &Circuit, logged: &Logged) -> Option<Self> {
+        let (id, session) = (circuit.session().to_string(), &circuit.context().session);
+        let (reporter, story) = (session.client.to_string(), session.story.clone());
+        let (date, evidence) = (logged.record.day.to_string(), Evidence::new(circuit.context(), logged, None));
+        match logged.record.run.body {
+            Body::Open { .. } => Some(Self::Opening(Opening { opens: id, reporter, story, date, evidence }.into())),
+            Body::Close { count } => {
+                Some(Self::Closing(Closing { closes: id, count, reporter, story, date, evidence }.into()))
+            }
+            _ => None,
+        }
     }
 
     pub fn evidence(&self) -> &Evidence {
         match self {
             Self::Receipt(receipt) => &receipt.evidence,
+            Self::Opening(opening) => &opening.evidence,
             Self::Closing(closing) => &closing.evidence,
         }
     }
@@ -261,22 +291,6 @@ impl Receipt {
             date: logged.record.day.to_string(),
             evidence: Evidence::new(circuit.context(), logged, Some(listing)),
         }
-    }
-}
-
-impl Closing {
-    /// `None` unless the record closes its session.
-    pub fn new(circuit: &Circuit, logged: &Logged) -> Option<Self> {
-        let Body::Close { count } = logged.record.run.body else { return None };
-        let session = &circuit.context().session;
-        Some(Self {
-            closes: circuit.session().to_string(),
-            count,
-            reporter: session.client.to_string(),
-            story: session.story.clone(),
-            date: logged.record.day.to_string(),
-            evidence: Evidence::new(circuit.context(), logged, None),
-        })
     }
 }
 

@@ -21,10 +21,10 @@ pub use answer::{NotSaved, Saved};
 pub use checkpoint::Checkpoint;
 pub use context::{Anchor, Context, Hop, MAX_CONTEXT_BYTES, MAX_LABEL_BYTES, Session, SessionId};
 pub use day::Day;
-pub use export::{Closing, Evidence, Line, Listing, Logged, Place, Receipt};
+pub use export::{Closing, Evidence, Line, Listing, Logged, Opening, Place, Receipt};
 pub use judge::{Circuit, Circuits};
 pub use record::{Record, Verdicts};
-pub use run::{Body, Claim, ClaimId, Claims, MAX_CLAIMS, Run, RunId, UNKNOWN_COUNT};
+pub use run::{Body, Claim, ClaimId, Claims, MAX_CLAIMS, OPENING_LASTS, Run, RunId, UNKNOWN_COUNT};
 pub use signatures::{ClientKey, Unconfirmed, check_signatures};
 pub use verify::{Flaw, Verified, Verifier};
 

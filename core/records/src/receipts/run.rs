@@ -1,4 +1,6 @@
-//! What a client signs: a run of claims, or the count that closes a session.
+//! What a client signs: the opening of a session, a run of claims, or the count that closes it.
+
+use std::time::Duration;
 
 use alibi_base::{Hash, Identity, Signature};
 use alibi_proof::{Reason, Timings};
@@ -9,8 +11,11 @@ use crate::receipts::{SessionId, with_encoding};
 
 /// The most claims under one signature.
 pub const MAX_CLAIMS: usize = 64;
-/// A closing count that says only that its session exists: the client died, and cannot know how much it had sent.
+/// A closing count that closes nothing. Before sessions had openings, it was the trace of a client that had died.
 pub const UNKNOWN_COUNT: u64 = u64::MAX;
+/// Payload leaves only this long after a saved opening was signed. So a session that sent anything on some day has a
+/// record of that day or the one before, whatever became of its client.
+pub const OPENING_LASTS: Duration = Duration::from_secs(24 * 3600);
 const PURPOSE: &str = "alibi run 1";
 
 /// Most runs have one claim, which then needs no allocation on any replica.
@@ -31,6 +36,8 @@ pub enum Body {
     Claims(Claims),
     /// The session is over, and its claims are those numbered `0..count`, unless that is [`UNKNOWN_COUNT`].
     Close { count: u64 },
+    /// The session may send payload. A long one opens again, under the next number, lest that be taken for a retry.
+    Open { number: u32 },
 }
 
 /// What the client measured of one round trip. The verdict is the log's to give.
@@ -74,6 +81,11 @@ impl Run {
         run
     }
 
+    /// Signs a session's opening, under any of its contexts.
+    pub fn open(client: &Identity, context: Hash, number: u32) -> Self {
+        Self::with_body(client, context, Body::Open { number })
+    }
+
     /// Signs a session's closing count, under any of its contexts.
     pub fn close(client: &Identity, context: Hash, count: u64) -> Self {
         Self::with_body(client, context, Body::Close { count })
@@ -97,7 +109,7 @@ impl Run {
             Body::Claims(claims) => {
                 (1..=MAX_CLAIMS).contains(&claims.len()) && claims.is_sorted_by(|a, b| a.seq < b.seq)
             }
-            Body::Close { .. } => true,
+            Body::Close { .. } | Body::Open { .. } => true,
         }
     }
 }
@@ -108,11 +120,11 @@ pub(crate) fn message(context: &Hash, body: &Body) -> Vec<u8> {
 }
 
 impl Body {
-    /// Empty for a closing count.
+    /// Empty for an opening or a closing count.
     pub fn claims(&self) -> &[Claim] {
         match self {
             Self::Claims(claims) => claims,
-            Self::Close { .. } => &[],
+            Self::Close { .. } | Self::Open { .. } => &[],
         }
     }
 }

@@ -11,8 +11,7 @@ use serde_json::Value;
 
 use crate::receipts::tree::TreeHead;
 use crate::receipts::{
-    Checkpoint, Circuit, Circuits, Claim, Closing, Context, Line, Listing, Logged, NotSaved, Receipt, Record,
-    check_signatures,
+    Checkpoint, Circuit, Circuits, Claim, Context, Line, Listing, Logged, NotSaved, Receipt, Record, check_signatures,
 };
 
 /// How many checked checkpoints and snapshot heads are remembered.
@@ -46,7 +45,7 @@ pub enum Flaw {
 pub struct Verified {
     pub circuit: Arc<Circuit>,
     pub record: Record,
-    /// The line's own claim and verdict, of the record's several. `None` for a closing.
+    /// The line's own claim and verdict, of the record's several. `None` for an opening or a closing.
     pub receipt: Option<(Claim, Verdict)>,
 }
 
@@ -92,7 +91,7 @@ impl Verifier {
         let circuit = self.circuit(&context)?;
         self.check_place(&circuit, &logged)?;
         let (expected, receipt) = match line {
-            Line::Closing(_) => (Line::Closing(Closing::new(&circuit, &logged).ok_or(Flaw::Malformed)?.into()), None),
+            Line::Opening(_) | Line::Closing(_) => (Line::of_session(&circuit, &logged).ok_or(Flaw::Malformed)?, None),
             Line::Receipt(receipt) => {
                 let found = logged.record.receipts().find(|(claim, _)| claim.seq == receipt.seq);
                 let (claim, verdict) = found.ok_or_else(|| Flaw::Field("seq".into()))?;

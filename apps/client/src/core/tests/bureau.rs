@@ -33,6 +33,8 @@ pub struct Bureau {
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
+    /// The number of each session's latest opening.
+    pub openings: BTreeMap<SessionId, u32>,
     pub counts: BTreeMap<SessionId, u64>,
     pub contexts: BTreeMap<(Handle, Hash), Context>,
     /// Answers: when each is ready, and how long it may then wait for a cell.
@@ -115,8 +117,10 @@ impl Bureau {
             [true]
         );
         let session = context.session.id();
-        if let Body::Close { count } = run.body {
-            self.counts.insert(session, count);
+        match run.body {
+            Body::Open { number } => drop(self.openings.insert(session, number)),
+            Body::Close { count } => drop(self.counts.insert(session, count)),
+            _ => {}
         }
         let landmarks: Vec<_> = context.landmarks().map(|landmark| landmark.disc).collect();
         let terms = Terms::new(Borders::current(), &context.policy, context.client, &landmarks, context.endpoint.disc);
@@ -130,7 +134,7 @@ impl Bureau {
             assert_eq!(first.0, *claim, "two different claims have one id");
             first.1
         };
-        self.runs += 1;
+        self.runs += usize::from(!run.claims().is_empty());
         Down::Saved(Saved::committed(run.id(), run.claims().iter().map(judge).collect()))
     }
 }

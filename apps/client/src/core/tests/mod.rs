@@ -203,22 +203,28 @@ fn a_dead_relay_is_left_within_two_seconds_with_no_planner() {
 }
 
 #[test]
-fn a_client_that_dies_as_its_first_payload_leaves_says_so_at_its_next_start() {
-    let mut sim = Sim::new(13, |profile| profile.flush = crate::Flush::AtOnce);
+fn no_payload_leaves_until_the_log_has_saved_the_sessions_opening() {
+    let mut sim = Sim::new(13, |_| {});
     sim.run_s(5);
-    sim.disk_works = false;
-    assert_eq!(sim.try_one().refused, Some(Refusal::Storage));
+    assert!(sim.bureau.openings.is_empty());
+    sim.bureau.log_down = true;
+    assert!(matches!(sim.try_one().refused, Some(Refusal::NotOpened(_))));
+    sim.bureau.log_down = false;
+    sim.run_s(5);
+    sim.core.close();
+    sim.run_s(5);
+    assert!(sim.payload_cells.is_empty() && sim.bureau.openings.len() == 1 && sim.bureau.counts.values().eq([&0]));
+}
 
-    sim.disk_works = true;
-    sim.restart();
-    sim.offer();
-    while sim.payload_cells.is_empty() {
-        sim.run(Duration::from_micros(100));
-    }
-    sim.restart();
-    sim.run_s(5);
-    assert!(sim.bureau.receipts.is_empty());
-    assert_eq!(Vec::from_iter(sim.bureau.counts.values().copied()), [alibi_records::receipts::UNKNOWN_COUNT]);
+#[test]
+fn a_session_opens_again_before_it_sends_on_a_later_day() {
+    let mut sim = working_with(13, |profile| profile.position.fixed = true);
+    sim.now = sim.now + alibi_records::receipts::OPENING_LASTS;
+    sim.run_s(60);
+    sim.bureau.log_down = true;
+    assert!(matches!(sim.try_one().refused, Some(Refusal::NotOpened(_))));
+    sim.bureau.log_down = false;
+    assert!(sim.try_one().is_proved() && sim.bureau.openings.values().eq([&1]));
 }
 
 #[test]

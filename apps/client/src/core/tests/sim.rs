@@ -92,7 +92,6 @@ pub struct Sim {
     endpoint: Endpoint<()>,
     in_flight: BTreeMap<(u64, u64), Packet>,
     storing: Option<(Stamp, u64)>,
-    will: Option<(Stamp, Slot, Vec<u8>)>,
     wake: Stamp,
     offered: u64,
 }
@@ -160,7 +159,6 @@ impl Sim {
             dead: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             storing: None,
-            will: None,
             wake: now,
             offered: 0,
         }
@@ -170,7 +168,7 @@ impl Sim {
     pub fn restart(&mut self) {
         self.core =
             Core::new(self.profile.clone(), &self.disk, address(CLIENT).ip().into(), self.now, &mut self.shared);
-        (self.storing, self.will) = (None, None);
+        self.storing = None;
     }
 
     pub fn offer(&mut self) -> u64 {
@@ -201,12 +199,7 @@ impl Sim {
         let (end_ns, mut spins) = ((self.now + time).raw_ns, 0);
         self.turn();
         loop {
-            let timers = [
-                Some(self.wake),
-                self.endpoint.deadline(),
-                self.storing.map(|(at, _)| at),
-                self.will.as_ref().map(|(at, ..)| *at),
-            ];
+            let timers = [Some(self.wake), self.endpoint.deadline(), self.storing.map(|(at, _)| at)];
             let timers = timers.into_iter().flatten().chain(self.bureau.answers.iter().map(|(ready, ..)| *ready));
             let arrival_ns = self.in_flight.keys().next().map_or(u64::MAX, |(at_ns, _)| *at_ns);
             let next_ns = timers.map(|timer| timer.raw_ns).fold(arrival_ns, u64::min);
@@ -242,11 +235,6 @@ impl Sim {
             self.core.snapshot_stored(number);
             stirred = true;
         }
-        if let Some((_, slot, value)) = self.will.take_if(|(at, ..)| *at <= now) {
-            self.disk.insert(slot, value);
-            self.core.will_stored();
-            stirred = true;
-        }
         if stirred {
             self.turn();
         }
@@ -260,7 +248,8 @@ impl Sim {
         for action in self.shared.actions.drain(..) {
             match action {
                 Action::Tell(at, event) => {
-                    if let Event::Sent { snapshot, .. } = event {
+                    if let Event::Sent { snapshot, id, .. } = event {
+                        assert!(self.bureau.openings.contains_key(&id.session), "payload left before its opening");
                         let stored: u64 = codec::decode(&self.disk[&Slot::Snapshot]).unwrap();
                         assert!(stored >= snapshot, "snapshot {snapshot} was used with {stored} on disk");
                     }
@@ -270,9 +259,6 @@ impl Sim {
                 Action::Write(slot, None) => drop(self.disk.remove(&slot)),
                 Action::StoreSnapshot { number, .. } => {
                     self.storing = self.disk_works.then_some((self.now + FSYNC, number))
-                }
-                Action::StoreWill(slot, value) => {
-                    self.will = self.disk_works.then_some((self.now + FSYNC, slot, value))
                 }
                 Action::Listen(_) | Action::Forget(_) => {}
             }
