@@ -37,7 +37,11 @@ fn lisbon_to_paris(countries: &[&str], max_unproved: u32, duration_s: f64) -> Wo
     let mut world = small("demo", 7);
     let client = |(number, never): (usize, &&str)| {
         let policy = Policy { never: never.parse().unwrap(), never_twice: false };
-        Client { max_unproved, per_minute: 1_200.0, ..Client::new(format!("c{number}"), LISBON, 0, policy) }
+        Client {
+            max_unproved: Some(max_unproved),
+            per_minute: 1_200.0,
+            ..Client::new(format!("c{number}"), LISBON, 0, policy)
+        }
     };
     world.clients = countries.iter().enumerate().map(client).collect();
     world.events.clear();

@@ -77,7 +77,7 @@ fn a_world_drawn_from_a_seed() {
 /// The bureau restarts in Morocco, still surveyed at Paris. Its clients are busy enough to use even a brief listing.
 fn move_the_endpoint(added_ms: f64) {
     let mut world = small("demo", 7);
-    let busy = Client { per_minute: 1_200.0, max_unproved: 1_000, ..world.clients[0].clone() };
+    let busy = Client { per_minute: 1_200.0, max_unproved: Some(1_000), ..world.clients[0].clone() };
     let never = "CN".parse().unwrap();
     world.clients = (0..10).map(|number| Client { name: format!("c{number}"), ..busy.clone() }).collect();
     world.clients.iter_mut().for_each(|client| client.policy.never = never);

@@ -22,20 +22,11 @@ pub struct Profile {
     /// Where to start from, besides the contacts that earlier runs cached.
     pub contacts: Arc<Contacts>,
     pub policy: Policy,
-    pub max_unproved: u32,
+    /// The count that she gave, if any.
+    pub max_unproved: Option<u32>,
     pub story: Option<String>,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<IpAddr>,
-    pub flush: Flush,
-}
-
-/// When claims go to the log.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Flush {
-    /// As soon as no reply is outstanding: for someone who is waiting for the receipt.
-    AtOnce,
-    /// In runs that ride on data cells, for as long as that still saves each receipt within 2.5 s.
-    Batched,
 }
 
 /// The names that these instances go by, in order and each once.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::machine::{self, Uptime};
 use crate::position::{LIFETIME, LONG_SUSPEND};
 use crate::store::{self, Slot};
-use crate::{DEFAULT_MAX_UNPROVED, Expiry, Flush, Link, Position, Profile, bureau_names};
+use crate::{Expiry, Link, Position, Profile, bureau_names};
 
 const FORMAT: u32 = 1;
 
@@ -149,10 +149,9 @@ impl Reporter {
             endpoint,
             contacts: self.contacts.clone(),
             policy,
-            max_unproved: chosen.max_unproved.or(self.settings.max_unproved).unwrap_or(DEFAULT_MAX_UNPROVED),
+            max_unproved: chosen.max_unproved.or(self.settings.max_unproved),
             story,
             local_ip: None,
-            flush: Flush::AtOnce,
         })
     }
 

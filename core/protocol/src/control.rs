@@ -85,6 +85,4 @@ pub struct Claims {
     /// Needed until a run under this context was saved through this circuit.
     pub context: Option<Box<Context>>,
     pub run: Run,
-    /// How long after this arrives the saved notice may still wait for a data cell to ride on.
-    pub answer_within_ms: u16,
 }

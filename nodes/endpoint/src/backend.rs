@@ -44,9 +44,9 @@ impl Backend {
                 _ => Down::NoLease { nonce: request.nonce },
             },
             Question::Plan { nonce, request } => Down::Plan { nonce, answer: self.planners.plan(&request).await },
-            Question::Save { context, run, urgent } => {
+            Question::Save { context, run } => {
                 let id = run.id();
-                self.log.submit(context, run, urgent).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
+                self.log.submit(context, run, true).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }
         })
     }

@@ -11,9 +11,6 @@ use alibi_records::receipts::{Context, Hop, NotSaved, Run};
 use crate::caller::Caller;
 use crate::leases::{self, Directory};
 
-/// A client that wants its saved notice sooner than this has no time for the log to gather runs.
-const URGENT_MS: u16 = 100;
-
 /// The most keys that a lease request may ask about, in either list.
 const MAX_LEASE_KEYS: usize = 32;
 
@@ -36,7 +33,6 @@ pub enum Question {
     Save {
         context: Arc<Context>,
         run: Run,
-        urgent: bool,
     },
 }
 
@@ -89,7 +85,7 @@ fn lease(
 }
 
 fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Option<Answer> {
-    let Claims { context, run, answer_within_ms } = claims;
+    let Claims { context, run } = claims;
     let id = run.id();
     let refuse = |why| Some(Answer::Now(Down::NotSaved(id, why), Duration::ZERO));
     if let Some(context) = context {
@@ -100,8 +96,8 @@ fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Opti
         caller.remember(*context);
     }
     let Some(context) = caller.context(&run.context) else { return refuse(NotSaved::NeedContext) };
-    let question = Question::Save { context, run, urgent: answer_within_ms < URGENT_MS };
-    later(caller, answer_within_ms, question).or_else(|| refuse(NotSaved::Busy))
+    let question = Question::Save { context, run };
+    later(caller, 0, question).or_else(|| refuse(NotSaved::Busy))
 }
 
 fn later(caller: &Caller, within_ms: u16, question: Question) -> Option<Answer> {

@@ -56,6 +56,8 @@ pub struct Way {
     pub delay_ns: u64,
     /// The mean of an exponential extra, drawn for each packet.
     pub jitter_ns: f64,
+    /// The mean of a second one, for a client's last mile.
+    pub last_mile_jitter_ns: f64,
     pub loss: f64,
     /// Where a hijacked link turns.
     pub via: Option<Place>,

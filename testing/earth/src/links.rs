@@ -35,6 +35,14 @@ pub(crate) struct Passage {
     pub tag: u64,
 }
 
+impl Way {
+    /// One packet's jitter, from two numbers drawn evenly from `0..1`.
+    fn jitter(&self, dice: [f64; 2]) -> u64 {
+        let extra_ns = |mean_ns: f64, die: f64| if mean_ns > 0.0 { -mean_ns * (1.0 - die).ln() } else { 0.0 };
+        (extra_ns(self.jitter_ns, dice[0]) + extra_ns(self.last_mile_jitter_ns, dice[1])) as u64
+    }
+}
+
 impl Links {
     pub fn new(seed: u64) -> Self {
         Self {
@@ -50,7 +58,7 @@ impl Links {
         let sender = shared.node(from);
         let left_ns = if frame.kind == Kind::Packet { sender.departure(frame.sent_ns)? } else { frame.sent_ns };
         let (from, to) = nearest_ends(shared, from, to);
-        let (jitter, luck) = (-(1.0 - self.random.random::<f64>()).ln(), self.random.random::<f64>());
+        let [luck, dice @ ..]: [f64; 3] = self.random.random();
         let link = self.link(shared, from, to)?;
         let (host, relayed, lost) = (shared.node(to.0).host, shared.node(to.0).is_relay(), luck < link.way.loss);
 
@@ -64,7 +72,7 @@ impl Links {
         let entered = reached.filter(|&site| site != from.1);
         let way_here_ns = |site| Some(shared.physics.straight_ns(sender.place(site)?, sender.place(from.1)?));
         let left_ns = (left_ns + entered.map_or(Some(0), way_here_ns)?).max(sender.all_heard_by(way_here_ns));
-        let mut due_ns = left_ns + link.way.delay_ns + (jitter * link.way.jitter_ns) as u64;
+        let mut due_ns = left_ns + link.way.delay_ns + link.way.jitter(dice);
         if shared.settings.is_split() {
             due_ns = frame.sent_ns + common_clock::stretch(due_ns - frame.sent_ns);
         }

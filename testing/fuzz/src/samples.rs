@@ -130,7 +130,7 @@ pub fn ups() -> Vec<Vec<u8>> {
     let relays = [3, 2, 4].map(|index| (&ENTRIES[index].key).into());
     let feedback = Up::Feedback(Feedback { relays, outcome: Outcome::Tight, pings_us: Some([500, 12_000, 13_000]) });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
-    let claims = Up::Claims(Claims { context, run, answer_within_ms: 0 });
+    let claims = Up::Claims(Claims { context, run });
     vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims)]
 }
 

@@ -28,13 +28,14 @@ fn main() -> Result<(), Box<dyn Error>> {
             let relay = |hop| (draw([session, second / CIRCUIT_LIFE_S, hop]) * world.relays.len() as f64) as usize;
             let relays = [0, 1, 2].map(relay);
             let [entry, middle, exit] = relays.map(|relay| world.relays[relay].place);
-            let places = [client.place, entry, middle, exit, world.endpoints[client.endpoint].place];
+            let places = [client.place, entry, middle, exit, world.endpoints[client.endpoint.unwrap()].place];
             for _ in 0..(client.per_minute / 60.0 + draw([session, second])) as u32 {
                 let at_us = second as i64 * 1_000_000;
                 let sent = Sent {
                     id: TripId { session: session.into(), seq: counts[index] },
                     shard: 0,
                     relays,
+                    endpoint: client.endpoint,
                     snapshot: second,
                     sent_us: at_us,
                     last_payload_us: at_us,

@@ -14,6 +14,7 @@ use crate::ledger::{Facts, Ledger};
 use crate::routes::Routes;
 use crate::{Fault, Outcome, Receipt, Sent, Summary, Terms, Trip};
 
+const DEFAULT_COUNT: u32 = 3;
 /// What rounding may take off a measured time.
 const ROUNDING_US: f64 = 5.0;
 
@@ -72,7 +73,9 @@ impl Judge {
     fn check(&mut self, trip: &Trip, sent: &Sent) -> bool {
         let client = &self.world.clients[trip.client];
         let circuit = self.circuits.entry((sent.id.session, sent.relays));
-        circuit.or_insert_with(|| CircuitUse::new(trip.client, sent)).note(sent, client.max_unproved);
+        circuit
+            .or_insert_with(|| CircuitUse::new(trip.client, sent))
+            .note(sent, client.max_unproved.unwrap_or(DEFAULT_COUNT));
 
         let legs = self.routes.legs(&sent.legs);
         let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
@@ -82,7 +85,7 @@ impl Judge {
             legs,
             landmarks: sent.relays.map(|relay| self.world.relays[relay].landmark),
             saved: sent.saved_us.map(|_| trip.outcome),
-            stale: self.freshness.check(client.endpoint, sent),
+            stale: sent.endpoint.and_then(|endpoint| self.freshness.check(endpoint, sent)),
         };
         let checks = [
             (!self.ledger.insert(sent.id, sent.snapshot, facts), Fault::IdReused),
@@ -133,7 +136,8 @@ impl Judge {
     pub fn finish(mut self) -> Summary {
         self.ledger.lost().for_each(|id| self.summary.faults.add(Fault::ReceiptLost, id));
         for circuit in self.circuits.values() {
-            if let Some(id) = circuit.overrun(self.world.clients[circuit.client].max_unproved) {
+            if let Some(id) = circuit.overrun(self.world.clients[circuit.client].max_unproved.unwrap_or(DEFAULT_COUNT))
+            {
                 self.summary.faults.add(Fault::PayloadAfterCount, id);
             }
         }

@@ -56,6 +56,8 @@ pub struct Sent {
     pub shard: usize,
     /// Indices into the world's relays, entry first.
     pub relays: [usize; 3],
+    /// An index into the world's endpoints. `None` if any would have done, and no cell reached one.
+    pub endpoint: Option<usize>,
     /// The one in use at `sent_us`.
     pub snapshot: u64,
     pub sent_us: i64,

@@ -22,7 +22,7 @@ fn report(world: &World, at_us: i64) -> Report {
 
 fn any_triple_proves(world: &World, client: &Client) -> bool {
     let (links, relays) = (Links::new(&world.settings).unwrap(), &world.relays);
-    let endpoint = world.endpoints[client.endpoint].place;
+    let endpoint = world.endpoints[client.endpoint.unwrap()].place;
     let gap_m = |country, place| Outline::of(country).gap_m(place) - BUFFER_M;
     let gaps: Vec<_> = Country::all().map(|country| (gap_m(country, client.place), gap_m(country, endpoint))).collect();
     let mut legs = HashMap::new();
@@ -43,7 +43,7 @@ fn any_triple_proves(world: &World, client: &Client) -> bool {
         let places = [client.place, relays[a].place, relays[b].place, relays[c].place, endpoint];
         let legs = [0, 1, 2, 3].map(|at| leg(places[at], places[at + 1]));
         let [first_us, middle_us, last_us] = [a, b, c].map(|relay| relays[relay].added_delay_ms * 1e3);
-        let last_mile_us = 2e3 * client.last_mile_ms;
+        let last_mile_us = 2e3 * client.last_mile.delay_ms;
         let (entry_us, exit_us) = (legs[0][0] + last_mile_us + first_us, legs[3][0] + last_us);
         let doorbells_us = if client.policy.never_twice { entry_us + exit_us } else { 0.0 };
         let waits_us = last_mile_us + 2.0 * (first_us + middle_us + last_us) + doorbells_us;

@@ -50,6 +50,7 @@ fn honest(second: i64) -> Record {
             id: TripId { session: 1, seq: second as u64 },
             shard: 0,
             relays: [0, 1, 2],
+            endpoint: Some(0),
             snapshot: 5,
             sent_us: at_us,
             last_payload_us: at_us,

@@ -1,6 +1,6 @@
 //! Three `alibi relay` processes, between clients and an echoing endpoint that run in this process.
 //!
-//! Each round trip also brings the most receipt traffic that one can: a signed run of its own, and a saved notice.
+//! As with the shipped client, each round trip is followed at once by a signed run of its own, and a saved notice.
 //! No log stands behind them, since the relays could not tell.
 
 use std::collections::BTreeSet;
@@ -27,8 +27,6 @@ use crate::process::{Process, wait_for};
 use crate::{CLIENTS, Contender};
 
 const PORTS: u16 = 22_000;
-/// How long a claim or a saved notice waits for a cell to ride on.
-const FLUSH: Duration = Duration::from_millis(900);
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Between the creates of one client, to stay under a relay's ration for one address.
 const CREATE_GAP: Duration = Duration::from_millis(1);
@@ -133,7 +131,7 @@ fn receipt_messages() -> (Vec<u8>, Vec<u8>) {
     let claim = Claim { seq: 100_000, snapshot: 100_000, lease_age_ms: 20_000, measured };
     let run = Run::sign(&Identity::generate(), Hash::ZERO, vec![claim]);
     let saved = Down::Saved(Saved::committed(run.id(), vec![Verdict::Proved].into()));
-    (codec::encode(&Up::Claims(Claims { context: None, run, answer_within_ms: 900 })), codec::encode(&saved))
+    (codec::encode(&Up::Claims(Claims { context: None, run })), codec::encode(&saved))
 }
 
 fn start_endpoint(address: SocketAddr) -> anyhow::Result<Hop> {
@@ -152,7 +150,7 @@ fn start_endpoint(address: SocketAddr) -> anyhow::Result<Hop> {
             while let Some(event) = table.next_event() {
                 let _counted_as_lost = match event {
                     endpoint::Event::Request { circuit, trip, request } => table.reply(circuit, trip, request),
-                    endpoint::Event::Control { circuit, .. } => table.send_control(circuit, saved.clone(), now + FLUSH),
+                    endpoint::Event::Control { circuit, .. } => table.send_control(circuit, saved.clone(), now),
                     endpoint::Event::Closed { .. } => Ok(()),
                 };
             }
@@ -211,7 +209,7 @@ impl Client {
                 Event::Replied { trip, reply } => _ = replies.insert(trip, reply[..].try_into()?),
                 Event::Finished { trip, outcome } => {
                     done.extend(replies.remove(&trip).filter(|_| outcome.is_ok()).map(|reply| (index, reply)));
-                    circuit.send_control(self.claim.clone(), now + FLUSH)?;
+                    circuit.send_control(self.claim.clone(), now)?;
                 }
                 Event::Closed(ending) => bail!("a circuit closed: {ending}"),
                 _ => {}

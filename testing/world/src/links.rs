@@ -3,21 +3,35 @@
 use alibi_atlas::Outline;
 
 use crate::pings::Pings;
-use crate::{Hijack, Network, Node, Place, Settings, WorldError};
+use crate::{Hijack, LastMile, Network, Node, Place, Settings, WorldError};
 
 /// Two thirds of the speed of light.
 pub const FIBRE_M_PER_US: f64 = 299.792_458 * 2.0 / 3.0;
 
-/// One direction between two places. A packet also waits for its sender's queue and added delay, and for a client's
-/// last mile.
+/// One direction between two places. A packet also waits for its sender's queue and added delay.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Link {
     /// The way and the hop together.
     pub delay_us: f64,
     /// The mean of an exponential that is drawn for each packet.
     pub jitter_us: f64,
+    /// The mean of a second one, for a client's last mile.
+    pub last_mile_jitter_us: f64,
+    pub loss: f64,
     /// Where a hijack bends the route, which is otherwise the geodesic.
     pub via: Option<Place>,
+}
+
+impl Link {
+    /// The link with a client at one end. No hijack goes around her last mile.
+    pub fn with_last_mile(self, mile: LastMile) -> Self {
+        Self {
+            delay_us: self.delay_us + mile.delay_ms * 1e3,
+            last_mile_jitter_us: self.last_mile_jitter_us + mile.jitter_ms * 1e3,
+            loss: self.loss + (1.0 - self.loss) * mile.loss,
+            ..self
+        }
+    }
 }
 
 /// The link model. Its answers depend on the world alone, so every process and host gets the same ones.
@@ -49,7 +63,13 @@ impl Links {
             }
         };
         let delay_us = way_m / FIBRE_M_PER_US + self.network.hop_ms * 1e3;
-        Link { delay_us, jitter_us: self.network.jitter_ms * 1e3, via: None }
+        Link {
+            delay_us,
+            jitter_us: self.network.jitter_ms * 1e3,
+            last_mile_jitter_us: 0.0,
+            loss: self.network.loss,
+            via: None,
+        }
     }
 
     /// The link as a hijack makes it, if the hijack takes it: the shortest way through the country's bare outline at
@@ -73,7 +93,13 @@ impl Links {
         let (via, direct_m) = (Outline::of(hijack.country).via(from, to), from.distance_m(to));
         let way_m = via.map_or(direct_m, |via| from.distance_m(via) + via.distance_m(to));
         let suits = hijack.within_km.is_none_or(|km| via.is_some() && way_m - direct_m <= km * 1e3);
-        suits.then_some(Link { delay_us: way_m / FIBRE_M_PER_US, jitter_us: 0.0, via })
+        suits.then_some(Link {
+            delay_us: way_m / FIBRE_M_PER_US,
+            jitter_us: 0.0,
+            last_mile_jitter_us: 0.0,
+            loss: self.network.loss,
+            via,
+        })
     }
 }
 

@@ -5,6 +5,7 @@ use strum::{Display, EnumIter, EnumString};
 use crate::table::{Cells, Row, Tabular, flag};
 use crate::{Countries, Place, landmarks};
 
+const ANY_BUREAU: &str = "*";
 const LONGEST_DELAY_MS: f64 = 600_000.0;
 /// The most that one round trip carries each way.
 const LARGEST_MESSAGE: u32 = 65_536;
@@ -68,18 +69,29 @@ pub struct Policy {
 pub struct Client {
     pub name: String,
     pub place: Place,
-    /// An index into the world's endpoints.
-    pub endpoint: usize,
+    /// An index into the world's endpoints, or `None` for any bureau.
+    pub endpoint: Option<usize>,
     pub policy: Policy,
-    pub max_unproved: u32,
+    /// `None` leaves the count to the product.
+    pub max_unproved: Option<u32>,
     /// The mean of its Poisson, open-loop arrivals.
     pub per_minute: f64,
     pub request_bytes: u32,
     pub reply_bytes: u32,
-    /// Added to each packet that it sends or receives.
-    pub last_mile_ms: f64,
+    pub last_mile: LastMile,
+    /// Whether she has marked her position fixed. Otherwise she confirmed it when she started.
+    pub fixed: bool,
     /// Whether the report counts it among the breaking story's clients.
     pub story: bool,
+}
+
+/// What a client's own link does to each packet that it sends or receives.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct LastMile {
+    pub delay_ms: f64,
+    /// The mean of an exponential.
+    pub jitter_ms: f64,
+    pub loss: f64,
 }
 
 impl Relay {
@@ -189,13 +201,14 @@ impl Client {
         Self {
             name,
             place,
-            endpoint,
+            endpoint: Some(endpoint),
             policy,
-            max_unproved: 3,
+            max_unproved: None,
             per_minute: 60.0,
             request_bytes: 400,
             reply_bytes: 400,
-            last_mile_ms: 0.0,
+            last_mile: LastMile::default(),
+            fixed: true,
             story: false,
         }
     }
@@ -203,32 +216,43 @@ impl Client {
     pub(crate) fn read(row: &Row, endpoints: &[Endpoint]) -> Result<Self, String> {
         let wanted = row.text("endpoint").ok_or("endpoint is empty")?;
         let endpoint = endpoints.iter().position(|endpoint| endpoint.name == wanted);
-        let endpoint = endpoint.ok_or_else(|| format!("endpoints.csv has no endpoint `{wanted}`"))?;
-        let usual = Self::new(row.name()?, row.place()?, endpoint, Policy::read(row)?);
+        if endpoint.is_none() && (wanted != ANY_BUREAU || endpoints.is_empty()) {
+            return Err(format!("endpoints.csv has no endpoint `{wanted}`"));
+        }
+        let usual = Self::new(row.name()?, row.place()?, 0, Policy::read(row)?);
         Ok(Self {
-            max_unproved: row.value("max_unproved")?.unwrap_or(usual.max_unproved),
+            endpoint,
+            max_unproved: row.value("max_unproved")?,
             per_minute: row.within("per_minute", 0.0..=1e8)?.unwrap_or(usual.per_minute),
             request_bytes: row.within("request_bytes", 0..=LARGEST_MESSAGE)?.unwrap_or(usual.request_bytes),
             reply_bytes: row.within("reply_bytes", 0..=LARGEST_MESSAGE)?.unwrap_or(usual.reply_bytes),
-            last_mile_ms: row.delay_ms("last_mile_ms")?.unwrap_or(0.0),
+            last_mile: LastMile {
+                delay_ms: row.delay_ms("last_mile_ms")?.unwrap_or(0.0),
+                jitter_ms: row.delay_ms("last_mile_jitter_ms")?.unwrap_or(0.0),
+                loss: row.within("last_mile_loss", 0.0..=1.0)?.unwrap_or(0.0),
+            },
+            fixed: row.text("fixed").is_none() || flag(row, "fixed")?,
             story: flag(row, "story")?,
             ..usual
         })
     }
 
     pub(crate) fn cells(&self, endpoints: &[Endpoint]) -> Cells {
-        let values: [&dyn ToString; 12] = [
+        let values: [&dyn ToString; 15] = [
             &self.name,
             &self.place.lat,
             &self.place.lon,
-            &endpoints[self.endpoint].name,
+            &self.endpoint.map_or(ANY_BUREAU, |endpoint| &endpoints[endpoint].name),
             &self.policy.never,
             &self.policy.never_twice,
-            &self.max_unproved,
+            &self.max_unproved.map(|count| count.to_string()).unwrap_or_default(),
             &self.per_minute,
             &self.request_bytes,
             &self.reply_bytes,
-            &self.last_mile_ms,
+            &self.last_mile.delay_ms,
+            &self.last_mile.jitter_ms,
+            &self.last_mile.loss,
+            &self.fixed,
             if self.story { &true } else { &"" },
         ];
         values.map(ToString::to_string).into()
@@ -236,8 +260,8 @@ impl Client {
 }
 
 impl Tabular for Client {
-    const COLUMNS: &str =
-        "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,last_mile_ms,story";
+    const COLUMNS: &str = "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,\
+                           last_mile_ms,last_mile_jitter_ms,last_mile_loss,fixed,story";
     const REQUIRED: usize = 4;
 }
 

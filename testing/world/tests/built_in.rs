@@ -12,7 +12,7 @@ fn world(name: &str, scale: f64) -> World {
 #[test]
 fn every_world_reads_back_as_written_and_follows_from_its_seed() {
     let folder = tempfile::tempdir().unwrap();
-    for recipe in BUILT_IN.iter().filter(|recipe| recipe.name != "fenwater-pings") {
+    for recipe in BUILT_IN.iter().filter(|recipe| !recipe.needs_pings) {
         for (scale, short) in [(0.002, true), (0.02, false)] {
             let options = Options { scale, short, seed: 3, ..Options::default() };
             let made = generate(recipe.name, &options).unwrap();
@@ -42,9 +42,30 @@ fn fenwater_has_its_stated_size_and_skew() {
     assert!((rates.iter().sum::<f64>() - 2e6).abs() < 100.0);
     assert!(rates[29_700..].iter().sum::<f64>() > 200_000.0, "the busiest hundredth sends over a tenth");
     let mut by_endpoint = BTreeMap::<usize, f64>::new();
-    world.clients.iter().for_each(|client| *by_endpoint.entry(client.endpoint).or_default() += client.per_minute / 2e6);
+    world
+        .clients
+        .iter()
+        .for_each(|client| *by_endpoint.entry(client.endpoint.unwrap()).or_default() += client.per_minute / 2e6);
     assert!(by_endpoint.len() == 15 && (0.22..0.4).contains(&by_endpoint[&0]), "{by_endpoint:?}");
     assert!((7_200..7_800).contains(&world.clients.iter().filter(|client| client.policy.never_twice).count()));
+}
+
+#[test]
+fn the_internet_has_its_stated_last_miles_counts_and_tiny_relays() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("hosts.csv"), "id,lat,lon\na,50,8\nb,40,-74\n").unwrap();
+    std::fs::write(folder.path().join("rtt.csv"), "src,dst,min_ms\na,b,90\n").unwrap();
+    let options = Options { scale: 0.3, pings: Some(folder.path().into()), ..Options::default() };
+    let world = generate("fenwater-internet", &options).unwrap();
+    world.write(folder.path()).unwrap();
+    assert!(World::read(folder.path()).unwrap() == world);
+    for (delay_ms, wanted) in [(1.0, 0.3), (3.0, 0.5), (10.0, 0.2)] {
+        let count = world.clients.iter().filter(|client| client.last_mile.delay_ms == delay_ms).count();
+        assert!((count as f64 / world.clients.len() as f64 - wanted).abs() < 0.02);
+    }
+    assert!(world.clients.iter().all(|client| client.max_unproved.is_some() == client.policy.never_twice));
+    let tiny = world.relays.iter().filter(|relay| relay.capacity < 320).count();
+    assert!((140..220).contains(&tiny), "{tiny} of 1,800");
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn empty_cells_and_missing_columns_take_defaults() {
     assert_eq!((b.claimed, b.capacity, b.claimed_capacity, b.starts_up), (Place::new(52.0, 4.0), 500, 500, false));
     assert_eq!(world.hostile_relays()[..3], [false, true, false]);
     assert_eq!((world.landmarks().count(), world.settings.network.jitter_ms), (64, 0.2));
-    assert_eq!((world.clients[0].policy.never.to_string(), world.clients[0].max_unproved), ("BY RU".into(), 3));
+    assert_eq!((world.clients[0].policy.never.to_string(), world.clients[0].max_unproved), ("BY RU".into(), None));
     assert!(world.clients[1].policy.never_twice && !world.clients[0].policy.never_twice);
     assert_eq!(world.events.iter().map(|event| event.at_s).collect::<Vec<_>>(), [-2.0, 1.0, 5.0]);
     let cut = Action::Cut { node: Node::Log(Which::Leader), from: Some(Node::Directory(Which::All)), one_way: true };

@@ -180,7 +180,7 @@ impl Core {
             let (nonce, story) = (turn.shared.random.random(), profile.story.clone());
             Session::new(
                 alibi_records::receipts::Session::start(self.key, nonce, log_shards, story),
-                profile.max_unproved,
+                profile.max_unproved.unwrap_or(crate::DEFAULT_MAX_UNPROVED),
             )
         });
         let borders = Borders::current();
@@ -206,7 +206,6 @@ impl Core {
         (route.time_legs, route.expected_rtt) = (policy.never_twice, RTT_BASE + RTT_PER_KM.mul_f64(way_m / 1000.0));
 
         route.tolerant = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_tolerant());
-        route.trailer_wait_ms = if policy.never_twice { self.outbox.trailer_wait_ms() } else { 0 };
 
         let lane = terms.filter(|_| !stopped).map(|terms| Lane::new(context.clone(), terms, nodes, *ping));
         let Some(mut circuit) = lane.and_then(|lane| Circuit::build(&route, Some(lane), &profile.identity, turn))

@@ -12,7 +12,6 @@ use alibi_records::receipts::NotSaved;
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call, RACERS};
 use super::lease::Needs;
-use super::outbox::Chance;
 use super::payload::timings;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
@@ -163,11 +162,10 @@ impl Core {
     }
 
     /// Signs and sends the claims that are due. Returns whether any was sent.
-    pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
+    pub(super) fn settle_claims(&mut self, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
-        let rtt = control.map_or(Duration::ZERO, |control| self.circuits[control].rtt());
         let identity = &self.profile.identity;
-        self.outbox.sign(identity, Chance { riding, idle, closing, rtt }, turn);
+        self.outbox.sign(identity, idle, turn);
         if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|it| it.close()) {
             self.outbox.close_session(identity, context, count, turn);
         }

@@ -16,6 +16,8 @@ use crate::Refusal;
 
 /// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
 pub const RACERS: usize = 3;
+/// The wait before a second circuit races the first.
+pub const STAGGER: Duration = Duration::from_millis(120);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
 /// region; for each circuit already tried through it; and at most by chance.

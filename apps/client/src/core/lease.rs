@@ -14,10 +14,13 @@ use alibi_records::snapshot::{Entry, VerifiedHead};
 use rand::Rng;
 
 use super::turn::{Action, Turn, short_ms};
-use crate::{Flush, Refusal};
+use crate::Refusal;
 
 /// Payload leaves only under a lease this young, so that it can end within [`LEASE_MS`].
 const USABLE: Duration = Duration::from_millis(LEASE_MS as u64 - 2_000);
+/// The ages from which a renewal rides on a data cell, and gets a cell of its own. A reply may wait on a slow service,
+/// so leases stay young.
+const RENEW_AT: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(10)];
 /// A client that can send nothing still renews this often, which keeps its circuit open.
 const IDLE_RENEWAL: Duration = Duration::from_secs(60);
 /// A request that rides on a data cell is answered on the reply, if the service is this quick.
@@ -96,17 +99,10 @@ pub struct Leases {
     doubted: bool,
     /// What was wrong with the last answer.
     fault: Option<Refusal>,
-    /// The ages from which a renewal rides on a data cell, and gets a cell of its own.
-    renew_at: [Duration; 2],
 }
 
 impl Leases {
-    pub fn new(newest: u64, flush: Flush) -> Self {
-        // Someone at a keyboard may wait on a slow service, so her leases stay young. In bulk, packets count more.
-        let renew_at = match flush {
-            Flush::AtOnce => [8, 10],
-            Flush::Batched => [16, 24],
-        };
+    pub fn new(newest: u64) -> Self {
         Self {
             newest,
             current: None,
@@ -117,7 +113,6 @@ impl Leases {
             fruitless: 0,
             doubted: false,
             fault: None,
-            renew_at: renew_at.map(Duration::from_secs),
         }
     }
 
@@ -189,7 +184,7 @@ impl Leases {
 
     /// Whether the lease is old or in doubt. `riding` says that a cell is about to leave anyway.
     pub fn is_due(&mut self, for_payload: bool, riding: bool, turn: &mut Turn) -> bool {
-        let renew_at = if for_payload { self.renew_at[usize::from(!riding)] } else { IDLE_RENEWAL };
+        let renew_at = if for_payload { RENEW_AT[usize::from(!riding)] } else { IDLE_RENEWAL };
         let left =
             self.current().map_or(Duration::ZERO, |grant| renew_at.saturating_sub(grant.freshness.age(turn.now)));
         self.doubted || turn.reached(turn.now + left)

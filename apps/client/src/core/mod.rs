@@ -39,7 +39,7 @@ pub use turn::{Action, Shared};
 
 use crate::position::Watch;
 use crate::store::{Kept, Slot};
-use crate::{Expiry, Flush, Link, Offer, Position, Profile, Refusal};
+use crate::{Expiry, Link, Offer, Position, Profile, Refusal};
 
 pub struct Core {
     profile: Profile,
@@ -93,18 +93,14 @@ fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
 
 impl Core {
     pub fn new(profile: Profile, kept: &Kept, link: Link, now: Stamp, shared: &mut Shared) -> Self {
-        let stagger = Duration::from_millis(match profile.flush {
-            Flush::AtOnce => 120,
-            Flush::Batched => 800,
-        });
-        let mut dialer = Dialer::new(profile.contacts.clone(), recall(kept, Slot::Contacts), stagger);
-        dialer.stale = profile.flush == Flush::AtOnce;
+        let mut dialer = Dialer::new(profile.contacts.clone(), recall(kept, Slot::Contacts), dial::STAGGER);
+        dialer.stale = true;
         let mut core = Self {
             key: profile.identity.public(),
             watch: Watch::new(profile.position.clone(), now),
             link,
-            leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0), profile.flush),
-            outbox: Outbox::new(profile.flush, kept),
+            leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
+            outbox: Outbox::new(kept),
             session: None,
             dialer,
             choosing: Choosing::new(recall(kept, Slot::Choices).unwrap_or_default()),
@@ -252,7 +248,7 @@ impl Core {
             self.check_circuits(turn);
             self.choose(turn);
             riding |= self.dispatch(turn);
-            riding |= self.settle_claims(riding, turn);
+            riding |= self.settle_claims(turn);
             self.renew_lease(riding, turn);
             self.keep_control(turn);
             if !self.drain(turn) {

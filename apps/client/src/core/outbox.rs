@@ -1,7 +1,7 @@
 //! Claims that the log has not yet saved.
 //!
-//! A cell of its own costs four packets, far more than a signature. So claims gather into a run until a data cell
-//! can carry it, and the saved notice may wait for a reply, for as long as the receipt is still saved in time.
+//! They leave as soon as no reply is outstanding. While others are in flight they gather briefly, so that one signature
+//! and one cell serve a run of them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,22 +14,13 @@ use alibi_protocol::{Claims, Up};
 use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
 
 use super::circuit::Circuit;
-use super::turn::{Action, Turn, short_ms};
-use crate::Flush;
+use super::turn::{Action, Turn};
 use crate::store::{Kept, Slot};
 
 /// Unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
-/// The aim from a reply to its saved notice. It leaves room for a slow commit within 2.5 s.
-const SAVE_WITHIN: Duration = Duration::from_millis(2_300);
-const COMMIT: Duration = Duration::from_millis(150);
-/// The longest that someone who waits for her receipts lets them gather, while other round trips are in flight.
-const EAGER_GATHER: Duration = Duration::from_millis(250);
-/// The part of that time in which a never-twice trailer may wait for the next reply, or for a saved notice.
-const TRAILER_WAIT_MS: u16 = 1_000;
-/// A run takes the next data cell once fewer than this many are expected in the time left. It needs one and its
-/// notice another, and two fail to come in under 2% of such spans.
-const CELLS_IN_HAND: u32 = 6;
+/// The longest that claims gather while other round trips are in flight.
+const GATHER: Duration = Duration::from_millis(250);
 /// Runs that may await an answer at once; one only, while the log does not answer.
 const WINDOW: usize = 8;
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
@@ -76,7 +67,6 @@ struct Signed {
     run: Run,
     id: RunId,
     marks: Vec<Mark>,
-    save_by: Stamp,
 }
 
 struct Flying {
@@ -86,49 +76,30 @@ struct Flying {
 }
 
 pub struct Outbox {
-    flush: Flush,
     drafts: Vec<Draft>,
     queued: VecDeque<Signed>,
     flying: Vec<Flying>,
     claims: usize,
-    /// The smoothed time between claims, and the latest one's.
-    gap: Duration,
-    last_claim: Stamp,
     /// Attempts in a row that came to nothing, and why the last did.
     stalls: u32,
     trouble: NotSaved,
 }
 
-/// What lets claims go early.
-#[derive(Clone, Copy)]
-pub struct Chance {
-    /// A data cell is about to leave.
-    pub riding: bool,
-    /// No round trip is in flight or waiting.
-    pub idle: bool,
-    pub closing: bool,
-    pub rtt: Duration,
-}
-
 impl Outbox {
-    pub fn new(flush: Flush, kept: &Kept) -> Self {
+    pub fn new(kept: &Kept) -> Self {
         let runs = kept.iter().filter(|(slot, _)| matches!(slot, Slot::Run(_)));
         let restore = |(context, run): (Context, Run)| Signed {
             context: Sealed::new(context),
             id: run.id(),
             run,
             marks: Vec::new(),
-            save_by: Stamp::default(),
         };
         let queued: VecDeque<_> = runs.filter_map(|(_, bytes)| codec::decode(bytes).ok()).map(restore).collect();
         Self {
-            flush,
             drafts: Vec::new(),
             claims: queued.iter().map(|signed| signed.run.claims().len()).sum(),
             queued,
             flying: Vec::new(),
-            gap: SAVE_WITHIN,
-            last_claim: Stamp::default(),
             stalls: 0,
             trouble: NotSaved::Unreachable,
         }
@@ -148,18 +119,12 @@ impl Outbox {
         self.trouble
     }
 
-    pub fn trailer_wait_ms(&self) -> u16 {
-        if self.flush == Flush::Batched { TRAILER_WAIT_MS } else { 0 }
-    }
-
     pub fn awaits(&self, via: LinkId) -> bool {
         self.flying.iter().any(|flying| flying.via == via)
     }
 
-    /// The time in which the claim is to be saved counts from `since`: its reply, if it had one.
+    /// The claim gathers from `since`: its reply, if it had one.
     pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp) {
-        self.gap = (self.gap * 7 + since.at_least_since(self.last_claim).min(SAVE_WITHIN)) / 8;
-        self.last_claim = since.max(self.last_claim);
         self.claims += 1;
         let has_room = |draft: &Draft| draft.context.hash == context.hash && draft.claims.len() < MAX_CLAIMS;
         match self.drafts.iter_mut().find(|draft| has_room(draft)) {
@@ -181,39 +146,32 @@ impl Outbox {
         }
     }
 
-    /// Signs the drafts that are due.
-    pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
-        let last_moment = SAVE_WITHIN.saturating_sub(chance.rtt + COMMIT);
-        let (gather, save_within) = match self.flush {
-            _ if chance.closing && chance.idle => (Duration::ZERO, Duration::ZERO),
-            Flush::AtOnce if chance.idle => (Duration::ZERO, Duration::ZERO),
-            Flush::AtOnce => (EAGER_GATHER, Duration::ZERO),
-            Flush::Batched if chance.riding => (last_moment.saturating_sub(self.gap * CELLS_IN_HAND), SAVE_WITHIN),
-            Flush::Batched => (last_moment, SAVE_WITHIN),
-        };
+    /// Signs the drafts that are due. `idle` says that no round trip is in flight or waiting.
+    pub fn sign(&mut self, identity: &Identity, idle: bool, turn: &mut Turn) {
+        let gather = if idle { Duration::ZERO } else { GATHER };
         let is_due =
             |draft: &Draft, turn: &mut Turn| draft.claims.len() == MAX_CLAIMS || turn.reached(draft.since + gather);
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
-            let Draft { context, claims, marks, since } = self.drafts.remove(index);
+            let Draft { context, claims, marks, .. } = self.drafts.remove(index);
             let run = Run::sign(identity, context.hash, claims);
-            self.queue(context, run, marks, since + save_within, turn);
+            self.queue(context, run, marks, turn);
         }
     }
 
     /// Sends an opening ahead of all else. It stays off the disk: while it is unsaved, no payload rests on it.
-    pub fn open_session(&mut self, context: Arc<Sealed>, run: Run, now: Stamp) {
-        self.queued.push_front(Signed { context, id: run.id(), run, marks: Vec::new(), save_by: now });
+    pub fn open_session(&mut self, context: Arc<Sealed>, run: Run) {
+        self.queued.push_front(Signed { context, id: run.id(), run, marks: Vec::new() });
     }
 
     pub fn close_session(&mut self, identity: &Identity, context: Arc<Sealed>, count: u64, turn: &mut Turn) {
         let run = Run::close(identity, context.hash, count);
-        self.queue(context, run, Vec::new(), turn.now, turn);
+        self.queue(context, run, Vec::new(), turn);
     }
 
-    fn queue(&mut self, context: Arc<Sealed>, run: Run, marks: Vec<Mark>, save_by: Stamp, turn: &mut Turn) {
+    fn queue(&mut self, context: Arc<Sealed>, run: Run, marks: Vec<Mark>, turn: &mut Turn) {
         let id = run.id();
         turn.keep(Slot::Run(id), &(&context.context, &run));
-        self.queued.push_back(Signed { context, run, id, marks, save_by });
+        self.queued.push_back(Signed { context, run, id, marks });
     }
 
     /// Queues again the runs whose answers are overdue, and returns whether there were any.
@@ -239,19 +197,13 @@ impl Outbox {
             && let Some(signed) = self.queued.pop_front()
         {
             let (Sealed { context, hash }, rtt) = (&*signed.context, circuit.rtt());
-            let answer_within = signed.save_by.at_least_since(turn.now + rtt);
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
                 run: signed.run.clone(),
-                answer_within_ms: short_ms(answer_within),
             };
             circuit.say(&Up::Claims(claims), turn.now);
             let patience = (ANSWER_WAIT * (1 + self.stalls)).min(LONGEST_ANSWER_WAIT);
-            self.flying.push(Flying {
-                signed,
-                via: circuit.id(),
-                until: turn.after(answer_within + 2 * rtt + patience),
-            });
+            self.flying.push(Flying { signed, via: circuit.id(), until: turn.after(2 * rtt + patience) });
         }
         self.flying.len() > before
     }

@@ -87,7 +87,7 @@ impl Core {
             && let Some(lane) = self.circuits.iter().find_map(|circuit| circuit.lane.as_ref())
             && let Some(run) = session.open(&self.profile.identity, &lane.context, now)
         {
-            self.outbox.open_session(lane.context.clone(), run, now);
+            self.outbox.open_session(lane.context.clone(), run);
         }
     }
 

@@ -92,7 +92,7 @@ impl<'a> Links<'a> {
             return Vec::new();
         };
         let mut outer_us = [client.place, stage.place(endpoint)].map(|end| stage.mean_links_us(end, &self.sites));
-        outer_us[0].iter_mut().for_each(|link_us| *link_us += 2e3 * client.last_mile_ms);
+        outer_us[0].iter_mut().for_each(|link_us| *link_us += 2e3 * client.last_mile.delay_ms);
         let crossings = if goal.policy.never_twice { 2.0 } else { 1.0 };
         let by_limits = |limits: &LegLimits| {
             let limits_us = [limits.entry_rtt_us, limits.exit_rtt_us].map(f64::from);

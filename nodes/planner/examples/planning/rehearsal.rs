@@ -164,7 +164,7 @@ impl Rehearsal<'_> {
     }
 
     fn first_link_us(&self, client: &Client, relay: usize) -> f64 {
-        self.stage.link_us(client.place, self.stage.place(relay)) + 2e3 * client.last_mile_ms
+        self.stage.link_us(client.place, self.stage.place(relay)) + 2e3 * client.last_mile.delay_ms
     }
 
     fn build(&mut self, player: &mut Player, hops: &[Entry; 3], ping: bool) {
@@ -290,7 +290,7 @@ impl Rehearsal<'_> {
         let slack_us = timings.and_then(|timings| slack_us(&circuit.terms, &timings));
         circuit.losses.all += 1;
         circuit.losses.narrow += u32::from(slack_us.is_some_and(|slack_us| !is_clear_miss(slack_us)));
-        ending = ending.or((circuit.losses.all > player.client.max_unproved).then_some(Ending::Stopped));
+        ending = ending.or((circuit.losses.all > player.client.max_unproved.unwrap_or(3)).then_some(Ending::Stopped));
         if let Some(ending) = ending {
             circuit.relays.iter().for_each(|&relay| self.stage.uplinks[relay].circuits -= 1);
             player.chooser.ended(self.stage.now, ending, circuit.losses);

@@ -105,7 +105,7 @@ impl<'a> Stage<'a> {
     }
 
     pub fn endpoint_of(&self, client: &Client) -> usize {
-        self.world.relays.len() + client.endpoint
+        self.world.relays.len() + client.endpoint.unwrap_or(0)
     }
 
     pub fn goal(&self, client: &Client) -> Goal {

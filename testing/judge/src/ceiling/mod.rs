@@ -55,9 +55,9 @@ impl<'a> Ceiling<'a> {
                 let at_s = asked.sample_us as f64 / 1e6;
                 let case = Case {
                     client: timeline.clients[index].at(at_s),
-                    endpoint: timeline.endpoints[client.endpoint].at(at_s),
+                    endpoint: timeline.endpoints[client.endpoint.unwrap_or(0)].at(at_s),
                     policy: asked.policy,
-                    last_mile_us: client.last_mile_ms * 1e3,
+                    last_mile_us: (client.last_mile.delay_ms + client.last_mile.jitter_ms) * 1e3,
                     at_s,
                 };
                 let last_mile = case.last_mile_us.to_bits();

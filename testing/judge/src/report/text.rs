@@ -53,6 +53,11 @@ impl Report {
             ),
             ("Sent unproved", format!("{} bytes", self.unproved_bytes)),
         ];
+        let kinds = [("Never-once", "never_once"), ("Never-twice", "never_twice"), ("Both policies", "both")];
+        let kinds = kinds.map(|(label, key)| (label, &self.by_policy[key])).map(|(label, kind)| {
+            (label, format!("{} of {} offered ({})", kind.proved_saved, kind.offered, percent(kind.share)))
+        });
+        lines.splice(2..2, kinds);
         if let Some(story) = &self.story {
             let (worst, before, during) =
                 (story.worst_10s_of_carry, story.others_share_before, story.others_share_during);

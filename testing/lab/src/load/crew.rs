@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use alibi_base::Identity;
-use alibi_client::{ClientId, Driver, Event, Flush, Offer, Position, Profile, Refusal};
+use alibi_client::{ClientId, Driver, Event, Offer, Position, Profile, Refusal};
 use alibi_net::clock;
 use alibi_net::udp::Socket;
 use alibi_protocol::Contacts;
@@ -80,20 +80,19 @@ fn profile(reporter: &Reporter, contacts: Arc<Contacts>) -> Profile {
     Profile {
         identity: Identity::from_seed(reporter.key_seed),
         position: position(reporter),
-        endpoint: reporter.endpoint.clone(),
+        endpoint: reporter.endpoint.clone().unwrap_or_else(|| "any".into()),
         contacts,
         policy: policy(reporter),
         max_unproved: reporter.max_unproved,
         story: None,
         local_ip: Some(reporter.address.into()),
-        flush: Flush::Batched,
     }
 }
 
 fn position(reporter: &Reporter) -> Position {
     Position {
         serial: reporter.confirmations,
-        fixed: true,
+        fixed: reporter.fixed,
         ..Position::exact(reporter.confirmed.0, reporter.confirmed.1.into())
     }
 }

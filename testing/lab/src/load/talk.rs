@@ -39,9 +39,11 @@ pub struct Reporter {
     pub confirmed: (Point, Ipv4Addr),
     pub confirmations: u64,
     pub address: Ipv4Addr,
-    pub endpoint: String,
+    pub fixed: bool,
+    /// `None` for any bureau.
+    pub endpoint: Option<String>,
     pub policy: Policy,
-    pub max_unproved: u32,
+    pub max_unproved: Option<u32>,
     pub per_minute: f64,
     pub rate_factor: f64,
     pub request_bytes: u32,

@@ -156,6 +156,7 @@ impl<'a> Recorder<'a> {
             id,
             shard: alibi_records::receipts::Session::start(key, [0; 16], shards, None).shard.into(),
             relays: relays.map(|key| self.relays[&key]),
+            endpoint: self.stage.world.clients[client].endpoint,
             snapshot,
             sent_us,
             last_payload_us: sent_us,
@@ -206,8 +207,12 @@ impl<'a> Recorder<'a> {
 }
 
 fn add_truth(stage: &Stage, client: usize, policy: Policy, sent: &mut Sent, trail: &Trail) {
-    let is_endpoint = |id: &NodeId| matches!(stage.cast.member(*id).part, Part::Endpoint(_));
-    let endpoint = trail.0.iter().map(|crossing| crossing.to).find(is_endpoint).unwrap_or(NodeId::MAX);
+    let reached = trail.0.iter().find_map(|crossing| match stage.cast.member(crossing.to).part {
+        Part::Endpoint(index) => Some((crossing.to, index)),
+        _ => None,
+    });
+    let endpoint = reached.map_or(NodeId::MAX, |(id, _)| id);
+    sent.endpoint = reached.map(|(_, index)| index).or(sent.endpoint);
     let [entry, middle, exit] = sent.relays.map(|relay| stage.cast.relay(relay));
     let path = [stage.cast.client(client), entry, middle, exit, endpoint];
     sent.legs = trail
@@ -220,7 +225,7 @@ fn add_truth(stage: &Stage, client: usize, policy: Policy, sent: &mut Sent, trai
     // only their least delay is taken off, and the rest counts as the product's overhead.
     let outer = [(path[0], entry), (entry, path[0]), (exit, endpoint), (endpoint, exit)];
     let doorbells = outer.into_iter().filter(|_| policy.never_twice).filter_map(|(from, to)| trail.crossing(from, to));
-    let service_us = stage.world.endpoints[stage.world.clients[client].endpoint].service_ms * 1e3;
+    let service_us = sent.endpoint.map_or(0.0, |endpoint| stage.world.endpoints[endpoint].service_ms * 1e3);
     sent.injected_us =
         i64::from(cell_us + doorbells.map(|crossing| crossing.floor_us).sum::<u32>()) + service_us as i64;
 }

@@ -93,7 +93,7 @@ impl Stage {
     /// An endpoint would take every core, but here it shares the machine with all the others.
     fn threads(&self, endpoint: usize) -> Option<NonZero<usize>> {
         let rates = self.world.clients.iter().zip(self.world.peak_rates());
-        let per_second: f64 = rates.filter(|(client, _)| client.endpoint == endpoint).map(|(_, rate)| rate).sum();
+        let per_second: f64 = rates.filter(|(client, _)| client.endpoint == Some(endpoint)).map(|(_, rate)| rate).sum();
         let each = per_second / self.world.settings.infrastructure.endpoint_instances as f64;
         NonZero::new((1 + (each / ROUND_TRIPS_AN_ENDPOINT_THREAD) as usize).min(cores()))
     }

@@ -3,16 +3,15 @@
 use std::collections::BTreeMap;
 
 use alibi_earth::{NodeId, Physics, Way};
-use alibi_world::{Action, FIBRE_M_PER_US, Hijack, Links, Node, Place, World, WorldError};
+use alibi_world::{Action, FIBRE_M_PER_US, Hijack, LastMile, Links, Node, Place, World, WorldError};
 use parking_lot::RwLock;
 
 use super::cast::Cast;
 
 pub struct Earth {
     links: Links,
-    loss: f64,
-    /// By node id: what the world calls it, and its last mile in microseconds.
-    nodes: Vec<(Option<Node>, f64)>,
+    /// By node id: what the world calls it, and its last mile.
+    nodes: Vec<(Option<Node>, LastMile)>,
     /// Those in force, by their index among the world's events.
     hijacks: RwLock<BTreeMap<usize, Hijack>>,
 }
@@ -20,8 +19,8 @@ pub struct Earth {
 impl Earth {
     pub fn new(world: &World, cast: &Cast) -> Result<Self, WorldError> {
         let with_last_mile = |node| match node {
-            Some(Node::Client(index)) => (node, world.clients[index].last_mile_ms * 1e3),
-            _ => (node, 0.0),
+            Some(Node::Client(index)) => (node, world.clients[index].last_mile),
+            _ => (node, LastMile::default()),
         };
         for event in &world.events {
             if let Action::Hijack(hijack) = &event.action {
@@ -31,7 +30,6 @@ impl Earth {
         }
         Ok(Self {
             links: Links::new(&world.settings)?,
-            loss: world.settings.network.loss,
             nodes: cast.members.iter().map(|member| with_last_mile(member.part.node())).collect(),
             hijacks: RwLock::default(),
         })
@@ -48,18 +46,19 @@ impl Earth {
 
 impl Physics for Earth {
     fn way(&self, from: (NodeId, [f64; 2]), to: (NodeId, [f64; 2])) -> Way {
-        let ((sender, near_mile_us), (receiver, far_mile_us)) =
-            (self.nodes[from.0 as usize], self.nodes[to.0 as usize]);
+        let ((sender, near_mile), (receiver, far_mile)) = (self.nodes[from.0 as usize], self.nodes[to.0 as usize]);
         let (from, to) = (place(from.1), place(to.1));
         let hijacked = sender.zip(receiver).and_then(|(sender, receiver)| {
             let take = |(&event, hijack)| self.links.hijacked(event, hijack, (sender, from), (receiver, to));
             self.hijacks.read().iter().rev().find_map(take)
         });
         let link = hijacked.unwrap_or_else(|| self.links.plain(from, to));
+        let link = link.with_last_mile(near_mile).with_last_mile(far_mile);
         Way {
-            delay_ns: nanoseconds(link.delay_us + near_mile_us + far_mile_us),
+            delay_ns: nanoseconds(link.delay_us),
             jitter_ns: link.jitter_us * 1e3,
-            loss: self.loss,
+            last_mile_jitter_ns: link.last_mile_jitter_us * 1e3,
+            loss: link.loss,
             via: link.via.map(degrees),
         }
     }

@@ -129,7 +129,9 @@ impl Builder {
 
     pub fn add_client(&mut self, near: Place, endpoint: usize, policy: Policy) -> usize {
         let (index, place) = (self.world.clients.len(), self.near(near, 0.0..SCATTER_KM));
-        self.world.clients.push(Client::new(format!("c{index}"), place, endpoint, policy));
+        self.world
+            .clients
+            .push(Client { max_unproved: Some(3), ..Client::new(format!("c{index}"), place, endpoint, policy) });
         index
     }
 
@@ -138,7 +140,7 @@ impl Builder {
         let mut client = self.world.clients[index].clone();
         client.per_minute = self.spread(1.2).min(100.0);
         if !must_prove && self.chance(0.2) {
-            client.last_mile_ms = self.between(0.2..SLOWEST_LAST_MILE_MS);
+            client.last_mile.delay_ms = self.between(0.2..SLOWEST_LAST_MILE_MS);
         }
         if self.chance(0.02) {
             (client.request_bytes, client.reply_bytes) = self.one_of(&[(3_000, 200), (200, 4_000), (1_500, 1_500)]);

@@ -40,7 +40,7 @@ pub(super) fn flicker(builder: &mut Builder) {
     builder.add_crowd(&TARGETED);
     for (number, client) in builder.world.clients.iter_mut().enumerate() {
         let bytes = [400, 1_500, 3_000][number % 3];
-        (client.max_unproved, client.request_bytes, client.reply_bytes) = (1_000, bytes, bytes);
+        (client.max_unproved, client.request_bytes, client.reply_bytes) = (Some(1_000), bytes, bytes);
     }
     let (relays, lairs) = (0..builder.world.relays.len(), countries(LAIRS));
     let turns = Vec::from(lairs).into_iter().cycle().zip(relays.step_by(3).cycle());

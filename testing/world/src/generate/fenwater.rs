@@ -2,9 +2,9 @@
 
 use rand::seq::SliceRandom;
 
-use super::builder::{Builder, countries};
+use super::builder::{Builder, Urn, countries};
 use super::clients::{Crowd, USUAL_CROWD};
-use crate::{Action, Node, Which};
+use crate::{Action, LastMile, Node, Which};
 
 pub(super) const HOSTILE_SHARE: f64 = 0.1;
 pub(super) const CHURN_PER_HOUR: f64 = 0.05;
@@ -15,9 +15,33 @@ const HIJACKED_SHARE: f64 = 0.004;
 /// A small world takes a larger share, so that a hijack meets about this many circuits.
 const CIRCUITS_MET: f64 = 40.0;
 
+/// Wired, Wi-Fi and mobile, each with its share of the clients. The mix is an assumption.
+const LAST_MILES: [(LastMile, f64); 3] = [
+    (LastMile { delay_ms: 1.0, jitter_ms: 0.0, loss: 0.0 }, 0.3),
+    (LastMile { delay_ms: 3.0, jitter_ms: 1.0, loss: 0.002 }, 0.5),
+    (LastMile { delay_ms: 10.0, jitter_ms: 3.0, loss: 0.005 }, 0.2),
+];
+const INTERNET_LOSS: f64 = 0.000_2;
+
 pub(super) fn usual(builder: &mut Builder) {
     network(builder);
     builder.add_crowd(&USUAL_CROWD);
+    hijacks(builder);
+}
+
+/// Its links come from the pings.
+pub(super) fn internet(builder: &mut Builder) {
+    builder.world.settings.network.loss = INTERNET_LOSS;
+    builder.add_relays_with(Builder::tor_like_capacity);
+    unsettle_relays(builder);
+    builder.add_crowd(&USUAL_CROWD);
+    let last_miles = Urn::new(LAST_MILES);
+    for index in 0..builder.world.clients.len() {
+        let last_mile = *last_miles.draw(builder);
+        let client = &mut builder.world.clients[index];
+        client.last_mile = last_mile;
+        client.max_unproved = client.max_unproved.filter(|_| client.policy.never_twice);
+    }
     hijacks(builder);
 }
 
@@ -54,6 +78,10 @@ pub(super) fn hour(builder: &mut Builder) {
 
 pub(super) fn network(builder: &mut Builder) {
     builder.add_relays();
+    unsettle_relays(builder);
+}
+
+fn unsettle_relays(builder: &mut Builder) {
     builder.make_hostile(HOSTILE_SHARE, countries(LAIRS));
     builder.churn(CHURN_PER_HOUR, 0);
 }

@@ -32,7 +32,7 @@ impl Builder {
     /// Lets half the clients go on sending through a spoilt circuit, so that much payload is truly detoured.
     pub fn vary_patience(&mut self) {
         for client in 0..self.world.clients.len() {
-            self.world.clients[client].max_unproved = self.one_of(&[0, 1, 3, 3, 20, 100, 100, 100]);
+            self.world.clients[client].max_unproved = Some(self.one_of(&[0, 1, 3, 3, 20, 100, 100, 100]));
         }
     }
 

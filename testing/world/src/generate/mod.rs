@@ -43,22 +43,31 @@ impl Default for Options {
 pub struct Recipe {
     pub name: &'static str,
     pub about: &'static str,
+    /// Whether it needs a folder of measured pings.
+    pub needs_pings: bool,
     /// The scored time, in full and when short.
     durations_s: [f64; 2],
     build: fn(&mut Builder),
 }
 
 const fn recipe(name: &'static str, durations_s: [f64; 2], build: fn(&mut Builder), about: &'static str) -> Recipe {
-    Recipe { name, about, durations_s, build }
+    Recipe { name, about, needs_pings: false, durations_s, build }
+}
+
+impl Recipe {
+    const fn on_pings(self) -> Self {
+        Self { needs_pings: true, ..self }
+    }
 }
 
 #[rustfmt::skip]
 pub const BUILT_IN: &[Recipe] = &[
     recipe("demo", [8.0, 8.0], fixed::demo, "Five clients: three kinds of proof, a hijack and a refusal"),
     recipe("fenwater", [120.0, 10.0], fenwater::usual, "The whole network on an ordinary day"),
+    recipe("fenwater-internet", [120.0, 10.0], fenwater::internet, "Measured pings, loss, last miles, and many tiny relays").on_pings(),
     recipe("fenwater-meetable", [120.0, 10.0], fenwater::meetable, "Every policy can be met, and 5% more is offered"),
     recipe("fenwater-stretched", [120.0, 10.0], fenwater::stretched, "Links 1.4 to 2.6 times as long as the geodesic"),
-    recipe("fenwater-pings", [120.0, 10.0], fenwater::usual, "Links from a folder of measured pings"),
+    recipe("fenwater-pings", [120.0, 10.0], fenwater::usual, "Links from a folder of measured pings").on_pings(),
     recipe("fenwater-no-landmarks", [120.0, 10.0], fenwater::without_landmarks, "No landmark to go around by"),
     recipe("fenwater-hour", [3600.0, 20.0], fenwater::hour, "An hour, losing both leaders and 5% of the relays at once"),
     recipe("surge", [120.0, 16.0], surge::usual, "A story sends a tenth of the clients after a few dozen relays"),
@@ -86,8 +95,8 @@ pub fn generate(name: &str, options: &Options) -> Result<World, WorldError> {
             return Err(WorldError(format!("the {what} is {value}, and must be from {least} to {most}")));
         }
     }
-    if name == "fenwater-pings" && options.pings.is_none() {
-        return Err(WorldError("fenwater-pings needs a folder of pings, with hosts.csv and rtt.csv".into()));
+    if recipe.needs_pings && options.pings.is_none() {
+        return Err(WorldError(format!("{name} needs a folder of pings, with hosts.csv and rtt.csv")));
     }
     let duration_s = options.duration_s.unwrap_or(recipe.durations_s[usize::from(options.short)]);
     let mut builder = Builder::new(options, duration_s)?;

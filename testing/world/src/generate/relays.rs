@@ -13,6 +13,22 @@ const FEWEST: usize = 12;
 const GROWTH: f64 = 0.48;
 const MEDIAN_CAPACITY: f64 = 8_000.0;
 const CAPACITY_LIMITS: (f64, f64) = (500.0, 120_000.0);
+/// Percentiles, and packets a second at each: the shape of Tor's relay weights, of which many are tiny.
+const TOR_LIKE_CAPACITIES: [(f64, f64); 13] = [
+    (0.0, 1.0),
+    (2.0, 1.0),
+    (5.0, 36.0),
+    (10.0, 320.0),
+    (20.0, 1_600.0),
+    (30.0, 3_500.0),
+    (50.0, 8_500.0),
+    (70.0, 20_000.0),
+    (90.0, 50_000.0),
+    (95.0, 71_000.0),
+    (99.0, 110_000.0),
+    (99.9, 190_000.0),
+    (100.0, 430_000.0),
+];
 /// Of each country's relays, the share in small towns, and the share whose operator runs several.
 const IN_TOWNS: f64 = 0.08;
 const IN_FAMILIES: f64 = 0.55;
@@ -51,6 +67,20 @@ const HUBS: [&str; 10] = [
 
 impl Builder {
     pub fn add_relays(&mut self) {
+        self.add_relays_with(|builder| {
+            (MEDIAN_CAPACITY * builder.spread(1.2)).clamp(CAPACITY_LIMITS.0, CAPACITY_LIMITS.1)
+        });
+    }
+
+    /// A capacity from [`TOR_LIKE_CAPACITIES`], on a logarithmic scale between its percentiles.
+    pub fn tor_like_capacity(&mut self) -> f64 {
+        let percentile = self.between(0.0..100.0);
+        let above = TOR_LIKE_CAPACITIES.partition_point(|known| known.0 <= percentile);
+        let [(from, least), (to, most)] = [above - 1, above].map(|index| TOR_LIKE_CAPACITIES[index]);
+        least * (most / least).powf((percentile - from) / (to - from))
+    }
+
+    pub fn add_relays_with(&mut self, draw_capacity: fn(&mut Self) -> f64) {
         let growth = if self.scale > 1.0 { self.scale.powf(GROWTH) } else { self.scale };
         let count = ((AT_FULL_SCALE * growth).round() as usize).max(FEWEST);
         let listed = SHARES.iter().flat_map(|(codes, share)| countries(codes).iter().map(|country| (country, *share)));
@@ -64,7 +94,7 @@ impl Builder {
             let city = *cities.draw(self);
             let town = self.chance(IN_TOWNS).then(|| self.near(city, 15.0..150.0));
             let place = town.filter(|&town| Outline::of(*country).holds(town)).unwrap_or(city);
-            let capacity = (MEDIAN_CAPACITY * self.spread(1.2)).clamp(CAPACITY_LIMITS.0, CAPACITY_LIMITS.1);
+            let capacity = draw_capacity(self);
             let family = self.chance(IN_FAMILIES).then(|| format!("{country}-{}", families.draw(self)).to_lowercase());
             let relay = self.add_relay(place, capacity * (self.scale / growth));
             if let Some(family) = family {
@@ -75,7 +105,7 @@ impl Builder {
 
     pub fn add_relay(&mut self, place: Place, capacity: f64) -> usize {
         let index = self.world.relays.len();
-        self.world.relays.push(Relay::new(format!("r{index}"), place).with_capacity(capacity as u32));
+        self.world.relays.push(Relay::new(format!("r{index}"), place).with_capacity(capacity.max(1.0) as u32));
         index
     }
 

@@ -67,7 +67,7 @@ impl Bureau {
         let (answer, delay, within_ms) = match message {
             Up::Lease(request) => (self.lease(&request, now), self.lease_delay, request.answer_within_ms),
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
-            Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, claims.answer_within_ms),
+            Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
             Up::Contacts => (Down::Contacts(Contacts::sample(self.listed.iter(), 0)), Duration::ZERO, 0),
             _ => return,
         };

@@ -75,7 +75,10 @@ impl Sim {
             assert_eq!(trips[tag].refused, None, "payload left for a refused round trip");
             let circuit = trips[tag].circuit().unwrap();
             let count = counted.iter().filter(|(on, number)| *on == circuit && number < told).count();
-            assert!(count <= self.profile.max_unproved as usize, "payload left after {count} Unproved round trips");
+            assert!(
+                count <= self.profile.max_unproved.unwrap() as usize,
+                "payload left after {count} Unproved round trips"
+            );
         }
         trips
     }

@@ -16,7 +16,7 @@ use rand::Rng;
 use sim::{LANDMARK, LINK, RELAYS, Sim, berlin, place};
 
 use crate::position::{LIFETIME, LONG_SUSPEND};
-use crate::{Event, Expiry, Flush, Position, Profile, Refusal};
+use crate::{Event, Expiry, Position, Profile, Refusal};
 
 const RTT: Duration = LINK.saturating_mul(8);
 
@@ -41,10 +41,7 @@ fn ask_twice(profile: &mut Profile, never_twice: bool) {
 #[test]
 fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
     for never_twice in [false, true] {
-        let mut sim = Sim::new(1, |profile| {
-            profile.flush = Flush::AtOnce;
-            ask_twice(profile, never_twice);
-        });
+        let mut sim = Sim::new(1, |profile| ask_twice(profile, never_twice));
         let start = sim.now;
         sim.offer();
         sim.core.close();
@@ -60,9 +57,9 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
 }
 
 #[test]
-fn claims_and_trailers_ride_on_data_cells_and_are_saved_in_time() {
-    let once = [(false, 0.1, 18.0, 1.0), (false, 1.0, 10.5, 1.0), (false, 20.0, 8.3, 25.0)];
-    let twice = [(true, 0.1, 27.0, 1.0), (true, 1.0, 17.5, 1.0), (true, 20.0, 14.3, 25.0)];
+fn claims_cost_few_packets_and_are_saved_promptly() {
+    let once = [(false, 0.1, 25.0, 1.0), (false, 1.0, 17.0, 1.0), (false, 20.0, 14.0, 1.5)];
+    let twice = [(true, 0.1, 36.0, 1.0), (true, 1.0, 28.0, 1.0), (true, 20.0, 24.0, 1.5)];
     for (never_twice, rate, most_packets, least_run) in once.into_iter().chain(twice) {
         let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;
@@ -71,7 +68,7 @@ fn claims_and_trailers_ride_on_data_cells_and_are_saved_in_time() {
         let trips = sim.history();
         assert!(trips.values().all(history::Trip::is_proved));
         let slowest = trips.values().map(|trip| trip.saved.unwrap().0.at_most_since(trip.replied.unwrap())).max();
-        assert!(slowest < Some(Duration::from_millis(2500)), "{slowest:?}");
+        assert!(slowest < Some(Duration::from_millis(500)), "{slowest:?}");
         let [packets, run] =
             [(sim.packet_count - before) as f64 / trips.len() as f64, trips.len() as f64 / sim.bureau.runs as f64];
         println!("{rate} a second: {packets:.2} packets a round trip, {run:.2} claims a run");
@@ -158,7 +155,7 @@ fn a_landmark_counts_only_where_the_snapshot_puts_it() {
 #[test]
 fn diverted_payload_stops_each_circuit_and_then_pauses_the_session() {
     for max_unproved in [0, 3] {
-        let mut sim = Sim::new(9, |profile| profile.max_unproved = max_unproved);
+        let mut sim = Sim::new(9, |profile| profile.max_unproved = Some(max_unproved));
         sim.diversion = Duration::from_millis(100);
         for _ in 0..60 {
             sim.offer();
@@ -280,7 +277,7 @@ fn a_position_that_the_probes_contradict_carries_no_payload() {
 #[test]
 fn any_mix_of_faults_keeps_the_promises_and_ends_in_a_whole_session() {
     for seed in 100..130 {
-        let mut sim = Sim::new(seed, |profile| profile.max_unproved = seed as u32 % 4);
+        let mut sim = Sim::new(seed, |profile| profile.max_unproved = Some(seed as u32 % 4));
         for _ in 0..25 {
             let chance: [bool; 6] = std::array::from_fn(|_| sim.random.random_bool(0.15));
             sim.loss = if chance[0] { 0.05 } else { 0.0 };

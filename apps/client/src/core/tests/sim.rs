@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 use super::bureau::{Bureau, snapshot_key};
 use crate::core::{Action, Core, Shared};
 use crate::store::{Kept, Slot};
-use crate::{Event, Flush, Offer, Position, Profile};
+use crate::{Event, Offer, Position, Profile};
 
 pub const RELAYS: usize = 12;
 pub const LANDMARK: usize = 1;
@@ -128,10 +128,9 @@ impl Sim {
             endpoint: "paris".into(),
             contacts: Arc::new(Contacts::sample(bureau.listed.iter(), seed)),
             policy: Policy::new(["CN".parse().unwrap()], false),
-            max_unproved: 3,
+            max_unproved: Some(3),
             story: None,
             local_ip: Some(address(CLIENT).ip()),
-            flush: Flush::Batched,
         };
         adjust(&mut profile);
         let now = Stamp::default() + Duration::from_secs(1000);

@@ -89,7 +89,7 @@ pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(u
             }
             let snapshot = first + ((last - first + 1) as f64 * at / seconds) as u64;
             let proves = (0..length).map(|_| !rng.random_bool(UNPROVED_SHARE));
-            runs.push((at, client.endpoint, reporter.run(snapshot, proves)));
+            runs.push((at, client.endpoint.unwrap_or(0), reporter.run(snapshot, proves)));
         }
     };
     let mut runs: Vec<_> = reporters.into_par_iter().flat_map_iter(sign).collect();
@@ -105,7 +105,7 @@ fn reporter(client: &Client, listed: &Listed, volunteers: &[Hop], rng: &mut StdR
     let never = client.policy.never.iter().filter_map(|country| country.to_string().parse().ok());
     let (policy, place) = (Policy::new(never, client.policy.never_twice), Disc::coarse(point(client.place)));
     let [entry, middle, exit] = volunteers.choose_multiple_array(rng)?;
-    let endpoint = &listed.endpoints[client.endpoint];
+    let endpoint = &listed.endpoints[client.endpoint.unwrap_or(0)];
     let through = |middle| {
         Reporter::new(identity.clone(), session.clone(), policy.clone(), place, [entry, middle, exit], endpoint)
     };
