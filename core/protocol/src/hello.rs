@@ -12,27 +12,35 @@ const REDEEM_PURPOSE: &str = "alibi redemption 1";
 pub struct Hello {
     pub key: PublicKey,
     signature: Signature,
+    /// Drawn at each start of the client, and the same on all its circuits. Its messages are numbered under this.
+    pub sender: u64,
 }
 
 impl Hello {
     /// `binding` comes from the handshake, so a hello is good for one circuit only.
-    pub fn new(identity: &Identity, binding: &[u8]) -> Self {
-        Self { key: identity.public(), signature: identity.sign(HELLO_PURPOSE, binding) }
+    pub fn new(identity: &Identity, binding: &[u8], sender: u64) -> Self {
+        Self {
+            key: identity.public(),
+            signature: identity.sign(HELLO_PURPOSE, &codec::encode(&(binding, sender))),
+            sender,
+        }
     }
 
-    /// The version of the client's messages follows the hello. Version 1 is written as nothing.
+    /// The version of the client's messages follows the signature, where every release looks for it.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(self).into_iter().chain((MESSAGES > 1).then_some(MESSAGES)).collect()
+        codec::encode(&(self.key, self.signature, MESSAGES, self.sender))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Dismissal> {
-        let (hello, rest) = codec::decode_prefix(bytes).or(Err(Dismissal::NotEnrolled))?;
-        Mismatch::check(MESSAGES, rest.first().copied().unwrap_or(1)).map(|()| hello).map_err(Dismissal::Version)
+        let ((key, signature), rest) = codec::decode_prefix(bytes).or(Err(Dismissal::NotEnrolled))?;
+        let (&version, rest) = rest.split_first().unwrap_or((&1, &[]));
+        Mismatch::check(MESSAGES, version).map_err(Dismissal::Version)?;
+        Ok(Self { key, signature, sender: codec::decode(rest).or(Err(Dismissal::NotEnrolled))? })
     }
 
     #[must_use]
     pub fn is_signed(&self, binding: &[u8]) -> bool {
-        self.key.verifies(HELLO_PURPOSE, binding, &self.signature)
+        self.key.verifies(HELLO_PURPOSE, &codec::encode(&(binding, self.sender)), &self.signature)
     }
 }
 
@@ -73,10 +81,13 @@ mod tests {
 
     #[test]
     fn a_hello_of_another_version_is_told_which_side_is_older() {
-        let hello = Hello::new(&Identity::from_seed([1; 32]), b"binding");
+        let hello = Hello::new(&Identity::from_seed([1; 32]), b"binding", 7);
         assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
         for (version, told) in [(MESSAGES - 1, Mismatch::Newer), (MESSAGES + 1, Mismatch::Older)] {
-            assert_eq!(Hello::decode(&codec::encode(&(hello, version))), Err(Dismissal::Version(told)));
+            assert_eq!(
+                Hello::decode(&codec::encode(&(hello.key, hello.signature, version))),
+                Err(Dismissal::Version(told))
+            );
         }
     }
 }

@@ -1,5 +1,8 @@
 //! The payload of a round trip: what the client asks of a listed service, and what comes back.
 
+use std::time::Duration;
+
+use alibi_base::codec;
 use serde::{Deserialize, Serialize};
 
 /// The most that a message, or its reply, may hold. The rest of a round trip's 64 KiB is for this envelope.
@@ -14,6 +17,17 @@ pub enum Request {
     },
     /// One step of a stream. The client draws its id, which names it only among that client's.
     Stream { id: u64, step: Step },
+}
+
+/// A message's last attempt leaves within this time of its first.
+pub const RETRY_WITHIN: Duration = Duration::from_secs(30);
+
+/// Follows a message that may be sent again, and names it among its sender's. The endpoint runs it at most once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageId {
+    pub number: u64,
+    /// The sender is done with every message below this number.
+    pub floor: u64,
 }
 
 /// Any step may arrive twice, late, or by another circuit, and has its effect once.
@@ -71,6 +85,15 @@ pub struct Standing {
 }
 
 impl Request {
+    pub fn encode(&self, id: Option<MessageId>) -> Vec<u8> {
+        id.map_or_else(|| codec::encode(self), |id| codec::encode(&(self, id)))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<(Self, Option<MessageId>)> {
+        let (request, rest) = codec::decode_prefix(bytes).ok()?;
+        Some((request, if rest.is_empty() { None } else { Some(codec::decode(rest).ok()?) }))
+    }
+
     /// The user's own bytes in it.
     pub fn cargo(&self) -> &[u8] {
         match self {

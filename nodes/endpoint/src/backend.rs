@@ -15,7 +15,7 @@ use alibi_records::registration::Registrar;
 use alibi_stream::Streams;
 use parking_lot::Mutex;
 
-use crate::{Question, READ_PATIENCE, lease};
+use crate::{Question, READ_PATIENCE, Senders, lease};
 
 const CONTACTS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -25,6 +25,7 @@ pub struct Backend {
     pub log: Submitter,
     pub planners: Planners,
     pub streams: Streams,
+    pub senders: Senders,
     pub registries: Vec<SocketAddr>,
     pub registrar: Mutex<Registrar>,
     pub footing: Footing,

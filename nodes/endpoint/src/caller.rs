@@ -10,6 +10,8 @@ use alibi_protocol::Dismissal;
 use alibi_records::receipts::Context;
 use alibi_records::roster::Role;
 
+use crate::once::{Sender, Senders};
+
 /// A client that drains an old outbox sends runs of several circuits through one.
 const REMEMBERED_CONTEXTS: usize = 8;
 const WATCHED_LANDMARKS: usize = 8;
@@ -21,7 +23,8 @@ pub struct Caller {
     pub key: PublicKey,
     /// It came with an invitation, and may only redeem it.
     pub guest: bool,
-    carries_payload: bool,
+    /// `None` if the circuit carries no payload.
+    pub sender: Option<Sender>,
     contexts: VecDeque<(Hash, Arc<Context>)>,
     /// Landmarks that it has said it relies on.
     landmarks: Vec<PublicKey>,
@@ -30,21 +33,23 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn admit(hello: &Hello<'_>, endpoint: &PublicKey, view: &View) -> Result<Self, Dismissal> {
+    pub fn admit(hello: &Hello<'_>, endpoint: &PublicKey, view: &View, senders: &Senders) -> Result<Self, Dismissal> {
         if view.position == 0 {
             return Err(Dismissal::NotReady);
         }
         let greeting = alibi_protocol::Hello::decode(hello.bytes)?;
-        let caller = Self {
+        let mut caller = Self {
             key: greeting.key,
             guest: view.roster.role(&greeting.key) == Some(&Role::Invitation) && !hello.carries_payload,
-            carries_payload: hello.carries_payload,
+            sender: None,
             contexts: VecDeque::new(),
             landmarks: Vec::new(),
             errands: Arc::new(()),
         };
         caller.may_stay(endpoint, view)?;
-        greeting.is_signed(&hello.binding.0).then_some(caller).ok_or(Dismissal::NotEnrolled)
+        greeting.is_signed(&hello.binding.0).then_some(()).ok_or(Dismissal::NotEnrolled)?;
+        caller.sender = hello.carries_payload.then(|| senders.find(greeting.key, greeting.sender));
+        caller.may_stay(endpoint, view).map(|()| caller)
     }
 
     /// A revoked client loses its circuits at once. So does one whose proofs would rest on a suspended anchor,
@@ -54,7 +59,7 @@ impl Caller {
             return Err(Dismissal::NotEnrolled);
         }
         let listed = [endpoint].into_iter().chain(&self.landmarks).all(|key| view.anchors.get(key).is_some());
-        if self.carries_payload && !listed { Err(Dismissal::AnchorGone) } else { Ok(()) }
+        if self.sender.is_some() && !listed { Err(Dismissal::AnchorGone) } else { Ok(()) }
     }
 
     /// Notes which of these relays are landmarks now.

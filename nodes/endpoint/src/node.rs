@@ -54,6 +54,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             planners: Planners::new(node, directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),
+            senders: Default::default(),
             registries: network.directory.iter().map(|replica| replica.registry).collect(),
             registrar: Mutex::new(registrar),
             footing,

@@ -1,5 +1,6 @@
 //! All that an endpoint decides about its circuits, with no I/O. What needs another node becomes an [`Errand`].
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,15 +11,18 @@ use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_protocol::Down;
 use alibi_protocol::advice::Feedback;
-use alibi_protocol::service::{Failure, Reply, Request};
+use alibi_protocol::service::{Failure, MessageId, Reply, Request};
 use rand::CryptoRng;
 
 use crate::caller::Caller;
 use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
+use crate::once::{Progress, Sender, Senders};
 
 /// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
 const GRID_NS: u64 = 8_000_000;
+/// How often a retry looks for the reply to its first attempt, which another thread may have.
+const RETRY_LOOK: Duration = Duration::from_millis(10);
 
 /// Who is owed a reply.
 pub type Asker = (Handle, Trip);
@@ -46,16 +50,28 @@ pub struct Reception {
     circuits: Endpoint<Caller>,
     /// The anchors root under which every circuit was last checked.
     checked_under: Hash,
+    senders: Senders,
+    /// The numbered messages that services have, and the retries that wait for one of those.
+    running: HashMap<Asker, (Sender, u64)>,
+    retries: Vec<(Asker, Sender, MessageId)>,
+    look_at: Stamp,
 }
 
 impl Reception {
     pub fn new(key: PublicKey, keys: NodeKeys, random: &mut impl CryptoRng) -> Self {
-        Self { key, circuits: Endpoint::new(keys, Limits::default(), random), checked_under: Hash::ZERO }
+        let (senders, running, retries, look_at) = Default::default();
+        let circuits = Endpoint::new(keys, Limits::default(), random);
+        Self { key, circuits, checked_under: Hash::ZERO, senders, running, retries, look_at }
+    }
+
+    /// Makes it one of several that share a circuit key, any of which a retry may reach.
+    pub fn sharing(self, senders: Senders) -> Self {
+        Self { senders, ..self }
     }
 
     /// Returns whether a circuit took the datagram.
     pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
-        let decide = |hello: Hello<'_>| match Caller::admit(&hello, &self.key, &directory.view()) {
+        let decide = |hello: Hello<'_>| match Caller::admit(&hello, &self.key, &directory.view(), &self.senders) {
             Ok(data) => Decision::Accept { data, welcome: Vec::new() },
             Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
         };
@@ -77,8 +93,10 @@ impl Reception {
     }
 
     /// If the circuit is gone or full, the reply is lost like a packet.
-    pub fn reply(&mut self, (circuit, trip): Asker, reply: &Reply) {
-        let _lost = self.circuits.reply(circuit, trip, codec::encode(reply));
+    pub fn reply(&mut self, asker @ (circuit, trip): Asker, reply: &Reply) {
+        let reply = codec::encode(reply);
+        self.running.remove(&asker).into_iter().for_each(|(sender, number)| sender.finish(number, &reply));
+        let _lost = self.circuits.reply(circuit, trip, reply);
     }
 
     pub fn answer(&mut self, waiting: Waiting, answer: &Down) {
@@ -107,21 +125,43 @@ impl Reception {
 
     /// Hands out the packets to send. They must leave after `now` was read.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        if self.look_at <= now {
+            self.look_at = now + RETRY_LOOK;
+            self.senders.sweep(now);
+            self.retries.retain(|&((circuit, trip), ref sender, id)| match sender.begin(id) {
+                Progress::Done(reply) => {
+                    let _lost = self.circuits.reply(circuit, trip, reply);
+                    false
+                }
+                _ => true,
+            });
+        }
         self.circuits.transmit(now, out);
     }
 
     /// When to call [`Self::transmit`] at the latest.
     pub fn deadline(&self) -> Option<Stamp> {
-        self.circuits.deadline()
+        self.circuits.deadline().into_iter().chain((!self.retries.is_empty()).then_some(self.look_at)).min()
     }
 
     fn request(&mut self, asker: Asker, request: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
-        let client = self.circuits.data(asker.0)?.key;
-        let failure = match codec::decode(request) {
+        let caller = self.circuits.data(asker.0)?;
+        let (client, request) = (caller.key, Request::decode(request));
+        if let (Some((_, Some(id))), Some(sender)) = (&request, caller.sender.clone()) {
+            match sender.begin(*id) {
+                Progress::New => self.running.insert(asker, (sender, id.number)),
+                Progress::Running => {
+                    self.retries.push((asker, sender, *id));
+                    return None;
+                }
+                Progress::Done(reply) => return self.circuits.reply(asker.0, asker.1, reply).ok().and(None),
+            };
+        }
+        let failure = match request {
             // She takes this as "not delivered, try again". The cause reaches her with the refused lease.
             _ if !leases::knows_roster(directory, now) => Failure::Busy,
-            Ok(request) => return Some(Errand::Serve { asker, client, request }),
-            Err(_) => Failure::Malformed,
+            Some((request, _)) => return Some(Errand::Serve { asker, client, request }),
+            None => Failure::Malformed,
         };
         self.reply(asker, &Reply::Failed(failure));
         None

@@ -64,7 +64,7 @@ pub fn run(
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address))).collect(),
-        circuits: Reception::new(backend.key, keys, &mut rand::rng()),
+        circuits: Reception::new(backend.key, keys, &mut rand::rng()).sharing(backend.senders.clone()),
         backend,
         arrivals: Arrivals::new()?,
         outbox: Outbox::default(),

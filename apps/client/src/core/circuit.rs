@@ -141,7 +141,8 @@ impl Lane {
 impl Circuit {
     /// `None` if a hop's key is no key.
     pub fn build(route: &Route, lane: Option<Box<Lane>>, identity: &Identity, turn: &mut Turn) -> Option<Self> {
-        let hello = |binding: &alibi_onion::Binding| Hello::new(identity, &binding.0).encode();
+        let sender = turn.shared.sender;
+        let hello = |binding: &alibi_onion::Binding| Hello::new(identity, &binding.0, sender).encode();
         let wire = ClientCircuit::new(turn.now, &mut turn.shared.random, route, hello).ok()?;
         turn.act(Action::Listen(wire.id()));
         let role = if lane.is_some() { Role::Trying } else { Role::Spare };

@@ -35,14 +35,23 @@ pub struct Shared {
     pub random: StdRng,
     pub actions: Vec<Action>,
     pub store_failing: bool,
+    /// Names this run of the program to endpoints.
+    pub(super) sender: u64,
     snapshot_keys: Vec<PublicKey>,
     /// Thousands of clients are handed the same head, and one check of its signature serves them all.
     heads: VecDeque<VerifiedHead>,
 }
 
 impl Shared {
-    pub fn new(snapshot_keys: Vec<PublicKey>, random: StdRng) -> Self {
-        Self { random, actions: Vec::new(), store_failing: false, snapshot_keys, heads: VecDeque::new() }
+    pub fn new(snapshot_keys: Vec<PublicKey>, mut random: StdRng) -> Self {
+        Self {
+            sender: random.random(),
+            random,
+            actions: Vec::new(),
+            store_failing: false,
+            snapshot_keys,
+            heads: VecDeque::new(),
+        }
     }
 
     pub fn verify(&mut self, head: &SignedHead) -> Option<VerifiedHead> {

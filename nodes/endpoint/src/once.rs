@@ -1,0 +1,155 @@
+//! Running each message at most once, although its client may send it again by another circuit.
+//!
+//! What is known of a sender lives as long as any of its circuits, since a relay may hold a cell for that long, and for
+//! some time after, since the circuit for a retry may be yet to open.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp, codec};
+use alibi_protocol::service::{Failure, MessageId, RETRY_WITHIN, Reply};
+use parking_lot::Mutex;
+
+const LINGER: Duration = RETRY_WITHIN.saturating_mul(2);
+/// Past this many bytes of replies, a retry is told only that its message may have arrived.
+const MOST_BYTES: usize = 256 << 20;
+/// More than a client has waiting and in flight.
+const MOST_UNFINISHED: usize = 4096;
+
+/// Every sender that one endpoint process knows. Its threads share it, and look in it only when a circuit opens.
+#[derive(Clone, Default)]
+pub struct Senders(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    known: Mutex<Known>,
+    bytes: Arc<AtomicUsize>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Each with the sweep that first found it without a circuit.
+    senders: HashMap<(PublicKey, u64), (Sender, Option<Stamp>)>,
+    sweep_at: Stamp,
+}
+
+/// One run of one client's program.
+#[derive(Clone)]
+pub struct Sender {
+    messages: Arc<Mutex<Messages>>,
+    bytes: Arc<AtomicUsize>,
+}
+
+#[derive(Default)]
+struct Messages {
+    floor: u64,
+    /// `None` while the service has it.
+    replies: BTreeMap<u64, Option<Kept>>,
+}
+
+struct Kept {
+    reply: Vec<u8>,
+    bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        self.bytes.fetch_sub(self.reply.len(), Relaxed);
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// Run it, and call [`Sender::finish`].
+    New,
+    Running,
+    /// Send this encoded reply.
+    Done(Vec<u8>),
+}
+
+fn failed(failure: Failure) -> Vec<u8> {
+    codec::encode(&Reply::Failed(failure))
+}
+
+impl Senders {
+    /// For a circuit to hold while it is open.
+    pub(crate) fn find(&self, client: PublicKey, sender: u64) -> Sender {
+        let new = || (Sender { messages: Arc::default(), bytes: self.0.bytes.clone() }, None);
+        let mut known = self.0.known.lock();
+        let (sender, unheld_since) = known.senders.entry((client, sender)).or_insert_with(new);
+        *unheld_since = None;
+        sender.clone()
+    }
+
+    /// Forgets those that have long had no circuit. Call it at any rate.
+    pub fn sweep(&self, now: Stamp) {
+        let mut known = self.0.known.lock();
+        if known.sweep_at <= now {
+            known.sweep_at = now + LINGER / 4;
+            known.senders.retain(|_, (sender, unheld_since)| {
+                Arc::strong_count(&sender.messages) > 1 || now.at_least_since(*unheld_since.get_or_insert(now)) < LINGER
+            });
+        }
+    }
+}
+
+impl Sender {
+    pub fn begin(&self, id: MessageId) -> Progress {
+        let messages = &mut *self.messages.lock();
+        messages.floor = messages.floor.max(id.floor);
+        while let Some(finished) = messages.replies.first_entry().filter(|first| *first.key() < messages.floor) {
+            finished.remove();
+        }
+        match messages.replies.get(&id.number) {
+            Some(Some(kept)) => Progress::Done(kept.reply.clone()),
+            Some(None) => Progress::Running,
+            None if id.number < messages.floor || messages.replies.len() >= MOST_UNFINISHED => {
+                Progress::Done(failed(Failure::NoReply))
+            }
+            None => {
+                messages.replies.insert(id.number, None);
+                Progress::New
+            }
+        }
+    }
+
+    pub fn finish(&self, number: u64, reply: &[u8]) {
+        if let Some(place) = self.messages.lock().replies.get_mut(&number) {
+            let reply = if self.bytes.load(Relaxed) < MOST_BYTES { reply.to_vec() } else { failed(Failure::NoReply) };
+            self.bytes.fetch_add(reply.len(), Relaxed);
+            *place = Some(Kept { reply, bytes: self.bytes.clone() });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::Identity;
+
+    use super::*;
+
+    #[test]
+    fn no_order_of_attempts_runs_a_message_twice_and_nothing_is_kept_for_ever() {
+        let (senders, client) = (Senders::default(), Identity::from_seed([1; 32]).public());
+        let sweep =
+            |from_s, to_s| (from_s..to_s).for_each(|s| senders.sweep(Stamp::default() + Duration::from_secs(s)));
+        let (first, second) = (MessageId { number: 7, floor: 7 }, MessageId { number: 8, floor: 8 });
+        let circuit = senders.find(client, 1);
+        assert_eq!([circuit.begin(first), senders.find(client, 1).begin(first)], [Progress::New, Progress::Running]);
+        assert_eq!(senders.find(client, 2).begin(first), Progress::New);
+        circuit.finish(7, b"reply");
+        sweep(0, 1000);
+        drop(circuit);
+        sweep(1000, 1000 + RETRY_WITHIN.as_secs());
+        let circuit = senders.find(client, 1);
+        assert_eq!(circuit.begin(first), Progress::Done(b"reply".to_vec()));
+        assert_eq!(circuit.begin(second), Progress::New);
+        assert_eq!(circuit.begin(first), Progress::Done(failed(Failure::NoReply)));
+        circuit.finish(8, b"last");
+        drop(circuit);
+        sweep(2000, 2100);
+        assert_eq!((senders.0.known.lock().senders.len(), senders.0.bytes.load(Relaxed)), (0, 0));
+    }
+}
