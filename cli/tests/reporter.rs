@@ -184,3 +184,28 @@ fn a_message_that_the_service_has_read_is_never_called_undelivered() {
     network.send("ana", "harbour", "ramble").fails(1, "alibi: delivered, but");
     assert!(ana(&network, &["position"]).ok().contains("km from Paris"));
 }
+
+/// A month at a twentieth an hour leaves none of the volunteers that she knew.
+#[test]
+fn after_every_volunteer_has_gone_a_landmark_is_used_only_if_she_says_so() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "harbour", "hello").ok();
+    let invitation = network.invite("Bo");
+    for number in 0..common::VOLUNTEERS {
+        network.kill(&format!("volunteer-{number}"));
+        network.start_volunteer(100 + number);
+    }
+    eventually("only the new volunteers are listed", || match network.run(&["admin", "relays"]).ok() {
+        listed if listed.matches(":760").count() == 6 && !listed.contains(":750") => Ok(()),
+        listed => Err(listed),
+    });
+    let (send, join) = (["send", "--service", "echo", "hello"], ["join", &invitation, "--home", "bo"]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| ana(&network, &send).fails(1, "--via-landmark"));
+        scope.spawn(|| network.run(&[&join[..], &["--via-landmark"]].concat()).ok());
+        network.run(&["join", &invitation, "--home", "thief"]).fails(1, "--via-landmark");
+    });
+    ana(&network, &[&send[..], &["--via-landmark"]].concat()).ok();
+    ana(&network, &send).ok();
+}

@@ -91,7 +91,7 @@ impl Driver {
     /// Starts a client, with whatever its key had kept. It dials at the next [`Self::poll`].
     pub fn add(&mut self, profile: Profile) -> ClientId {
         let (id, now) = (ClientId(self.seats.len() as u32), clock::now());
-        let toward = profile.contacts.relays.first().map(|(relay, _)| relay.address);
+        let toward = profile.contacts.an_address();
         let (source, link) = match profile.local_ip {
             Some(address) => (Source::Given(address), address.into()),
             None => {

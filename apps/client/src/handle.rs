@@ -78,8 +78,8 @@ enum Order {
 
 impl Client {
     pub fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
-        let (relay, _) = profile.contacts.relays.first().context("no relay is known; join with a new invitation")?;
-        let socket = Socket::bind(machine::wildcard(relay.address))?;
+        let relay = profile.contacts.an_address().context("no relay is known; join with a new invitation")?;
+        let socket = Socket::bind(machine::wildcard(relay))?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));
         let (waker, serial) = (driver.waker()?, profile.position.serial);

@@ -22,7 +22,7 @@ pub mod transfer;
 pub use driver::{ClientId, Driver};
 pub use event::{Event, Offer, Outlook};
 pub use handle::{Client, NoReply, Status, Trip, Unfinished};
-pub use join::join;
+pub use join::{find_volunteers, join};
 pub use position::{Expiry, Link, Position};
 pub use profile::{DEFAULT_MAX_UNPROVED, Profile, bureau_names};
 pub use refusal::Refusal;

@@ -23,7 +23,11 @@ pub enum Refusal {
     Plan(alibi_protocol::advice::Refusal),
     #[error("there is no bureau of that name; there are: {}", known.join(", "))]
     UnknownBureau { known: Vec<String> },
-    #[error("no relay answers, so this network is down or blocks UDP; try another, such as a phone's hotspot")]
+    #[error(
+        "none of the volunteers' relays that you know answers. If this network is down or blocks UDP, try another, \
+         such as a phone's hotspot. If you have been away for days they may all be gone: --via-landmark finds new \
+         ones, and shows your address, but not your key, to the cooperative"
+    )]
     NoRelayAnswers,
     #[error("relays answer but the bureau does not; try again later, or choose another bureau")]
     BureauSilent,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use alibi_base::{BadInput, Home, Identity, codec, files};
 use alibi_net::clock;
 use alibi_proof::{Disc, Policy};
-use alibi_protocol::Contacts;
+use alibi_protocol::{Contacts, MixedContacts};
 use alibi_records::Network;
 use anyhow::Context;
 use serde::de::DeserializeOwned;
@@ -61,7 +61,7 @@ impl Reporter {
         make_folder(&reporter.home)?;
         reporter.identity.write(&reporter.home.identity_path())?;
         files::write_toml(&reporter.home.network_path(), &reporter.network)?;
-        write(&contacts_path(&reporter.home), &*reporter.contacts)?;
+        reporter.save_contacts()?;
         // The settings come last, since they are what marks the home as complete.
         reporter.save_settings()?;
         Ok(reporter)
@@ -71,12 +71,16 @@ impl Reporter {
         if !home.config_path().exists() {
             return Err(files::blame(home.path(), "nobody has joined here; run `alibi join INVITATION` first"));
         }
-        let (contacts, settings) = (Arc::new(read(&contacts_path(&home))?), read(&home.config_path())?);
+        let (contacts, settings) = (Arc::new(read_contacts(&contacts_path(&home))?), read(&home.config_path())?);
         Ok(Self { identity: home.identity()?, network: Network::of(&home)?, contacts, settings, home })
     }
 
     pub fn save_settings(&self) -> anyhow::Result<()> {
         write(&self.home.config_path(), &self.settings)
+    }
+
+    pub(crate) fn save_contacts(&self) -> anyhow::Result<()> {
+        write(&contacts_path(&self.home), &*self.contacts)
     }
 
     /// The bureaus that her invitation names.
@@ -156,7 +160,7 @@ impl Reporter {
     }
 
     fn link(&self) -> Link {
-        self.contacts.relays.first().map(|(relay, _)| machine::link(relay.address)).unwrap_or_default()
+        self.contacts.an_address().map(machine::link).unwrap_or_default()
     }
 
     fn position_path(&self) -> PathBuf {
@@ -171,6 +175,10 @@ pub(crate) fn make_folder(home: &Home) -> anyhow::Result<()> {
 
 fn contacts_path(home: &Home) -> PathBuf {
     home.path().join("contacts.toml")
+}
+
+fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {
+    read(path).or_else(|why| read::<MixedContacts>(path).map(Contacts::from).or(Err(why)))
 }
 
 fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {

@@ -16,8 +16,6 @@ use crate::folder::make_private_folder;
 use crate::layout::check_name;
 use crate::session::names_key;
 
-pub(crate) const RELAYS_IN_A_CIRCUIT: usize = 3;
-
 fn check_stories(stories: &Option<Vec<String>>) -> Result<(), BadInput> {
     stories.iter().flatten().try_for_each(|story| alibi_records::receipts::check_story(story))
 }
@@ -35,10 +33,10 @@ impl Session {
     pub async fn invite(&self, name: &str) -> anyhow::Result<Invitation> {
         self.check_person(name).await?;
         let contacts = Contacts::sample(self.view().await?.entries.values(), rand::random());
-        let (relays, endpoints) = (contacts.relays.len(), contacts.bureaus.len());
+        let (volunteers, endpoints) = (contacts.volunteers.len(), contacts.bureaus.len());
         ensure!(
-            relays >= RELAYS_IN_A_CIRCUIT && endpoints > 0,
-            "an invitation needs three relays and an endpoint in service; there are {relays} and {endpoints}"
+            contacts.suffice(),
+            "an invitation needs a volunteer's relay and an endpoint in service; there are {volunteers} and {endpoints}"
         );
         let key = Identity::generate();
         self.directory.enrol(vec![Member { key: key.public(), name: name.to_owned(), role: Role::Invitation }]).await?;

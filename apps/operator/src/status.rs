@@ -13,9 +13,9 @@ use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
 
 use crate::Session;
-use crate::people::RELAYS_IN_A_CIRCUIT;
 use crate::replicas::Group;
 
+const RELAYS_IN_A_CIRCUIT: usize = 3;
 const TIMEOUT: Duration = Duration::from_secs(3);
 const MB: f64 = 1e6;
 
@@ -114,8 +114,8 @@ impl Session {
             "snapshot {}: {volunteers} volunteer relays, {landmarks} landmarks, {endpoints} endpoints",
             view.number()
         ));
-        if volunteers + landmarks < RELAYS_IN_A_CIRCUIT {
-            status.lines.push("  nobody can join or send until three relays are listed".to_owned());
+        if volunteers == 0 || volunteers + landmarks < RELAYS_IN_A_CIRCUIT {
+            status.lines.push("  nobody can send until three relays are listed, one of them a volunteer's".to_owned());
         }
         let [silent, contradicted, banned] = [Standing::Silent, Standing::Contradicted, Standing::Banned].map(count);
         status

@@ -124,13 +124,15 @@ impl Network {
         fs::write(network.path("layout.toml"), layout).unwrap();
         let told = network.run(&["init", "layout.toml"]).ok();
         network.start_listed(&told);
-        for number in 0..VOLUNTEERS {
-            let (name, listen) = (format!("volunteer-{number}"), network.address(7500 + number));
-            let options = ["--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "1000"];
-            network.spawn(&name, &[&["relay", "--home", &name, "--listen", &listen], &options[..]].concat());
-        }
+        (0..VOLUNTEERS).for_each(|number| network.start_volunteer(number));
         network.await_status(&format!("{VOLUNTEERS} volunteer relays"));
         network
+    }
+
+    pub fn start_volunteer(&mut self, number: u16) {
+        let (name, listen) = (format!("volunteer-{number}"), self.address(7500 + number));
+        let options = ["--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "1000"];
+        self.spawn(&name, &[&["relay", "--home", &name, "--listen", &listen], &options[..]].concat());
     }
 
     pub fn address(&self, port: u16) -> String {

@@ -34,7 +34,7 @@ pub enum Down {
     /// `None` if no planner answered.
     Plan {
         nonce: u32,
-        answer: Option<crate::advice::Answer>,
+        answer: Option<Box<crate::Vouched>>,
     },
     Saved(Saved),
     /// `NeedContext` if this circuit has not carried the run's context.

@@ -3,11 +3,15 @@
 //! Cells, timing and resends are the onion crate's. Control messages may be lost, so whoever asks asks again.
 
 pub mod advice;
+mod contacts;
 mod control;
 mod hello;
 mod invitation;
 pub mod service;
+mod vouched;
 
+pub use contacts::{Bureau, Contact, Contacts, MixedContacts};
 pub use control::{Claims, Down, Lease, LeaseRequest, Up};
-pub use hello::{Dismissal, Hello, Redemption};
-pub use invitation::{Bureau, Contacts, Invitation};
+pub use hello::{Dismissal, Hello, Redemption, Rejection};
+pub use invitation::Invitation;
+pub use vouched::Vouched;

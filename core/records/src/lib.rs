@@ -10,6 +10,7 @@ pub mod registration;
 pub mod roster;
 pub mod snapshot;
 mod stored;
+pub mod volunteers;
 
 pub use footing::Footing;
 pub use network::{DirectoryReplica, Network};

@@ -2,22 +2,20 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_directory::Follower;
+use alibi_directory::{Follower, Update};
 use alibi_log::Submitter;
 use alibi_net::clock;
 use alibi_planner::Planners;
-use alibi_protocol::{Contacts, Down};
+use alibi_protocol::{Contacts, Down, Vouched, advice};
 use alibi_records::Footing;
 use alibi_records::registration::Registrar;
+use alibi_records::volunteers::Volunteers;
 use alibi_stream::Streams;
 use parking_lot::Mutex;
 
 use crate::{Question, READ_PATIENCE, Senders, lease};
-
-const CONTACTS_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Backend {
     pub key: PublicKey,
@@ -30,6 +28,7 @@ pub struct Backend {
     pub registrar: Mutex<Registrar>,
     pub footing: Footing,
     pub contacts: Mutex<Contacts>,
+    pub volunteers: Mutex<Option<Arc<Volunteers>>>,
 }
 
 impl Backend {
@@ -44,7 +43,7 @@ impl Backend {
                 Ok(Ok(())) => lease(&self.key, &self.directory, &request, clock::now()),
                 _ => Down::NoLease { nonce: request.nonce },
             },
-            Question::Plan { nonce, request } => Down::Plan { nonce, answer: self.planners.plan(&request).await },
+            Question::Plan { nonce, request } => Down::Plan { nonce, answer: self.plan(&request).await },
             Question::Save { context, run } => {
                 let id = run.id();
                 self.log.submit(context, run, true).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
@@ -52,18 +51,31 @@ impl Backend {
         })
     }
 
-    /// Samples contacts afresh after each change, off the threads whose delays are timed. Volunteers' changes may wait
-    /// to be taken together. Anchors' may not, since a client takes a bureau that is missing here not to exist.
-    pub async fn keep_contacts(self: Arc<Self>) -> ! {
-        let (mut updates, anchors) = (self.directory.subscribe(), || self.directory.view().anchors.root());
+    /// A planner's answer, with the proof that the client needs.
+    async fn plan(&self, request: &advice::Request) -> Option<Box<Vouched>> {
+        let answer = self.planners.plan(request).await?;
+        let volunteers = self.volunteers.lock().clone()?;
+        Some(Box::new(Vouched::new(answer, &volunteers)))
+    }
+
+    /// Samples contacts and hashes the volunteers after each snapshot, off the threads whose delays are timed.
+    pub async fn follow_snapshots(self: Arc<Self>) -> ! {
+        let mut updates = self.directory.subscribe();
         loop {
-            let sampled = anchors();
-            let contacts = Contacts::sample(self.directory.view().entries.values(), rand::random());
-            *self.contacts.lock() = contacts;
-            drop(updates.recv().await);
-            let due = tokio::time::Instant::now() + CONTACTS_INTERVAL;
-            while anchors() == sampled && tokio::time::timeout_at(due, updates.recv()).await.is_ok() {}
+            let backend = self.clone();
+            drop(tokio::task::spawn_blocking(move || backend.take_snapshot()).await);
+            while matches!(updates.recv().await, Ok(Update::Roster)) {}
             updates = updates.resubscribe();
         }
+    }
+
+    fn take_snapshot(&self) {
+        let view = self.directory.view();
+        let (head, entries): (_, Vec<_>) = (view.head, view.entries.values().cloned().collect());
+        drop(view);
+        let contacts = Contacts::sample(entries.iter(), rand::random());
+        *self.contacts.lock() = contacts;
+        let volunteers = head.map(|head| Arc::new(Volunteers::new(head, entries.iter())));
+        let _freed_outside_the_lock = std::mem::replace(&mut *self.volunteers.lock(), volunteers);
     }
 }

@@ -59,8 +59,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             registrar: Mutex::new(registrar),
             footing,
             contacts: Mutex::default(),
+            volunteers: Mutex::default(),
         });
-        tokio::spawn(backend.clone().keep_contacts());
+        tokio::spawn(backend.clone().follow_snapshots());
         let mut workers = JoinSet::new();
         for (index, socket) in sockets.into_iter().enumerate() {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());

@@ -9,9 +9,9 @@ use alibi_directory::View;
 use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
-use alibi_protocol::Down;
 use alibi_protocol::advice::Feedback;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request};
+use alibi_protocol::{Down, Rejection};
 use rand::CryptoRng;
 
 use crate::caller::Caller;
@@ -71,9 +71,17 @@ impl Reception {
 
     /// Returns whether a circuit took the datagram.
     pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
-        let decide = |hello: Hello<'_>| match Caller::admit(&hello, &self.key, &directory.view(), &self.senders) {
-            Ok(data) => Decision::Accept { data, welcome: Vec::new() },
-            Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
+        let decide = |hello: Hello<'_>| {
+            let view = directory.view();
+            match Caller::admit(&hello, &self.key, &view, &self.senders) {
+                Ok(data) => Decision::Accept { data, welcome: Vec::new() },
+                Err(dismissal) => {
+                    // A binding is random, and so are keys.
+                    let start = PublicKey(hello.binding.0);
+                    let entries = view.entries.range(start..).chain(view.entries.range(..start));
+                    Decision::Refuse { reason: Rejection::new(dismissal, entries.map(|(_, entry)| entry)).encode() }
+                }
+            }
         };
         self.circuits.receive(arrived, packet, decide)
     }

@@ -9,6 +9,8 @@ use alibi_client::chooser::{Chooser, Memory};
 use alibi_directory::View;
 use alibi_log::calls::{Listed, Page, Read, Retain, Retained, Submit};
 use alibi_planner::Planning;
+use alibi_protocol::Vouched;
+use alibi_protocol::advice;
 use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::{Dismissal, Down, Hello, Invitation, Up};
 use alibi_records::receipts::{Checkpoint, Circuits, Context, Run, check_signatures};
@@ -67,7 +69,13 @@ pub fn to_client(input: &[u8]) -> bool {
     let Some(messages) = values::<Down>(input) else { return false };
     for message in messages {
         match message {
-            Down::Plan { answer, .. } => chooser.answered(now, answer),
+            Down::Plan { answer: Some(answer), .. } => {
+                // No changed plan passes its check, so the chooser is given the plan as it came.
+                if let Vouched::Plan(plan, _) = &*answer {
+                    chooser.answered(now, Some(advice::Answer::Plan(plan.clone())));
+                }
+                black_box(answer.check(|head| head.verify(&NETWORK.snapshot_keys).ok()));
+            }
             Down::Lease(lease) => {
                 let Ok(head) = lease.head.verify(&NETWORK.snapshot_keys) else { continue };
                 let genuine = &samples::RECEIPT.listing;

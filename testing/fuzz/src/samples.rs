@@ -136,8 +136,9 @@ pub fn ups() -> Vec<Vec<u8>> {
 
 pub fn downs() -> Vec<Vec<u8>> {
     let (request, random) = (alibi_protocol::advice::Request::new(goal()), &mut StdRng::seed_from_u64(0));
-    let plan =
-        Down::Plan { nonce: 1, answer: Some(Planning::new(Default::default()).answer(&map(), &request, random)) };
+    let answer = Planning::new(Default::default()).answer(&map(), &request, random);
+    let volunteers = alibi_records::volunteers::Volunteers::new(RECEIPT.listing.head, ENTRIES.iter());
+    let plan = Down::Plan { nonce: 1, answer: Some(alibi_protocol::Vouched::new(answer, &volunteers).into()) };
     let (head, anchors) = (RECEIPT.listing.head, Some(RECEIPT.listing.anchors.clone()));
     let lease = Lease { nonce: 1, head, read_age_ms: 5, log_shards: 1, anchors, unlisted: Vec::new() };
     [plan, Down::Lease(lease.into())].iter().map(codec::encode).collect()

@@ -138,7 +138,8 @@ impl Core {
     }
 
     fn ask_for_plan(&mut self, turn: &mut Turn) -> Option<Stage> {
-        let control = self.control()?;
+        // No plan can be checked under a key that she lacks, and that is not the planners' fault.
+        let control = self.control().filter(|_| self.leases.trouble(false) != Refusal::UnknownSigner)?;
         let Stage::Asking { request, nonce, asks, until } = &mut self.choosing.stage else { return None };
         if !turn.reached(*until) {
             return None;

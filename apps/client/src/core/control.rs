@@ -10,7 +10,7 @@ use alibi_protocol::{Dismissal, Down, Up};
 use alibi_records::receipts::NotSaved;
 
 use super::circuit::{Circuit, Role};
-use super::dial::{self, Call, RACERS};
+use super::dial::{self, Call};
 use super::lease::Needs;
 use super::payload::timings;
 use super::turn::{Turn, micros};
@@ -44,7 +44,7 @@ impl Core {
     fn handle(&mut self, index: usize, event: WireEvent, turn: &mut Turn) {
         let circuit = &mut self.circuits[index];
         match event {
-            WireEvent::Ready { .. } => self.dialer.connected(),
+            WireEvent::Ready { .. } => self.dialer.connected(turn),
             WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
             WireEvent::Unanswered => circuit.suspect(turn.now),
             WireEvent::Spoiled { trip, flaw } => self.spoiled(index, trip, flaw, turn),
@@ -89,7 +89,11 @@ impl Core {
                 }
             }
             Down::NoLease { nonce } => self.leases.declined(nonce, turn),
-            Down::Plan { nonce, answer } => self.choosing.answered(nonce, answer, turn.now),
+            Down::Plan { nonce, answer } => match answer.map(|answer| answer.check(|head| turn.shared.verify(head))) {
+                // One that the snapshot does not bear out is as good as lost.
+                Some(None) => {}
+                checked => self.choosing.answered(nonce, checked.flatten(), turn.now),
+            },
             Down::Saved(saved) => {
                 let Some((context, claims)) = self.outbox.saved(&saved, turn) else { return };
                 self.circuits[index].carried = Some(context.hash);
@@ -108,7 +112,7 @@ impl Core {
                 self.outbox.not_saved(run, why, turn);
             }
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
-            Down::Contacts(contacts) if contacts.relays.len() >= RELAYS => {
+            Down::Contacts(contacts) if contacts.suffice() => {
                 turn.keep(Slot::Contacts, &contacts);
                 self.dialer.cache(contacts);
             }
@@ -234,15 +238,14 @@ impl Core {
     }
 
     fn dial(&mut self, turn: &mut Turn) {
-        let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).count();
+        let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| circuit.relays);
         let (policy, bureau) = (&self.profile.policy, &self.profile.endpoint);
         let call = Call { from: Some(self.watch.position().disc.centre), policy, bureau };
         // A client that asks for nothing has no use for the network.
         let needed = policy.check().is_ok() || !self.outbox.is_empty();
         if needed
             && self.phase != Phase::Closed
-            && racing < RACERS
-            && let Some(route) = self.dialer.dial(&call, &self.key, turn)
+            && let Some(route) = self.dialer.dial(&call, &self.key, racing, turn)
         {
             self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));
         }

@@ -1,4 +1,6 @@
 //! Bootstrap circuits: payload-free, through cached or invited relays, built on identity keys alone.
+//!
+//! The entry is always a volunteer. A landmark may be the middle or the exit, where it does not see her address.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,14 +10,15 @@ use alibi_base::{Hash, Peer, PublicKey, Stamp};
 use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Route};
 use alibi_proof::{Borders, Point, Policy};
-use alibi_protocol::{Bureau, Contacts, Dismissal};
+use alibi_protocol::{Bureau, Contact, Contacts, Dismissal, Rejection};
 use rand::Rng;
 
+use super::roll_call::RollCall;
 use super::turn::Turn;
 use crate::Refusal;
 
 /// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
-pub const RACERS: usize = 3;
+const RACERS: usize = 3;
 /// The wait before a second circuit races the first.
 pub const STAGGER: Duration = Duration::from_millis(120);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -44,6 +47,7 @@ pub struct Dialer {
     /// Since a circuit was last open.
     attempts: usize,
     penalties: Vec<(PublicKey, f64)>,
+    pub roll_call: RollCall,
     trouble: Option<Refusal>,
     /// Whether to ask for new contacts.
     pub stale: bool,
@@ -61,6 +65,7 @@ impl Dialer {
             next_at,
             attempts: 0,
             penalties,
+            roll_call: RollCall::default(),
             trouble: None,
             stale: false,
             is_current: false,
@@ -93,9 +98,25 @@ impl Dialer {
         }
     }
 
-    /// The route to build now, if one is due.
-    pub fn dial(&mut self, call: &Call, client: &PublicKey, turn: &mut Turn) -> Option<Route> {
-        if !turn.reached(self.next_at) {
+    /// Takes a datagram that is no circuit's.
+    pub fn receive(&mut self, datagram: &[u8]) {
+        if self.roll_call.receive(datagram) {
+            self.next_at = Stamp::default();
+        }
+    }
+
+    /// The route to build now, if one is due. `racing` are the relays of those that are being built.
+    pub fn dial(
+        &mut self,
+        call: &Call,
+        client: &PublicKey,
+        racing: impl Iterator<Item = [PublicKey; RELAYS]>,
+        turn: &mut Turn,
+    ) -> Option<Route> {
+        let volunteers = known(&self.cached, &self.invited, |contacts| &contacts.volunteers);
+        self.roll_call.advance(volunteers.map(|(relay, _)| relay), turn);
+        let hopeful = racing.filter(|relays| !relays.iter().any(|relay| self.roll_call.is_absent(relay)));
+        if hopeful.count() >= RACERS || !turn.reached(self.next_at) {
             return None;
         }
         self.next_at = turn.back_off(self.stagger, self.attempts as u32, LONGEST_WAIT);
@@ -111,24 +132,26 @@ impl Dialer {
         Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
     }
 
-    /// Three relays that lie near the way, in order along it.
+    /// Three relays that lie near the way, in order along it. If fewer are known, the last of them is used again.
     fn draw(&self, call: &Call, to: Point, random: &mut impl Rng) -> Option<[Peer; RELAYS]> {
         let from = call.from.unwrap_or(to);
         let regions = Borders::current().regions(call.policy).ok();
-        let mut relays: Vec<(f64, Peer, Point)> = Vec::new();
-        for &(peer, place) in self.cached.iter().chain([&*self.invited]).flat_map(|contacts| &contacts.relays) {
-            if relays.iter().all(|(_, known, _)| known.key != peer.key) {
-                let penalty_m = self.penalties.iter().find(|(key, _)| *key == peer.key).map_or(0.0, |known| known.1);
-                let forbidden = regions.as_ref().is_some_and(|regions| regions.touches(place.into()));
-                let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
-                let cost_m = way_m + penalty_m + f64::from(forbidden) * SHUNNED_M + random.random_range(0.0..CHANCE_M);
-                relays.push((cost_m, peer, place));
-            }
-        }
-        relays.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let chosen: &mut [_; RELAYS] = relays.first_chunk_mut()?;
-        chosen.sort_by_key(|(_, _, place)| from.approx_distance_m(*place) as u64);
-        Some(chosen.map(|(_, peer, _)| peer))
+        let mut cost_m = |&(peer, place): &Contact| {
+            let penalty_m = self.penalties.iter().find(|(key, _)| *key == peer.key).map_or(0.0, |known| known.1);
+            let forbidden = regions.as_ref().is_some_and(|regions| regions.touches(place.into()));
+            let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
+            (way_m + penalty_m + f64::from(forbidden) * SHUNNED_M + random.random_range(0.0..CHANCE_M)) as u64
+        };
+        let volunteers = known(&self.cached, &self.invited, |contacts| &contacts.volunteers);
+        let mut relays: Vec<_> = volunteers.filter(|(relay, _)| !self.roll_call.is_absent(&relay.key)).collect();
+        let entry = *relays.iter().min_by_key(|relay| cost_m(relay) + from.approx_distance_m(relay.1) as u64 / 2)?;
+        relays.extend(known(&self.cached, &self.invited, |contacts| &contacts.landmarks));
+        relays.retain(|(relay, _)| relay.key != entry.0.key && !self.roll_call.is_absent(&relay.key));
+        relays.sort_by_cached_key(cost_m);
+        relays.dedup_by_key(|(relay, _)| relay.key);
+        relays.truncate(RELAYS - 1);
+        relays.sort_by_key(|(_, place)| from.approx_distance_m(*place) as u64);
+        Some([&entry, relays.first().unwrap_or(&entry), relays.last().unwrap_or(&entry)].map(|(relay, _)| *relay))
     }
 
     fn penalise(&mut self, relay: PublicKey, by_m: f64) {
@@ -139,7 +162,8 @@ impl Dialer {
     }
 
     /// Takes word that a circuit has opened.
-    pub fn connected(&mut self) {
+    pub fn connected(&mut self, turn: &mut Turn) {
+        self.roll_call.end(turn);
         self.penalties.retain(|(_, penalty_m)| *penalty_m >= SHUNNED_M);
         (self.attempts, self.trouble) = (0, None);
     }
@@ -148,7 +172,10 @@ impl Dialer {
     pub fn failed(&mut self, relays: [PublicKey; RELAYS], ending: &Ending) {
         match *ending {
             Ending::Hop { hop, cause } => {
-                relays.get(hop).into_iter().for_each(|&relay| self.penalise(relay, SHUNNED_M));
+                if let Some(relay) = relays.get(hop) {
+                    self.penalise(*relay, SHUNNED_M);
+                    self.roll_call.doubt(relay);
+                }
                 self.stale = true;
                 self.trouble = self.trouble.take().or(match cause {
                     Cause::Older => Some(Refusal::RelayVersion(Mismatch::Older)),
@@ -162,13 +189,29 @@ impl Dialer {
 
     /// Why no circuit is open.
     pub fn trouble(&self) -> Refusal {
-        self.trouble.clone().unwrap_or(Refusal::NoRelayAnswers)
+        let silence = if self.roll_call.is_answered() { Refusal::BureauSilent } else { Refusal::NoRelayAnswers };
+        self.trouble.clone().unwrap_or(silence)
+    }
+}
+
+/// The relays of one kind, each once. If the cached contacts name a relay, theirs is the last word on it.
+fn known<'a>(
+    cached: &'a Option<Contacts>,
+    invited: &'a Contacts,
+    kind: fn(&Contacts) -> &Vec<Contact>,
+) -> impl Iterator<Item = Contact> + 'a {
+    let named = cached.iter().flat_map(|cached| cached.volunteers.iter().chain(&cached.landmarks));
+    let is_new = move |(relay, _): &&Contact| named.clone().all(|(known, _)| known.key != relay.key);
+    cached.iter().flat_map(kind).chain(kind(invited).iter().filter(is_new)).copied()
+}
+
+pub fn rejection(ending: &Ending) -> Option<Rejection> {
+    match ending {
+        Ending::Endpoint { reason } => Rejection::decode(reason),
+        _ => None,
     }
 }
 
 pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
-    match ending {
-        Ending::Endpoint { reason } => alibi_base::codec::decode(reason).ok(),
-        _ => None,
-    }
+    rejection(ending).map(|rejection| rejection.dismissal)
 }

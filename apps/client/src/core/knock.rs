@@ -1,4 +1,4 @@
-//! A single call on any bureau: to redeem an invitation, or just to see whether a key is let in.
+//! A single call on any bureau: to redeem an invitation, to see whether a key is let in, or to hear of volunteers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,10 +7,10 @@ use alibi_base::{Identity, Stamp, codec};
 use alibi_onion::client::Event;
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
-use alibi_protocol::{Contacts, Dismissal, Down, Redemption, Up};
+use alibi_protocol::{Contact, Contacts, Dismissal, Down, Redemption, Up};
 
 use super::circuit::{Circuit, Role};
-use super::dial::{Call, Dialer, RACERS};
+use super::dial::{Call, Dialer, rejection};
 use super::turn::{Shared, Turn};
 use crate::Refusal;
 
@@ -27,18 +27,32 @@ pub struct Knock {
     ask_at: Stamp,
     until: Stamp,
     dismissals: u32,
+    /// Those that a bureau named when it turned the key away.
+    pub volunteers: Vec<Contact>,
     pub outcome: Option<Result<(), Refusal>>,
 }
 
 impl Knock {
     pub fn new(identity: Identity, contacts: Arc<Contacts>, redemption: Option<Redemption>, until: Stamp) -> Self {
         let (dialer, circuits) = (Dialer::new(contacts, None, STAGGER), Vec::new());
-        Self { identity, redemption, dialer, circuits, ask_at: Stamp::default(), until, dismissals: 0, outcome: None }
+        Self {
+            identity,
+            redemption,
+            dialer,
+            circuits,
+            ask_at: Stamp::default(),
+            until,
+            dismissals: 0,
+            volunteers: Vec::new(),
+            outcome: None,
+        }
     }
 
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) {
         if let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) {
             circuit.wire.receive(now, datagram);
+        } else {
+            self.dialer.receive(datagram);
         }
     }
 
@@ -57,7 +71,9 @@ impl Knock {
                     }
                     Event::Closed(ending) => {
                         self.dialer.failed(circuit.relays, &ending);
-                        self.dismissals += u32::from(super::dial::dismissal(&ending) == Some(Dismissal::NotEnrolled));
+                        if let Some(told) = rejection(&ending).filter(|told| told.dismissal == Dismissal::NotEnrolled) {
+                            (self.dismissals, self.volunteers) = (self.dismissals + 1, told.volunteers);
+                        }
                         circuit.role = Role::Gone;
                     }
                     _ => {}
@@ -74,15 +90,17 @@ impl Knock {
                 circuit.say(&Up::Redeem(redemption), now);
                 self.ask_at = turn.after(ANSWER_WAIT + 2 * circuit.rtt());
             }
-        } else if racing < RACERS {
+        } else {
             let call = Call { from: None, policy: &Policy::default(), bureau: "" };
-            let route = self.dialer.dial(&call, &self.identity.public(), turn);
+            let under_way = self.circuits.iter().map(|circuit| circuit.relays);
+            let route = self.dialer.dial(&call, &self.identity.public(), under_way, turn);
             self.circuits.extend(route.and_then(|route| Circuit::build(&route, None, &self.identity, turn)));
         }
         if self.outcome.is_some() {
             self.circuits.iter_mut().for_each(Circuit::close);
         }
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
+        self.dialer.roll_call.transmit(out);
         self.circuits.retain(|circuit| circuit.role != Role::Gone);
         let wake = if self.circuits.len() < racing { now } else { turn.wake };
         self.circuits.iter().filter_map(|circuit| circuit.wire.deadline()).fold(wake, Stamp::min)

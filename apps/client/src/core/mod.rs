@@ -15,6 +15,7 @@ mod lease;
 mod lull;
 mod outbox;
 mod payload;
+mod roll_call;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
+use alibi_protocol::{Contacts, MixedContacts};
 use choosing::Choosing;
 use circuit::{Circuit, Role};
 use dial::Dialer;
@@ -93,7 +95,9 @@ fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
 
 impl Core {
     pub fn new(profile: Profile, kept: &Kept, link: Link, now: Stamp, shared: &mut Shared) -> Self {
-        let mut dialer = Dialer::new(profile.contacts.clone(), recall(kept, Slot::Contacts), dial::STAGGER);
+        let mixed = || recall::<MixedContacts>(kept, Slot::MixedContacts).map(Contacts::from);
+        let cached = recall(kept, Slot::Contacts).or_else(mixed);
+        let mut dialer = Dialer::new(profile.contacts.clone(), cached, dial::STAGGER);
         dialer.stale = true;
         let mut core = Self {
             key: profile.identity.public(),
@@ -232,6 +236,7 @@ impl Core {
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) else {
             self.choosing.scout_answered(datagram, now);
+            self.dialer.receive(datagram);
             return false;
         };
         circuit.wire.receive(now, datagram)
@@ -263,6 +268,7 @@ impl Core {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
         self.choosing.send_challenges(now, out);
+        self.dialer.roll_call.transmit(out);
         let again = self.drain(turn);
         for gone in self.circuits.extract_if(.., |circuit| circuit.role == Role::Gone && !circuit.has_flights()) {
             turn.act(Action::Forget(gone.id()));

@@ -26,13 +26,15 @@ const GATHER: Duration = Duration::from_millis(250);
 pub enum Slot {
     /// The number of the newest snapshot used.
     Snapshot,
-    Contacts,
+    /// What releases up to 0.3.0 kept in place of [`Slot::Contacts`].
+    MixedContacts,
     /// Guards and plans.
     Choices,
     /// Why the position with this serial has expired.
     Expiry(u64),
     /// A signed run that is not yet saved, with its context.
     Run(RunId),
+    Contacts,
 }
 
 /// All that one client had kept.

@@ -4,7 +4,7 @@ use std::io::{Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use alibi_client::{Client, Outlook};
+use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
 use alibi_places::describe;
 
 use super::{SessionArgs, setup};
@@ -14,13 +14,23 @@ const SAVE_PATIENCE: Duration = Duration::from_secs(5);
 
 pub async fn run(session: SessionArgs) -> anyhow::Result<ExitCode> {
     let (reporter, profile) = session.profile()?;
-    let line = |name: &str, text: &str| writeln!(stdout(), "{:10}{text}", format!("{name}:"));
     line("Network", &reporter.network.name)?;
     line("Position", &setup::in_words(&profile.position, &reporter.position()?.1))?;
     line("Policy", &describe(&profile.policy))?;
     line("Bureau", &profile.endpoint)?;
 
-    let client = Client::start(&reporter, profile)?;
+    match session.way_in.enter(reporter, profile, examine).await {
+        Err(error) if error.is::<Refusal>() => Ok(ExitCode::FAILURE),
+        outcome => outcome,
+    }
+}
+
+fn line(name: &str, text: &str) -> std::io::Result<()> {
+    writeln!(stdout(), "{:10}{text}", format!("{name}:"))
+}
+
+async fn examine(reporter: &Reporter, profile: Profile) -> anyhow::Result<ExitCode> {
+    let client = Client::start(reporter, profile)?;
     let outlook = client.ready().await;
     match &outlook {
         Ok(outlook) => line("Circuit", &in_words(outlook))?,
@@ -28,7 +38,8 @@ pub async fn run(session: SessionArgs) -> anyhow::Result<ExitCode> {
     }
     let closed = client.close(SAVE_PATIENCE).await;
     line("Receipts", &closed.as_ref().map_or_else(ToString::to_string, |()| "none waiting to be saved".to_owned()))?;
-    Ok(if outlook.is_ok() && closed.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    outlook?;
+    Ok(if closed.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 pub fn in_words(outlook: &Outlook) -> String {

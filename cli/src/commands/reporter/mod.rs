@@ -6,6 +6,7 @@ mod running;
 mod send;
 mod send_file;
 mod setup;
+mod way_in;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -64,6 +65,8 @@ pub struct SessionArgs {
     story: Option<String>,
     #[command(flatten)]
     settings: SettingsArgs,
+    #[command(flatten)]
+    way_in: way_in::WayIn,
 }
 
 impl HomeArgs {

@@ -25,7 +25,7 @@ pub struct Proxy {
 pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     let (reporter, profile) = asked.session.profile()?;
     let listener = proxy::listen(asked.listen).await?;
-    let (line, outlook) = running::connect(&reporter, profile).await?;
+    let (line, outlook) = asked.session.way_in.enter(reporter, profile, running::connect).await?;
     let stop = crate::signals::stop_signal()?;
     eprintln!("Circuit: {}", doctor::in_words(&outlook));
     eprintln!("Listening at socks5h://{}; Ctrl-C closes the session", listener.local_addr()?);

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_client::{Client, NoReply, Refusal, Trip};
+use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip};
 use alibi_proof::Verdict;
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
 use anyhow::{Context, anyhow, bail};
@@ -34,10 +34,18 @@ pub async fn run(asked: Send) -> anyhow::Result<ExitCode> {
     if let Some(cause) = profile.position.expired {
         return Err(NoReply::Refused(Refusal::Position(cause)).into());
     }
-    let body = read_message(asked.message)?;
+    let request = Request::Message { service: asked.service, body: read_message(asked.message)? };
+    asked
+        .session
+        .way_in
+        .enter(reporter, profile, async |reporter, profile| send(reporter, profile, request.clone()).await)
+        .await
+}
+
+async fn send(reporter: &Reporter, profile: Profile, request: Request) -> anyhow::Result<ExitCode> {
     let stop = crate::signals::stop_signal()?;
-    let client = Client::start(&reporter, profile)?;
-    let trip = client.round_trip(Request::Message { service: asked.service, body });
+    let client = Client::start(reporter, profile)?;
+    let trip = client.round_trip(request);
     client.finish();
     tokio::select! {
         outcome = follow(&client, trip) => outcome.map(|()| ExitCode::SUCCESS),

@@ -35,7 +35,8 @@ pub struct SendFile {
 pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, profile) = asked.session.profile()?;
     let mut upload = Upload::prepare(&asked.file, &reporter, &profile, asked.service)?;
-    let (line, outlook) = running::connect(&reporter, profile).await.context("nothing was sent")?;
+    let (line, outlook) =
+        asked.session.way_in.enter(reporter, profile, running::connect).await.context("nothing was sent")?;
     forecast(&upload, &outlook);
     if asked.forecast {
         running::close(&line).await;

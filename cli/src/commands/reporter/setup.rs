@@ -8,6 +8,7 @@ use alibi_client::{DEFAULT_MAX_UNPROVED, Refusal, Reporter, Settings};
 use alibi_places::{Location, describe, locate, nearest_town};
 use alibi_protocol::Invitation;
 
+use super::way_in::WayIn;
 use super::{HomeArgs, SettingsArgs};
 
 const LONGEST_INVITATION: u64 = 1 << 20;
@@ -24,6 +25,8 @@ pub struct Join {
     fixed: bool,
     #[command(flatten)]
     defaults: Defaults,
+    #[command(flatten)]
+    way_in: WayIn,
 }
 
 #[derive(clap::Args)]
@@ -63,12 +66,18 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         text.clear();
         std::io::stdin().take(LONGEST_INVITATION).read_to_string(&mut text).map_err(BadInput::new)?;
     }
-    let invitation: Invitation = text.parse()?;
+    let mut invitation: Invitation = text.parse()?;
     let known = alibi_client::bureau_names(&invitation.contacts.bureaus);
     if settings.bureau.as_ref().is_some_and(|bureau| !known.contains(bureau)) {
         return Err(BadInput::new(Refusal::UnknownBureau { known }).into());
     }
-    let mut reporter = alibi_client::join(asked.defaults.home.home()?, &invitation)?;
+    let home = asked.defaults.home.home()?;
+    let mut joined = alibi_client::join(home.clone(), &invitation);
+    if asked.way_in.turns_to_landmark(&joined) {
+        invitation.contacts = alibi_client::find_volunteers(&invitation.contacts)?;
+        joined = alibi_client::join(home, &invitation);
+    }
+    let mut reporter = joined?;
     reporter.settings = settings;
     reporter.save_settings()?;
     writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;

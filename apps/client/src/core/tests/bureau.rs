@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_base::{Hash, Identity, Stamp, codec};
+use alibi_base::{Hash, Identity, Peer, Stamp, codec};
 use alibi_onion::Endpoint;
 use alibi_onion::endpoint::{Event, Handle};
 use alibi_proof::{Borders, Reason, Terms, Verdict};
 use alibi_protocol::advice::{Answer, Plan, Route};
 use alibi_protocol::service::{Reply, Request};
-use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Up};
+use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Up, Vouched};
+use alibi_records::merkle;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
-use alibi_records::snapshot::{Anchors, Entry, Head};
+use alibi_records::snapshot::{Anchors, Entry, Head, SignedHead};
+use alibi_records::volunteers::Volunteers;
 
 const COMMIT: Duration = Duration::from_millis(20);
 
@@ -20,6 +22,10 @@ pub struct Bureau {
     /// What the snapshot lists, and what plans say, in the order of the simulation's nodes.
     pub listed: Vec<Entry>,
     pub planned: Vec<Entry>,
+    /// The entries from which it makes a plan's proof, if it lies.
+    pub claimed: Option<Vec<Entry>>,
+    /// Relays to ping, in place of every plan.
+    pub scouts: Option<Vec<Peer>>,
     pub routes: Vec<[u8; 3]>,
     pub snapshot: u64,
     /// When it last read the directory, if it no longer can.
@@ -74,22 +80,29 @@ impl Bureau {
         self.answers.push((now + delay, circuit, answer, now + Duration::from_millis(within_ms.into())));
     }
 
+    fn head(&self, number: u64) -> (SignedHead, Anchors) {
+        let (anchors, mut volunteers): (Vec<_>, Vec<_>) = self.listed.iter().cloned().partition(Entry::is_anchor);
+        volunteers.sort_by_key(|entry| entry.key);
+        let anchors = Anchors::from(anchors);
+        let head = Head {
+            number,
+            previous: Hash::ZERO,
+            anchors_root: anchors.root(),
+            anchor_count: anchors.count(),
+            relays_root: merkle::root(&volunteers.iter().map(Entry::leaf).collect::<Vec<_>>()),
+        };
+        (head.sign(&if self.forges_heads { Identity::from_seed([201; 32]) } else { snapshot_key() }), anchors)
+    }
+
     fn lease(&self, request: &LeaseRequest, now: Stamp) -> Down {
         if request.fresh && self.cut_off_since.is_some() {
             return Down::NoLease { nonce: request.nonce };
         }
-        let anchors = Anchors::from(self.listed.iter().filter(|entry| entry.is_anchor()).cloned().collect::<Vec<_>>());
-        let head = Head {
-            number: self.lags_at.filter(|_| !request.fresh).unwrap_or(self.snapshot),
-            previous: Hash::ZERO,
-            anchors_root: anchors.root(),
-            anchor_count: anchors.count(),
-            relays_root: Hash::ZERO,
-        };
+        let (head, anchors) = self.head(self.lags_at.filter(|_| !request.fresh).unwrap_or(self.snapshot));
         let paths = request.landmarks.iter().filter_map(|key| anchors.prove(key).cloned()).collect();
         Down::Lease(Box::new(Lease {
             nonce: request.nonce,
-            head: head.sign(&if self.forges_heads { Identity::from_seed([201; 32]) } else { snapshot_key() }),
+            head,
             read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
             log_shards: 1,
             anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
@@ -97,11 +110,14 @@ impl Bureau {
         }))
     }
 
-    fn plan(&self) -> Option<Answer> {
+    fn plan(&self) -> Option<Box<Vouched>> {
         let routes =
             self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: false }).collect();
         let plan = Plan { relays: self.planned.clone(), routes };
-        (!self.planner_down).then_some(Answer::Plan(plan))
+        let answer = self.scouts.clone().map_or(Answer::Plan(plan), Answer::Scout);
+        let volunteers =
+            Volunteers::new(self.head(self.snapshot).0, self.claimed.as_ref().unwrap_or(&self.listed).iter());
+        (!self.planner_down).then(|| Box::new(Vouched::new(answer, &volunteers)))
     }
 
     fn save(&mut self, circuit: Handle, Claims { context, run, .. }: &Claims) -> Down {

@@ -1,6 +1,7 @@
 //! The client's promises, on virtual time against real relays. Every test replays from its seed.
 
 mod bureau;
+mod entries;
 mod growth;
 mod history;
 mod lulls;

@@ -81,6 +81,8 @@ pub struct Sim {
     /// For each payload cell that really left the client: how many events had been told by the end of its turn,
     /// and its tag. Virtual time cannot order them, since two turns may share a nanosecond.
     pub payload_cells: Vec<(usize, u64)>,
+    /// The nodes that the client has sent anything to.
+    pub shown_to: BTreeSet<usize>,
     pub packet_count: u64,
     pub loss: f64,
     /// Added to payload cells only, as by someone who can tell them from probes.
@@ -151,6 +153,7 @@ impl Sim {
             bureau,
             events: Vec::new(),
             payload_cells: Vec::new(),
+            shown_to: BTreeSet::new(),
             packet_count: 0,
             loss: 0.0,
             diversion: Duration::ZERO,
@@ -264,6 +267,7 @@ impl Sim {
         }
         self.payload_cells
             .extend(sent.0.iter().filter(|packet| packet.2 != 0).map(|packet| (self.events.len(), packet.2)));
+        self.shown_to.extend(sent.0.iter().map(|packet| packet.0));
         self.post(CLIENT, sent);
     }
 

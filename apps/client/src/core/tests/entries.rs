@@ -1,0 +1,85 @@
+//! No packet of hers goes to one of the cooperative's hosts, whatever she is told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::codec;
+use alibi_protocol::{Contacts, MixedContacts};
+use alibi_records::snapshot::Kind;
+
+use super::sim::{LANDMARK, RELAYS, Sim, place};
+use crate::Refusal;
+use crate::store::Slot;
+
+type Lie<'a> = &'a dyn Fn(&mut Sim);
+
+fn saw_volunteers_only(sim: &Sim) -> bool {
+    sim.shown_to.iter().all(|&node| node != LANDMARK && node < RELAYS)
+}
+
+#[test]
+fn she_starts_within_seconds_from_the_one_volunteer_that_is_left() {
+    for seed in 0..RELAYS as u64 {
+        let mut sim = Sim::new(seed, |_| {});
+        let left = seed as usize / 3 * 3;
+        sim.dead = (0..RELAYS).filter(|&relay| relay != left && relay != LANDMARK).collect();
+        sim.run(Duration::from_millis(1_300));
+        assert!(sim.core.leases.current().is_some() && saw_volunteers_only(&sim), "seed {seed}");
+    }
+}
+
+#[test]
+fn with_every_volunteer_gone_she_is_told_so_and_no_landmark_is_tried() {
+    let mut sim = Sim::new(1, |_| {});
+    sim.dead = (0..RELAYS).filter(|&relay| relay != LANDMARK).collect();
+    assert_eq!(sim.try_one().refused, Some(Refusal::NoRelayAnswers));
+    sim.run_s(600);
+    assert!(saw_volunteers_only(&sim));
+    sim.dead.clear();
+    sim.run_s(15);
+    assert!(sim.try_one().is_proved());
+}
+
+#[test]
+fn contacts_of_an_earlier_release_lead_in_by_a_volunteer() {
+    for seed in 0..8 {
+        let mut sim = Sim::new(seed, |_| {});
+        let Contacts { volunteers, landmarks, bureaus } = (*sim.profile.contacts).clone();
+        let mixed = MixedContacts { relays: [landmarks, volunteers].concat(), bureaus };
+        sim.disk.insert(Slot::MixedContacts, codec::encode(&mixed));
+        sim.profile.contacts = Arc::default();
+        sim.restart();
+        assert!(sim.try_one().is_proved() && saw_volunteers_only(&sim));
+    }
+}
+
+#[test]
+fn no_plan_or_list_of_scouts_leads_her_to_the_cooperative() {
+    let landmark_as_entry = |sim: &mut Sim| sim.bureau.routes = vec![[LANDMARK as u8, 0, 2]];
+    let ping_them_all =
+        |sim: &mut Sim| sim.bureau.scouts = Some(sim.bureau.listed.iter().map(|it| it.peer()).collect());
+    let call_them_volunteers = |sim: &mut Sim| {
+        let mut claimed = sim.bureau.listed.clone();
+        claimed.iter_mut().for_each(|entry| entry.kind = Kind::Volunteer { claimed: place("50.9,7.0") });
+        (sim.bureau.planned, sim.bureau.claimed) = (claimed.clone(), Some(claimed));
+    };
+    let change_an_address = |sim: &mut Sim| {
+        let mut claimed = sim.bureau.listed.clone();
+        claimed[0].address = claimed[LANDMARK].address;
+        (sim.bureau.routes, sim.bureau.claimed) = (vec![[0, 4, 2]], Some(claimed));
+    };
+    let lies: [&[Lie]; 5] = [
+        &[&landmark_as_entry],
+        &[&ping_them_all],
+        &[&landmark_as_entry, &call_them_volunteers],
+        &[&ping_them_all, &call_them_volunteers],
+        &[&change_an_address],
+    ];
+    for (case, lies) in lies.into_iter().enumerate() {
+        let mut sim = Sim::new(1, |_| {});
+        lies.iter().for_each(|lie| lie(&mut sim));
+        sim.offer();
+        sim.run_s(1);
+        assert!(sim.core.leases.current().is_some() && saw_volunteers_only(&sim), "case {case}");
+    }
+}

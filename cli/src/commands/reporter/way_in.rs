@@ -1,0 +1,52 @@
+//! Getting back in when every volunteer that she knows is gone.
+
+use std::io::{IsTerminal, stderr, stdin};
+
+use alibi_client::{NoReply, Profile, Refusal, Reporter};
+
+const QUESTION: &str = "\
+None of the volunteers' relays that you know answers. This network may be down, or they may all be gone.
+A landmark can name new ones. It is the cooperative's own host, and would see your address, though not your key.
+Ask a landmark? [y/N]";
+
+#[derive(clap::Args)]
+pub struct WayIn {
+    /// If every volunteer that you know is gone, find new ones through a landmark, which sees your address
+    #[arg(long)]
+    via_landmark: bool,
+}
+
+impl WayIn {
+    /// Whether the outcome is that no volunteer answered, and she agrees to turn to a landmark.
+    pub fn turns_to_landmark<T>(&self, outcome: &anyhow::Result<T>) -> bool {
+        let unanswered = outcome.as_ref().is_err_and(|error| {
+            error.downcast_ref() == Some(&Refusal::NoRelayAnswers)
+                || error.downcast_ref() == Some(&NoReply::Refused(Refusal::NoRelayAnswers))
+        });
+        unanswered && (self.via_landmark || agrees())
+    }
+
+    /// Runs `attempt`, and once more if it sent nothing for want of a volunteer and she has found new ones.
+    pub async fn enter<T>(
+        &self,
+        mut reporter: Reporter,
+        profile: Profile,
+        attempt: impl AsyncFn(&Reporter, Profile) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let outcome = attempt(&reporter, profile.clone()).await;
+        if !self.turns_to_landmark(&outcome) {
+            return outcome;
+        }
+        reporter.find_volunteers()?;
+        attempt(&reporter, Profile { contacts: reporter.contacts.clone(), ..profile }).await
+    }
+}
+
+fn agrees() -> bool {
+    if !stdin().is_terminal() || !stderr().is_terminal() {
+        return false;
+    }
+    eprintln!("{QUESTION}");
+    let answer = stdin().lines().next().and_then(Result::ok).unwrap_or_default();
+    ["y", "yes"].contains(&answer.trim().to_lowercase().as_str())
+}

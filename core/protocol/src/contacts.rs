@@ -1,0 +1,79 @@
+//! The relays and bureaus that a client starts from.
+
+use std::net::SocketAddr;
+
+use alibi_base::{Hash, Peer};
+use alibi_proof::{Disc, Point};
+use alibi_records::snapshot::{Entry, Kind};
+use serde::{Deserialize, Serialize};
+
+/// A relay, with the place that it claims, so that a client can start through near ones.
+pub type Contact = (Peer, Point);
+
+/// A way in for a client that has no snapshot: good for payload-free circuits only.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contacts {
+    /// The only relays that may see her address.
+    pub volunteers: Vec<Contact>,
+    /// They outlast volunteers. None is an entry, unless she has agreed to find new volunteers by it.
+    pub landmarks: Vec<Contact>,
+    /// Several instances may share a name.
+    pub bureaus: Vec<Bureau>,
+}
+
+/// One instance of an endpoint.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bureau {
+    pub name: String,
+    pub peer: Peer,
+    pub place: Disc,
+}
+
+/// Contacts as releases up to 0.3.0 stored them: some landmarks, then some volunteers, and nothing to say how many.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MixedContacts {
+    pub relays: Vec<Contact>,
+    pub bureaus: Vec<Bureau>,
+}
+
+impl From<MixedContacts> for Contacts {
+    /// Only the last relay is a volunteer in every network that has one. The rest are shunned as landmarks are.
+    fn from(MixedContacts { mut relays, bureaus }: MixedContacts) -> Self {
+        Self { volunteers: relays.pop().into_iter().collect(), landmarks: relays, bureaus }
+    }
+}
+
+impl Contacts {
+    /// If a twentieth leave each hour, one of this many is left after a day in all but one case in 4,000.
+    const VOLUNTEERS: usize = 24;
+    const LANDMARKS: usize = 6;
+
+    /// Every endpoint, and a few relays. `salt` picks which.
+    pub fn sample<'a>(entries: impl Iterator<Item = &'a Entry>, salt: u64) -> Self {
+        let (mut bureaus, mut landmarks, mut volunteers) = (Vec::new(), Vec::new(), Vec::new());
+        for entry in entries {
+            match &entry.kind {
+                Kind::Endpoint { name, surveyed, .. } => {
+                    bureaus.push(Bureau { name: name.clone(), peer: entry.peer(), place: *surveyed });
+                }
+                Kind::Volunteer { .. } => volunteers.push(entry),
+                Kind::Landmark { .. } => landmarks.push(entry),
+            }
+        }
+        let pick = |mut relays: Vec<&Entry>, count| {
+            relays.sort_by_cached_key(|entry| Hash::of_parts(&[&salt.to_le_bytes(), &entry.key.0]));
+            relays.iter().take(count).map(|entry| (entry.peer(), entry.place())).collect()
+        };
+        Self { volunteers: pick(volunteers, Self::VOLUNTEERS), landmarks: pick(landmarks, Self::LANDMARKS), bureaus }
+    }
+
+    /// Whether a client could start from these alone.
+    pub fn suffice(&self) -> bool {
+        !self.volunteers.is_empty() && !self.bureaus.is_empty()
+    }
+
+    /// An address in the network, by which to tell which of a machine's own addresses it would use.
+    pub fn an_address(&self) -> Option<SocketAddr> {
+        self.landmarks.iter().chain(&self.volunteers).next().map(|(relay, _)| relay.address)
+    }
+}
