@@ -4,6 +4,8 @@ use std::sync::LazyLock;
 
 use alibi_proof::{Country, Point};
 
+use crate::fold;
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct City {
     pub name: &'static str,
@@ -21,6 +23,16 @@ pub fn cities() -> &'static [City] {
         include_str!("../data/cities.tsv").lines().map(|row| parse(row).expect("an embedded row is whole")).collect()
     });
     &CITIES
+}
+
+/// The codes of the states and provinces of this name, each with its country.
+pub(crate) fn provinces(name: &str) -> Vec<(Country, &'static str)> {
+    let name = fold(name);
+    let named = |row: &'static str| match row.split('\t').collect::<Vec<_>>()[..] {
+        [country, code, known] if fold(known) == name => Some((country.parse().ok()?, code)),
+        _ => None,
+    };
+    include_str!("../data/provinces.tsv").lines().filter_map(named).collect()
 }
 
 fn parse(row: &'static str) -> Option<City> {

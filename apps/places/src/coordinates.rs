@@ -3,32 +3,61 @@
 use alibi_base::BadInput;
 use alibi_proof::Point;
 
-const UNIT_MARKS: [char; 10] = ['°', 'º', '′', '\'', '’', '″', '"', '”', ',', ' '];
+const UNIT_MARKS: [char; 9] = ['°', 'º', '′', '\'', '’', '″', '"', '”', ' '];
 
-/// Reads `48.85,2.35`, `(48.85 2.35)`, `geo:48.85,2.35`, `48.85°N, 2.35°E` or `48°51′24″N 2°21′08″E`.
+pub fn is_uri(typed: &str) -> bool {
+    typed.get(..4).is_some_and(|scheme| scheme.eq_ignore_ascii_case("geo:"))
+}
+
+/// Reads `48.85,2.35`, `(48.85 2.35)`, `48,85, 2,35`, `geo:48.85,2.35;u=35`, `48.85°N, 2.35°E` or
+/// `48°51′24″N 2°21′08″E`. Returns the point, and the metres by which the text says that it may be off.
 ///
-/// Decimal commas, and a sign beside a hemisphere, can be read in two ways and are refused.
-pub fn parse(typed: &str) -> Result<Point, BadInput> {
-    let text = typed.trim_start_matches("geo:").trim_matches(['(', ')']).replace('−', "-").replace('\u{a0}', " ");
+/// A sign beside a hemisphere can be read in two ways, and is refused.
+pub fn parse(typed: &str) -> Result<(Point, u32), BadInput> {
+    if is_uri(typed) {
+        return uri(&typed[4..]);
+    }
+    let text = typed.trim_matches(['(', ')']).replace('−', "-").replace('\u{a0}', " ");
     let degrees = text.split_inclusive(['N', 'S']).collect::<Vec<_>>();
-    match (&degrees[..], &text.split_whitespace().collect::<Vec<_>>()[..]) {
+    let words = text.split([' ', '\t', ';']).map(|word| word.trim_end_matches(',')).filter(|word| !word.is_empty());
+    let point = match (&degrees[..], &words.collect::<Vec<_>>()[..]) {
         ([lat, lon], _) if let Some((lat, lon)) = angle(lat, ['N', 'S']).zip(angle(lon, ['E', 'W'])) => {
             Point::from_degrees(lat, lon)
         }
-        // Whole numbers could be degrees and minutes.
-        (_, [lat, lon]) if !text.contains(',') && lat.contains('.') && lon.contains('.') => {
-            format!("{lat},{lon}").parse()
-        }
+        (_, [lat, lon]) if let Some((lat, lon)) = fraction(lat).zip(fraction(lon)) => Point::from_degrees(lat, lon),
         _ => text.parse(),
+    };
+    Ok((point?, 0))
+}
+
+/// A number with a decimal point or comma. Whole numbers could be degrees and minutes.
+fn fraction(word: &str) -> Option<f64> {
+    let is_fraction = word.contains(['.', ',']) && !word.starts_with(',');
+    word.replace(',', ".").parse().ok().filter(|_| is_fraction)
+}
+
+/// What follows `geo:` in RFC 5870, or in a phone's link with a zoom.
+fn uri(text: &str) -> Result<(Point, u32), BadInput> {
+    let mut parts = text.split([';', '?', '&']);
+    let numbers: Vec<&str> = parts.next().unwrap_or_default().splitn(3, ',').collect();
+    let has_height = |height: &&str| height.parse::<f64>().is_ok();
+    let point = numbers[..numbers.len() - usize::from(numbers.get(2).is_some_and(has_height))].join(",").parse()?;
+    let mut error_m = 0;
+    for part in parts {
+        match part.to_lowercase().split_once('=') {
+            Some(("u", metres)) if let Ok(metres @ 0.0..) = metres.parse::<f64>() => error_m = metres.ceil() as u32,
+            Some(("crs", "wgs84") | ("z", _)) => {}
+            _ => return Err(BadInput(format!("{part:?} may change which place is meant; write LAT,LON"))),
+        }
     }
+    Ok((point, error_m))
 }
 
 /// Degrees, then any minutes and seconds, then a hemisphere. Only the last number may have a fraction.
 fn angle(text: &str, [positive, negative]: [char; 2]) -> Option<f64> {
-    let numbers = text.strip_suffix([positive, negative])?.trim_start_matches([',', ' ']);
-    let has_decimal_comma = numbers.contains(',');
+    let numbers = text.strip_suffix([positive, negative])?.trim_start_matches([',', ';', ' ']).replace(',', ".");
     let parts: Vec<&str> = numbers.split(UNIT_MARKS).filter(|part| !part.is_empty()).collect();
-    let (last, whole) = parts.split_last().filter(|(_, whole)| whole.len() < 3 && !has_decimal_comma)?;
+    let (last, whole) = parts.split_last().filter(|(_, whole)| whole.len() < 3)?;
     let is_plain = |part: &str, dot| part.chars().all(|c| c.is_ascii_digit() || dot && c == '.');
     if !is_plain(last, true) || !whole.iter().all(|part| is_plain(part, false)) {
         return None;

@@ -13,6 +13,8 @@ const LONGEST_LIST: usize = 32 * 1024;
 
 const SEPARATORS: [char; 14] = [',', ';', '+', '/', '|', '{', '}', '[', ']', '"', '“', '”', '\n', '\r'];
 
+const NEGATIONS: [&str; 7] = ["no", "not", "but", "except", "without", "minus", "excluding"];
+
 /// Groups and everyday names that the standards lack.
 const OTHER_NAMES: &[(&str, &str)] = &[
     ("five eyes|5 eyes|FVEY", "AU CA GB NZ US"),
@@ -24,6 +26,7 @@ const OTHER_NAMES: &[(&str, &str)] = &[
     ("CSTO", "AM BY KG KZ RU TJ"),
     ("GCC", "AE BH KW OM QA SA"),
     ("UK|Britain|Great Britain", "GB"),
+    ("EL", "GR"),
     ("UAE|Emirates", "AE"),
     ("Bosnia", "BA"),
     ("DRC|DR Congo|Congo-Kinshasa", "CD"),
@@ -33,7 +36,7 @@ const OTHER_NAMES: &[(&str, &str)] = &[
     ("Cape Verde", "CV"),
     ("Falklands", "FK"),
     ("DPRK", "KP"),
-    ("Republic of Korea", "KR"),
+    ("Republic of Korea|Korea Rep", "KR"),
     ("Macedonia", "MK"),
     ("Burma", "MM"),
     ("Macau", "MO"),
@@ -91,10 +94,20 @@ pub fn parse_countries(list: &str) -> Result<BTreeSet<Country>, BadInput> {
     if list.len() > LONGEST_LIST {
         return Err(BadInput(format!("a list of countries may have {LONGEST_LIST} bytes, not {}", list.len())));
     }
-    let mut countries = BTreeSet::new();
-    for item in
-        list.split(|c| SEPARATORS.contains(&c) || c == '\u{feff}').map(str::trim).filter(|item| !item.is_empty())
-    {
+    let list = list.trim();
+    let bare = list.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')).unwrap_or(list);
+    let items = bare.split(|c| SEPARATORS.contains(&c) || c == '\u{feff}').map(str::trim);
+    let items: Vec<&str> = items.filter(|item| !item.is_empty()).collect();
+    let (mut countries, mut rest) = (BTreeSet::new(), &items[..]);
+    while let [item, after @ ..] = rest {
+        rest = after;
+        if let [next, after @ ..] = after
+            && let Some(members) = with_comma(item, next)
+        {
+            countries.extend(members);
+            rest = after;
+            continue;
+        }
         match look_up(item) {
             Ok(members) => countries.extend(members),
             Err(_) if let Some(names) = conjoined(item) => {
@@ -102,7 +115,7 @@ pub fn parse_countries(list: &str) -> Result<BTreeSet<Country>, BadInput> {
                     countries.extend(look_up(&name)?);
                 }
             }
-            Err(_) if is_spaced_list(item) => {
+            Err(_) if is_spaced_list(item, items.len() == 1) => {
                 for word in item.split_whitespace() {
                     countries.extend(look_up(word)?);
                 }
@@ -113,6 +126,13 @@ pub fn parse_countries(list: &str) -> Result<BTreeSet<Country>, BadInput> {
     Ok(countries)
 }
 
+/// Two items that are one name, as in `Korea, Republic of` and `Korea, South`. Two names are never taken for one.
+fn with_comma(first: &str, second: &str) -> Option<&'static [Country]> {
+    let one = |name: String| meaning(&name).filter(|members| members.len() == 1 && fold(&name).len() > 3);
+    let are_two = meaning(first).is_some() && meaning(second).is_some();
+    one(format!("{first} {second}")).or_else(|| one(format!("{second} {first}"))).filter(|_| !are_two)
+}
+
 /// The names around `and` or `&`, if an item has either. Only in capitals is `AND` Andorra.
 fn conjoined(item: &str) -> Option<Vec<String>> {
     let words: Vec<&str> = item.split_whitespace().collect();
@@ -121,32 +141,66 @@ fn conjoined(item: &str) -> Option<Vec<String>> {
     (names.len() > 1).then(|| names.into_iter().filter(|name| !name.is_empty()).collect())
 }
 
-/// Whether each word stands for itself. Short words in a phrase do not: `no russia` is not Norway and Russia.
-fn is_spaced_list(item: &str) -> bool {
-    let stands_alone = |word: &str| look_up(word).is_ok() && (word.len() > 3 || word == word.to_uppercase());
-    let words = || item.split_whitespace();
-    words().all(|word| word.len() == 2) || words().all(stands_alone)
+/// Whether each word stands for itself. Short words in a phrase do not: `no russia` is not Norway and Russia, and
+/// `NO US` is Norway and the US only where the whole list is codes in capitals.
+fn is_spaced_list(item: &str, is_whole_list: bool) -> bool {
+    let words: Vec<&str> = item.split_whitespace().collect();
+    let (upper, lower) = (item == item.to_uppercase(), item == item.to_lowercase());
+    let may_negate = words.iter().rev().skip(1).any(|word| word.eq_ignore_ascii_case("no"));
+    let stands_alone = |word: &&str| meaning(word).is_some() && (word.len() > 3 || **word == word.to_uppercase());
+    let are_codes = (upper || lower) && words.iter().all(|word| word.len() == 2);
+    if may_negate { are_codes && upper && is_whole_list } else { are_codes || words.iter().all(stands_alone) }
+}
+
+/// Whether it has only what names have. Folding would drop a minus, brackets or a stroke through the letters, and turn
+/// a Cyrillic `СН` into Senegal.
+fn is_spelled_as_a_name(name: &str) -> bool {
+    let letters: Vec<char> = name.chars().collect();
+    let is_latin = |c: char| c.is_alphanumeric() && matches!(c, ..'\u{250}' | '\u{1e00}'..='\u{1eff}');
+    let is_letter = |c: &char| is_latin(*c) || ('\u{300}'..='\u{328}').contains(c);
+    letters.iter().enumerate().all(|(at, c)| match c {
+        '-' | '_' | '‐' | '‑' | '–' => {
+            letters[..at].last().is_some_and(is_letter) && letters.get(at + 1).is_some_and(is_letter)
+        }
+        '(' => at > 0,
+        _ => is_letter(c) || c.is_whitespace() || ".,&)'’‘`".contains(*c),
+    })
+}
+
+fn ambiguity(folded: &str) -> Option<&'static str> {
+    AMBIGUOUS.iter().find(|(ambiguous, _)| fold(ambiguous) == folded).map(|(_, meanings)| *meanings)
+}
+
+fn meaning(name: &str) -> Option<&'static [Country]> {
+    let folded = fold(name);
+    // Folding joins words, but `us a` is no way to write `USA`, nor `r u` to write `RU`.
+    let split_code = folded.len() <= 3 && name.contains(' ') && !name.to_lowercase().starts_with("the ");
+    let (_, members) = NAMES.get(&folded)?;
+    (!split_code && is_spelled_as_a_name(name) && ambiguity(&folded).is_none()).then_some(members)
 }
 
 pub(crate) fn look_up(name: &str) -> Result<&'static [Country], BadInput> {
-    let folded = fold(name);
-    if let Some((_, meanings)) = AMBIGUOUS.iter().find(|(ambiguous, _)| fold(ambiguous) == folded) {
+    meaning(name).ok_or_else(|| {
+        let folded = fold(name);
+        let Some(meanings) = ambiguity(&folded) else {
+            return BadInput(format!("{name:?} is not a country, code or group{}", hint(name, &folded)));
+        };
         let spell = |country| format!("{country} ({})", country_name(country).unwrap_or_default());
         let meanings: Vec<String> = codes(meanings).into_iter().map(spell).collect();
-        return Err(BadInput(format!("{name:?} is ambiguous: write {}, or both", meanings.join(" or "))));
-    }
-    // Folding joins words, but `us a` is no way to write `USA`, nor `r u` to write `RU`.
-    let split_code = folded.len() <= 3 && name.contains(' ') && !name.to_lowercase().starts_with("the ");
-    match NAMES.get(&folded) {
-        Some((_, members)) if !split_code => Ok(members),
-        _ => Err(BadInput(format!("{name:?} is not a country, code or group{}", hint(name, &folded)))),
-    }
+        BadInput(format!("{name:?} is ambiguous: write {}, or both", meanings.join(" or ")))
+    })
 }
 
 fn hint(name: &str, folded: &str) -> String {
     const LEAST_LIKENESS: f64 = 0.65;
     if name.split_whitespace().any(|word| word.eq_ignore_ascii_case("only")) {
         return "; to allow only some countries, list them under --only".into();
+    }
+    let negates = |word: &str| {
+        word.starts_with(['-', '−', '–', '—', '!', '~', '^', '(']) || NEGATIONS.contains(&word.to_lowercase().as_str())
+    };
+    if name.split_whitespace().any(negates) {
+        return "; a list cannot leave a country out, so separate names with commas, and put it under --never".into();
     }
     if ["england", "scotland", "wales", "northernireland"].contains(&folded) {
         return "; write UK for all of the United Kingdom".into();

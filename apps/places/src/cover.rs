@@ -5,7 +5,7 @@
 
 use alibi_proof::{Disc, Point};
 
-use crate::geojson::{Polygon, Position};
+use crate::outline::{Edge, Polygon, Position, edges_of, holds, side, wrap};
 
 /// Over every radius of curvature of WGS84, so that angles times this are upper bounds.
 const LARGEST_RADIUS_M: f64 = 6_400_000.0;
@@ -13,8 +13,6 @@ const LARGEST_RADIUS_M: f64 = 6_400_000.0;
 const CLOSE_ENOUGH_M: f64 = 500.0;
 /// The share of its radius by which a disc bulges beyond a square inside it.
 const BULGE: f64 = 0.3;
-
-type Edge = [Position; 2];
 
 struct Piece {
     low: Position,
@@ -79,16 +77,7 @@ impl Piece {
 }
 
 fn point([lon, lat]: Position) -> Point {
-    Point::from_degrees(lat, lon).expect("between positions that were checked")
-}
-
-fn edges_of(ring: &[Position]) -> impl Iterator<Item = Edge> {
-    ring.windows(2).map(|pair| [pair[0], pair[1]])
-}
-
-/// Positive if the position is to the left of the edge.
-fn side([from, to]: Edge, [x, y]: Position) -> f64 {
-    (to[0] - from[0]) * (y - from[1]) - (to[1] - from[1]) * (x - from[0])
+    Point::from_degrees(lat, wrap(lon)).expect("between positions that were checked")
 }
 
 /// An edge misses a box only if it lies beyond one of its sides, or has all four corners on one hand.
@@ -97,15 +86,4 @@ fn meets(edge: Edge, low: Position, high: Position) -> bool {
         |axis: usize| edge.iter().all(|end| end[axis] < low[axis]) || edge.iter().all(|end| end[axis] > high[axis]);
     let sides = [low, [low[0], high[1]], high, [high[0], low[1]]].map(|corner| side(edge, corner));
     !(beyond(0) || beyond(1) || sides.iter().all(|&side| side > 0.0) || sides.iter().all(|&side| side < 0.0))
-}
-
-/// By winding number, so that a ring may run either way and cross itself.
-fn holds(polygon: &Polygon, at: Position) -> bool {
-    let turn = |edge: Edge| match (edge[0][1] <= at[1], edge[1][1] <= at[1]) {
-        (true, false) => i32::from(side(edge, at) > 0.0),
-        (false, true) => -i32::from(side(edge, at) < 0.0),
-        _ => 0,
-    };
-    let mut encloses = polygon.iter().map(|ring| edges_of(ring).map(turn).sum::<i32>() != 0);
-    encloses.next() == Some(true) && !encloses.any(|in_hole| in_hole)
 }

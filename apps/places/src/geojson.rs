@@ -4,26 +4,37 @@ use std::path::Path;
 
 use alibi_base::BadInput;
 use alibi_base::files::{blame, read_text};
-use alibi_proof::Point;
 use serde::Deserialize;
+use serde_json::Value;
+
+use crate::outline::{self, Polygon, Position};
 
 const LARGEST_FILE: u64 = 16 << 20;
 
-/// Longitude, then latitude, in degrees.
-pub type Position = [f64; 2];
-/// An outer ring, then its holes. Each is closed, and its edges are straight in longitude and latitude.
-pub type Polygon = Vec<Vec<Position>>;
-
 type RawPolygon = Vec<Vec<Vec<f64>>>;
+
+/// The codes of the systems whose coordinates are WGS84's to within metres.
+const PLAIN_DEGREES: [&str; 6] = ["CRS84", "CRS84h", "4326", "4979", "4258", "4269"];
+
+#[derive(Deserialize)]
+struct Object {
+    /// Files from before the RFC may name their coordinate system.
+    #[serde(default)]
+    crs: Value,
+    #[serde(default)]
+    properties: Value,
+    #[serde(flatten)]
+    shape: Shape,
+}
 
 #[derive(Deserialize)]
 #[serde(tag = "type")]
-enum Object {
+enum Shape {
     FeatureCollection {
         features: Vec<Object>,
     },
     Feature {
-        geometry: Box<Object>,
+        geometry: Option<Box<Object>>,
     },
     GeometryCollection {
         geometries: Vec<Object>,
@@ -34,8 +45,20 @@ enum Object {
     Polygon {
         coordinates: RawPolygon,
     },
-    #[serde(alias = "MultiPoint", alias = "LineString", alias = "MultiLineString")]
-    Point {},
+    MultiPoint {
+        coordinates: Vec<Vec<f64>>,
+    },
+    Point {
+        coordinates: Vec<f64>,
+    },
+    #[serde(alias = "MultiLineString")]
+    LineString {},
+}
+
+#[derive(Default)]
+struct Drawing {
+    polygons: Vec<Polygon>,
+    points: Vec<Position>,
 }
 
 pub fn read(path: &Path) -> Result<Vec<Polygon>, BadInput> {
@@ -44,44 +67,60 @@ pub fn read(path: &Path) -> Result<Vec<Polygon>, BadInput> {
     }
     let object =
         serde_json::from_str(&read_text(path)?).map_err(|why| blame(path, format!("is not GeoJSON: {why}")))?;
-    let mut polygons = Vec::new();
-    gather(object, &mut polygons).map_err(|why| blame(path, why))?;
-    if polygons.is_empty() { Err(blame(path, "has no polygon")) } else { Ok(polygons) }
-}
-
-fn gather(object: Object, into: &mut Vec<Polygon>) -> Result<(), BadInput> {
-    match object {
-        Object::FeatureCollection { features: objects } | Object::GeometryCollection { geometries: objects } => {
-            objects.into_iter().try_for_each(|object| gather(object, into))
-        }
-        Object::Feature { geometry } => gather(*geometry, into),
-        Object::MultiPolygon { coordinates } => {
-            coordinates.into_iter().try_for_each(|coordinates| gather(Object::Polygon { coordinates }, into))
-        }
-        Object::Polygon { coordinates } if coordinates.is_empty() => Err(BadInput::new("has an empty polygon")),
-        Object::Polygon { coordinates } => {
-            into.push(coordinates.iter().map(|raw| ring(raw)).collect::<Result<_, _>>()?);
-            Ok(())
-        }
-        Object::Point {} => Err(BadInput::new("has a point or a line, which encloses nothing; draw a polygon")),
+    let mut drawing = Drawing::default();
+    drawing.gather(object).map_err(|why| blame(path, why))?;
+    // A boundary often comes with its centre or capital. A point elsewhere is a place that she meant to forbid.
+    let is_label = |point: &&Position| drawing.polygons.iter().any(|polygon| outline::spans(polygon, **point));
+    match drawing.points.iter().find(|point| !is_label(point)) {
+        Some(point) => Err(blame(path, format!("has a point at {point:?}, which encloses nothing; draw a polygon"))),
+        None if drawing.polygons.is_empty() => Err(blame(path, "has no polygon")),
+        None => Ok(drawing.polygons),
     }
 }
 
-fn ring(raw: &[Vec<f64>]) -> Result<Vec<Position>, BadInput> {
+impl Drawing {
+    fn gather(&mut self, Object { crs, properties, shape }: Object) -> Result<(), BadInput> {
+        check_crs(&crs)?;
+        match shape {
+            Shape::FeatureCollection { features: objects } | Shape::GeometryCollection { geometries: objects } => {
+                objects.into_iter().try_for_each(|object| self.gather(object))?;
+            }
+            Shape::Feature { geometry: None } => {}
+            // That is how drawing tools save a circle.
+            Shape::Feature { geometry: Some(geometry) }
+                if matches!(geometry.shape, Shape::Point { .. }) && !properties["radius"].is_null() =>
+            {
+                return Err(BadInput::new("has a point with a radius, which GeoJSON lacks; draw a polygon"));
+            }
+            Shape::Feature { geometry: Some(geometry) } => self.gather(*geometry)?,
+            Shape::MultiPolygon { coordinates } => coordinates.iter().try_for_each(|rings| self.polygon(rings))?,
+            Shape::Polygon { coordinates } => self.polygon(&coordinates)?,
+            Shape::MultiPoint { coordinates } => self.points.extend(positions(&coordinates)?),
+            Shape::Point { coordinates } => self.points.extend(positions(&[coordinates])?),
+            Shape::LineString {} => return Err(BadInput::new("has a line, which encloses nothing; draw a polygon")),
+        }
+        Ok(())
+    }
+
+    fn polygon(&mut self, rings: &RawPolygon) -> Result<(), BadInput> {
+        self.polygons.push(outline::polygon(rings.iter().map(|ring| positions(ring)).collect::<Result<_, _>>()?)?);
+        Ok(())
+    }
+}
+
+fn check_crs(crs: &Value) -> Result<(), BadInput> {
+    let named = [&crs["properties"]["name"], &crs["properties"]["code"], crs].into_iter().find(|it| !it.is_null());
+    let Some(name) = named.map(Value::to_string) else { return Ok(()) };
+    if name.trim_matches('"').rsplit([':', '/']).next().is_some_and(|code| PLAIN_DEGREES.contains(&code)) {
+        return Ok(());
+    }
+    Err(BadInput(format!("has the coordinate system {name}; export it again as WGS84 (EPSG:4326)")))
+}
+
+fn positions(raw: &[Vec<f64>]) -> Result<Vec<Position>, BadInput> {
     let position = |numbers: &Vec<f64>| match numbers[..] {
-        [lon, lat, ..] => Point::from_degrees(lat, lon)
-            .map(|_| [lon, lat])
-            .map_err(|why| BadInput(format!("{why}; GeoJSON is [longitude, latitude] in WGS84 degrees"))),
+        [lon, lat, ..] => outline::position(lon, lat),
         _ => Err(BadInput::new("has a position without both longitude and latitude")),
     };
-    let ring = raw.iter().map(position).collect::<Result<Vec<_>, _>>()?;
-    if ring.len() < 4 || ring.first() != ring.last() {
-        return Err(BadInput::new("has a ring that does not have three corners and end where it starts"));
-    }
-    // Tools disagree on which way round the Earth such an edge goes, unless it goes all the way.
-    let spans = ring.windows(2).map(|edge| (edge[0][0] - edge[1][0]).abs());
-    if spans.into_iter().any(|span| span > 180.0 && span < 360.0) {
-        return Err(BadInput::new("has an edge over 180° of longitude long; cut the polygon at the antimeridian"));
-    }
-    Ok(ring)
+    raw.iter().map(position).collect()
 }

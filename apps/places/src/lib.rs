@@ -8,6 +8,7 @@ mod countries;
 mod cover;
 mod geojson;
 mod location;
+mod outline;
 mod policy;
 
 pub use cities::{City, cities};

@@ -5,6 +5,7 @@ use std::f64::consts::PI;
 use alibi_base::BadInput;
 use alibi_proof::{Disc, Point};
 
+use crate::cities::provinces;
 use crate::countries::look_up;
 use crate::{City, cities, coordinates, fold};
 
@@ -12,6 +13,14 @@ const LONGEST_TEXT: usize = 200;
 const MOST_SUGGESTIONS: usize = 5;
 /// A sprawling city's density, so that a city's disc takes in its suburbs.
 const PEOPLE_PER_SQUARE_KM: f64 = 1_000.0;
+/// The error in coordinates that a coarse disc already allows for.
+const SPARE_M: u32 = 5_000;
+/// A namesake that lies this far inside a city's disc is a part of that city.
+const DISTRICT_M: f64 = 5_000.0;
+/// Nobody means North Canton by `Berlin`, its old name. But `Syracuse` may well mean Siracusa.
+const FAR_SMALLER: u32 = 10;
+/// The same for a short form, which people use far more: `São Paulo` is still no village of São Paulo de Frades.
+const FAR_SMALLER_IF_SHORT: u32 = 100;
 
 /// Where someone says that they are.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -24,7 +33,7 @@ pub struct Location {
     pub name: String,
 }
 
-/// Reads `52.52,13.40`, `Berlin`, `Paris, FR` or `Portland, OR, US`.
+/// Reads `52.52,13.40`, `Berlin`, `Paris, FR` or `Portland, Oregon`.
 ///
 /// A wrong position could be Proved from inside a forbidden region, so a name that two towns share is never guessed.
 pub fn locate(text: &str) -> Result<Location, BadInput> {
@@ -33,39 +42,37 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
         return Err(BadInput(format!("a place may have {LONGEST_TEXT} bytes, not {}", text.len())));
     }
     match coordinates::parse(text) {
-        Ok(point) => return Ok(Location { point, disc: Disc::coarse(point), name: point.to_string() }),
-        Err(why) if !text.contains(char::is_alphabetic) => return Err(why),
+        Ok((point, error_m)) => {
+            let Disc { centre, radius_m } = Disc::coarse(point);
+            let disc = Disc::new(centre, radius_m.saturating_add(error_m.saturating_sub(SPARE_M)));
+            return Ok(Location { point, disc, name: point.to_string() });
+        }
+        Err(why) if !text.contains(char::is_alphabetic) || coordinates::is_uri(text) => return Err(why),
         Err(_) => {}
     }
-    let found = matches(text);
+    let parts: Vec<&str> = text.split(',').map(str::trim).collect();
+    let namesakes = Namesakes::of(parts[0]);
+    let found = namesakes.within(&parts[1..]);
     // Armenia is also a town in Colombia, and Usa one in Japan.
     if let Ok(countries) = look_up(text)
         && !found.iter().any(|city| countries.contains(&city.country) && fold(city.name) == fold(text))
     {
-        return Err(BadInput(format!("{text:?} is a whole country; write CITY, COUNTRY or LAT,LON{}", hint(&found))));
+        let hint = namesakes.hint();
+        return Err(BadInput(format!("{text:?} is a whole country; write CITY, COUNTRY or LAT,LON{hint}")));
     }
     match found[..] {
         [] => Err(BadInput(format!(
             "{text:?} is not a known city; write CITY, COUNTRY or LAT,LON such as 52.52,13.40{}",
-            hint(&matches(text.split(',').next().unwrap_or_default()))
+            namesakes.hint()
         ))),
         [city] => {
-            let extent_m = (f64::from(city.population) / PEOPLE_PER_SQUARE_KM / PI).sqrt() * 1000.0;
-            let disc = Disc::new(city.point, Disc::COARSE_RADIUS_M.max(extent_m as u32));
-            Ok(Location { point: city.point, disc, name: format!("{}, {}", city.name, city.country) })
+            Ok(Location { point: city.point, disc: disc(city), name: format!("{}, {}", city.name, city.country) })
         }
         ref several => {
-            Err(BadInput(format!("{} places are called {text:?}: write {}", several.len(), choices(several))))
+            let choices = namesakes.choices(several);
+            Err(BadInput(format!("{} places are called {text:?}: write {choices}", several.len())))
         }
     }
-}
-
-fn hint(namesakes: &[&City]) -> String {
-    if namesakes.is_empty() { String::new() } else { format!("; of that name there is {}", choices(namesakes)) }
-}
-
-fn choices(cities: &[&City]) -> String {
-    cities.iter().take(MOST_SUGGESTIONS).map(|city| spell(city)).collect::<Vec<_>>().join(" or ")
 }
 
 /// Where coordinates are, in words, so that swapped ones or a lost sign stand out.
@@ -75,34 +82,74 @@ pub fn nearest_town(point: Point) -> String {
     format!("{} km from {}, {}", away_m(city) / 1000, city.name, city.country)
 }
 
-/// The cities of this name, or else those also known by it, within each country or province that follows a comma.
-fn matches(text: &str) -> Vec<&'static City> {
-    let mut parts = text.split(',').map(str::trim);
-    let name = fold(parts.next().unwrap_or_default());
-    let within: Vec<_> = parts.map(|part| (part, look_up(part).unwrap_or_default())).collect();
-    let candidates = || {
-        cities().iter().filter(|city| {
-            within
-                .iter()
-                .all(|(part, countries)| countries.contains(&city.country) || part.eq_ignore_ascii_case(city.province))
-        })
-    };
-    let named: Vec<_> = candidates().filter(|city| fold(city.name) == name).collect();
-    // A large city's other name competes with a smaller town's own: `Bombay` or `Cologne` must not mean a village.
-    let largest = named.first().map_or(0, |city| city.population);
-    let also = |city: &&City| city.population > largest && city.other_names.iter().any(|other| fold(other) == name);
-    candidates().filter(also).chain(named).collect()
+/// A disc around all of a city.
+fn disc(city: &City) -> Disc {
+    let extent_m = (f64::from(city.population) / PEOPLE_PER_SQUARE_KM / PI).sqrt() * 1000.0;
+    Disc::new(city.point, Disc::COARSE_RADIUS_M.max(extent_m as u32))
 }
 
-/// The shortest way to write a city that means no other. `Richmond, CA` is both in Canada and in California.
-fn spell(city: &City) -> String {
-    let City { name, province, country, point, population, .. } = city;
-    let (short, long) = (format!("{name}, {country}"), format!("{name}, {province}, {country}"));
-    if matches(&short) == [city] {
-        format!("\"{short}\"")
-    } else if matches(&long) == [city] {
-        format!("\"{long}\" (at {point})")
-    } else {
-        format!("{point} (population {population})")
+/// The cities that go by one name, the most populous first.
+struct Namesakes {
+    folded: String,
+    cities: Vec<&'static City>,
+}
+
+impl Namesakes {
+    fn of(name: &str) -> Self {
+        let folded = fold(name);
+        let goes_by = |city: &&City| fold(city.name) == folded || city.other_names.iter().any(|it| fold(it) == folded);
+        Self { cities: cities().iter().filter(goes_by).filter(|_| !folded.is_empty()).collect(), folded }
+    }
+
+    /// Those that the name may mean within each of these countries or provinces.
+    fn within(&self, parts: &[&str]) -> Vec<&'static City> {
+        let mut found = self.cities.clone();
+        for part in parts {
+            let (countries, provinces) = (look_up(part).unwrap_or_default(), provinces(part));
+            found.retain(|city| {
+                countries.contains(&city.country)
+                    || provinces.contains(&(city.country, city.province))
+                    || !city.province.is_empty() && fold(city.province) == fold(part)
+            });
+        }
+        // Against a city's own name, a far smaller town's other name does not count.
+        let largest = found.iter().find(|city| fold(city.name) == self.folded).map_or(0, |city| city.population);
+        found.retain(|city| match fold(city.name) {
+            name if name == self.folded => true,
+            name if name.contains(&self.folded) => city.population > largest / FAR_SMALLER_IF_SHORT,
+            _ => city.population > largest / FAR_SMALLER,
+        });
+        let Some(&first) = found.first() else { return found };
+        let is_district = |city: &City| {
+            city.country == first.country
+                && city.point.approx_distance_m(first.point) + DISTRICT_M < f64::from(disc(first).radius_m)
+        };
+        found.retain(|&city| city == first || !is_district(city));
+        found
+    }
+
+    fn choices(&self, cities: &[&City]) -> String {
+        cities.iter().take(MOST_SUGGESTIONS).map(|city| self.spell(city)).collect::<Vec<_>>().join(" or ")
+    }
+
+    fn hint(&self) -> String {
+        match &self.within(&[])[..] {
+            [] => String::new(),
+            cities => format!("; of that name there is {}", self.choices(cities)),
+        }
+    }
+
+    /// The shortest way to write a city that means no other. `Richmond, CA` is both in Canada and in California.
+    fn spell(&self, city: &City) -> String {
+        let City { name, province, country, point, population, .. } = city;
+        let own = (fold(name) != self.folded).then(|| Self::of(name));
+        let is_alone = |parts: &[&str]| own.as_ref().unwrap_or(self).within(parts) == [city];
+        if is_alone(&[country.as_str()]) {
+            format!("\"{name}, {country}\"")
+        } else if is_alone(&[province, country.as_str()]) {
+            format!("\"{name}, {province}, {country}\" (at {point})")
+        } else {
+            format!("{point} ({name}, population {population})")
+        }
     }
 }

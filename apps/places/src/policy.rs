@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use alibi_base::BadInput;
-use alibi_proof::{Alliance, Country, LEAST_MARGIN_PPM, Policy, Reason};
+use alibi_proof::{Alliance, Country, Disc, LEAST_MARGIN_PPM, Policy, Reason};
 
 use crate::countries::COUNTRIES;
-use crate::{cover, geojson, parse_countries};
+use crate::{City, cities, cover, geojson, nearest_town, parse_countries};
 
 const PPM_PER_PERCENT: f64 = 10_000.0;
+const TOWNS_SHOWN: usize = 3;
 
 /// The parts of a policy in a person's own words.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -96,6 +97,31 @@ fn parse_margin(text: &str) -> Result<u32, BadInput> {
     ppm.ok_or_else(|| BadInput(format!("the margin {text:?} is not a percentage, such as 45%")))
 }
 
+/// Where discs lie, so that swapped coordinates or a ring that was read inside out stand out.
+fn whereabouts(discs: &[Disc]) -> String {
+    const METRES_PER_DEGREE: f64 = 111_000.0;
+    let reach = |disc: &Disc, sign: f64| disc.centre.lat() + sign * f64::from(disc.radius_m) / METRES_PER_DEGREE;
+    let south = discs.iter().map(|disc| reach(disc, -1.0)).fold(90.0, f64::min);
+    let north = discs.iter().map(|disc| reach(disc, 1.0)).fold(-90.0, f64::max);
+    let latitude = |lat: f64| match lat {
+        ..=-90.0 => "the South Pole".to_owned(),
+        90.0.. => "the North Pole".to_owned(),
+        _ => format!("{:.1}°{}", lat.abs(), if lat < 0.0 { 'S' } else { 'N' }),
+    };
+    let holds = |disc: &Disc, city: &City| {
+        (reach(disc, -1.0)..=reach(disc, 1.0)).contains(&city.point.lat())
+            && disc.centre.approx_distance_m(city.point) <= disc.radius_m.into()
+    };
+    let towns = cities().iter().filter(|city| (south..=north).contains(&city.point.lat()));
+    let towns = towns.filter(|city| discs.iter().any(|disc| holds(disc, city))).take(TOWNS_SHOWN);
+    let towns: Vec<String> = towns.map(|city| format!("{} ({})", city.name, city.country)).collect();
+    let near = match &towns[..] {
+        [] => format!("with no town in it, {}", nearest_town(discs[discs.len() / 2].centre)),
+        _ => format!("with {} in it", towns.join(", ")),
+    };
+    format!("from {} to {}, {near}", latitude(south), latitude(north))
+}
+
 /// One line that says what a policy asks.
 pub fn describe(policy: &Policy) -> String {
     fn list(countries: impl IntoIterator<Item = Country>) -> String {
@@ -109,7 +135,7 @@ pub fn describe(policy: &Policy) -> String {
         parts.push(format!("never {}", list(policy.never.iter().copied())));
     }
     if !policy.areas.is_empty() {
-        parts.push(format!("never an area of {} discs", policy.areas.len()));
+        parts.push(format!("never an area of {} discs, {}", policy.areas.len(), whereabouts(&policy.areas)));
     }
     if policy.never_twice {
         parts.push("never-twice".into());

@@ -23,6 +23,18 @@ fn polygon(rings: &str) -> String {
     format!(r#"{{"type": "Polygon", "coordinates": {rings}}}"#)
 }
 
+const SQUARE: &str = "[[0,40],[10,40],[10,50],[0,50],[0,40]]";
+const CENTRE: &str = r#""geometry":{"type":"Point","coordinates":[5,45]}"#;
+
+fn beside_square(feature: &str) -> String {
+    let square = format!(r#"{{"type":"Feature","geometry":{}}}"#, polygon(&format!("[{SQUARE}]")));
+    format!(r#"{{"type":"FeatureCollection","features":[{{"type":"Feature",{feature}}},{square}]}}"#)
+}
+
+fn in_system(crs: &str) -> String {
+    format!(r#"{{"type":"Polygon","crs":{crs},"coordinates":[{SQUARE}]}}"#)
+}
+
 fn forbids(policy: &Policy, lat: f64, lon: f64) -> bool {
     policy.areas.iter().any(|disc| {
         let metres: f64 = Geodesic::wgs84().inverse(lat, lon, disc.centre.lat(), disc.centre.lon());
@@ -51,6 +63,15 @@ fn lists_are_read_however_they_are_written() {
         ("AUT AND BEL", "AD AT BE"),
         ("[\"RU\", “BY”]\rCN/IR", "BY CN IR RU"),
         ("five-eyes", "AU CA GB NZ US"),
+        ("Korea, Republic of", "KR"),
+        ("Iran, Islamic Republic of, Korea, North, Iraq", "IQ IR KP"),
+        ("\"Congo, The Democratic Republic of the\"\nGambia, The\nVirgin Islands, U.S.", "CD GM VI"),
+        ("Bonaire, Sint Eustatius and Saba, Bolivia (Plurinational State of)", "BO BQ"),
+        ("Papua New Guinea, Guinea, Guinea-Bissau", "GN GW PG"),
+        ("EL, El Salvador", "GR SV"),
+        ("DK NO SE", "DK NO SE"),
+        ("('RU', 'BY')", "BY RU"),
+        ("Tu\u{308}rkiye", "TR"),
         ("RU Five-Eyes", "AU CA GB NZ RU US"),
     ] {
         assert_eq!(describe(&never(typed).unwrap()), format!("never {codes}"), "{typed}");
@@ -149,6 +170,14 @@ fn a_file_that_encloses_nothing_certain_is_refused() {
         (r#"{"type":"LineString","coordinates":[[0,0],[1,1]]}"#.into(), "encloses nothing"),
         (polygon("[[[0,0],[1,0],[1,1],[0,1]]]"), "end where it starts"),
         (polygon("[[[35,139],[36,139],[36,140],[35,139]]]"), "[longitude, latitude]"),
+        (polygon("[[[-180,10],[180,10],[0,50],[-180,10]]]"), "add corners"),
+        (polygon("[[[-180,5],[-60,-5],[60,5],[180,5],[-180,5]]]"), "either pole"),
+        (polygon(&format!("[{SQUARE}, [[20,40],[21,40],[21,41],[20,40]]]")), "MultiPolygon"),
+        (beside_square(r#""geometry":{"type":"Point","coordinates":[30,45]}"#), "encloses nothing"),
+        (beside_square(&format!(r#""properties":{{"radius":900000}},{CENTRE}"#)), "radius"),
+        (in_system(r#"{"type":"name","properties":{"name":"urn:ogc:def:crs:EPSG::4807"}}"#), "4807"),
+        (in_system(r#"{"type":"EPSG","properties":{"code":3857}}"#), "3857"),
+        (in_system(r#"{"type":"link","properties":{"href":"a.prj"}}"#), "a.prj"),
         (polygon("[[[170,0],[-170,0],[-170,5],[170,0]]]"), "antimeridian"),
     ] {
         let error = area(&text).unwrap_err().0;
@@ -163,6 +192,13 @@ fn coordinates_are_read_as_maps_write_them_or_refused() {
         "(−33.925, 18.425)",
         "-33.925 18.425",
         "geo:-33.925,18.425",
+        "geo:-33.925,18.425;u=35",
+        "GEO:-33.925,18.425,120;crs=WGS84?z=11",
+        "-33,925, 18,425",
+        "-33,925 18,425",
+        "-33,925;18,425",
+        "-33.925 ,18.425",
+        "33,925°S, 18,425°E",
         "33.925°S, 18.425°E",
         "33.925 S 18.425 E",
         "33°55′30″S\u{a0}18°25′30″E",
@@ -171,10 +207,21 @@ fn coordinates_are_read_as_maps_write_them_or_refused() {
     ] {
         assert_eq!(locate(typed).map(|place| place.name).as_deref(), Ok("-33.925,18.425"), "{typed}");
     }
+    assert_eq!(locate("geo:48.85,2.35;u=50000").unwrap().disc.radius_m, 60_000);
     assert_eq!(locate("40°N 3°30′W").unwrap().name, "40,-3.5");
-    for typed in
-        ["-33.9S 18.4E", "33,9S 18,4E", "33,9 18,4", "33 55", "33°60′S 18°E", "33.5°5′S 18°E", "18.4E 33.9S", "91N 0E"]
-    {
+    for typed in [
+        "-33.9S 18.4E",
+        "33,9,18,4",
+        "33,9, 18",
+        "geo:0,0?q=Paris",
+        "geo:1,2;crs=mars",
+        "geo:1,2;u=-1",
+        "33 55",
+        "33°60′S 18°E",
+        "33.5°5′S 18°E",
+        "18.4E 33.9S",
+        "91N 0E",
+    ] {
         assert!(locate(typed).is_err(), "{typed}");
     }
     assert_eq!(nearest_town(locate("Cape Town").unwrap().point), "0 km from Cape Town, ZA");
@@ -195,9 +242,114 @@ fn a_country_is_never_taken_for_a_town_of_its_name() {
 
 #[test]
 fn every_spelling_that_an_error_offers_is_accepted() {
-    for typed in ["Richmond, CA", "Springfield", "Portland, Oregon", "London, England", "Washington, D.C."] {
+    for typed in ["Richmond, CA", "Springfield", "Hull", "Rostov, RU", "London, Narnia"] {
         let error = locate(typed).unwrap_err().0;
         let offered: Vec<&str> = error.split('"').skip(3).step_by(2).collect();
         assert!(!offered.is_empty() && offered.iter().all(|spelling| locate(spelling).is_ok()), "{error}");
     }
+}
+
+#[test]
+fn a_country_that_she_meant_to_leave_out_is_never_allowed() {
+    for out in [
+        "-US",
+        "- US",
+        "−US",
+        "–US",
+        "US-",
+        "(US)",
+        "!US",
+        "no US",
+        "NO US",
+        "no us",
+        "not US",
+        "U\u{336}S\u{336}",
+        "СН",
+    ] {
+        let text = PolicyText { only: vec![format!("DE, FR, {out}")], ..PolicyText::default() };
+        assert!(text.parse().unwrap_err().0.contains("is not a country"), "{out}");
+    }
+    for typed in ["EU -HU", "EU (HU)", "de fr no us", "EU no HU"] {
+        assert!(never(typed).unwrap_err().0.contains("cannot leave a country out"), "{typed}");
+    }
+    assert!(never("DE to FR").is_err());
+}
+
+#[test]
+fn a_town_is_found_by_its_own_peoples_name_and_by_its_province() {
+    for (typed, lat, lon) in [
+        ("Genève", 46.2, 6.1),
+        ("Київ", 50.5, 30.5),
+        ("München", 48.1, 11.6),
+        ("القاهرة", 30.1, 31.2),
+        ("Washington, D.C.", 38.9, -77.0),
+        ("Portland, Oregon", 45.5, -122.7),
+        ("London, England", 51.5, -0.1),
+        ("London, Ontario, Canada", 43.0, -81.2),
+        ("Hull, UK", 53.7, -0.3),
+        ("Seoul, Republic of Korea", 37.6, 127.0),
+    ] {
+        let point = locate(typed).unwrap().point;
+        assert!(point.approx_distance_m(Point::from_degrees(lat, lon).unwrap()) < 10_000.0, "{typed}: {point}");
+    }
+}
+
+#[test]
+fn a_short_or_foreign_name_that_fits_two_towns_names_both() {
+    for (typed, towns) in [
+        ("Hull", ["Kingston upon Hull, GB", "Hull, CA"]),
+        ("Rostov, RU", ["Rostov-on-Don", "Rostov Veliky"]),
+        ("Ростов", ["Rostov-on-Don", "Rostov Veliky"]),
+        ("Frankfurt, DE", ["am Main", "(Oder)"]),
+        ("Newcastle, GB", ["upon Tyne", "under Lyme"]),
+        ("Syracuse", ["NY, US", "Siracusa"]),
+    ] {
+        let error = locate(typed).unwrap_err().0;
+        assert!(towns.iter().all(|town| error.contains(town)), "{error}");
+    }
+}
+
+#[test]
+fn rings_that_wrap_around_the_earth_enclose_what_a_globe_shows() {
+    for (ring, inside, outside) in [
+        ("[-180,-80],[-90,-70],[0,-70],[90,-70],[180,-80],[-180,-80]", [(-90.0, 0.0), (-85.0, 180.0)], (-60.0, 0.0)),
+        ("[0,70],[360,70],[240,70],[120,70],[0,70]", [(90.0, 0.0), (71.0, -100.0)], (60.0, 0.0)),
+        ("[-180,-90],[180,-90],[180,-70],[-180,-70],[-180,-90]", [(-90.0, 0.0), (-71.0, 9.0)], (-60.0, 0.0)),
+        ("[-180,10],[180,10],[180,20],[-180,20],[-180,10]", [(15.0, 0.0), (15.0, 180.0)], (80.0, 0.0)),
+        (
+            "[170,0],[180,0],[-180,0],[-170,0],[-170,5],[-180,5],[180,5],[170,5],[170,0]",
+            [(2.0, 175.0), (2.0, -175.0)],
+            (2.0, 0.0),
+        ),
+        ("[170,0],[190,0],[190,5],[170,5],[170,0]", [(2.0, 175.0), (2.0, -175.0)], (2.0, 0.0)),
+        ("[170,0],[180.00000000000014,0],[180,5],[170,0]", [(1.0, 179.0), (0.0, 180.0)], (2.0, -175.0)),
+    ] {
+        let policy = area(&polygon(&format!("[[{ring}]]"))).unwrap();
+        assert!(inside.iter().all(|&(lat, lon)| forbids(&policy, lat, lon)), "{ring}");
+        assert!(!forbids(&policy, outside.0, outside.1), "{ring}");
+    }
+}
+
+#[test]
+fn what_map_tools_add_to_a_boundary_changes_nothing() {
+    let plain = area(&polygon(&format!("[{SQUARE}]"))).unwrap();
+    for text in [
+        beside_square(r#""geometry":null"#),
+        beside_square(CENTRE),
+        in_system("null"),
+        in_system(r#"{"type":"name","properties":{"name":"urn:ogc:def:crs:OGC:1.3:CRS84"}}"#),
+        polygon("[[[360,40],[370,40],[370,50],[360,50],[360,40]]]"),
+    ] {
+        assert_eq!(area(&text).as_ref(), Ok(&plain), "{text}");
+    }
+}
+
+#[test]
+fn an_area_is_shown_back_with_where_it_lies() {
+    let shown = |ring: &str| describe(&area(&polygon(&format!("[[{ring}]]"))).unwrap());
+    let paris = shown("[2,48.5],[3,48.5],[3,49],[2,49],[2,48.5]");
+    assert!(paris.contains("to 49.0°N, with Paris (FR)"), "{paris}");
+    let swapped = shown("[48.5,2],[48.5,3],[49,3],[49,2],[48.5,2]");
+    assert!(swapped.contains("with no town in it") && swapped.ends_with(", SO"), "{swapped}");
+    assert!(shown("[-180,-80],[-60,-70],[60,-70],[180,-80],[-180,-80]").contains("from the South Pole"));
 }

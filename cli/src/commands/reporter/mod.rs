@@ -84,6 +84,9 @@ impl SettingsArgs {
     /// What was given. A policy replaces the saved one whole.
     fn given(&self) -> Result<Settings, BadInput> {
         let policy = (self.policy.text() != Default::default()).then(|| self.policy.policy()).transpose()?;
+        if let Some(drawn) = policy.as_ref().filter(|policy| !policy.areas.is_empty()) {
+            eprintln!("Read as: {}", alibi_places::describe(drawn));
+        }
         Ok(Settings { bureau: self.bureau.clone(), max_unproved: self.max_unproved, policy })
     }
 }

@@ -1,0 +1,112 @@
+//! Polygons on the flat map of longitude and latitude, made from rings that may wrap around the Earth.
+
+use alibi_base::BadInput;
+
+/// Degrees that arithmetic may have added or lost: a decimetre.
+const NOISE: f64 = 1e-6;
+/// Maps that scroll sideways count on past 180°. Much more than this is metres.
+const MOST_LONGITUDE: f64 = 900.0;
+
+/// Longitude, then latitude, in degrees. Longitudes may run on past 180°.
+pub type Position = [f64; 2];
+pub type Edge = [Position; 2];
+/// An outer ring, then its holes. Each is closed, and its edges are straight in longitude and latitude.
+pub type Polygon = Vec<Vec<Position>>;
+
+pub fn position(lon: f64, lat: f64) -> Result<Position, BadInput> {
+    if lon.abs() > MOST_LONGITUDE || lat.abs() > 90.0 + NOISE {
+        return Err(BadInput(format!(
+            "[{lon}, {lat}] is off the map; GeoJSON is [longitude, latitude] in WGS84 degrees"
+        )));
+    }
+    Ok([if lon.abs() < 180.0 + NOISE { lon.clamp(-180.0, 180.0) } else { lon }, lat.clamp(-90.0, 90.0)])
+}
+
+/// The same meridian, between 180° west and east.
+pub fn wrap(lon: f64) -> f64 {
+    if lon.abs() <= 180.0 { lon } else { (lon + 180.0).rem_euclid(360.0) - 180.0 }
+}
+
+pub fn polygon(rings: Vec<Vec<Position>>) -> Result<Polygon, BadInput> {
+    let mut polygon: Polygon = rings.into_iter().map(flatten).collect::<Result<_, _>>()?;
+    let (outer, holes) = polygon.split_at_checked(1).ok_or_else(|| BadInput::new("has an empty polygon"))?;
+    if holes.iter().any(|hole| !hole.iter().any(|&corner| spans(outer, corner))) {
+        return Err(BadInput::new("has a hole that lies outside its polygon; write separate parts as a MultiPolygon"));
+    }
+    let [west, _] = extent(outer, 0);
+    polygon.iter_mut().flatten().for_each(|[lon, _]| *lon += wrap(west) - west);
+    Ok(polygon)
+}
+
+/// The ring without jumps from one side of the map to the other. One that circles a pole is closed through it.
+fn flatten(ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
+    if ring.len() < 4 || ring.first() != ring.last() {
+        return Err(BadInput::new("has a ring that does not have three corners and end where it starts"));
+    }
+    let edges: Vec<Edge> = edges_of(&ring).filter(|[from, to]| from != to).collect();
+    let span = |index: usize| edges[index % edges.len()][1][0] - edges[index % edges.len()][0][0];
+    let (mut flat, mut shift, mut jumped) = (vec![ring[0]], 0.0, false);
+    for (index, &[from, to]) in edges.iter().enumerate() {
+        let is_at_pole = from[1].abs() == 90.0 && from[1] == to[1];
+        // The side of a box that goes all the way round lies between two meridians.
+        let is_side = span(index + 1).abs() < NOISE && span(index + edges.len() - 1).abs() < NOISE;
+        match span(index).abs() {
+            length if length <= 180.0 || is_at_pole => {}
+            length if (length - 360.0).abs() > NOISE => return Err(too_long()),
+            _ if is_side => {}
+            _ => (shift, jumped) = (shift - 360.0_f64.copysign(span(index)), true),
+        }
+        flat.push([to[0] + shift, to[1]]);
+    }
+    if !jumped {
+        return Ok(ring);
+    }
+    if (0..edges.len()).any(|index| span(index).abs() == 180.0) {
+        return Err(too_long());
+    }
+    if shift != 0.0 {
+        let pole = match extent(std::slice::from_ref(&flat), 1) {
+            [south, _] if south > 0.0 => 90.0,
+            [_, north] if north < 0.0 => -90.0,
+            _ => return Err(BadInput::new("has a ring around the Earth, with either pole inside; cut it into parts")),
+        };
+        flat.extend([[ring[0][0] + shift, pole], [ring[0][0], pole], ring[0]]);
+    }
+    Ok(flat)
+}
+
+/// Tools disagree on which way round the Earth such an edge goes.
+fn too_long() -> BadInput {
+    BadInput::new("has an edge half way round the Earth or more; add corners, or cut the polygon at the antimeridian")
+}
+
+/// The outer ring's least and greatest longitude (axis 0) or latitude (axis 1).
+fn extent(polygon: &[Vec<Position>], axis: usize) -> [f64; 2] {
+    polygon[0].iter().fold([f64::MAX, f64::MIN], |[least, most], at| [least.min(at[axis]), most.max(at[axis])])
+}
+
+/// Whether the position lies in the box around the polygon.
+pub fn spans(polygon: &[Vec<Position>], [lon, lat]: Position) -> bool {
+    let ([west, east], [south, north]) = (extent(polygon, 0), extent(polygon, 1));
+    (lon - west).rem_euclid(360.0) <= east - west && (south..=north).contains(&lat)
+}
+
+pub fn edges_of(ring: &[Position]) -> impl Iterator<Item = Edge> {
+    ring.windows(2).map(|pair| [pair[0], pair[1]])
+}
+
+/// Positive if the position is to the left of the edge.
+pub fn side([from, to]: Edge, [x, y]: Position) -> f64 {
+    (to[0] - from[0]) * (y - from[1]) - (to[1] - from[1]) * (x - from[0])
+}
+
+/// By winding number, so that a ring may run either way and cross itself.
+pub fn holds(polygon: &Polygon, at: Position) -> bool {
+    let turn = |edge: Edge| match (edge[0][1] <= at[1], edge[1][1] <= at[1]) {
+        (true, false) => i32::from(side(edge, at) > 0.0),
+        (false, true) => -i32::from(side(edge, at) < 0.0),
+        _ => 0,
+    };
+    let mut encloses = polygon.iter().map(|ring| edges_of(ring).map(turn).sum::<i32>() != 0);
+    encloses.next() == Some(true) && !encloses.any(|in_hole| in_hole)
+}
