@@ -24,6 +24,17 @@ fn words_name_the_country_that_matters() {
 }
 
 #[test]
+fn each_stage_has_its_own_limit_and_is_compared_with_real_routes() {
+    let route = "--from Madrid,ES --via Lisbon,PT --to Paris,FR --never ru";
+    let answer: serde_json::Value = serde_json::from_str(&explain(&format!("{route} --json")).1).unwrap();
+    let limits: [u64; 2] = serde_json::from_value(answer["max_stage_rtt_us"].clone()).unwrap();
+    assert!(limits[0] + limits[1] > answer["max_rtt_us"].as_u64().unwrap() + 10_000, "{answer}");
+    assert!(explain(route).1.contains("Stage 2, Lisbon, PT to Paris, FR and back, must take at most"));
+    assert!(explain("--from Berlin --to Paris,FR --never ru").1.contains("unlikely to be proved"));
+    assert!(explain("--from Berlin --to Paris,FR --never cn").1.contains("most would do"));
+}
+
+#[test]
 fn bad_input_exits_2() {
     for options in ["--from 91,0 --to 0,0 --never RU", "--from 1,1 --to 0,0 --never ZZ", "--from 1,1 --to 0,0"] {
         assert_eq!(explain(options).0, Some(2), "{options}");

@@ -6,10 +6,13 @@ use std::process::ExitCode;
 
 use alibi_base::BadInput;
 use alibi_places::{Location, PolicyText, country_name, describe, locate};
-use alibi_proof::{Borders, Country, Disc, LegLimits, Policy, Terms};
+use alibi_proof::{Borders, Country, Disc, Landmark, LegLimits, Policy, Stage, Terms};
 
 /// Two thirds of the speed of light.
 const FIBRE_M_PER_US: f64 = 199.86;
+/// What routes between data centres take, as `factor × t^power` for `t` ms of straight fibre: the fastest tenth, and the
+/// median. Both fit WonderNetwork's pings of July 2020 within a fifth, from 100 to 16,000 km.
+const REAL_ROUTES: [(f64, f64); 2] = [(3.0, 0.85), (6.2, 0.72)];
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,7 +28,7 @@ pub struct Explain {
     /// Where the endpoint is
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     to: String,
-    /// A landmark on the way; repeat it for up to three
+    /// A steady landmark on the way; repeat it for up to three
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     via: Vec<String>,
     /// Print one JSON object
@@ -74,6 +77,8 @@ impl PolicyArgs {
 struct Answer<'a> {
     never: Vec<Country>,
     max_rtt_us: Option<u32>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    max_stage_rtt_us: Vec<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     leg_limits: Option<&'a [LegLimits]>,
 }
@@ -88,7 +93,9 @@ pub fn run(Command::Explain(asked): Command) -> anyhow::Result<ExitCode> {
     let terms = terms(&route, &policy)?;
     let text = if asked.json {
         let never = policy.never.iter().copied().collect();
-        serde_json::to_string(&Answer { never, max_rtt_us: terms.max_rtt_us(), leg_limits: terms.leg_limits() })?
+        let stages = terms.stages().iter().filter(|_| !asked.via.is_empty());
+ let max_stage_rtt_us = stages.filter_map(Stage::max_rtt_us).collect();
+ serde_json::to_string(&Answer { never, max_rtt_us: terms.max_rtt_us(), max_stage_rtt_us, leg_limits: terms.leg_limits() })?
     } else {
         in_words(&route, &policy, &terms).join("\n")
     };
@@ -100,24 +107,27 @@ pub fn run(Command::Explain(asked): Command) -> anyhow::Result<ExitCode> {
 fn terms(route: &[Location], policy: &Policy) -> Result<Terms, BadInput> {
     let discs: Vec<Disc> = route.iter().map(|place| place.point.into()).collect();
     let [client, landmarks @ .., endpoint] = &discs[..] else { unreachable!("a route has two ends") };
-    Terms::new(Borders::current(), policy, *client, landmarks, *endpoint).map_err(BadInput::new)
+    let landmarks: Vec<Landmark> = landmarks.iter().map(|&disc| Landmark { disc, steady: true }).collect();
+    Terms::staged(Borders::current(), policy, *client, &landmarks, *endpoint).map_err(BadInput::new)
 }
 
 fn in_words(route: &[Location], policy: &Policy, terms: &Terms) -> Vec<String> {
     let length_m: f64 = route.windows(2).map(|leg| leg[0].point.approx_distance_m(leg[1].point)).sum();
-    let fibre_us = (2.0 * length_m / FIBRE_M_PER_US) as u32;
     let names: Vec<&str> = route.iter().map(|place| place.name.as_str()).collect();
     let mut lines = vec![
         format!("Route:  {} ({:.0} km)", names.join(" -> "), length_m / 1000.0),
         format!("Policy: {}", describe(policy)),
     ];
-    if let Some(max_rtt_us) = terms.max_rtt_us() {
-        lines.push(format!(
-            "\nA round trip must take at most {}. Straight fibre takes {}.",
-            ms(max_rtt_us),
-            ms(fibre_us)
-        ));
-        lines.push(outlook(route, policy, max_rtt_us, fibre_us));
+    for (number, (ends, stage)) in (1..).zip(route.windows(2).zip(terms.stages())) {
+        let Some(max_rtt_us) = stage.max_rtt_us() else { continue };
+        let what = match route.len() {
+            2 => "A round trip".into(),
+            _ => format!("Stage {number}, {} to {} and back,", ends[0].name, ends[1].name),
+        };
+        let fibre_us = (2.0 * ends[0].point.approx_distance_m(ends[1].point) / FIBRE_M_PER_US) as u32;
+        lines.push(format!("
+{what} must take at most {}. Straight fibre takes {}.", ms(max_rtt_us), ms(fibre_us)));
+        lines.push(outlook(ends, policy, max_rtt_us, fibre_us));
     }
     match terms.leg_limits() {
         None => {}
@@ -148,13 +158,27 @@ fn outlook(route: &[Location], policy: &Policy, max_rtt_us: u32, fibre_us: u32) 
     let nearest = name(policy.never.iter().copied().find(sets_limit));
     match max_rtt_us.checked_sub(fibre_us) {
         Some(spare_us) => {
-            format!("That leaves {} for bends, relays and queues. The limit is set by {nearest}.", ms(spare_us))
+            let real = on_real_routes(max_rtt_us, fibre_us);
+            format!("That leaves {} for bends, relays and queues. The limit is set by {nearest}.\n{real}", ms(spare_us))
         }
         None => format!(
             "It cannot be proved: the route crosses or passes too near {nearest}. Try a landmark (--via) that leads \
              around it, or another endpoint."
         ),
     }
+}
+
+fn on_real_routes(max_rtt_us: u32, fibre_us: u32) -> String {
+    let [fast_ms, usual_ms] = REAL_ROUTES.map(|(factor, power)| factor * (f64::from(fibre_us) / 1000.0).powf(power));
+    let prospect = match f64::from(max_rtt_us) / 1000.0 {
+        limit_ms if limit_ms > usual_ms => "most would do",
+        limit_ms if limit_ms > fast_ms => "it needs a faster route than most",
+        _ => "it is unlikely to be proved",
+    };
+    format!(
+        "Real routes of this length take about {usual_ms:.0} ms, and the fastest tenth {fast_ms:.0} ms, before a \
+         reporter's own connection: {prospect}."
+    )
 }
 
 fn ms(time_us: u32) -> String {

@@ -30,6 +30,11 @@ impl Channel {
         self.sends
     }
 
+    /// Skips numbers, so that the next span gets the same one as the other channel's next.
+    pub fn catch_up(&mut self, other: &Self) {
+        self.sent = self.sent.max(other.sent);
+    }
+
     /// Seals a span whose plaintext is in place. `None` means that the channel has used up its numbers.
     #[must_use]
     pub fn seal(&mut self, clear: &[u8], span: &mut [u8]) -> Option<()> {

@@ -21,6 +21,7 @@ use crate::link::Link;
 use crate::noise::{self, Initiator};
 use crate::pace::Pacer;
 use crate::packet::{Cell, HEADER_BYTES, Kind, get, parse_any_create, put, write_header};
+use crate::stamping::{STAMPERS, StampKey};
 use crate::{CELL_BYTES, Direction, LinkId, NodeKeys, Outgoing, Purpose};
 
 const DEPTH: usize = HEADER_BYTES;
@@ -30,7 +31,7 @@ pub const STOP: usize = BY_IDENTITY + 1;
 const CHECK: Range<usize> = STOP + 1..STOP + 1 + size_of::<Check>();
 
 /// The room for [`RelayOrders`], before the next hop's create.
-pub const ORDERS_BYTES: usize = 96;
+pub const ORDERS_BYTES: usize = 104;
 const RELAY_BYTES: usize = CHECK.end + noise::OVERHEAD_BYTES + ORDERS_BYTES;
 const REJECT_BYTES: usize = HEADER_BYTES + 1;
 
@@ -47,8 +48,9 @@ pub struct RelayOrders {
     pub next_secret: Secret,
     pub next: SocketAddr,
     pub carries_payload: bool,
-    /// Last, so that the zeros after orders without it read as false.
     pub tolerant: bool,
+    /// Asks a steady landmark to stamp the cells.
+    pub stamp_key: Option<StampKey>,
 }
 
 /// What the client tells the endpoint.
@@ -60,8 +62,8 @@ pub struct EndpointOrders<'a> {
     pub time_legs: bool,
     #[serde(with = "serde_bytes")]
     pub hello: &'a [u8],
-    /// Last, so that the zeros after orders without it read as no wait.
-    pub trailer_wait_ms: u16,
+    /// The keys of the hops whose stamps every cell must bear.
+    pub stamp_keys: [Option<StampKey>; STAMPERS],
 }
 
 /// The endpoint's answer: a welcome, or the reason for a refusal.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::client::Trip;
 use crate::message::{Chunk, Chunks};
 use crate::packet::Cell;
+use crate::stamping::Stamps;
 use crate::{CELL_BYTES, RELAYS, layer};
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,13 +26,13 @@ pub enum Frame<'a> {
     /// Pairs with the request's first cell.
     Reply {
         trip: Trip,
-        hold_us: u32,
+        held: Held,
         chunk: Chunk<'a>,
     },
     /// Pairs with each of the request's later cells, in order.
     Holds {
         trip: Trip,
-        holds_us: Vec<u32>,
+        held: Vec<Held>,
     },
     /// The worst exchange on the exit leg; `None` if a cell came without its token.
     Trailer {
@@ -56,6 +57,14 @@ pub enum Frame<'a> {
     Close {
         reason: Vec<u8>,
     },
+}
+
+/// What the endpoint says of a request's cell, in the cell that pairs with it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub hold_us: u32,
+    /// The landmarks' stamps, which it has checked.
+    pub stamps: Stamps,
 }
 
 /// A part of a control message.
@@ -121,16 +130,17 @@ mod tests {
     #[test]
     fn the_longest_frames_fit() {
         let (trip, chunk) = (Trip::MAX, Chunk { index: 63, count: 64, bytes: &[1; CHUNK_BYTES] });
+        let held = Held { hold_us: u32::MAX, stamps: [u32::MAX; _] };
         for frame in [
             Frame::Request { trip, gap_us: u16::MAX, chunk },
-            Frame::Reply { trip, hold_us: u32::MAX, chunk },
-            Frame::Holds { trip, holds_us: vec![u32::MAX; 63] },
+            Frame::Reply { trip, held, chunk },
+            Frame::Holds { trip, held: vec![held; 63] },
             Frame::Close { reason: vec![1; crate::MAX_GREETING_BYTES] },
         ] {
             let mut draft = Draft::new();
             draft.push(&Frame::Floor(trip));
             draft.push(&frame);
-            assert!(!draft.try_push(&Frame::Reply { trip, hold_us: 0, chunk }));
+            assert!(!draft.try_push(&Frame::Reply { trip, held, chunk }));
             let text = layer::CELL.plaintext(&mut draft.cell, RELAYS);
             assert_eq!(frames(text).collect::<Vec<_>>(), [Frame::Floor(trip), frame]);
         }

@@ -57,7 +57,14 @@ pub fn hostile_client(seed: u64, script: Script<'_>) -> usize {
     let (link_secret, nonce, time_legs) = rng.random();
     put(
         &mut payload,
-        &EndpointOrders { link_secret, nonce, carries_payload: true, time_legs, hello: &[], trailer_wait_ms: 9 },
+        &EndpointOrders {
+            link_secret,
+            nonce,
+            carries_payload: true,
+            time_legs,
+            hello: &[],
+            stamp_keys: [None; _],
+        },
     );
     let (mut cell, mut initiator) = create::seal(rng, &hop, RELAYS, LinkId(1), &payload).unwrap();
     let receive = |table: &mut Endpoint<()>, now, bytes: &mut Cell| {
@@ -189,7 +196,7 @@ mod tests {
     use alibi_base::codec;
 
     use super::*;
-    use crate::frame::{Fragment, Frame};
+    use crate::frame::{Fragment, Frame, Held};
     use crate::message::Chunk;
 
     /// Frames about round trips near `near`, with edge values and a few changed bytes.
@@ -201,12 +208,13 @@ mod tests {
             let bytes = &filler[..*[0, 1, 2, CHUNK_BYTES, CHUNK_BYTES + 1].choose(rng).unwrap()];
             let chunk = Chunk { index: edge(rng) as u8, count: edge(rng) as u8, bytes };
             let (chunks, number) = (get(&codec::encode(&rng.random::<u64>())).unwrap(), edge(rng));
+            let held = Held { hold_us: number, stamps: [number, !number] };
             text.extend(codec::encode(&match rng.random_range(0..13) {
                 0 => Frame::Floor(trip.saturating_sub(3)),
                 1..3 => Frame::Request { trip, gap_us: number as u16, chunk },
                 3 => Frame::Probe { trip },
-                4..6 => Frame::Reply { trip, hold_us: number, chunk },
-                6 => Frame::Holds { trip, holds_us: vec![number; rng.random_range(0..4)] },
+                4..6 => Frame::Reply { trip, held, chunk },
+                6 => Frame::Holds { trip, held: vec![held; rng.random_range(0..4)] },
                 7 => Frame::Trailer { trip, exit_rtt_us: number.checked_sub(1) },
                 8 => Frame::Query { trip },
                 9 => Frame::Status { trip, received: chunks, replied: rng.random() },

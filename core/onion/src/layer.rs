@@ -1,7 +1,8 @@
 //! Where the onion layers lie in a cell, and what a relay's layer says.
 //!
-//! Layers nest in place: each hop's span holds a one-byte note and then the next hop's span. The hop at `depth` 0
+//! Layers nest in place: each hop's span holds a note and then the next hop's span. The hop at `depth` 0
 //! is the entry. A relay blanks everything outside what it passes on, so a mark put there goes no further.
+//! Only the middle's forward stamp goes on past the exit, to the endpoint.
 
 use std::ops::Range;
 
@@ -10,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::channel::{self, Channel, NUMBER_BYTES, TAG_BYTES};
 use crate::client::Cause;
 use crate::link::{CELL_BODY, CREATED_BODY};
-use crate::noise;
 use crate::packet::{Cell, get, put};
+use crate::stamping::Reading;
+use crate::{Direction, noise};
 
-/// The start of a relay's layer. Only `Pass` has another layer after it.
+/// The start of a relay's layer. Only `Pass` and `Stamped` have another layer after it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     Pass,
@@ -27,6 +29,8 @@ pub enum Note {
     Rejected(Cause),
     /// This relay is overloaded, and asks the client to take its payload elsewhere.
     Crowded,
+    /// A backward cell passed this landmark then.
+    Stamped(Reading),
 }
 
 /// The layers of one kind of cell.
@@ -34,17 +38,20 @@ pub struct Nest {
     body: Range<usize>,
     /// What stands before each sealed span.
     prefix_bytes: usize,
+    /// The room for a note that has another layer after it.
+    note_bytes: usize,
 }
 
 /// The layers of a cell on an open circuit.
-pub const CELL: Nest = Nest { body: CELL_BODY, prefix_bytes: 0 };
+pub const CELL: Nest = Nest { body: CELL_BODY, prefix_bytes: 0, note_bytes: 1 + size_of::<Reading>() };
 /// The layers of the answer to a create, each after its hop's handshake reply.
-pub const CREATED: Nest = Nest { body: CREATED_BODY, prefix_bytes: noise::OVERHEAD_BYTES };
+pub const CREATED: Nest = Nest { body: CREATED_BODY, prefix_bytes: noise::OVERHEAD_BYTES, note_bytes: 1 };
 
 impl Nest {
     /// A hop's prefix and span, with all that is inside it.
     pub const fn extent(&self, depth: usize) -> Range<usize> {
-        self.body.start + depth * (self.prefix_bytes + NUMBER_BYTES + 1)..self.body.end - depth * TAG_BYTES
+        self.body.start + depth * (self.prefix_bytes + NUMBER_BYTES + self.note_bytes)
+            ..self.body.end - depth * TAG_BYTES
     }
 
     pub fn prefix<'a>(&self, cell: &'a mut Cell, depth: usize) -> &'a mut [u8] {
@@ -59,8 +66,24 @@ impl Nest {
         channel::plaintext(self.span(cell, depth))
     }
 
-    pub fn blank_outside(&self, cell: &mut Cell, depth: usize) {
-        let kept = self.extent(depth);
+    /// The number in front of a hop's span, which is authentic once the span has opened.
+    pub fn number(&self, cell: &mut Cell, depth: usize) -> [u8; NUMBER_BYTES] {
+        *self.span(cell, depth).first_chunk().expect("spans are fixed parts of a whole cell")
+    }
+
+    pub fn tag<'a>(&self, cell: &'a mut Cell, depth: usize) -> &'a mut [u8; TAG_BYTES] {
+        self.span(cell, depth).last_chunk_mut().expect("spans are fixed parts of a whole cell")
+    }
+
+    /// What the relay at `depth` passes on: the inner layers, and in a forward cell the stamps after them.
+    pub const fn carried(&self, depth: usize, direction: Direction) -> Range<usize> {
+        match direction {
+            Direction::Forward => self.extent(depth + 1).start..self.extent(1).end,
+            Direction::Backward => self.extent(depth + 1),
+        }
+    }
+
+    pub fn blank_outside(&self, cell: &mut Cell, kept: Range<usize>) {
         cell[self.body.start..kept.start].fill(0);
         cell[kept.end..self.body.end].fill(0);
     }
@@ -68,7 +91,7 @@ impl Nest {
     /// Adds a relay's layer around the next hop's.
     #[must_use]
     pub fn wrap(&self, cell: &mut Cell, depth: usize, layer: &mut Channel, note: Note) -> Option<()> {
-        self.blank_outside(cell, depth + 1);
+        self.blank_outside(cell, self.extent(depth + 1));
         put(self.plaintext(cell, depth), &note);
         layer.seal(&[], self.span(cell, depth))
     }

@@ -24,6 +24,7 @@ mod noise;
 mod pace;
 mod packet;
 pub mod relay;
+mod stamping;
 pub mod survey;
 mod timing;
 
@@ -44,7 +45,9 @@ pub const MAX_MESSAGE_BYTES: usize = 64 * CHUNK_BYTES;
 pub const CHUNK_BYTES: usize = 1024;
 /// The longest control message.
 pub const MAX_CONTROL_BYTES: usize = 32 * 1024;
-/// The longest hello, welcome or reason for a refusal.
+/// The longest hello.
+pub const MAX_HELLO_BYTES: usize = 448;
+/// The longest welcome or reason for a refusal.
 pub const MAX_GREETING_BYTES: usize = 512;
 /// A round trip or probe may start only while the oldest unfinished one is fewer than this many before it.
 pub const WINDOW: u32 = 256;

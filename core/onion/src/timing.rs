@@ -2,6 +2,8 @@
 
 use alibi_base::Stamp;
 
+use crate::stamping::STAMPERS;
+
 const MILLION: u128 = 1_000_000;
 /// How much faster or slower than true time a raw clock may run.
 const DRIFT_PPM: u128 = 200;
@@ -18,14 +20,39 @@ pub fn hold_us(leaving: Stamp, arrived: Stamp) -> u32 {
 
 /// At least the time that a pair of cells spent outside the endpoint. `None` if the figures are impossible.
 pub fn pair_rtt_us(received: Stamp, sent: Stamp, hold_us: u32) -> Option<u32> {
-    // The endpoint's clock may be fast, so the true hold may be shorter than it says.
-    let hold_ns = u128::from(hold_us) * 1000 * MILLION / (MILLION + DRIFT_PPM);
-    elapsed_ns(received, sent).checked_sub(hold_ns).map(round_up_us)
+    elapsed_ns(received, sent).checked_sub(at_least_ns(hold_us)).map(round_up_us)
+}
+
+/// At least the time that a pair spent in each stage, with zeros after the last. `None` if the figures are impossible.
+///
+/// `between_us` has, for each landmark that stamps, the difference of its two stamps. That is the *hold* of the stage
+/// before it, and the *span* of the one after. Each stamp was cut to whole microseconds, so it may be one out either way.
+pub fn stage_rtt_us(
+    received: Stamp,
+    sent: Stamp,
+    between_us: impl Iterator<Item = u32>,
+    hold_us: u32,
+) -> Option<[u32; STAMPERS + 1]> {
+    let (mut stages, mut span_ns) = ([0; STAMPERS + 1], elapsed_ns(received, sent));
+    let landmarks = between_us.map(|us| (at_least_ns(us.saturating_sub(1)), at_most_ns((u128::from(us) + 1) * 1000)));
+    for (stage, (hold_ns, next_span_ns)) in stages.iter_mut().zip(landmarks.chain([(at_least_ns(hold_us), 0)])) {
+        (*stage, span_ns) = (round_up_us(span_ns.checked_sub(hold_ns)?), next_span_ns);
+    }
+    Some(stages)
 }
 
 fn elapsed_ns(now: Stamp, since: Stamp) -> u128 {
-    // This clock may be slow, so the true time may be longer than it says.
-    (now.at_most_since(since).as_nanos() * MILLION).div_ceil(MILLION - DRIFT_PPM)
+    at_most_ns(now.at_most_since(since).as_nanos())
+}
+
+/// A clock may be slow, so the true time may be longer than it says.
+fn at_most_ns(read_ns: u128) -> u128 {
+    (read_ns * MILLION).div_ceil(MILLION - DRIFT_PPM)
+}
+
+/// A clock may be fast, so the true time may be shorter than it says.
+fn at_least_ns(read_us: u32) -> u128 {
+    u128::from(read_us) * 1000 * MILLION / (MILLION + DRIFT_PPM)
 }
 
 /// The cap is over an hour, in which a signal could cross every country.
@@ -53,6 +80,32 @@ mod tests {
             let received = read(hold_ms * 1_000_000 + rtt_us * 1000, client_ppm);
             let measured = u64::from(pair_rtt_us(received, Stamp::default(), hold).unwrap());
             assert!((rtt_us..rtt_us + hold_ms + 130).contains(&measured), "{measured} for {rtt_us}");
+        }
+    }
+
+    #[test]
+    fn no_drift_offset_or_wrap_shortens_a_stage() {
+        let mut rng = StdRng::seed_from_u64(3);
+        for _ in 0..100_000 {
+            // The three stages' times, out and back, and the endpoint's hold between them.
+            let mut steps_ns: [u64; 7] = std::array::from_fn(|_| rng.random_range(0..50_000_000));
+            steps_ns[3] = rng.random_range(0..30_000_000_000);
+            let mut read = |waypoint: usize| {
+                let (ppm, offset_ns) = (*[-200, 0, 200].choose(&mut rng).unwrap(), rng.random_range(0..1_i128 << 50));
+                let at = |step: usize| i128::from(steps_ns[..step].iter().sum::<u64>());
+                [waypoint, 7 - waypoint].map(|step| (offset_ns + at(step) * (1_000_000 + ppm) / 1_000_000) as u64)
+            };
+            let stamp = |ns| Stamp { raw_ns: ns, boot_ns: ns, asleep_ns: 0 };
+            let between = |[out, back]: [u64; 2]| ((back / 1000) as u32).wrapping_sub((out / 1000) as u32);
+            let ([sent, received], landmarks) = (read(0).map(stamp), [read(1), read(2)].map(between));
+            let [arrived, leaving] = read(3).map(stamp);
+            let stages = stage_rtt_us(received, sent, landmarks.into_iter(), hold_us(leaving, arrived)).unwrap();
+            for (stage, measured_us) in stages.into_iter().enumerate() {
+                let true_ns = steps_ns[stage] + steps_ns[6 - stage];
+                // Each clock's reading is itself cut to a nanosecond.
+                let over_ns = (u64::from(measured_us) * 1000 + 2).checked_sub(true_ns).expect("it is no shorter");
+                assert!(over_ns < 6_000 + steps_ns.iter().sum::<u64>() / 1_200, "{over_ns} ns too long");
+            }
         }
     }
 }

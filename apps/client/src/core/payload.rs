@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::chooser::slack_us;
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::SendError;
-use alibi_onion::client::{Flaw, Timed, Trip};
+use alibi_onion::client::{Flaw, Trip};
 use alibi_proof::{Reason, Timings, Verdict};
 use alibi_protocol::advice::Cause;
 use alibi_protocol::service::{Failure, Reply};
@@ -22,10 +22,6 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 /// A reply that takes longer could not be Proved, since its lease would have run out.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const MOST_WAITING: usize = 1024;
-
-pub fn timings(Timed { rtt_us, entry_rtt_us, exit_rtt_us }: Timed) -> Timings {
-    Timings { rtt_us, entry_rtt_us, exit_rtt_us, stages: Default::default() }
-}
 
 fn reason(flaw: Flaw) -> Reason {
     match flaw {
@@ -205,7 +201,7 @@ impl Core {
         }
     }
 
-    pub(super) fn finished(&mut self, index: usize, trip: Trip, outcome: Result<Timed, Flaw>, turn: &mut Turn) {
+    pub(super) fn finished(&mut self, index: usize, trip: Trip, outcome: Result<Timings, Flaw>, turn: &mut Turn) {
         let circuit = &mut self.circuits[index];
         let Some(lane) = &mut circuit.lane else { return };
         let (mark, under, first_payload, last_payload, replied) = match lane.flights.remove(&trip) {
@@ -222,7 +218,7 @@ impl Core {
         let measured = match self.watch.expired() {
             Some(_) => Err(Reason::PositionExpired),
             None if turn.now.slept_since(first_payload) => Err(Reason::Suspended),
-            None => outcome.map(timings).map_err(reason),
+            None => outcome.map_err(reason),
         };
         let lease_age_ms = self.leases.age_ms(under, turn.now);
         let verdict = measured.map_or_else(Verdict::Unproved, |timings| lane.terms.judge(&timings, lease_age_ms));

@@ -12,7 +12,7 @@ use crate::layer::{CREATED, Note};
 use crate::link::Onward;
 use crate::noise::Initiator;
 use crate::packet::{Cell, get, put};
-use crate::{Binding, LinkId, MAX_GREETING_BYTES, Outgoing, Purpose, RELAYS, SendError, keys};
+use crate::{Binding, LinkId, MAX_HELLO_BYTES, Outgoing, Purpose, RELAYS, SendError, keys};
 
 const ATTEMPTS: u32 = 3;
 /// Time for four handshakes on busy machines.
@@ -39,19 +39,30 @@ impl Builder {
     ) -> Result<(Self, Onward), SendError> {
         let (ids, secrets, nonce): ([u64; RELAYS + 1], [Secret; RELAYS + 1], Secret) = rng.random();
         let hello = hello(&keys::binding(&route.hops[RELAYS].key, &nonce));
-        SendError::check_length(&hello, MAX_GREETING_BYTES)?;
-        let (carries_payload, &Route { time_legs, trailer_wait_ms, tolerant, .. }) = (route.carries_payload(), route);
+        SendError::check_length(&hello, MAX_HELLO_BYTES)?;
+        let (carries_payload, &Route { time_legs, tolerant, .. }) = (route.carries_payload(), route);
+        let stamp_keys = route.stamping.map(|stamps| stamps.then(|| rng.random()));
 
         let (mut create, mut initiators) = ([0; _], Vec::with_capacity(RELAYS + 1));
         for (depth, hop) in route.hops.iter().enumerate().rev() {
             let (mut payload, link_secret) = (create::payload(depth), secrets[depth]);
             if depth == RELAYS {
-                let orders =
-                    EndpointOrders { link_secret, nonce, carries_payload, time_legs, hello: &hello, trailer_wait_ms };
+                let orders = EndpointOrders {
+                    link_secret,
+                    nonce,
+                    carries_payload,
+                    time_legs,
+                    hello: &hello,
+                    stamp_keys,
+                };
                 put(&mut payload, &orders);
             } else {
                 let (next, next_secret) = (route.hops[depth + 1].address, secrets[depth + 1]);
-                put(&mut payload, &RelayOrders { link_secret, next_secret, next, carries_payload, tolerant });
+                let stamp_key = depth.checked_sub(1).and_then(|index| stamp_keys[index]);
+                put(
+                    &mut payload,
+                    &RelayOrders { link_secret, next_secret, next, carries_payload, tolerant, stamp_key },
+                );
                 payload[ORDERS_BYTES..].copy_from_slice(&create[..create::length(depth + 1)]);
             }
             let (cell, initiator) =
@@ -117,6 +128,6 @@ pub fn ending(depth: usize, note: Note) -> Option<Ending> {
     match note {
         Note::Refused(cause) => Some(Ending::Hop { hop: depth, cause }),
         Note::Rejected(cause) => Some(Ending::Hop { hop: depth + 1, cause }),
-        Note::Pass | Note::Ping(_) | Note::Reached | Note::Crowded => None,
+        Note::Pass | Note::Ping(_) | Note::Reached | Note::Crowded | Note::Stamped(_) => None,
     }
 }

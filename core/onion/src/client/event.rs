@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_proof::Timings;
 use serde::{Deserialize, Serialize};
 
 /// A round trip's or probe's number on its circuit.
@@ -34,12 +35,12 @@ pub enum Event {
     /// The last event of every round trip. A flaw here is the first that it had.
     Finished {
         trip: Trip,
-        outcome: Result<Timed, Flaw>,
+        outcome: Result<Timings, Flaw>,
     },
     /// The only event of every probe.
     Probed {
         trip: Trip,
-        outcome: Result<Timed, Flaw>,
+        outcome: Result<Timings, Flaw>,
     },
     /// A round trip or probe is overdue, and so is the answer to the query about it. The circuit may be dead.
     Unanswered,
@@ -58,17 +59,6 @@ pub enum Event {
     Closed(Ending),
 }
 
-/// Upper bounds on a flawless round trip's times.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Timed {
-    /// The worst pair's RTT, less only the endpoint's hold.
-    pub rtt_us: u32,
-    /// The worst exchange on the client's own leg, if legs are timed.
-    pub entry_rtt_us: Option<u32>,
-    /// The worst exchange on the endpoint's own leg, if legs are timed.
-    pub exit_rtt_us: Option<u32>,
-}
-
 /// Why some payload cell of a round trip has no timing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Flaw {
@@ -82,7 +72,7 @@ pub enum Flaw {
     NoAck,
     #[error("the endpoint's trailer did not come")]
     NoTrailer,
-    #[error("the endpoint's hold was longer than the whole round trip, so a clock is wrong")]
+    #[error("a hold was longer than the time around it, so a clock is wrong")]
     Impossible,
     #[error("payload was stopped before the round trip was done")]
     Stopped,

@@ -1,6 +1,6 @@
 //! One round trip or probe, from the client's side: its cells, their timings, and what it still lacks.
 //!
-//! [`Timed`] is made in one place, when every cell has been counted in: each request cell was sent once and has a
+//! [`Timings`] are made in one place, when every cell has been counted in: each request cell was sent once and has a
 //! hold, each reply cell was paired, and, if legs are timed, each has its ack or token and the trailer has come.
 //! A flaw is never cleared, and is set before anything is sent or asked for a second time.
 
@@ -8,11 +8,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_proof::{StageTimes, Timings};
 
-use super::{Event, Flaw, Timed, Trip};
-use crate::frame::Frame;
+use super::{Event, Flaw, Trip};
+use crate::frame::{Frame, Held};
 use crate::message::{Assembly, Chunk, Chunks, chunk_count};
-use crate::timing::pair_rtt_us;
+use crate::stamping::{STAMPERS, Stamps};
+use crate::timing::{pair_rtt_us, stage_rtt_us};
 
 /// How much later than usual a cell may be before it counts as lost.
 const GRACE: Duration = Duration::from_millis(200);
@@ -26,7 +28,7 @@ const LONGEST_USUAL_HOLD: Duration = Duration::from_secs(1);
 pub struct Shared {
     pub events: VecDeque<Event>,
     pub time_legs: bool,
-    pub trailer_wait: Duration,
+    pub stamping: [bool; STAMPERS],
     pub payload_stopped: bool,
     /// Smoothed figures. They set timers only.
     pub usual_rtt: Duration,
@@ -49,6 +51,15 @@ impl Shared {
     }
 }
 
+/// A cell from the endpoint, whose every layer has opened.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub now: Stamp,
+    pub stamps: Stamps,
+    /// The entry leg's RTT, if it came with a token.
+    pub leg_us: Option<u32>,
+}
+
 pub enum Cargo {
     Payload { request: Vec<u8>, tag: u64 },
     Probe,
@@ -67,8 +78,6 @@ enum Awaiting {
     Stragglers,
     /// Acks, holds or the trailer, after the whole reply; then it finishes without.
     Timings,
-    /// Only the trailer, for as much longer as the endpoint may keep it; then it finishes without.
-    Trailer,
 }
 
 /// A frame without payload that waits to be sent.
@@ -89,6 +98,8 @@ pub struct Flight {
     has_holds: bool,
     unacked: u32,
     rtt_us: u32,
+    /// Each stage has its own worst pair.
+    stage_rtt_us: [u32; STAMPERS + 1],
     entry_rtt_us: u32,
     exit_rtt_us: Option<u32>,
     flaw: Option<Flaw>,
@@ -111,6 +122,7 @@ impl Flight {
             cargo,
             unacked: 0,
             rtt_us: 0,
+            stage_rtt_us: [0; _],
             entry_rtt_us: 0,
             exit_rtt_us: None,
             flaw: None,
@@ -165,34 +177,35 @@ impl Flight {
         self.settle(shared);
     }
 
-    /// Takes a frame from the endpoint. `leg_us` is the entry leg's RTT, if its cell came with a token.
-    pub fn receive(&mut self, now: Stamp, frame: Frame<'_>, leg_us: Option<u32>, shared: &mut Shared) {
+    /// Takes a frame from the endpoint.
+    pub fn receive(&mut self, cell: Arrival, frame: Frame<'_>, shared: &mut Shared) {
         match frame {
-            Frame::Reply { hold_us, chunk, .. } => self.reply_cell(now, hold_us, chunk, leg_us, shared),
-            Frame::Holds { holds_us, .. } if self.is_sent() && holds_us.len() + 1 == self.sent.len() => {
-                for (later, hold_us) in holds_us.into_iter().enumerate() {
-                    self.pair(now, later + 1, hold_us, shared);
+            Frame::Reply { held, chunk, .. } => self.reply_cell(cell, held, chunk, shared),
+            Frame::Holds { held, .. } if self.is_sent() && held.len() + 1 == self.sent.len() => {
+                for (later, held) in held.into_iter().enumerate() {
+                    self.pair(cell, later + 1, held, shared);
                 }
                 self.has_holds = true;
             }
             Frame::Trailer { exit_rtt_us: None, .. } => self.spoil(Flaw::NoToken, shared),
             Frame::Trailer { exit_rtt_us, .. } => self.exit_rtt_us = self.exit_rtt_us.max(exit_rtt_us),
             Frame::Status { received, replied, .. } if self.awaiting == Awaiting::Status => {
-                self.status(now, received, replied, shared);
+                self.status(cell.now, received, replied, shared);
             }
             _ => {}
         }
         self.settle(shared);
     }
 
-    fn reply_cell(&mut self, now: Stamp, hold_us: u32, chunk: Chunk<'_>, leg_us: Option<u32>, shared: &mut Shared) {
+    fn reply_cell(&mut self, cell: Arrival, held: Held, chunk: Chunk<'_>, shared: &mut Shared) {
+        let Arrival { now, leg_us, .. } = cell;
         if !self.is_sent() || !self.reply.add(chunk) {
             return;
         }
         // Any reply shows that the endpoint has the whole request.
         (self.unsent, self.ask) = (Chunks::default(), None);
-        if let Some(rtt_us) = self.pair(now, 0, hold_us, shared).filter(|_| chunk.index == 0 && self.flaw.is_none()) {
-            shared.learn(rtt_us, (!self.is_probe()).then_some(hold_us));
+        if let Some(rtt_us) = self.pair(cell, 0, held, shared).filter(|_| chunk.index == 0 && self.flaw.is_none()) {
+            shared.learn(rtt_us, (!self.is_probe()).then_some(held.hold_us));
         }
         match leg_us {
             Some(leg_us) => self.entry_rtt_us = self.entry_rtt_us.max(leg_us),
@@ -205,14 +218,18 @@ impl Flight {
         }
     }
 
-    /// Times a request cell against an endpoint's cell that arrived at `now`.
-    fn pair(&mut self, now: Stamp, request_cell: usize, hold_us: u32, shared: &mut Shared) -> Option<u32> {
-        let rtt_us = pair_rtt_us(now, self.sent[request_cell], hold_us);
-        match rtt_us {
-            Some(rtt_us) => self.rtt_us = self.rtt_us.max(rtt_us),
-            None => self.spoil(Flaw::Impossible, shared),
-        }
-        rtt_us
+    /// Times a request cell against an endpoint's cell.
+    fn pair(&mut self, cell: Arrival, request_cell: usize, held: Held, shared: &mut Shared) -> Option<u32> {
+        let (sent, stampers) = (self.sent[request_cell], (0..STAMPERS).filter(|&hop| shared.stamping[hop]));
+        let between_us = stampers.map(|hop| cell.stamps[hop].wrapping_sub(held.stamps[hop]));
+        let stages = stage_rtt_us(cell.now, sent, between_us, held.hold_us);
+        let Some((rtt_us, stages)) = pair_rtt_us(cell.now, sent, held.hold_us).zip(stages) else {
+            self.spoil(Flaw::Impossible, shared);
+            return None;
+        };
+        self.rtt_us = self.rtt_us.max(rtt_us);
+        self.stage_rtt_us = std::array::from_fn(|stage| self.stage_rtt_us[stage].max(stages[stage]));
+        Some(rtt_us)
     }
 
     fn status(&mut self, now: Stamp, received: Chunks, replied: bool, shared: &mut Shared) {
@@ -233,10 +250,7 @@ impl Flight {
             return;
         }
         match self.awaiting {
-            Awaiting::Timings if !self.is_probe() && self.lack(shared) == Some(Flaw::NoTrailer) => {
-                self.wait(Awaiting::Trailer, self.due + shared.trailer_wait);
-            }
-            Awaiting::Timings | Awaiting::Trailer => self.fail(self.lack(shared).unwrap_or(Flaw::TimedOut), shared),
+            Awaiting::Timings => self.fail(self.lack(shared).unwrap_or(Flaw::TimedOut), shared),
             _ if now >= self.expires => self.fail(Flaw::TimedOut, shared),
             Awaiting::Turn => {}
             Awaiting::Reply | Awaiting::Status => {
@@ -301,11 +315,13 @@ impl Flight {
         } else if self.lack(shared).is_none() {
             let leg = |us: Option<u32>| us.filter(|_| shared.time_legs);
             let (entry_rtt_us, exit_rtt_us) = (leg(Some(self.entry_rtt_us)), leg(self.exit_rtt_us));
-            self.finish(Ok(Timed { rtt_us: self.rtt_us, entry_rtt_us, exit_rtt_us }), shared);
+            let stampers = shared.stamping.iter().filter(|stamps| **stamps).count();
+            let stages = StageTimes::new(&self.stage_rtt_us[..=stampers]);
+            self.finish(Ok(Timings { rtt_us: self.rtt_us, entry_rtt_us, exit_rtt_us, stages }), shared);
         }
     }
 
-    fn finish(&mut self, outcome: Result<Timed, Flaw>, shared: &mut Shared) {
+    fn finish(&mut self, outcome: Result<Timings, Flaw>, shared: &mut Shared) {
         let trip = self.trip;
         if !std::mem::replace(&mut self.finished, true) {
             let event =

@@ -13,8 +13,8 @@ use alibi_base::Stamp;
 use rand::prelude::*;
 
 use self::build::Builder;
-pub use self::event::{Cause, Ending, Event, Flaw, Timed, Trip};
-use self::flight::{Cargo, Flight, Shared};
+pub use self::event::{Cause, Ending, Event, Flaw, Trip};
+use self::flight::{Arrival, Cargo, Flight, Shared};
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
 use crate::frame::{Frame, frames};
@@ -22,6 +22,7 @@ use crate::layer::{CELL, Note};
 use crate::leg::{Heard, Leg};
 use crate::pace::Pacer;
 use crate::packet::{Cell, Kind, parse_header};
+use crate::stamping::Stamps;
 use crate::{Binding, IDLE_TIMEOUT, LinkId, MAX_MESSAGE_BYTES, RELAYS, SendError, WINDOW, control, create};
 
 /// How long a new circuit's first cell waits for something to carry. The endpoint sends nothing before it.
@@ -84,7 +85,7 @@ impl ClientCircuit {
         let shared = Shared {
             events: VecDeque::new(),
             time_legs: route.time_legs,
-            trailer_wait: Duration::from_millis(route.trailer_wait_ms.into()),
+            stamping: route.stamping,
             payload_stopped: !route.carries_payload(),
             usual_rtt: route.expected_rtt,
             usual_hold: Duration::ZERO,
@@ -258,9 +259,12 @@ impl ClientCircuit {
             Heard::Destroy | Heard::Nothing => return Some(()),
         };
         // The endpoint's layer opens only after each relay's, so no relay can have been left out.
+        let mut stamps = Stamps::default();
         for depth in 0..RELAYS {
+            let stamper = depth.checked_sub(1).filter(|&index| self.shared.stamping[index]);
             match CELL.unwrap(cell, depth, &mut self.onion.layers[depth])? {
-                Note::Pass => {}
+                Note::Pass if stamper.is_none() => {}
+                Note::Stamped(reading) => stamps[stamper?] = u32::from_be_bytes(reading),
                 note => return self.note(now, depth, note),
             }
         }
@@ -270,7 +274,9 @@ impl ClientCircuit {
                 | Frame::Holds { trip, .. }
                 | Frame::Trailer { trip, .. }
                 | Frame::Status { trip, .. } => {
-                    self.with_flight(trip, |flight, shared| flight.receive(now, frame, leg_us, shared));
+                    self.with_flight(trip, |flight, shared| {
+                        flight.receive(Arrival { now, stamps, leg_us }, frame, shared)
+                    });
                 }
                 Frame::Control(fragment) => self.shared.events.extend(self.inbound.add(fragment).map(Event::Control)),
                 Frame::Close { reason } => {

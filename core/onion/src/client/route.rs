@@ -6,6 +6,7 @@ use std::time::Duration;
 use alibi_base::{Peer, PublicKey};
 
 use crate::RELAYS;
+use crate::stamping::STAMPERS;
 
 /// One node of a circuit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,8 +31,8 @@ pub struct Route {
     pub hops: [Hop; RELAYS + 1],
     /// Whether each end times its own leg, for never-twice.
     pub time_legs: bool,
-    /// How long a trailer with nothing unusual to report may wait for another cell to ride on. Its verdict waits too.
-    pub trailer_wait_ms: u16,
+    /// Whether the middle and the exit are steady landmarks, which then stamp the cells.
+    pub stamping: [bool; STAMPERS],
     /// Whether to tell the relays that longer queues than usual will do.
     pub tolerant: bool,
     /// A generous guess of the RTT, until it is measured. It sets only how soon a create is repeated.
@@ -41,7 +42,13 @@ pub struct Route {
 impl Route {
     /// A route with no leg timing, and an RTT as long as any on Earth.
     pub fn new(hops: [Hop; RELAYS + 1]) -> Self {
-        Self { hops, time_legs: false, trailer_wait_ms: 0, tolerant: false, expected_rtt: Duration::from_millis(500) }
+        Self {
+            hops,
+            time_legs: false,
+            stamping: [false; _],
+            tolerant: false,
+            expected_rtt: Duration::from_millis(500),
+        }
     }
 
     pub fn carries_payload(&self) -> bool {

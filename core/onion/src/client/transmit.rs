@@ -28,6 +28,9 @@ impl Onion {
         tag: u64,
         out: &mut impl FnMut(Outgoing<'_>),
     ) -> Option<()> {
+        // A forward stamp names the cell by its number, so that is the same in every layer.
+        let (entry, inner) = self.layers[..=depth].split_first_mut()?;
+        inner.iter_mut().for_each(|layer| layer.catch_up(entry));
         self.layers[depth].seal(&[], CELL.span(cell, depth))?;
         (0..depth).rev().try_for_each(|relay| CELL.wrap(cell, relay, &mut self.layers[relay], Note::Pass))?;
         self.entry.link.as_mut().map(|link| link.send(cell, signal, tag, out))

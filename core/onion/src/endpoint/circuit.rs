@@ -19,14 +19,14 @@ use crate::link::{Link, Signal};
 use crate::message::{Chunk, Chunks};
 use crate::pace::Pacer;
 use crate::packet::{Cell, put};
+use crate::stamping::{self, STAMPERS, Seal, Stamps};
 use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, RELAYS, SendError, WINDOW, control, noise};
 
 /// What the client asked for in its create.
-#[derive(Clone, Copy)]
 pub struct Mode {
     pub carries_payload: bool,
     pub time_legs: bool,
-    pub trailer_wait: Duration,
+    pub seals: [Option<Seal>; STAMPERS],
 }
 
 /// A cell as it came.
@@ -88,8 +88,7 @@ impl Circuit {
     /// When there is more to do, given that `transmit` has just run.
     pub fn deadline(&self) -> Stamp {
         let paced = self.jobs.values().any(Job::has_unsent).then(|| self.pacer.ready_at());
-        let control = self.outbound.deadline().into_iter().chain(self.notices.deadline());
-        let control = control.filter(|_| self.greeting.is_none());
+        let control = self.outbound.deadline().filter(|_| self.greeting.is_none());
         paced.into_iter().chain(control).fold(self.expires(), Stamp::min)
     }
 
@@ -107,16 +106,17 @@ impl Circuit {
     pub fn receive<T>(&mut self, cell: &mut Cell, arrival: &mut Arrival<'_, T>) -> Option<()> {
         match self.leg.hear(arrival.now, self.link.open(cell)?) {
             Heard::Layers { leg_us } => {
-                let text = self.layer.open(&[], CELL.span(cell, RELAYS))?;
+                self.layer.open(&[], CELL.span(cell, RELAYS))?;
+                // A cell that lacks a stamp is as good as lost.
+                let stamps = stamping::check(&self.mode.seals, cell)?;
                 (self.heard, self.greeting) = (arrival.now, None);
-                for frame in frames(text) {
-                    self.frame(frame, leg_us, arrival);
+                for frame in frames(CELL.plaintext(cell, RELAYS)) {
+                    self.frame(frame, stamps, leg_us, arrival);
                 }
             }
             Heard::Ack { trip, leg_us } => {
                 let job = self.jobs.get_mut(&trip)?;
-                let wait = if job.is_probe { Duration::ZERO } else { self.mode.trailer_wait };
-                self.notices.trailer(trip, job.acked(leg_us)?, arrival.now, wait);
+                self.notices.push(Frame::Trailer { trip, exit_rtt_us: job.acked(leg_us)? });
             }
             Heard::Destroy => self.destroyed = true,
             Heard::Nothing => {}
@@ -124,23 +124,31 @@ impl Circuit {
         Some(())
     }
 
-    fn frame<T>(&mut self, frame: Frame<'_>, leg_us: Option<u32>, arrival: &mut Arrival<'_, T>) -> Option<()> {
+    fn frame<T>(
+        &mut self,
+        frame: Frame<'_>,
+        stamps: Stamps,
+        leg_us: Option<u32>,
+        arrival: &mut Arrival<'_, T>,
+    ) -> Option<()> {
         let (now, circuit) = (arrival.now, arrival.handle);
         match frame {
             Frame::Floor(floor) => self.raise_floor(floor),
             Frame::Request { trip, gap_us, chunk } if self.mode.carries_payload && arrival.has_room => {
                 self.pacer.gap = Duration::from_micros(gap_us.into());
                 self.start(trip, false, arrival.tag)?;
-                let request = self.change(trip, |job| job.add(now, chunk, leg_us))??;
+                let request = self.change(trip, |job| job.add((now, stamps), chunk, leg_us))??;
                 arrival.events.push_back(Event::Request { circuit, trip, request });
             }
             Frame::Probe { trip } if arrival.has_room => {
                 self.start(trip, true, 0)?;
-                self.change(trip, |job| job.add(now, Chunk::of(&[], 0), leg_us).map(|empty| job.answer(empty)));
+                self.change(trip, |job| {
+                    job.add((now, stamps), Chunk::of(&[], 0), leg_us).map(|empty| job.answer(empty))
+                });
             }
             Frame::Query { trip } if trip >= self.floor => {
                 let unknown = Frame::Status { trip, received: Chunks::default(), replied: false };
-                self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)), now);
+                self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
             }
             Frame::Resend { trip, wanted } => self.jobs.get_mut(&trip)?.resend(wanted),
             Frame::Control(fragment) if arrival.has_room => {
@@ -200,7 +208,7 @@ impl Circuit {
                 let Some((frame, tag)) = job.next_cell(now, trip) else { break };
                 draft.push(&frame);
                 if let Some(holds) = holds.filter(|holds| !draft.try_push(holds)) {
-                    self.notices.push(holds, now);
+                    self.notices.push(holds);
                 }
                 self.notices.fill(&mut draft);
                 self.outbound.fill(&mut draft);
@@ -208,7 +216,7 @@ impl Circuit {
                 send(&mut self.layer, &mut self.link, &mut draft, signal, tag, out);
             }
         }
-        while self.notices.deadline().is_some_and(|due| due <= now) || self.outbound.claim_cell(now) {
+        while !self.notices.is_empty() || self.outbound.claim_cell(now) {
             let mut draft = Draft::new();
             self.notices.fill(&mut draft);
             self.outbound.fill(&mut draft);

@@ -3,8 +3,9 @@
 use alibi_base::Stamp;
 
 use crate::client::Trip;
-use crate::frame::Frame;
+use crate::frame::{Frame, Held};
 use crate::message::{Assembly, Chunk, Chunks, chunk_count};
+use crate::stamping::Stamps;
 use crate::timing::hold_us;
 
 /// It lives until the client's floor passes it, and so it refuses a second copy of any request cell.
@@ -13,8 +14,8 @@ pub struct Job {
     /// The lab's mark on the request, which the reply's cells carry too.
     tag: u64,
     request: Assembly,
-    /// When each request cell first came.
-    arrived: Vec<Stamp>,
+    /// When each request cell first came, and its stamps.
+    arrived: Vec<(Stamp, Stamps)>,
     reply: Option<Vec<u8>>,
     unsent: Chunks,
     holds_sent: bool,
@@ -47,10 +48,10 @@ impl Job {
     }
 
     /// Takes a request cell, and returns the request the one time that it becomes whole.
-    pub fn add(&mut self, now: Stamp, chunk: Chunk<'_>, leg_us: Option<u32>) -> Option<Vec<u8>> {
+    pub fn add(&mut self, arrived: (Stamp, Stamps), chunk: Chunk<'_>, leg_us: Option<u32>) -> Option<Vec<u8>> {
         self.request.add(chunk).then_some(())?;
-        self.arrived.resize(chunk.count.into(), now);
-        self.arrived[usize::from(chunk.index)] = now;
+        self.arrived.resize(chunk.count.into(), arrived);
+        self.arrived[usize::from(chunk.index)] = arrived;
         self.note_leg(leg_us);
         self.request.is_whole().then(|| self.request.take())
     }
@@ -83,13 +84,13 @@ impl Job {
     /// The next reply cell's frame and tag. The caller sends it after `now`.
     pub fn next_cell(&mut self, now: Stamp, trip: Trip) -> Option<(Frame<'_>, u64)> {
         let chunk = Chunk::of(self.reply.as_ref()?, self.unsent.pop_first()?);
-        Some((Frame::Reply { trip, hold_us: hold_us(now, self.arrived[0]), chunk }, self.tag))
+        Some((Frame::Reply { trip, held: held(now, self.arrived[0]), chunk }, self.tag))
     }
 
     /// The holds of the request's later cells, once. The caller sends them after `now`.
     pub fn holds(&mut self, now: Stamp, trip: Trip) -> Option<Frame<'static>> {
         let due = !std::mem::replace(&mut self.holds_sent, true) && self.arrived.len() > 1;
-        due.then(|| Frame::Holds { trip, holds_us: self.arrived[1..].iter().map(|at| hold_us(now, *at)).collect() })
+        due.then(|| Frame::Holds { trip, held: self.arrived[1..].iter().map(|cell| held(now, *cell)).collect() })
     }
 
     /// Returns the trailer's figure once every reply cell has been acknowledged.
@@ -102,4 +103,8 @@ impl Job {
     pub fn status(&self, trip: Trip) -> Frame<'static> {
         Frame::Status { trip, received: self.request.received(), replied: self.reply.is_some() && !self.has_unsent() }
     }
+}
+
+fn held(now: Stamp, (arrived, stamps): (Stamp, Stamps)) -> Held {
+    Held { hold_us: hold_us(now, arrived), stamps }
 }

@@ -16,6 +16,7 @@ use self::circuit::{Arrival, Circuit, Mode};
 use crate::client::{Cause, Trip};
 use crate::create::{Create, EndpointOrders, Gate};
 use crate::packet::{Cell, Kind, get, parse_header};
+use crate::stamping::Seal;
 use crate::survey::{self, Load};
 use crate::{
     Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, RELAYS, SendError,
@@ -177,8 +178,8 @@ impl<T> Endpoint<T> {
             Decision::Refuse { reason } => (None, Err(checked(reason))),
         };
         let link = self.gate.link(create, &orders.link_secret);
-        let trailer_wait = Duration::from_millis(orders.trailer_wait_ms.into());
-        let mode = Mode { carries_payload, time_legs: orders.time_legs, trailer_wait };
+        let seals = orders.stamp_keys.map(|key| key.as_ref().map(Seal::new));
+        let mode = Mode { carries_payload, time_legs: orders.time_legs, seals };
         let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting);
         circuit.greet(create.check, &mut self.loose.sink());
 

@@ -14,6 +14,7 @@ use crate::create::{Check, Create, ORDERS_BYTES, Opened, RelayOrders, STOP, UNCO
 use crate::layer::{CELL, CREATED, Note};
 use crate::link::{Link, Nonce, Onward, Signal};
 use crate::packet::{Cell, Kind, parse_header};
+use crate::stamping::Stamper;
 use crate::timing::elapsed_us;
 use crate::{CELL_BYTES, Direction, IDLE_TIMEOUT, LinkId, Outgoing, Purpose, RELAYS, noise};
 
@@ -44,6 +45,7 @@ pub struct Circuit {
     back: Link,
     onward: Onward,
     layer: Channel,
+    stamper: Option<Box<Stamper>>,
     /// When the client was last heard.
     heard: Stamp,
     /// Whether a queue does it little harm, as with any circuit that has no payload to prove.
@@ -76,6 +78,7 @@ impl Circuit {
             back,
             onward,
             layer: opened.layer,
+            stamper: orders.stamp_key.map(|key| Stamper::new(&key, now).into()),
             heard: now,
             tolerant: orders.tolerant || !orders.carries_payload,
             warnings: 0,
@@ -146,11 +149,16 @@ impl Circuit {
     #[cold]
     fn shed(&mut self, cx: &mut Context<'_, impl Host>) -> Option<Fate> {
         if self.warnings == WARNINGS {
-            self.tell_client(cx.host, Note::Refused(Cause::Busy), 0);
-            return Some(self.destroy(cx.host));
+            return Some(self.forget(cx.host, Cause::Busy));
         }
         (self.warnings, self.spared_until) = (self.warnings + 1, cx.now + GRACE);
         self.tell_client(cx.host, Note::Crowded, 0).map(|()| Fate::Lives)
+    }
+
+    /// Ends the circuit, and tells both of its ends.
+    fn forget(&mut self, host: &mut impl Host, cause: Cause) -> Fate {
+        self.tell_client(host, Note::Refused(cause), 0);
+        self.destroy(host)
     }
 
     fn destroy(&mut self, host: &mut impl Host) -> Fate {
@@ -201,6 +209,11 @@ impl Circuit {
                 Note::Ping(_) => return self.tell_client(cx.host, note, tag).map(|()| Fate::Lives),
                 _ => return None,
             }
+            match self.stamper.as_ref().map(|stamper| (stamper, stamper.read(cx.now))) {
+                Some((stamper, Some(reading))) => stamper.stamp(cell, self.depth, reading),
+                Some((_, None)) => return Some(self.forget(cx.host, Cause::Forgotten)),
+                None => *CELL.tag(cell, self.depth) = Default::default(),
+            }
         } else if self.building.is_some() {
             return None;
         }
@@ -210,14 +223,14 @@ impl Circuit {
         {
             self.link(direction.reversed())?.signal(Signal::Ack { echo }, &mut |packet| cx.host.send(packet));
         }
-        let (circuit, depth, layers) = (self.back.id, self.depth, self.layers(cell));
+        let (circuit, depth, layers) = (self.back.id, self.depth, self.layers(cell, direction));
         cx.host.passing(Passing { circuit, depth, direction, timed, tag, layers }).then_some(())?;
         self.pass(cx, direction, cell, timed, tag)
     }
 
     /// The part of a cell that belongs to the hops beyond this one.
-    pub fn layers<'a>(&self, cell: &'a mut Cell) -> &'a mut [u8] {
-        &mut cell[CELL.extent(self.depth + 1)]
+    pub fn layers<'a>(&self, cell: &'a mut Cell, direction: Direction) -> &'a mut [u8] {
+        &mut cell[CELL.carried(self.depth, direction)]
     }
 
     pub fn pass(
@@ -229,8 +242,13 @@ impl Circuit {
         tag: u64,
     ) -> Option<Fate> {
         match direction {
-            Direction::Forward => CELL.blank_outside(cell, self.depth + 1),
-            Direction::Backward => CELL.wrap(cell, self.depth, &mut self.layer, Note::Pass)?,
+            Direction::Forward => CELL.blank_outside(cell, CELL.carried(self.depth, direction)),
+            Direction::Backward => {
+                let note =
+                    self.stamper.as_ref().map_or(Some(Note::Pass), |stamper| stamper.read(cx.now).map(Note::Stamped));
+                let Some(note) = note else { return Some(self.forget(cx.host, Cause::Forgotten)) };
+                CELL.wrap(cell, self.depth, &mut self.layer, note)?;
+            }
         }
         let (id, waits) = (self.back.id, timed && self.faces_end(direction));
         let (link, out) = (self.link(direction)?, &mut |packet: Outgoing<'_>| cx.host.send(packet));

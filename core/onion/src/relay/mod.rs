@@ -67,7 +67,7 @@ pub struct Passing<'a> {
     /// Whether it is to wait for a token before it goes to an end.
     pub timed: bool,
     pub tag: u64,
-    /// The other hops' layers.
+    /// The other hops' layers, and in a forward cell the landmarks' stamps after them.
     pub layers: &'a mut [u8],
 }
 
@@ -150,7 +150,11 @@ impl Relay {
     pub fn inject(&mut self, now: Stamp, passing: Passing<'_>, host: &mut impl Host) {
         self.visit(now, passing.circuit, host, |circuit, cx| {
             let mut cell = [0; CELL_BYTES];
-            circuit.layers(&mut cell).iter_mut().zip(&*passing.layers).for_each(|(byte, given)| *byte = *given);
+            circuit
+                .layers(&mut cell, passing.direction)
+                .iter_mut()
+                .zip(&*passing.layers)
+                .for_each(|(byte, given)| *byte = *given);
             circuit.pass(cx, passing.direction, &mut cell, passing.timed, passing.tag)
         });
     }

@@ -1,7 +1,7 @@
 //! Building and ending circuits, and learning which hop failed.
 
 use alibi_onion::client::{Cause, Ending, Event, Flaw};
-use alibi_onion::{ClientCircuit, IDLE_TIMEOUT, MAX_GREETING_BYTES, SendError};
+use alibi_onion::{ClientCircuit, IDLE_TIMEOUT, MAX_HELLO_BYTES, SendError};
 
 use crate::network::*;
 
@@ -81,10 +81,10 @@ fn a_hello_serves_one_circuit_and_has_a_limit() {
     let mut build = |hello: &mut dyn FnMut([u8; 32]) -> Vec<u8>| {
         ClientCircuit::new(now, &mut net.rng, &net.route, |binding| hello(binding.0))
     };
-    assert!(matches!(build(&mut |_| vec![0; MAX_GREETING_BYTES + 1]), Err(SendError::TooLong { .. })));
+    assert!(matches!(build(&mut |_| vec![0; MAX_HELLO_BYTES + 1]), Err(SendError::TooLong { .. })));
     build(&mut |binding| {
         first = binding.to_vec();
-        vec![0; MAX_GREETING_BYTES]
+        vec![0; MAX_HELLO_BYTES]
     })
     .unwrap();
     net.client = build(&mut |_| first.clone()).unwrap();

@@ -68,35 +68,15 @@ fn each_relay_answers_a_ping() {
 }
 
 #[test]
-fn a_trailer_waits_for_the_next_reply_unless_it_brings_bad_news() {
+fn a_trailer_follows_each_reply_at_once_with_the_exit_leg_s_worst() {
     let mut net = Network::open(11, true);
-    net.route.trailer_wait_ms = 1000;
-    net.rebuild();
-    net.run(ms(200));
-    let finished = |net: &Network| net.events.iter().filter(|event| matches!(event, Event::Finished { .. })).count();
-    let trip = |net: &mut Network| {
-        net.log.clear();
-        net.send(request(400, 400), 1);
-        net.run(ms(500));
-        (finished(net), net.log.len())
-    };
-    // Nothing is usual before the first. The third's reply brings the second's.
-    assert_eq!([trip(&mut net), trip(&mut net), trip(&mut net)], [(1, 18), (1, 14), (2, 14)]);
-    net.run(ms(600));
-    assert_eq!(finished(&net), 3);
-    assert!((0..3).all(|trip| net.outcome(trip).is_ok_and(|timed| timed.exit_rtt_us >= Some(6000))));
-
     net.link = Box::new(|packet| {
         packet.extra = Some(ms(2 * u64::from(packet.from == ENDPOINT && packet.tag != 0)));
         Vec::new()
     });
-    assert_eq!(trip(&mut net), (4, 18));
-    assert!(net.outcome(3).unwrap().exit_rtt_us >= Some(8000));
-
-    net.link = Box::new(|_| Vec::new());
-    for (bytes, reply_bytes) in [(3000, 200), (200, 4000), (1500, 1500)] {
-        assert!(net.trip(bytes, reply_bytes).is_ok(), "{bytes} and {reply_bytes} bytes");
-    }
+    let trip = net.send(request(400, 400), 1);
+    net.run(ms(100));
+    assert!(net.outcome(trip).unwrap().exit_rtt_us >= Some(8000));
     net.drop_nth(0, |packet| packet.purpose == Purpose::Ack && packet.to == ENDPOINT);
     assert_eq!(net.trip(400, 400), Err(Flaw::NoTrailer));
 }

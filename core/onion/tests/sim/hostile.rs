@@ -8,7 +8,7 @@ use crate::network::*;
 #[test]
 fn an_entry_and_an_exit_cannot_skip_the_landmark_between_them() {
     // The exit's layers start this much later in a cell than the entry's do.
-    for shift in [0, 5, 10] {
+    for shift in [0, 9, 18] {
         for skipped in [Direction::Forward, Direction::Backward] {
             let mut net = Network::open(1, false);
             let (mut circuits, (near, far)) = ([None; 4], if skipped == Direction::Forward { (1, 3) } else { (3, 1) });

@@ -5,4 +5,5 @@ mod control;
 mod hostile;
 mod junk;
 mod network;
+mod stages;
 mod trips;

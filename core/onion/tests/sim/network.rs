@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Identity, Stamp};
-use alibi_onion::client::{Cause, Ending, Event, Flaw, Hop, Route, Timed, Trip};
+use alibi_onion::client::{Cause, Ending, Event, Flaw, Hop, Route, Trip};
 use alibi_onion::endpoint::{self, Decision, Handle};
 use alibi_onion::relay::{Application, Host, Passing};
 use alibi_onion::survey::Load;
 use alibi_onion::{ClientCircuit, Direction, Endpoint, Incoming, LinkId, NodeKeys, Outgoing, Purpose, Relay};
+use alibi_proof::Timings;
 use rand::prelude::*;
 
 pub const CLIENT: usize = 0;
@@ -70,6 +71,8 @@ pub struct Network {
     pub link: Link,
     pub plot: Plot,
     pub refusing: Option<usize>,
+    /// How long each node has been suspended.
+    pub asleep_ns: [u64; ENDPOINT + 1],
     pub service_time: Duration,
     /// Every packet sent, as the link left it.
     pub log: Vec<Packet>,
@@ -117,6 +120,7 @@ impl Network {
             link: Box::new(|_| Vec::new()),
             plot: Box::new(|_| None),
             refusing: None,
+            asleep_ns: [0; _],
             service_time: Duration::ZERO,
             log: Vec::new(),
             events: Vec::new(),
@@ -148,13 +152,19 @@ impl Network {
     pub fn now(&self, node: usize) -> Stamp {
         let (raw_ppm, boot_ppm) = Self::rates(node);
         let read = |ppm: u128| (self.time.as_nanos() * ppm).div_ceil(1_000_000) as u64;
-        Stamp { raw_ns: read(raw_ppm), boot_ns: read(boot_ppm), asleep_ns: 0 }
+        Stamp {
+            raw_ns: read(raw_ppm),
+            boot_ns: read(boot_ppm),
+            asleep_ns: self.asleep_ns.get(node).copied().unwrap_or(0),
+        }
     }
 
     fn rates(node: usize) -> (u128, u128) {
         match node {
             CLIENT => (999_801, 920_000),
             ENDPOINT => (1_000_199, 1_080_000),
+            2 => (1_000_199, 1_080_000),
+            3 => (999_801, 1_080_000),
             _ => (1_000_000, 1_000_000),
         }
     }
@@ -164,13 +174,13 @@ impl Network {
     }
 
     /// One round trip, run until it must have ended.
-    pub fn trip(&mut self, bytes: usize, reply_bytes: u32) -> Result<Timed, Flaw> {
+    pub fn trip(&mut self, bytes: usize, reply_bytes: u32) -> Result<Timings, Flaw> {
         let trip = self.send(request(bytes, reply_bytes), 1);
         self.run(TIMEOUT + ms(100));
         self.outcome(trip)
     }
 
-    pub fn outcome(&self, wanted: Trip) -> Result<Timed, Flaw> {
+    pub fn outcome(&self, wanted: Trip) -> Result<Timings, Flaw> {
         let mut outcomes = self.events.iter().filter_map(|event| match event {
             Event::Finished { trip, outcome } | Event::Probed { trip, outcome } if *trip == wanted => Some(*outcome),
             _ => None,
@@ -242,8 +252,10 @@ impl Network {
         let mut out = Vec::new();
         self.step_client(&mut out);
         self.step_endpoint(&mut out);
-        let now = self.now(1);
-        self.relays.iter_mut().for_each(|relay| relay.tick(now));
+        for node in 1..ENDPOINT {
+            let now = self.now(node);
+            self.relays[node - 1].tick(now);
+        }
         out.into_iter().for_each(|packet| self.post(packet));
     }
 

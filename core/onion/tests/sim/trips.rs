@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use alibi_onion::client::{Event, Flaw, Timed};
+use alibi_onion::client::{Event, Flaw};
 use alibi_onion::{CELL_BYTES, MAX_MESSAGE_BYTES, Purpose, SendError, WINDOW};
+use alibi_proof::Timings;
 use rand::prelude::*;
 
 use crate::network::*;
@@ -42,7 +43,7 @@ fn a_very_slow_service_is_still_timed_and_nothing_is_resent() {
 fn each_end_times_its_leg_and_no_wait_for_a_token_is_subtracted() {
     let mut net = Network::open(3, true);
     net.service_time = ms(100);
-    let Timed { rtt_us, entry_rtt_us, exit_rtt_us } = net.trip(400, 400).unwrap();
+    let Timings { rtt_us, entry_rtt_us, exit_rtt_us, .. } = net.trip(400, 400).unwrap();
     assert_near(entry_rtt_us.unwrap(), 4000, 5);
     // The endpoint takes the longer of its two clocks, and one of them is slewed by 8%.
     assert_near(exit_rtt_us.unwrap(), 6480, 5);
@@ -214,7 +215,7 @@ fn in_a_storm_no_time_is_below_the_truth_and_no_request_runs_twice() {
     assert!(timed_count > 1500 && flawed_count > 100, "{timed_count} timed and {flawed_count} flawed");
 }
 
-fn check_against_the_log(net: &Network, tag: u64, request: &[u8], timed: Timed) {
+fn check_against_the_log(net: &Network, tag: u64, request: &[u8], timed: Timings) {
     let cells: Vec<_> = net.log.iter().filter(|packet| packet.tag == tag).collect();
     let expected = request.len().div_ceil(1024) + reply_to(request).len().div_ceil(1024);
     assert_eq!(cells.len(), 4 * expected, "a timed round trip had a cell lost or resent");

@@ -1,0 +1,109 @@
+//! Circuits whose landmarks stamp. Each stage's time must cover what its own links really did.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use alibi_onion::client::{Cause, Ending, Flaw};
+use alibi_onion::{Direction, Purpose};
+use rand::prelude::*;
+
+use crate::network::*;
+
+/// Which hops stamp, and the stage that each link is then in.
+const SHAPES: [([bool; 2], [usize; 4]); 3] =
+    [([true, false], [0, 0, 1, 1]), ([false, true], [0, 0, 0, 1]), ([true, true], [0, 0, 1, 2])];
+
+fn staged(seed: u64, stamping: [bool; 2]) -> Network {
+    let mut net = Network::new(seed, false);
+    net.route.stamping = stamping;
+    net.rebuild();
+    net.run(ms(200));
+    net
+}
+
+#[test]
+fn a_delay_counts_in_its_own_stage_whichever_cell_link_and_direction_it_hits() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for seed in 0..150 {
+        let (stamping, stage_of) = SHAPES[seed % SHAPES.len()];
+        let mut net = staged(seed as u64, stamping);
+        net.service_time = ms(rng.random_range(0..2_000));
+        // Pings use up numbers in the outer layers only.
+        net.client.ping(seed % 2);
+        net.run(ms(100));
+        // One cell is late in each of two stages, so the worst whole RTT shows only one of them.
+        let late = [rng.random_range(0..2), 3].map(|link| {
+            let purpose = *[Purpose::Forward, Purpose::Backward].choose(&mut rng).unwrap();
+            (link, purpose, rng.random_range(0..5), rng.random_range(1_000..20_000))
+        });
+        let mut seen = [0; 2];
+        net.link = Box::new(move |packet| {
+            for (seen, (link, purpose, nth, late_us)) in seen.iter_mut().zip(late) {
+                if packet.tag == 1 && packet.link() == link && packet.purpose == purpose {
+                    packet.extra = Some(Duration::from_micros(if *seen == nth { late_us } else { 0 }));
+                    *seen += 1;
+                }
+            }
+            Vec::new()
+        });
+        let stages = net.trip(5_000, 5_000).unwrap().stages;
+        assert_eq!(stages.len(), stage_of[3] + 1);
+        for (stage, &measured_us) in stages.iter().enumerate() {
+            let links = (0..4).filter(|&link| stage_of[link] == stage);
+            let delays = late.iter().filter(|(link, ..)| stage_of[*link] == stage).map(|(.., late_us)| late_us);
+            let true_us = links.map(|link| 2 * LINK_US[link]).sum::<u64>() + delays.sum::<u64>();
+            assert!((true_us..true_us + 1_800).contains(&measured_us.into()), "{stages:?}, {late:?}");
+        }
+    }
+}
+
+#[test]
+fn an_exit_cannot_alter_a_stamp_or_give_a_cell_another_cells() {
+    for altered in (0..16).map(Some).chain([None]) {
+        let (mut net, earlier) = (staged(2, [true, false]), Rc::new(RefCell::new(Vec::new())));
+        net.plot = Box::new(move |cell| {
+            (cell.node == 3 && cell.direction == Direction::Forward && cell.tag == 1).then_some(())?;
+            let (mut cell, mut earlier) = (cell.clone(), earlier.borrow_mut());
+            let stamp = cell.layers.last_chunk_mut::<16>().unwrap();
+            earlier.push(*stamp);
+            match (earlier.len(), altered) {
+                (2, Some(at)) => stamp[at] ^= 1,
+                (2, None) => *stamp = earlier[0],
+                _ => {}
+            }
+            Some(vec![cell])
+        });
+        assert!(net.trip(400, 400).is_ok(), "a stamp that is passed on whole counts");
+        assert_eq!(net.trip(400, 400), Err(Flaw::Lost));
+    }
+}
+
+#[test]
+fn an_early_copy_of_a_reply_lends_its_stamp_to_no_later_one() {
+    let mut net = staged(3, [true, false]);
+    // The exit sends junk at once and the reply late. The landmark stamps both, and only the reply opens.
+    net.plot = Box::new(|cell| {
+        let junk = Seen { layers: vec![7; cell.layers.len()], tag: 0, ..cell.clone() };
+        (cell.node == 3 && cell.direction == Direction::Backward).then(|| vec![junk, cell.clone()])
+    });
+    net.link = Box::new(|packet| {
+        packet.extra = Some(ms(if (packet.from, packet.to, packet.tag) == (3, 2, 1) { 9 } else { 0 }));
+        Vec::new()
+    });
+    let stages = net.trip(400, 400).unwrap().stages;
+    assert!((14_000..14_100).contains(&stages[0]) && (29_000..29_100).contains(&stages[1]), "{stages:?}");
+}
+
+#[test]
+fn a_landmark_forgets_a_circuit_on_any_suspend() {
+    for in_flight in [false, true] {
+        let mut net = staged(4, [false, true]);
+        let trip = net.send(request(400, 400), 1);
+        net.run(ms(if in_flight { 16 } else { 0 }));
+        net.asleep_ns[3] = 200_000;
+        net.run(ms(100));
+        assert_eq!(net.outcome(trip), Err(Flaw::Closed));
+        assert_eq!(net.ending(), Some(&Ending::Hop { hop: 2, cause: Cause::Forgotten }));
+    }
+}
