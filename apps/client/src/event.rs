@@ -52,7 +52,7 @@ pub enum Event {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Outlook {
     pub rtt: Duration,
-    /// The longest RTT that never-once allows, if the policy asks for it.
+    /// That RTT and what its tightest stage has to spare under never-once, if the policy asks for it.
     pub max_rtt: Option<Duration>,
     pub landmarks: usize,
     /// The most that its relays say they could carry, if they carried nothing else.

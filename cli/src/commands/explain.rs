@@ -94,8 +94,13 @@ pub fn run(Command::Explain(asked): Command) -> anyhow::Result<ExitCode> {
     let text = if asked.json {
         let never = policy.never.iter().copied().collect();
         let stages = terms.stages().iter().filter(|_| !asked.via.is_empty());
- let max_stage_rtt_us = stages.filter_map(Stage::max_rtt_us).collect();
- serde_json::to_string(&Answer { never, max_rtt_us: terms.max_rtt_us(), max_stage_rtt_us, leg_limits: terms.leg_limits() })?
+        let max_stage_rtt_us = stages.filter_map(Stage::max_rtt_us).collect();
+        serde_json::to_string(&Answer {
+            never,
+            max_rtt_us: terms.max_rtt_us(),
+            max_stage_rtt_us,
+            leg_limits: terms.leg_limits(),
+        })?
     } else {
         in_words(&route, &policy, &terms).join("\n")
     };
@@ -125,8 +130,12 @@ fn in_words(route: &[Location], policy: &Policy, terms: &Terms) -> Vec<String> {
             _ => format!("Stage {number}, {} to {} and back,", ends[0].name, ends[1].name),
         };
         let fibre_us = (2.0 * ends[0].point.approx_distance_m(ends[1].point) / FIBRE_M_PER_US) as u32;
-        lines.push(format!("
-{what} must take at most {}. Straight fibre takes {}.", ms(max_rtt_us), ms(fibre_us)));
+        lines.push(format!(
+            "
+{what} must take at most {}. Straight fibre takes {}.",
+            ms(max_rtt_us),
+            ms(fibre_us)
+        ));
         lines.push(outlook(ends, policy, max_rtt_us, fibre_us));
     }
     match terms.leg_limits() {

@@ -57,14 +57,7 @@ pub fn hostile_client(seed: u64, script: Script<'_>) -> usize {
     let (link_secret, nonce, time_legs) = rng.random();
     put(
         &mut payload,
-        &EndpointOrders {
-            link_secret,
-            nonce,
-            carries_payload: true,
-            time_legs,
-            hello: &[],
-            stamp_keys: [None; _],
-        },
+        &EndpointOrders { link_secret, nonce, carries_payload: true, time_legs, hello: &[], stamp_keys: [None; _] },
     );
     let (mut cell, mut initiator) = create::seal(rng, &hop, RELAYS, LinkId(1), &payload).unwrap();
     let receive = |table: &mut Endpoint<()>, now, bytes: &mut Cell| {

@@ -103,7 +103,8 @@ pub fn slack_us(terms: &Terms, timings: &Timings) -> Option<i32> {
     let by_way = |way: &LegLimits| {
         LEG_WORTH * under(way.entry_rtt_us, timings.entry_rtt_us).min(under(way.exit_rtt_us, timings.exit_rtt_us))
     };
-    let once = terms.max_rtt_us().map_or(ENDLESS_US, |limit_us| under(limit_us, Some(timings.rtt_us)));
+    let once =
+        terms.tightest(timings).map_or(ENDLESS_US, |(_, us)| us.clamp((-ENDLESS_US).into(), ENDLESS_US.into()) as i32);
     let twice = terms.leg_limits().map_or(ENDLESS_US, |ways| ways.iter().map(by_way).max().unwrap_or(-ENDLESS_US));
     (timings.rtt_us >= terms.least_rtt_us()).then_some(once.min(twice))
 }

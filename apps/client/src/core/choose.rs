@@ -196,8 +196,7 @@ impl Core {
         });
         let stopped = session.has_stopped(context.relays());
         let Context { policy, client, endpoint: Anchor { disc, .. }, .. } = &context.context;
-        let landmarks: Vec<_> = context.context.landmarks().map(|landmark| landmark.disc).collect();
-        let terms = Terms::new(borders, policy, *client, &landmarks, *disc).ok().filter(Terms::attainable);
+        let terms = context.context.terms(borders, policy).ok().filter(Terms::attainable);
 
         let nodes = [&hops[0], &hops[1], &hops[2], &endpoint];
         let places = [client.centre, nodes[0].place(), nodes[1].place(), nodes[2].place(), disc.centre];
@@ -206,6 +205,7 @@ impl Core {
         let mut route = Route::new(nodes.map(hop));
         (route.time_legs, route.expected_rtt) = (policy.never_twice, RTT_BASE + RTT_PER_KM.mul_f64(way_m / 1000.0));
 
+        route.stamping = [hops[1].is_steady(), hops[2].is_steady()];
         route.tolerant = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_tolerant());
 
         let lane = terms.filter(|_| !stopped).map(|terms| Lane::new(context.clone(), terms, nodes, *ping));

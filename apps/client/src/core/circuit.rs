@@ -129,9 +129,11 @@ impl Lane {
     pub fn outlook(&self) -> Outlook {
         let time = |micros: u32| Duration::from_micros(micros.into());
         let landmarks = self.context.context.landmarks().count();
+        let spare_us = self.probes.last.and_then(|timings| self.terms.tightest(&timings));
         Outlook {
             rtt: time(self.probes.least_rtt_us),
-            max_rtt: self.terms.max_rtt_us().map(time),
+            max_rtt: spare_us
+                .map(|(_, spare_us)| time(self.probes.least_rtt_us.saturating_add_signed(spare_us as i32))),
             landmarks,
             cells_per_s: self.cells_per_s,
         }

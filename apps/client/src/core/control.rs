@@ -12,7 +12,6 @@ use alibi_records::receipts::NotSaved;
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
 use super::lease::Needs;
-use super::payload::timings;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
 use crate::store::Slot;
@@ -59,7 +58,7 @@ impl Core {
                 }
                 // The close that follows says more than the probe that it cut short.
                 if outcome != Err(Flaw::Closed) {
-                    self.probed(index, outcome.ok().map(timings), turn);
+                    self.probed(index, outcome.ok(), turn);
                 }
             }
             WireEvent::Pong { hop, rtt } => {

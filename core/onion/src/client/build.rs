@@ -47,14 +47,8 @@ impl Builder {
         for (depth, hop) in route.hops.iter().enumerate().rev() {
             let (mut payload, link_secret) = (create::payload(depth), secrets[depth]);
             if depth == RELAYS {
-                let orders = EndpointOrders {
-                    link_secret,
-                    nonce,
-                    carries_payload,
-                    time_legs,
-                    hello: &hello,
-                    stamp_keys,
-                };
+                let orders =
+                    EndpointOrders { link_secret, nonce, carries_payload, time_legs, hello: &hello, stamp_keys };
                 put(&mut payload, &orders);
             } else {
                 let (next, next_secret) = (route.hops[depth + 1].address, secrets[depth + 1]);

@@ -42,13 +42,7 @@ pub struct Route {
 impl Route {
     /// A route with no leg timing, and an RTT as long as any on Earth.
     pub fn new(hops: [Hop; RELAYS + 1]) -> Self {
-        Self {
-            hops,
-            time_legs: false,
-            stamping: [false; _],
-            tolerant: false,
-            expected_rtt: Duration::from_millis(500),
-        }
+        Self { hops, time_legs: false, stamping: [false; _], tolerant: false, expected_rtt: Duration::from_millis(500) }
     }
 
     pub fn carries_payload(&self) -> bool {

@@ -6,7 +6,6 @@ mod notices;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use alibi_base::Stamp;
 use foldhash::HashMap;
