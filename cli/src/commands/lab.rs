@@ -52,21 +52,17 @@ pub enum Lab {
     },
     /// Start every node of a world, drive it, judge the promises and stop. Exits 1 if a promise broke
     Run {
-        /// A folder that `lab world` wrote, or one like it
-        #[arg(value_name = "WORLD_DIR")]
-        world: PathBuf,
-        /// The folder for the report, the history and the receipts
-        #[arg(long, value_name = "RUN_DIR")]
-        out: PathBuf,
-        /// Write the history and receipts of only this share of the clients. The judge still sees them all
-        #[arg(long, value_name = "SHARE", default_value_t = 1.0, value_parser = share)]
-        keep_clients: f64,
+        #[command(flatten)]
+        folders: Folders,
         /// Put the nodes' homes in this empty folder, and leave them there
         #[arg(long, value_name = "DIR")]
         data: Option<PathBuf>,
         #[command(flatten)]
         split: Split,
     },
+    /// Run a world in one thread on virtual time, and judge the promises. Its seed replays exactly. Exits 1 if a
+    /// promise broke
+    Sim(Folders),
     /// Make one report from the run folders of a split run's hosts. Exits 1 if a promise broke
     Merge {
         /// The world that they ran
@@ -85,6 +81,19 @@ pub enum Lab {
     Hostile(alibi_lab::hostile::Arguments),
     #[command(hide = true)]
     Reap { group: Option<i32>, scratch: Option<PathBuf> },
+}
+
+#[derive(clap::Args)]
+pub struct Folders {
+    /// A folder that `lab world` wrote, or one like it
+    #[arg(value_name = "WORLD_DIR")]
+    world: PathBuf,
+    /// The folder for the report, the history and the receipts
+    #[arg(long, value_name = "RUN_DIR")]
+    out: PathBuf,
+    /// Write the history and receipts of only this share of the clients. The judge still sees them all
+    #[arg(long, value_name = "SHARE", default_value_t = 1.0, value_parser = share)]
+    keep_clients: f64,
 }
 
 #[derive(clap::Args)]
@@ -125,7 +134,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
                 alibi_world::generate(&name, &alibi_world::Options { scale, load, seed, short, duration_s, pings });
             world.map_err(BadInput::new)?.write(&out).map_err(BadInput::new)?;
         }
-        Lab::Run { world, out, keep_clients, data, split } => {
+        Lab::Run { folders: Folders { world, out, keep_clients }, data, split } => {
             let Split { hosts, host, begin_at, replica_hosts, linger_s, resume } = split;
             let linger = Duration::from_secs(linger_s);
             let split = host.zip(begin_at);
@@ -133,6 +142,9 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
                 split.map(|(host, begin_at_s)| alibi_lab::Split { hosts, host, replica_hosts, begin_at_s, linger });
             return alibi_lab::run(read(&world)?, &alibi_lab::Options { out, keep_clients, data, split, resume })
                 .map(verdict);
+        }
+        Lab::Sim(Folders { world, out, keep_clients }) => {
+            return alibi_sim::run(&read(&world)?, &out, keep_clients).map(verdict);
         }
         Lab::Merge { world, runs, out } => return alibi_lab::merge(&read(&world)?, &runs, &out).map(verdict),
         Lab::Crew => alibi_lab::crew()?,

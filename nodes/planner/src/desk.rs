@@ -15,7 +15,8 @@ const MOST_THREADS: usize = 8;
 /// A request that has waited this long is turned away, so that no plan is made for a caller who has given up.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const MOST_WAITING_REQUESTS: usize = 8192;
-const NEWS_EVERY: Duration = Duration::from_millis(250);
+/// How often news changes the map.
+pub const NEWS_EVERY: Duration = Duration::from_millis(250);
 const MOST_WAITING_NEWS: usize = 4096;
 
 type News = Box<dyn FnOnce(&mut Map) + Send>;

@@ -13,6 +13,7 @@ mod planning;
 #[cfg(test)]
 mod tests;
 
+pub use desk::NEWS_EVERY;
 pub use map::{Area, Map};
 pub use node::run;
 pub use planners::{Planners, ranked};

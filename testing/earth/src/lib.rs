@@ -5,6 +5,7 @@
 //! lengths of ways to a [`Physics`], and knows nothing of what packets hold.
 
 mod common_clock;
+mod courier;
 mod held;
 mod lane;
 mod ledger;
@@ -29,6 +30,7 @@ use alibi_net::clock;
 use alibi_net::seam::{Frame, Kind, Seam};
 use alibi_net::udp::Waker;
 use common_clock::CommonClock;
+pub use courier::Courier;
 use held::Parcel;
 use lane::Lane;
 pub use lane::Traffic;
@@ -127,22 +129,8 @@ struct Desk {
 impl Wire {
     /// Starts the lanes. A node's id is its index in `nodes`.
     pub fn start(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> io::Result<Self> {
-        let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
         let (trays, received): (_, Vec<_>) = (0..settings.lanes()).map(|_| mpsc::channel()).unzip();
-        let shared = Arc::new(Shared {
-            by_address: addresses.collect(),
-            desks: (0..settings.lanes()).map(|_| Desk::default()).collect(),
-            racks: (0..settings.lanes()).map(|_| Rack::default()).collect(),
-            trays,
-            settings,
-            nodes,
-            physics,
-            routing: AtomicU32::new(0),
-            ledger: Ledger::default(),
-            clock: Mutex::new(CommonClock::new(clock::raw_ns(), clock::wall().as_nanos() as u64)),
-            stopping: AtomicBool::new(false),
-        });
-        let mut wire = Self { shared, threads: Vec::new(), lanes: Vec::new(), usher: None };
+        let mut wire = Self::idle(settings, nodes, physics, trays);
         let mut trunks = trunk::Trunk::open_all(&wire.shared.settings)?;
         for (index, tray) in (0u16..).zip(received) {
             let (lane, waker) = Lane::open(wire.shared.clone(), index, tray, trunks.pop())?;
@@ -157,6 +145,24 @@ impl Wire {
         }
         trunk::set_clock(&wire.shared)?;
         Ok(wire)
+    }
+
+    fn idle(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>, trays: Vec<Sender<Parcel>>) -> Self {
+        let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
+        let shared = Arc::new(Shared {
+            by_address: addresses.collect(),
+            desks: (0..settings.lanes()).map(|_| Desk::default()).collect(),
+            racks: (0..settings.lanes()).map(|_| Rack::default()).collect(),
+            trays,
+            settings,
+            nodes,
+            physics,
+            routing: AtomicU32::new(0),
+            ledger: Ledger::default(),
+            clock: Mutex::new(CommonClock::new(clock::raw_ns(), clock::wall().as_nanos() as u64)),
+            stopping: AtomicBool::new(false),
+        });
+        Self { shared, threads: Vec::new(), lanes: Vec::new(), usher: None }
     }
 
     /// The seam for a process that runs the given node.
@@ -211,9 +217,9 @@ impl Wire {
         Trail::new(&self.shared.ledger.take(tag).payload_hops(), &self.shared.nodes)
     }
 
-    /// Forgets the trails that are older than `age`, but for those still `wanted`.
-    pub fn forget_trails(&self, age: Duration, wanted: impl Fn(u64) -> bool) {
-        self.shared.ledger.sweep(clock::raw_ns().saturating_sub(age.as_nanos() as u64), wanted);
+    /// Forgets the trails that began before this reading of the raw clock, but for those still `wanted`.
+    pub fn forget_trails(&self, before_ns: u64, wanted: impl Fn(u64) -> bool) {
+        self.shared.ledger.sweep(before_ns, wanted);
     }
 
     /// What has passed so far. A busy lane reports every few milliseconds.

@@ -19,6 +19,7 @@ type End = (NodeId, Site);
 
 pub(crate) struct Links {
     known: foldhash::HashMap<(End, End), Link>,
+    most: usize,
     routing: u32,
     random: SmallRng,
 }
@@ -47,9 +48,19 @@ impl Links {
     pub fn new(seed: u64) -> Self {
         Self {
             known: foldhash::HashMap::with_capacity_and_hasher(MOST_LINKS, Default::default()),
+            most: MOST_LINKS,
             routing: 0,
             random: SmallRng::seed_from_u64(seed),
         }
+    }
+
+    pub fn remembering(self, most: usize) -> Self {
+        Self { most, ..self }
+    }
+
+    pub fn delay_ns(&mut self, shared: &Shared, from: NodeId, to: NodeId) -> Option<u64> {
+        let (from, to) = nearest_ends(shared, from, to);
+        Some(self.link(shared, from, to)?.way.delay_ns)
     }
 
     /// Sends a frame on its way, and writes the way down if it is payload. `None` if it is lost.
@@ -97,7 +108,7 @@ impl Links {
 
     fn link(&mut self, shared: &Shared, from: End, to: End) -> Option<&mut Link> {
         let routing = shared.routing.load(Ordering::Acquire);
-        if routing != self.routing || self.known.len() >= MOST_LINKS {
+        if routing != self.routing || self.known.len() >= self.most {
             self.known.clear();
             self.routing = routing;
         }

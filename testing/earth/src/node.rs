@@ -4,7 +4,6 @@ use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use alibi_net::clock;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use crate::usher::Seat;
@@ -72,9 +71,9 @@ impl Node {
     }
 
     /// It is at a new place at once. Packets on their way still arrive at the old one.
-    pub fn go(&self, place: Place) {
+    pub fn go(&self, place: Place, now_ns: u64) {
         let mut state = self.change();
-        state.leave_sites();
+        state.leave_sites(now_ns);
         state.site = state.add(place);
     }
 
@@ -86,9 +85,9 @@ impl Node {
     }
 
     /// It also answers from a second place, or no longer does.
-    pub fn set_twin(&self, place: Option<Place>) {
+    pub fn set_twin(&self, place: Option<Place>, now_ns: u64) {
         let mut state = self.change();
-        state.leave_sites();
+        state.leave_sites(now_ns);
         state.twin = place.map(|place| state.add(place));
     }
 
@@ -202,8 +201,7 @@ impl State {
     }
 
     /// It may still be answering what has just reached it.
-    fn leave_sites(&mut self) {
-        let now_ns = clock::raw_ns();
+    fn leave_sites(&mut self, now_ns: u64) {
         [Some(self.site), self.twin].into_iter().flatten().for_each(|site| self.hear_at(site, now_ns));
     }
 }

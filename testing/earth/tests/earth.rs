@@ -89,7 +89,7 @@ impl Lab {
     }
 
     fn place(&self, node: NodeId, longitude: f64) {
-        self.wires.iter().for_each(|wire| wire.node(node).go([0.0, longitude]));
+        self.wires.iter().for_each(|wire| wire.node(node).go([0.0, longitude], alibi_net::clock::raw_ns()));
     }
 
     fn longitudes(&self, tag: u64) -> Vec<Vec<Vec<f64>>> {
@@ -134,8 +134,8 @@ fn polling_lanes_seat_relays_on_their_cores_and_hand_packets_to_each_other_in_ti
 #[test]
 fn a_twin_answers_from_the_nearer_place_but_pays_for_the_way_between() {
     let lab = Lab::start(1);
-    lab.wires[0].node(0).go([0.0, -20.0]);
-    lab.wires[0].node(1).set_twin(Some([0.0, -19.0]));
+    lab.wires[0].node(0).go([0.0, -20.0], alibi_net::clock::raw_ns());
+    lab.wires[0].node(1).set_twin(Some([0.0, -19.0]), alibi_net::clock::raw_ns());
     assert!(lab.round_trip(0) >= Duration::from_millis(48), "even with no payload");
     lab.round_trip(1);
     assert_eq!(lab.longitudes(1)[..2], [vec![vec![-20.0, -19.0]], vec![vec![-19.0, 1.0, 2.0]]]);
@@ -208,9 +208,9 @@ fn an_untagged_answer_from_a_relay_that_has_moved_does_not_beat_light() {
         lab.send(0, lab.sockets[1].local_addr(), tag);
         lab.wires[0].catch_up().unwrap();
         if twin {
-            lab.wires[0].node(1).set_twin(Some(relay))
+            lab.wires[0].node(1).set_twin(Some(relay), alibi_net::clock::raw_ns())
         } else {
-            lab.wires[0].node(1).go(relay)
+            lab.wires[0].node(1).go(relay, alibi_net::clock::raw_ns())
         };
         assert!(lab.sockets[1].receive(&mut Inbox::default(), Some(PATIENCE)).unwrap());
         lab.hop(1, 0, 0, PATIENCE).unwrap();
@@ -243,10 +243,10 @@ fn a_group_behind_the_seam_gets_each_peer_on_its_own_socket() {
 fn a_packet_sent_before_a_move_leaves_from_the_old_place() {
     let lab = Lab::start(1);
     for tag in 1..200 {
-        lab.wires[0].node(4).go([0.0, 4.0]);
+        lab.wires[0].node(4).go([0.0, 4.0], alibi_net::clock::raw_ns());
         lab.send(4, lab.sockets[3].local_addr(), tag);
         lab.wires[0].catch_up().unwrap();
-        lab.wires[0].node(4).go([0.0, 5.0]);
+        lab.wires[0].node(4).go([0.0, 5.0], alibi_net::clock::raw_ns());
         assert!(lab.sockets[3].receive(&mut Inbox::default(), Some(PATIENCE)).unwrap());
         assert_eq!(lab.longitudes(tag)[3], [[3.0, 4.0]]);
     }

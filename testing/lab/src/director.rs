@@ -20,19 +20,12 @@ use crate::minority::BadDisks;
 use crate::run::recorder::Input;
 use crate::stage::cast::Part;
 use crate::stage::physics::degrees;
+use crate::stage::scenery::{Cue, lasts_s};
 use crate::stage::{Stage, point};
 use crate::timeline::Timeline;
 
 /// How long an event waits for a group that is between leaders.
 const ELECTION: Duration = Duration::from_secs(3);
-
-/// An event's start, or the end of one that lasts.
-#[derive(Clone, Copy)]
-struct Cue {
-    at_s: f64,
-    event: usize,
-    ending: bool,
-}
 
 pub struct Director<'a> {
     stage: &'a Stage,
@@ -57,17 +50,7 @@ pub struct Director<'a> {
 
 impl<'a> Director<'a> {
     pub fn new(stage: &'a Stage, crews: Crews<'a>, timeline: Timeline, judge: Sender<Input>, resumed: bool) -> Self {
-        let mut cues = Vec::new();
-        for (event, happening) in stage.world.events.iter().enumerate() {
-            let start = Cue { at_s: happening.at_s, event, ending: false };
-            cues.push(start);
-            cues.extend(lasts_s(&happening.action).map(|for_s| Cue {
-                at_s: start.at_s + for_s,
-                ending: true,
-                ..start
-            }));
-        }
-        cues.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        let mut cues = Cue::all(&stage.world);
         cues.reverse();
         let present_s = if resumed { timeline.now_s() } else { f64::NEG_INFINITY };
         let (deposed, lasting, travellers, bad_disks) = Default::default();
@@ -118,7 +101,6 @@ impl<'a> Director<'a> {
 
     fn perform(&mut self, cue: Cue, action: &Action) -> anyhow::Result<()> {
         let stage = self.stage;
-        let on_wire = |relay| stage.wire.node(stage.cast.relay(relay));
         if let Action::Kill(node)
         | Action::Pause(node)
         | Action::PowerLoss(node)
@@ -131,13 +113,12 @@ impl<'a> Director<'a> {
             self.bad_disks.review(stage, cue.at_s);
         }
         match *action {
-            Action::Sneak { relay, to } => on_wire(relay).go(degrees(to)),
-            Action::Twin { relay, at } => on_wire(relay).set_twin(Some(degrees(at))),
-            Action::Delay { relay, ms } => on_wire(relay).set_added_delay(Duration::from_secs_f64(ms / 1e3)),
-            Action::Congest { relay, share, .. } => on_wire(relay).congest(if cue.ending { -share } else { share }),
-            Action::Hijack(ref hijack) => {
-                stage.earth.set_hijack(cue.event, (!cue.ending).then(|| hijack.clone()));
-                stage.wire.reroute();
+            Action::Sneak { .. }
+            | Action::Twin { .. }
+            | Action::Delay { .. }
+            | Action::Congest { .. }
+            | Action::Hijack(_) => {
+                stage.change_links(cue, clock::raw_ns());
             }
             Action::Rate { client, factor } => self.crews.change(client, Change::Rate(factor)),
             Action::Policy { client, policy } => self.crews.change(Some(client), Change::Policy(policy)),
@@ -193,7 +174,7 @@ impl<'a> Director<'a> {
         let stage = self.stage;
         stage.processes.kill(id)?;
         stage.wire.catch_up()?;
-        stage.wire.node(id).go(degrees(to));
+        stage.wire.node(id).go(degrees(to), clock::raw_ns());
         if stage.is_here(id) {
             if announces {
                 stage.configure(id, to)?;
@@ -322,13 +303,5 @@ impl<'a> Director<'a> {
             }
         }
         Ok(())
-    }
-}
-
-fn lasts_s(action: &Action) -> Option<f64> {
-    match *action {
-        Action::Congest { for_s, .. } | Action::SlowDisk { for_s, .. } | Action::FullDisk { for_s, .. } => Some(for_s),
-        Action::Hijack(ref hijack) => Some(hijack.for_s),
-        _ => None,
     }
 }

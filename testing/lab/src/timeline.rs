@@ -13,7 +13,12 @@ pub struct Timeline {
 impl Timeline {
     /// One on which it is now `now_s`.
     pub fn at(now_s: f64) -> Self {
-        Self { zero_ns: clock::raw_ns() as i64 - (now_s * 1e9) as i64 }
+        Self::through(clock::raw_ns(), now_s)
+    }
+
+    /// One on which this reading of the raw clock is `at_s`.
+    pub fn through(raw_ns: u64, at_s: f64) -> Self {
+        Self { zero_ns: raw_ns as i64 - (at_s * 1e9) as i64 }
     }
 
     pub fn now_s(self) -> f64 {

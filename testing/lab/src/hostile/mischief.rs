@@ -14,7 +14,7 @@ use foldhash::{HashMap, HashSet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::Arguments;
+use super::Plot;
 use super::agenda::{Agenda, Cell, TRIP_MASK};
 use super::bypass::Bypass;
 
@@ -40,7 +40,7 @@ pub struct Mischief {
 }
 
 impl Mischief {
-    pub fn new(Arguments { behaviours, share, seed, friends, partners, .. }: Arguments) -> Self {
+    pub fn new(Plot { behaviours, share, seed, friends, partners }: Plot) -> Self {
         Self {
             behaviours,
             share,

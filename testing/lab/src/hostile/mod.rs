@@ -13,13 +13,20 @@ use std::path::PathBuf;
 use alibi_base::Home;
 use alibi_world::Behaviour;
 
-use crate::stage::Stage;
+pub use self::mischief::Mischief;
+use crate::stage::scenery::Scenery;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[arg(long)]
     home: PathBuf,
-    #[arg(long, num_args = 1..)]
+    #[command(flatten)]
+    plot: Plot,
+}
+
+#[derive(clap::Args)]
+pub struct Plot {
+    #[arg(long)]
     behaviours: Vec<Behaviour>,
     /// Of its circuits
     #[arg(long)]
@@ -27,33 +34,46 @@ pub struct Arguments {
     #[arg(long)]
     seed: u64,
     /// The relays that it favours
-    #[arg(long, num_args = 0..)]
+    #[arg(long)]
     friends: Vec<SocketAddr>,
     /// The relays that will skip a middle with it, in the same order for all of them
-    #[arg(long, num_args = 0..)]
+    #[arg(long)]
     partners: Vec<SocketAddr>,
 }
 
-/// The options of `alibi lab hostile` for one of the world's relays.
-pub(crate) fn arguments(stage: &Stage, index: usize) -> Vec<String> {
-    let (world, relay) = (&stage.world, &stage.world.relays[index]);
-    let address = |other: usize| stage.cast.member(stage.cast.relay(other)).peer().address.to_string();
-    let does = |other: usize, behaviour| world.relays[other].behaviours.contains(&behaviour);
-    let seed = world.settings.seed ^ (index as u64) << 32;
-    let mut words = vec![format!("--share={}", relay.behaviour_share), format!("--seed={seed}"), "--behaviours".into()];
-    words.extend(relay.behaviours.iter().map(Behaviour::to_string));
-    if does(index, Behaviour::SelectiveDelay) {
-        let hostile = world.hostile_relays();
-        words.push("--friends".into());
-        words.extend((0..hostile.len()).filter(|&other| hostile[other]).map(address));
+impl Scenery {
+    /// What one of the world's relays does, if it is hostile.
+    pub fn mischief(&self, index: usize) -> Option<Mischief> {
+        (!self.world.relays[index].behaviours.is_empty()).then(|| Mischief::new(self.plot(index)))
     }
-    if does(index, Behaviour::SkipLandmark) {
-        words.push("--partners".into());
-        words.extend((0..world.relays.len()).filter(|&other| does(other, Behaviour::SkipLandmark)).map(address));
+
+    pub(crate) fn plot(&self, index: usize) -> Plot {
+        let (world, relay) = (&self.world, &self.world.relays[index]);
+        let address = |other: usize| self.cast.member(self.cast.relay(other)).peer().address;
+        let does = |other: usize, behaviour| world.relays[other].behaviours.contains(&behaviour);
+        let hostile = if does(index, Behaviour::SelectiveDelay) { world.hostile_relays() } else { Vec::new() };
+        let skips = |other: &usize| does(index, Behaviour::SkipLandmark) && does(*other, Behaviour::SkipLandmark);
+        Plot {
+            behaviours: relay.behaviours.clone(),
+            share: relay.behaviour_share,
+            seed: world.settings.seed ^ (index as u64) << 32,
+            friends: (0..hostile.len()).filter(|&other| hostile[other]).map(address).collect(),
+            partners: (0..world.relays.len()).filter(skips).map(address).collect(),
+        }
     }
-    words
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    alibi_relay::run_with(&Home::new(arguments.home.clone()), mischief::Mischief::new(arguments))
+impl Plot {
+    /// As options of `alibi lab hostile`.
+    pub(crate) fn words(&self) -> Vec<String> {
+        let mut words = vec![format!("--share={}", self.share), format!("--seed={}", self.seed)];
+        words.extend(self.behaviours.iter().map(|behaviour| format!("--behaviours={behaviour}")));
+        words.extend(self.friends.iter().map(|friend| format!("--friends={friend}")));
+        words.extend(self.partners.iter().map(|partner| format!("--partners={partner}")));
+        words
+    }
+}
+
+pub fn run(Arguments { home, plot }: Arguments) -> anyhow::Result<()> {
+    alibi_relay::run_with(&Home::new(home), Mischief::new(plot))
 }

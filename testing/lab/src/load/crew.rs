@@ -5,17 +5,14 @@ use std::net::Ipv4Addr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use alibi_base::Identity;
-use alibi_client::{ClientId, Driver, Event, Offer, Position, Profile, Refusal};
+use alibi_client::{ClientId, Driver, Event};
 use alibi_net::clock;
 use alibi_net::udp::Socket;
 use alibi_protocol::Contacts;
-use alibi_protocol::service::Reply;
 use anyhow::Context;
 
 use super::arrivals::Arrivals;
 use super::talk::{self, Change, News, Order, Reporter, Setup, What};
-use crate::stage::echo;
 
 /// News waits this long at most, so that the runner isn't woken for each piece.
 const NEWS_EVERY_NS: u64 = 20_000_000;
@@ -75,45 +72,6 @@ pub fn run() -> anyhow::Result<()> {
     }
 }
 
-/// A client as the product sees it.
-fn profile(reporter: &Reporter, contacts: Arc<Contacts>) -> Profile {
-    Profile {
-        identity: Identity::from_seed(reporter.key_seed),
-        position: position(reporter),
-        endpoint: reporter.endpoint.clone().unwrap_or_else(|| "any".into()),
-        contacts,
-        policy: policy(reporter),
-        max_unproved: reporter.max_unproved,
-        story: None,
-        local_ip: Some(reporter.address.into()),
-    }
-}
-
-fn position(reporter: &Reporter) -> Position {
-    Position {
-        serial: reporter.confirmations,
-        fixed: reporter.fixed,
-        ..Position::exact(reporter.confirmed.0, reporter.confirmed.1.into())
-    }
-}
-
-fn policy(reporter: &Reporter) -> alibi_proof::Policy {
-    let never = reporter.policy.never.iter().map(|country| country.code().parse().expect("both know ISO 3166"));
-    alibi_proof::Policy::new(never, reporter.policy.never_twice)
-}
-
-fn request(reporter: &Reporter, tag: u64) -> Vec<u8> {
-    echo::request(tag, reporter.request_bytes, reporter.reply_bytes)
-}
-
-/// A refusal's kind, without its particulars.
-fn name(refusal: &Refusal) -> String {
-    let mut name =
-        if let Refusal::Plan(refusal) = refusal { format!("{:?}", refusal.cause) } else { format!("{refusal:?}") };
-    name.truncate(name.find(|letter: char| !letter.is_ascii_alphabetic()).unwrap_or(name.len()));
-    name
-}
-
 impl Crew {
     fn new(setup: Setup, socket: Socket) -> anyhow::Result<Self> {
         let asks = |reporter: &Reporter| News { client: reporter.client, at_ns: 0, what: What::Asks(reporter.policy) };
@@ -141,7 +99,7 @@ impl Crew {
             && let Some(reporter) = self.unstarted.next()
         {
             let contacts = self.contacts[self.reporters.len() % self.contacts.len()].clone();
-            self.reporters.push((self.driver.add(profile(&reporter, contacts)), reporter));
+            self.reporters.push((self.driver.add(reporter.profile(contacts)), reporter));
             self.next_start_ns += self.start_gap_ns;
         }
     }
@@ -170,11 +128,11 @@ impl Crew {
         match change {
             Change::Rate(_) => self.set_rate(place),
             Change::Policy(asked) => {
-                self.driver.set_policy(*id, policy(reporter));
+                self.driver.set_policy(*id, reporter.policy());
                 self.news.push(News { client: reporter.client, at_ns: clock::raw_ns(), what: What::Asks(asked) });
             }
             Change::Travel(address) => self.driver.network_changed(*id, address.into()),
-            Change::Confirm(_) => self.driver.confirm_position(*id, position(reporter)),
+            Change::Confirm(_) => self.driver.confirm_position(*id, reporter.position()),
         }
     }
 
@@ -191,7 +149,7 @@ impl Crew {
             self.offers = self.offers.wrapping_add(1);
             let ((id, reporter), tag) = (&self.reporters[place], self.tag_base | u64::from(self.offers));
             self.news.push(News { client: reporter.client, at_ns, what: What::Offered { tag } });
-            self.driver.offer(*id, Offer::message(tag, echo::SERVICE, request(reporter, tag)));
+            self.driver.offer(*id, reporter.offer(tag));
         }
     }
 
@@ -215,24 +173,8 @@ impl Crew {
     fn poll(&mut self, wait: Duration) -> anyhow::Result<()> {
         Ok(self.driver.poll(wait, |id, at, event| {
             let reporter = &self.reporters[id.0 as usize].1;
-            let what = match event {
-                Event::Refused { tag, cause } => What::Refused { tag, cause: name(&cause) },
-                Event::Sent { tag, id, relays, snapshot } => What::Sent { tag, id, relays, snapshot },
-                Event::Replied { tag, reply: Reply::Body(body) } => {
-                    What::Replied { tag, intact: body == echo::reply(&request(reporter, tag)) }
-                }
-                Event::Replied { tag, reply: Reply::Failed(_) } => What::Replied { tag, intact: true },
-                Event::Counted { tag } => What::Counted { tag },
-                Event::Ended { tag, last_payload, verdict, .. } => {
-                    What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict }
-                }
-                Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
-                Event::Ready(_) | Event::Blocked(_) => What::Settled,
-                Event::Closed => return self.closed += 1,
-                Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) } => What::Replied { tag, intact: false },
-                Event::Bell { .. } => return,
-            };
-            self.news.push(News { client: reporter.client, at_ns: at.raw_ns, what });
+            self.closed += usize::from(event == Event::Closed);
+            self.news.extend(reporter.news(event).map(|what| News { client: reporter.client, at_ns: at.raw_ns, what }));
         })?)
     }
 }

@@ -1,7 +1,8 @@
 //! The world's clients: which process runs each, and what they are told.
 
-mod arrivals;
+pub mod arrivals;
 pub mod crew;
+mod reporter;
 pub mod talk;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use rayon::prelude::*;
 use talk::{Change, Order, Reporter, Setup};
 
 use crate::run::recorder::Input;
-use crate::stage::{Stage, cores, point};
+use crate::stage::{Stage, cores};
 
 /// What one crew's thread carries with time to spare. More and quieter crews would spend their time in being woken.
 const ROUND_TRIPS_A_CREW: f64 = 4_500.0;
@@ -53,7 +54,7 @@ impl<'a> Crews<'a> {
         let crew = |((clients, _, mortal), number): ((Vec<usize>, _, _), u16)| {
             let lists = clients.par_iter().take(CONTACT_LISTS);
             let contacts = lists.map(|&client| stage.contacts(client as u64)).collect();
-            let reporters = clients.iter().map(|&client| reporter(stage, client)).collect();
+            let reporters = clients.iter().map(|&client| stage.reporter(client)).collect();
             (stage.cast.client(clients[0]), Crew { number, mortal, starts: 0, reporters, contacts, orders: None })
         };
         let crews: BTreeMap<_, _> = here.map(crew).collect();
@@ -129,26 +130,6 @@ impl Crew {
     /// A crew that is down misses the order, and is told how things stand when it starts.
     fn tell(&mut self, order: &Order) {
         self.orders.take_if(|orders| talk::write(orders, order).is_err());
-    }
-}
-
-pub fn reporter(stage: &Stage, index: usize) -> Reporter {
-    let (client, id) = (&stage.world.clients[index], stage.cast.client(index));
-    let address = stage.cast.member(id).addresses[0];
-    Reporter {
-        client: index,
-        key_seed: stage.cast.identity(id).seed(),
-        confirmed: (point(client.place), address),
-        confirmations: 0,
-        address,
-        fixed: client.fixed,
-        endpoint: client.endpoint.map(|endpoint| stage.world.endpoints[endpoint].name.clone()),
-        policy: client.policy,
-        max_unproved: client.max_unproved,
-        per_minute: client.per_minute,
-        rate_factor: 1.0,
-        request_bytes: client.request_bytes,
-        reply_bytes: client.reply_bytes,
     }
 }
 

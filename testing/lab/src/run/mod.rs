@@ -2,21 +2,22 @@
 
 mod costs;
 mod findings;
-mod readback;
+pub(crate) mod output;
+pub(crate) mod readback;
 pub(crate) mod recorder;
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use alibi_base::files;
 use alibi_net::clock;
-use alibi_world::{World, draw};
+use alibi_world::World;
 use anyhow::Context;
 use costs::{Measured, Reading};
 use findings::Findings;
 pub use findings::merge;
+use output::Output;
 use recorder::{Input, Recorder};
 
 use crate::director::Director;
@@ -57,9 +58,7 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     };
     let scratch = options.data.is_none().then(|| data.clone());
     let stage = Stage::new(world, &Folders { logs: options.out.join("logs"), data, scratch }, split)?;
-    let create = |name| File::create(options.out.join(name)).map_err(|why| files::blame(&options.out.join(name), why));
-    let (history, export) = (create("history.jsonl")?, create("receipts.jsonl")?);
-    files::write_toml(&options.out.join("network.toml"), &stage.network)?;
+    let Output { kept, history, export } = Output::create(&stage, &options.out, options.keep_clients)?;
     if options.resume {
         stage.reopen()?
     } else {
@@ -67,8 +66,6 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     }
 
     let settings = &stage.world.settings;
-    let kept: Vec<_> =
-        (0..stage.world.clients.len()).map(|n| draw([settings.seed, n as u64]) < options.keep_clients).collect();
     let (mut recorder, (sender, inputs)) = (Recorder::new(&stage, history, &kept), mpsc::channel());
     let mut crews = Crews::start(&stage, sender.clone())?;
     let until_begin_s = || split.map(|split| split.begin_at_s as f64 - clock::wall().as_secs_f64());

@@ -1,16 +1,16 @@
 //! Reading the log after a run, as an editor would.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::Write;
 
 use alibi_audit::{Editor, Filter};
 use alibi_base::{Hash, PublicKey};
 use alibi_judge::{Disc, Judge, Receipt, Terms};
-use alibi_proof::{Country, SPEED_M_PER_S};
-use alibi_records::receipts::{ClaimId, Context, SessionId};
+use alibi_proof::{Country, SPEED_M_PER_S, Verdict};
+use alibi_records::receipts::{Circuit, Claim, ClaimId, Context, SessionId};
 use alibi_world::{Countries, Place, Policy};
 
+use super::output::Sink;
 use super::recorder::trip_id;
 use crate::stage::Stage;
 use crate::stage::cast::Part;
@@ -22,7 +22,7 @@ pub fn read_back(
     judge: &mut Judge,
     kept: &[bool],
     sessions: Option<BTreeSet<SessionId>>,
-    export: File,
+    mut export: Sink,
 ) -> anyhow::Result<()> {
     let filter = |wanted: &dyn Fn(usize) -> bool| {
         let own = stage.cast.on_host(stage.host).map(|(_, member)| member);
@@ -38,28 +38,33 @@ pub fn read_back(
     }
     stage.runtime.block_on(async {
         let editor = Editor::connect(stage.network.clone(), stage.cast.identity(stage.cast.runner(stage.host))).await?;
-        let mut circuits = foldhash::HashMap::<Hash, Terms>::default();
-        editor
-            .scan(&all, |circuit, claim, verdict| {
-                let timings = claim.measured.ok();
-                judge.receipt(&Receipt {
-                    id: trip_id(ClaimId { session: circuit.session(), seq: claim.seq }),
-                    proved: verdict.is_proved(),
-                    terms: circuits.entry(circuit.hash()).or_insert_with(|| terms(circuit.context())),
-                    snapshot: claim.snapshot,
-                    age_ms: claim.lease_age_ms,
-                    rtt_us: timings.map(|timings| timings.rtt_us),
-                    entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),
-                    exit_rtt_us: timings.and_then(|timings| timings.exit_rtt_us),
-                });
-            })
-            .await?;
-        let mut export = BufWriter::with_capacity(1 << 20, export);
+        let mut reader = Reader::default();
+        editor.scan(&all, |circuit, claim, verdict| reader.tell(judge, circuit, claim, verdict)).await?;
         if !is_idle(&sample) {
             editor.export(&sample, &mut export).await?;
         }
         Ok(export.flush()?)
     })
+}
+
+/// Puts receipts into the judge's words. It remembers each circuit's terms.
+#[derive(Default)]
+pub struct Reader(foldhash::HashMap<Hash, Terms>);
+
+impl Reader {
+    pub fn tell(&mut self, judge: &mut Judge, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
+        let timings = claim.measured.ok();
+        judge.receipt(&Receipt {
+            id: trip_id(ClaimId { session: circuit.session(), seq: claim.seq }),
+            proved: verdict.is_proved(),
+            terms: self.0.entry(circuit.hash()).or_insert_with(|| terms(circuit.context())),
+            snapshot: claim.snapshot,
+            age_ms: claim.lease_age_ms,
+            rtt_us: timings.map(|timings| timings.rtt_us),
+            entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),
+            exit_rtt_us: timings.and_then(|timings| timings.exit_rtt_us),
+        });
+    }
 }
 
 fn terms(context: &Context) -> Terms {

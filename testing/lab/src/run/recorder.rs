@@ -1,22 +1,24 @@
 //! Joins what clients tell with the routes that the wire saw, and gives each finished round trip to the judge.
 //! It holds only the round trips that are under way.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use alibi_base::PublicKey;
 use alibi_earth::{NodeId, Trail};
 use alibi_judge::{Judge, Outcome, Sent, Trip, TripId};
+use alibi_net::clock;
 use alibi_proof::Verdict;
 use alibi_records::receipts::{ClaimId, SessionId};
 use alibi_world::{Action, Policy};
 use foldhash::{HashMap, HashSet};
 
+use super::output::Sink;
 use crate::load::talk::{News, What};
 use crate::stage::cast::Part;
-use crate::stage::{Stage, physics};
+use crate::stage::physics;
+use crate::stage::scenery::Scenery;
 use crate::timeline::Timeline;
 
 /// A trail that no round trip has claimed for this long is of a stray cell, or of another host's client.
@@ -29,10 +31,10 @@ pub enum Input {
 }
 
 pub struct Recorder<'a> {
-    stage: &'a Stage,
+    stage: &'a Scenery,
     pub timeline: Timeline,
     pub judge: Judge,
-    history: BufWriter<File>,
+    history: Sink,
     /// For each client, whether its round trips are written out.
     kept: &'a [bool],
     policies: Vec<Policy>,
@@ -54,13 +56,13 @@ fn claim_id(id: TripId) -> ClaimId {
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(stage: &'a Stage, history: File, kept: &'a [bool]) -> Self {
+    pub fn new(stage: &'a Scenery, history: Sink, kept: &'a [bool]) -> Self {
         let relays = (0..stage.world.relays.len()).map(|relay| (stage.cast.member(stage.cast.relay(relay)).key, relay));
         Self {
             stage,
             timeline: Timeline::at(0.0),
             judge: Judge::new(stage.world.clone()),
-            history: BufWriter::with_capacity(1 << 20, history),
+            history,
             kept,
             policies: stage.world.clients.iter().map(|client| client.policy).collect(),
             relays: relays.collect(),
@@ -72,7 +74,7 @@ impl<'a> Recorder<'a> {
         }
     }
 
-    /// Records until every sender is gone. What is then still under way has no known outcome.
+    /// Records until every sender is gone.
     pub fn record_all(&mut self, inputs: Receiver<Input>) -> io::Result<()> {
         let mut swept = Instant::now();
         for input in inputs {
@@ -80,10 +82,20 @@ impl<'a> Recorder<'a> {
             if swept.elapsed() > TRAIL_LIFETIME {
                 // The age counts back from the news in hand, which may itself be old.
                 let age = TRAIL_LIFETIME + self.backlog();
-                self.stage.wire.forget_trails(age, |tag| self.open.contains_key(&tag));
+                self.forget_strays(clock::raw_ns().saturating_sub(age.as_nanos() as u64));
                 swept = Instant::now();
             }
         }
+        self.end()
+    }
+
+    /// Forgets the routes from before this time that belong to no round trip under way.
+    pub fn forget_strays(&self, before_ns: u64) {
+        self.stage.wire.forget_trails(before_ns, |tag| self.open.contains_key(&tag));
+    }
+
+    /// What is still under way has no known outcome.
+    pub fn end(&mut self) -> io::Result<()> {
         let mut unfinished: Vec<_> = self.open.iter().map(|(&tag, trip)| (trip.offered_us, tag)).collect();
         unfinished.sort_unstable();
         unfinished.into_iter().try_for_each(|(_, tag)| self.finish(tag))?;
@@ -104,7 +116,7 @@ impl<'a> Recorder<'a> {
         Ok(())
     }
 
-    fn hear(&mut self, News { client, at_ns, what }: News) -> io::Result<()> {
+    pub fn hear(&mut self, News { client, at_ns, what }: News) -> io::Result<()> {
         let (at_us, policy) = (self.timeline.micros(at_ns), self.policies[client]);
         match what {
             What::Asks(policy) => self.policies[client] = policy,
@@ -206,7 +218,7 @@ impl<'a> Recorder<'a> {
     }
 }
 
-fn add_truth(stage: &Stage, client: usize, policy: Policy, sent: &mut Sent, trail: &Trail) {
+fn add_truth(stage: &Scenery, client: usize, policy: Policy, sent: &mut Sent, trail: &Trail) {
     let reached = trail.0.iter().find_map(|crossing| match stage.cast.member(crossing.to).part {
         Part::Endpoint(index) => Some((crossing.to, index)),
         _ => None,

@@ -27,7 +27,7 @@ pub const MOST_SERVERS: usize = (1 << 16) - MOST_HOSTS - 1;
 pub struct Block {
     base: u32,
     host: usize,
-    _claim: UdpSocket,
+    _claim: Option<UdpSocket>,
 }
 
 impl Block {
@@ -42,9 +42,14 @@ impl Block {
         Self::bind(LONE_BLOCKS + (lot % u64::from(SPLIT_BLOCKS)) as u8, host)
     }
 
+    /// For a run that opens no socket.
+    pub fn unbound() -> Self {
+        Self { base: Ipv4Addr::new(127, 1, 0, 0).to_bits(), host: 0, _claim: None }
+    }
+
     fn bind(block: u8, host: usize) -> io::Result<Self> {
         let base = Ipv4Addr::new(127, 1 + block, 0, 0).to_bits();
-        Ok(Self { base, host, _claim: UdpSocket::bind((wire_ip(base, host), CLAIM_PORT))? })
+        Ok(Self { base, host, _claim: Some(UdpSocket::bind((wire_ip(base, host), CLAIM_PORT))?) })
     }
 
     pub fn wire(&self) -> SocketAddrV4 {

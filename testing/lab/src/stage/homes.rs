@@ -14,11 +14,12 @@ use alibi_world::Place;
 
 use super::addresses::{NODE_PORT, REGISTRY_PORT, SERVICE_PORT};
 use super::cast::{Cast, Member, Part};
+use super::scenery::Scenery;
 use super::{Stage, cores, echo, point};
 
 pub const OPERATOR_KEY: &str = "operator";
-const SNAPSHOT_KEY: &str = "snapshots";
-const LOG_KEY: &str = "checkpoints";
+pub const SNAPSHOT_KEY: &str = "snapshots";
+pub const LOG_KEY: &str = "checkpoints";
 /// How exactly the cooperative knows where its landmarks and endpoints stand.
 const SURVEYED_RADIUS_M: u32 = 1_000;
 const ROUND_TRIPS_AN_ENDPOINT_THREAD: f64 = 6_000.0;
@@ -64,19 +65,7 @@ impl Stage {
         let (member, position) = (self.cast.member(id), point(claimed));
         let listen = member.at(NODE_PORT);
         let settings = match member.part {
-            Part::Relay(index) => {
-                let relay = &self.world.relays[index];
-                let operator = self.cast.shared_key(&format!("operator {}", relay.operator));
-                toml::to_string(&alibi_relay::Config {
-                    listen,
-                    position,
-                    capacity: relay.claimed_capacity,
-                    endorsement: Some(Endorsement::new(&operator, &member.key)),
-                    landmark: relay.landmark,
-                    retired: Default::default(),
-                    caps: Default::default(),
-                })?
-            }
+            Part::Relay(index) => toml::to_string(&self.relay_config(index, claimed))?,
             Part::Endpoint(index) => {
                 let service = Service { address: member.at(SERVICE_PORT), protocol: Protocol::Framed };
                 let mut services = BTreeMap::from([(echo::SERVICE.to_owned(), service)]);
@@ -97,9 +86,26 @@ impl Stage {
         let each = per_second / self.world.settings.infrastructure.endpoint_instances as f64;
         NonZero::new((1 + (each / ROUND_TRIPS_AN_ENDPOINT_THREAD) as usize).min(cores()))
     }
+}
+
+impl Scenery {
+    /// A relay's settings, in which it claims to be at the given place.
+    pub fn relay_config(&self, index: usize, claimed: Place) -> alibi_relay::Config {
+        let (relay, member) = (&self.world.relays[index], self.cast.member(self.cast.relay(index)));
+        let operator = self.cast.shared_key(&format!("operator {}", relay.operator));
+        alibi_relay::Config {
+            listen: member.at(NODE_PORT),
+            position: point(claimed),
+            capacity: relay.claimed_capacity,
+            endorsement: Some(Endorsement::new(&operator, &member.key)),
+            landmark: relay.landmark,
+            retired: Default::default(),
+            caps: Default::default(),
+        }
+    }
 
     /// A member's line in the roster. A volunteer has none.
-    pub(super) fn enrolment(&self, member: &Member) -> Option<roster::Member> {
+    pub fn enrolment(&self, member: &Member) -> Option<roster::Member> {
         let (surveyed, address) = (Disc::new(point(member.place), SURVEYED_RADIUS_M), member.at(NODE_PORT));
         let role = match member.part {
             Part::Relay(index) => {

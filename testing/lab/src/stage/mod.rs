@@ -1,13 +1,14 @@
 //! One host's share of a running network: its wire, its nodes' homes and their processes.
 
-mod addresses;
+pub mod addresses;
 pub mod cast;
 mod cores;
 pub mod echo;
-mod homes;
+pub mod homes;
 mod opening;
 pub mod physics;
 pub mod processes;
+pub mod scenery;
 mod split;
 
 use std::fs::{self, File};
@@ -24,7 +25,6 @@ use alibi_earth::{NodeId, Wire};
 use alibi_net::seam;
 use alibi_proof::Point;
 use alibi_protocol::Contacts;
-use alibi_records::Network;
 use alibi_world::{Place, World};
 use anyhow::{Context, ensure};
 use cast::{Cast, Part};
@@ -32,6 +32,7 @@ use cores::Seating;
 pub use cores::cores;
 use physics::Earth;
 use processes::Processes;
+use scenery::{Scenery, wire_nodes};
 pub use split::Split;
 
 const ASK_REPLICA: Duration = Duration::from_millis(500);
@@ -49,12 +50,8 @@ pub struct Folders {
 pub struct Stage {
     /// First, so that the nodes are gone before the wire and the addresses are.
     pub processes: Processes,
-    pub world: Arc<World>,
-    pub cast: Cast,
-    pub network: Network,
+    scenery: Scenery,
     pub host: usize,
-    pub wire: Wire,
-    pub earth: Arc<Earth>,
     pub admin: Admin,
     pub directory: Follower,
     operator: alibi_rpc::Node,
@@ -67,6 +64,14 @@ pub struct Stage {
     logs: PathBuf,
     data: PathBuf,
     _block: Block,
+}
+
+impl std::ops::Deref for Stage {
+    type Target = Scenery;
+
+    fn deref(&self) -> &Scenery {
+        &self.scenery
+    }
 }
 
 impl Stage {
@@ -92,20 +97,17 @@ impl Stage {
         let logs = std::path::absolute(&folders.logs)?;
         let data = std::path::absolute(&folders.data)?;
 
-        let network = homes::network(&cast);
+        let scenery = Scenery::new(world, cast, wire, earth);
+        let Scenery { cast, network, .. } = &scenery;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let inside = runtime.enter();
         let operator = alibi_rpc::Node::caller(&cast.shared_key(homes::OPERATOR_KEY), network.directory[0].address)?;
-        let (admin, directory) = (Admin::new(&operator, &network), Follower::start(&operator, &network));
+        let (admin, directory) = (Admin::new(&operator, network), Follower::start(&operator, network));
         drop(inside);
         Ok(Self {
             processes,
-            world: Arc::new(world),
-            cast,
-            network,
+            scenery,
             host,
-            wire,
-            earth,
             admin,
             directory,
             operator,
@@ -152,7 +154,7 @@ impl Stage {
         let (mut command, part) = (self.command(id)?, self.cast.member(id).part);
         match part {
             Part::Relay(index) if !self.world.relays[index].behaviours.is_empty() => {
-                command.args(["lab", "hostile"]).args(crate::hostile::arguments(self, index))
+                command.args(["lab", "hostile"]).args(self.plot(index).words())
             }
             _ if part.is_replica() => command.arg(part.role()).env("ALIBI_DISK_FAULTS", self.disk_faults(id)),
             _ => command.arg(part.role()),
@@ -212,17 +214,4 @@ impl Stage {
 
 pub fn point(place: Place) -> Point {
     Point::from_degrees(place.lat, place.lon).expect("a world's places are checked")
-}
-
-fn wire_nodes(world: &World, cast: &Cast) -> Vec<alibi_earth::Node> {
-    let node = |member: &cast::Member| {
-        let relay = if let Part::Relay(index) = member.part { Some(&world.relays[index]) } else { None };
-        let (place, capacity) = (physics::degrees(member.place), relay.map(|relay| f64::from(relay.capacity)));
-        let node = alibi_earth::Node::new(member.host, member.addresses.clone(), place, capacity);
-        if let Some(relay) = relay.filter(|relay| relay.added_delay_ms > 0.0) {
-            node.set_added_delay(Duration::from_secs_f64(relay.added_delay_ms / 1e3));
-        }
-        node
-    };
-    cast.members.iter().map(node).collect()
 }

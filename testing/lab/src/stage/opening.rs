@@ -71,14 +71,6 @@ impl Stage {
         Ok(())
     }
 
-    fn starts_up(&self, part: Part) -> bool {
-        match part {
-            Part::Relay(index) => self.world.relays[index].starts_up,
-            Part::Client(_) | Part::Runner => false,
-            _ => true,
-        }
-    }
-
     /// The cooperative's own nodes come last among the ids, and start first.
     fn launch_all(&self) -> anyhow::Result<()> {
         let service = |member: &Member| {

@@ -1,0 +1,99 @@
+//! One of the world's clients, as the product sees it, and the product's events as the judge hears of them.
+
+use std::sync::Arc;
+
+use alibi_base::Identity;
+use alibi_client::{Event, Offer, Position, Profile, Refusal};
+use alibi_protocol::Contacts;
+use alibi_protocol::service::Reply;
+
+use super::talk::{Reporter, What};
+use crate::stage::scenery::Scenery;
+use crate::stage::{echo, point};
+
+impl Scenery {
+    pub fn reporter(&self, index: usize) -> Reporter {
+        let (client, id) = (&self.world.clients[index], self.cast.client(index));
+        let address = self.cast.member(id).addresses[0];
+        Reporter {
+            client: index,
+            key_seed: self.cast.identity(id).seed(),
+            confirmed: (point(client.place), address),
+            confirmations: 0,
+            address,
+            fixed: client.fixed,
+            endpoint: client.endpoint.map(|endpoint| self.world.endpoints[endpoint].name.clone()),
+            policy: client.policy,
+            max_unproved: client.max_unproved,
+            per_minute: client.per_minute,
+            rate_factor: 1.0,
+            request_bytes: client.request_bytes,
+            reply_bytes: client.reply_bytes,
+        }
+    }
+}
+
+impl Reporter {
+    /// A client as the product sees it.
+    pub fn profile(&self, contacts: Arc<Contacts>) -> Profile {
+        Profile {
+            identity: Identity::from_seed(self.key_seed),
+            position: self.position(),
+            endpoint: self.endpoint.clone().unwrap_or_else(|| "any".into()),
+            contacts,
+            policy: self.policy(),
+            max_unproved: self.max_unproved,
+            story: None,
+            local_ip: Some(self.address.into()),
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        Position {
+            serial: self.confirmations,
+            fixed: self.fixed,
+            ..Position::exact(self.confirmed.0, self.confirmed.1.into())
+        }
+    }
+
+    pub fn policy(&self) -> alibi_proof::Policy {
+        let never = self.policy.never.iter().map(|country| country.code().parse().expect("both know ISO 3166"));
+        alibi_proof::Policy::new(never, self.policy.never_twice)
+    }
+
+    pub fn offer(&self, tag: u64) -> Offer {
+        Offer::message(tag, echo::SERVICE, self.request(tag))
+    }
+
+    /// `None` if it is nothing to the judge.
+    pub fn news(&self, event: Event) -> Option<What> {
+        Some(match event {
+            Event::Refused { tag, cause } => What::Refused { tag, cause: name(&cause) },
+            Event::Sent { tag, id, relays, snapshot } => What::Sent { tag, id, relays, snapshot },
+            Event::Replied { tag, reply: Reply::Body(body) } => {
+                What::Replied { tag, intact: body == echo::reply(&self.request(tag)) }
+            }
+            Event::Replied { tag, reply: Reply::Failed(_) } => What::Replied { tag, intact: true },
+            Event::Counted { tag } => What::Counted { tag },
+            Event::Ended { tag, last_payload, verdict, .. } => {
+                What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict }
+            }
+            Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
+            Event::Ready(_) | Event::Blocked(_) => What::Settled,
+            Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) } => What::Replied { tag, intact: false },
+            Event::Bell { .. } | Event::Closed => return None,
+        })
+    }
+
+    fn request(&self, tag: u64) -> Vec<u8> {
+        echo::request(tag, self.request_bytes, self.reply_bytes)
+    }
+}
+
+/// A refusal's kind, without its particulars.
+fn name(refusal: &Refusal) -> String {
+    let mut name =
+        if let Refusal::Plan(refusal) = refusal { format!("{:?}", refusal.cause) } else { format!("{refusal:?}") };
+    name.truncate(name.find(|letter: char| !letter.is_ascii_alphabetic()).unwrap_or(name.len()));
+    name
+}

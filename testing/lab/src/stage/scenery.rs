@@ -1,0 +1,106 @@
+//! A world laid out as nodes, with their keys and addresses and the wire between them. No process runs here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{BadInput, Hash};
+use alibi_earth::{Courier, Wire};
+use alibi_records::Network;
+use alibi_world::{Action, World};
+
+use super::addresses::Block;
+use super::cast::{Cast, Member, Part};
+use super::physics::{Earth, degrees};
+use super::{Split, homes};
+
+/// What a run of real processes and a simulated one have in common.
+pub struct Scenery {
+    pub world: Arc<World>,
+    pub cast: Cast,
+    pub network: Network,
+    pub wire: Wire,
+    pub earth: Arc<Earth>,
+}
+
+/// An event's start, or the end of one that lasts.
+#[derive(Clone, Copy)]
+pub struct Cue {
+    pub at_s: f64,
+    pub event: usize,
+    pub ending: bool,
+}
+
+impl Scenery {
+    /// Every key follows from the world's seed, and packets move only by the courier.
+    pub fn on_virtual_time(world: World) -> Result<(Self, Courier), BadInput> {
+        let seed = world.settings.seed;
+        let cast = Cast::new(&world, Hash::of("simulated keys", &seed), &Block::unbound(), Split::ALONE)?;
+        let earth = Arc::new(Earth::new(&world, &cast).map_err(BadInput::new)?);
+        let (courier, wire) = Courier::new(seed, wire_nodes(&world, &cast), earth.clone());
+        Ok((Self::new(world, cast, wire, earth), courier))
+    }
+
+    pub(super) fn new(world: World, cast: Cast, wire: Wire, earth: Arc<Earth>) -> Self {
+        Self { world: Arc::new(world), network: homes::network(&cast), cast, wire, earth }
+    }
+
+    /// Whether it starts with the network, before any client.
+    pub fn starts_up(&self, part: Part) -> bool {
+        match part {
+            Part::Relay(index) => self.world.relays[index].starts_up,
+            Part::Client(_) | Part::Runner => false,
+            _ => true,
+        }
+    }
+
+    /// Performs a cue, if it touches nothing but the wire.
+    pub fn change_links(&self, cue: Cue, now_ns: u64) {
+        let on_wire = |relay| self.wire.node(self.cast.relay(relay));
+        match self.world.events[cue.event].action {
+            Action::Sneak { relay, to } => on_wire(relay).go(degrees(to), now_ns),
+            Action::Twin { relay, at } => on_wire(relay).set_twin(Some(degrees(at)), now_ns),
+            Action::Delay { relay, ms } => on_wire(relay).set_added_delay(Duration::from_secs_f64(ms / 1e3)),
+            Action::Congest { relay, share, .. } => on_wire(relay).congest(if cue.ending { -share } else { share }),
+            Action::Hijack(ref hijack) => {
+                self.earth.set_hijack(cue.event, (!cue.ending).then(|| hijack.clone()));
+                self.wire.reroute();
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Cue {
+    /// In order of time.
+    pub fn all(world: &World) -> Vec<Self> {
+        let mut cues = Vec::new();
+        for (event, happening) in world.events.iter().enumerate() {
+            let start = Self { at_s: happening.at_s, event, ending: false };
+            cues.push(start);
+            cues.extend(lasts_s(&happening.action).map(|for_s| Self { at_s: start.at_s + for_s, ending: true, event }));
+        }
+        cues.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        cues
+    }
+}
+
+pub fn lasts_s(action: &Action) -> Option<f64> {
+    match *action {
+        Action::Congest { for_s, .. } | Action::SlowDisk { for_s, .. } | Action::FullDisk { for_s, .. } => Some(for_s),
+        Action::Hijack(ref hijack) => Some(hijack.for_s),
+        _ => None,
+    }
+}
+
+pub(super) fn wire_nodes(world: &World, cast: &Cast) -> Vec<alibi_earth::Node> {
+    let node = |member: &Member| {
+        let relay = if let Part::Relay(index) = member.part { Some(&world.relays[index]) } else { None };
+        let (place, capacity) = (degrees(member.place), relay.map(|relay| f64::from(relay.capacity)));
+        let node = alibi_earth::Node::new(member.host, member.addresses.clone(), place, capacity);
+        if let Some(relay) = relay.filter(|relay| relay.added_delay_ms > 0.0) {
+            node.set_added_delay(Duration::from_secs_f64(relay.added_delay_ms / 1e3));
+        }
+        node
+    };
+    cast.members.iter().map(node).collect()
+}

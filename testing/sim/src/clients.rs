@@ -1,0 +1,157 @@
+//! A client's core, with a disk that takes time.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use alibi_base::{Stamp, codec};
+use alibi_client::core::{Action, Core};
+use alibi_client::{Kept, Link, Slot};
+use alibi_earth::NodeId;
+use alibi_lab::parts::{Change, NODE_PORT, Reporter, What};
+use alibi_onion::LinkId;
+
+use crate::groups::SYNC;
+use crate::host;
+use crate::simulation::Simulation;
+
+/// About how long a write that nobody waits for gathers others.
+const GATHER: Duration = Duration::from_millis(125);
+
+pub enum Input {
+    /// It fell due at this true time.
+    Offer {
+        tag: u64,
+        at_ns: u64,
+    },
+    Change(Change),
+    Close,
+    /// Its disk has written all that waited.
+    Synced,
+}
+
+/// What outlasts a client's program.
+pub struct Home {
+    pub reporter: Reporter,
+    /// Where she truly is.
+    pub place: alibi_world::Place,
+    pub disk: Kept,
+    pub backup: Kept,
+}
+
+pub struct Client {
+    id: NodeId,
+    index: usize,
+    core: Core,
+    unwritten: Vec<Action>,
+    /// When its disk next writes.
+    sync_due: Option<Stamp>,
+    due: Stamp,
+}
+
+impl Client {
+    pub fn start(id: NodeId, index: usize, now: Stamp, simulation: &mut Simulation<'_>) -> Self {
+        let contacts = simulation.contacts[index % simulation.contacts.len()].clone();
+        let Home { reporter, disk, .. } = &simulation.homes[index];
+        let link = Link::from(std::net::IpAddr::from(reporter.address));
+        let core = Core::new(reporter.profile(contacts), disk, link, now, &mut simulation.shared);
+        simulation.tell(index, What::Asks(reporter.policy));
+        let mut client = Self { id, index, core, unwritten: Vec::new(), sync_due: None, due: now };
+        client.carry_out(now, simulation);
+        client
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.core.is_closed()
+    }
+
+    /// Returns its next deadline.
+    pub fn take(&mut self, now: Stamp, input: host::Input, simulation: &mut Simulation<'_>) -> Stamp {
+        let stirred = match input {
+            host::Input::Packet(frame, mut bytes) => {
+                if !LinkId::of(&bytes).is_some_and(|link| self.core.receive(link, &mut bytes, now)) {
+                    simulation.network.courier.decline(&frame);
+                }
+                true
+            }
+            host::Input::Client(input) => self.obey(now, *input, simulation),
+            _ => false,
+        };
+        if stirred || self.due <= now {
+            let Simulation { shared, network, homes, .. } = simulation;
+            let address = SocketAddrV4::new(homes[self.index].reporter.address, NODE_PORT);
+            self.core.advance(now, shared);
+            self.due = self.core.transmit(now, shared, &mut |packet| network.send(address, packet));
+        }
+        self.carry_out(now, simulation);
+        self.due
+    }
+
+    /// Returns whether the core needs a turn.
+    fn obey(&mut self, now: Stamp, input: Input, simulation: &mut Simulation<'_>) -> bool {
+        let Simulation { homes, shared, .. } = simulation;
+        let Home { reporter, disk, .. } = &mut homes[self.index];
+        match input {
+            Input::Offer { tag, at_ns } => {
+                let stirred = self.core.offer(reporter.offer(tag), now, shared);
+                simulation.tell_of(at_ns, self.index, What::Offered { tag });
+                return stirred;
+            }
+            Input::Change(Change::Rate(_)) => {}
+            Input::Change(Change::Policy(asked)) => {
+                self.core.set_policy(reporter.policy(), now, shared);
+                simulation.tell(self.index, What::Asks(asked));
+            }
+            Input::Change(Change::Travel(address)) => {
+                self.core.see_link(Link::from(std::net::IpAddr::from(address)), now, shared);
+            }
+            Input::Change(Change::Confirm(_)) => self.core.confirm_position(reporter.position(), now, shared),
+            Input::Close => self.core.close(),
+            Input::Synced => return self.sync_due.take_if(|due| *due <= now).is_some() && self.write(disk),
+        }
+        true
+    }
+
+    /// Returns whether the core waited for any of it.
+    fn write(&mut self, disk: &mut Kept) -> bool {
+        let mut awaited = false;
+        for action in self.unwritten.drain(..) {
+            awaited |= !matches!(action, Action::Write(..));
+            match action {
+                Action::Write(slot, Some(value)) => drop(disk.insert(slot, value)),
+                Action::Write(slot, None) => drop(disk.remove(&slot)),
+                Action::StoreSnapshot { number, .. } => {
+                    disk.insert(Slot::Snapshot, codec::encode(&number));
+                    self.core.snapshot_stored(number);
+                }
+                Action::Tell(..) | Action::Listen(_) | Action::Forget(_) => {}
+            }
+        }
+        awaited
+    }
+
+    fn carry_out(&mut self, now: Stamp, simulation: &mut Simulation<'_>) {
+        for action in std::mem::take(&mut simulation.shared.actions) {
+            match action {
+                Action::Tell(_, event) => {
+                    let what = simulation.homes[self.index].reporter.news(event);
+                    what.into_iter().for_each(|what| simulation.tell(self.index, what));
+                }
+                Action::Listen(_) | Action::Forget(_) => {}
+                write => {
+                    let urgent =
+                        matches!(write, Action::StoreSnapshot { urgent: true, .. } | Action::Write(Slot::Expiry(_), _));
+                    self.sync_within(if urgent { SYNC } else { GATHER + SYNC }, now, simulation);
+                    self.unwritten.push(write);
+                }
+            }
+        }
+    }
+
+    fn sync_within(&mut self, wait: Duration, now: Stamp, simulation: &mut Simulation<'_>) {
+        if self.sync_due.is_none_or(|due| now + wait < due) {
+            self.sync_due = Some(now + wait);
+            let synced = host::Input::Client(Input::Synced.into());
+            simulation.hosts[self.id as usize].later(wait, synced, &mut simulation.network);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! One instance of an endpoint, with the lab's service behind it.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_earth::NodeId;
+use alibi_endpoint::{Asker, Errand, Question, READ_PATIENCE, Reception, Waiting, lease};
+use alibi_lab::parts::{NODE_PORT, echo, point};
+use alibi_net::seam::Frame;
+use alibi_onion::{Incoming, NodeKeys};
+use alibi_protocol::service::{Failure, Reply, Request};
+use alibi_protocol::{Contacts, Down, LeaseRequest, Vouched};
+use alibi_records::receipts::NotSaved;
+use alibi_records::registration::{Descriptor, Endorsement, Registrar};
+use alibi_records::snapshot::CircuitKey;
+use alibi_records::volunteers::Volunteers;
+use rand::Rng;
+
+use crate::host::{self, Feed};
+use crate::simulation::Simulation;
+use crate::surveyors::{SURVEY_PORT, Survey};
+
+/// How soon a call to a group that does not answer is made again.
+const RETRY: Duration = Duration::from_millis(100);
+const SAVE_PATIENCE: Duration = Duration::from_secs(8);
+
+/// What an errand comes back with.
+pub enum Input {
+    Reply(Asker, Reply),
+    Answer(Waiting, Down),
+    /// The read that a lease waited for.
+    Read(Waiting, LeaseRequest, Feed),
+    /// Nobody answered. It was first asked at this time.
+    Again(Waiting, Question, Stamp),
+}
+
+pub struct Endpoint {
+    id: NodeId,
+    key: PublicKey,
+    address: SocketAddrV4,
+    service_time: Duration,
+    reception: Reception,
+    registrar: Registrar,
+    pub survey: Survey,
+    contacts: Contacts,
+    volunteers: Option<Volunteers>,
+}
+
+impl Endpoint {
+    pub fn start(id: NodeId, index: usize, simulation: &mut Simulation<'_>) -> Self {
+        let Simulation { scenery, random, planners, .. } = simulation;
+        let (member, identity) = (scenery.cast.member(id), scenery.cast.identity(id));
+        let keys = NodeKeys::new(&identity, random);
+        let descriptor = Descriptor {
+            port: NODE_PORT,
+            circuit_key: CircuitKey(keys.circuit_key()),
+            claimed: point(member.place),
+            capacity: u32::MAX,
+            endorsement: Endorsement::new(&identity, &member.key),
+        };
+        Self {
+            id,
+            key: member.key,
+            address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
+            service_time: Duration::from_secs_f64(scenery.world.endpoints[index].service_ms / 1e3),
+            reception: Reception::new(member.key, keys, random),
+            registrar: Registrar::new(&scenery.network, identity, descriptor, random),
+            survey: Survey::new(member, planners.starts, random),
+            contacts: Contacts::default(),
+            volunteers: None,
+        }
+    }
+
+    /// Returns its next deadline.
+    pub fn take(&mut self, now: Stamp, input: host::Input, simulation: &mut Simulation<'_>) -> Stamp {
+        match input {
+            host::Input::Packet(frame, bytes) => self.receive(now, frame, bytes, simulation),
+            host::Input::Feed(feed) => self.follow(now, &feed, &mut simulation.random),
+            host::Input::Endpoint(input) => match *input {
+                Input::Reply(asker, reply) => self.reception.reply(asker, &reply),
+                Input::Answer(waiting, answer) => self.reception.answer(waiting, &answer),
+                Input::Read(waiting, request, feed) => {
+                    self.follow(now, &feed, &mut simulation.random);
+                    self.reception.answer(waiting, &lease(&self.key, &self.survey.follower, &request, now));
+                }
+                Input::Again(waiting, question, asked) => self.ask(now, waiting, question, asked, simulation),
+            },
+            _ => {}
+        }
+        while let Some(errand) = self.reception.next_errand(now, &self.survey.follower) {
+            match errand {
+                Errand::Serve { asker, request: Request::Message { body, .. }, .. } => {
+                    self.later(self.service_time, Input::Reply(asker, Reply::Body(echo::reply(&body))), simulation);
+                }
+                Errand::Serve { asker, .. } => self.reception.reply(asker, &Reply::Failed(Failure::Unreachable)),
+                Errand::Ask(question, waiting) => self.ask(now, waiting, question, now, simulation),
+                Errand::Feedback(feedback) => {
+                    if simulation.planners.can_hear(self.id, &simulation.hosts, &mut simulation.network) {
+                        simulation.planners.heard(feedback);
+                    }
+                }
+            }
+        }
+        let network = &mut simulation.network;
+        self.reception.transmit(now, &mut |packet| network.send(self.address, packet));
+        self.registrar.poll(now).into_iter().for_each(|(to, bytes)| network.send_bytes(self.address, to, 0, &bytes));
+        let survey = self.survey.turn(self.id, now, simulation);
+        self.reception.deadline().into_iter().fold(survey.min(self.registrar.deadline()), Stamp::min)
+    }
+
+    fn receive(&mut self, now: Stamp, frame: Frame, mut bytes: Vec<u8>, simulation: &mut Simulation<'_>) {
+        let (from, network) = (frame.from.into(), &mut simulation.network);
+        if frame.to.port() == SURVEY_PORT {
+            self.survey.receive(now, &bytes);
+        } else if self.registrar.is_registry(from) {
+            self.registrar
+                .handle(&bytes, now)
+                .iter()
+                .for_each(|bytes| network.send_bytes(self.address, from, 0, bytes));
+        } else {
+            let packet = Incoming { from, bytes: &mut bytes, tag: frame.tag };
+            if !self.reception.receive(now, packet, &self.survey.follower) {
+                network.courier.decline(&frame);
+            }
+        }
+    }
+
+    fn follow(&mut self, now: Stamp, feed: &Feed, random: &mut impl Rng) {
+        if self.survey.follow(now, feed) {
+            let view = &self.survey.follower.view;
+            self.reception.recheck(view, false);
+            self.contacts = Contacts::sample(view.entries.values(), random.random());
+            self.volunteers = view.head.map(|head| Volunteers::new(head, view.entries.values()));
+        }
+    }
+
+    fn ask(&mut self, now: Stamp, waiting: Waiting, question: Question, asked: Stamp, simulation: &mut Simulation<'_>) {
+        let Simulation { network, directory, planners, log, hosts, .. } = simulation;
+        let (time, input) = match question {
+            Question::Contacts => {
+                return self.reception.answer(waiting, &Down::Contacts(self.contacts.clone()));
+            }
+            Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),
+            Question::Lease(request) => match directory.group.call(self.id, network) {
+                Some(time) => (time, Input::Read(waiting, request, directory.read(now))),
+                None if now < asked + READ_PATIENCE => (RETRY, Input::Again(waiting, Question::Lease(request), asked)),
+                None => return self.reception.answer(waiting, &Down::NoLease { nonce: request.nonce }),
+            },
+            Question::Plan { nonce, request } => {
+                let (time, answer) = planners.plan(self.id, &request, hosts, network).unzip();
+                let answer =
+                    answer.zip(self.volunteers.as_ref()).map(|(answer, listed)| Vouched::new(answer, listed).into());
+                (time.unwrap_or_default(), Input::Answer(waiting, Down::Plan { nonce, answer }))
+            }
+            Question::Save { context, run } => match log.call(self.id, &context, network) {
+                Some(time) => {
+                    let (id, saved) = (run.id(), log.save(&context, run, directory));
+                    (time, Input::Answer(waiting, saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)))
+                }
+                None if now < asked + SAVE_PATIENCE => {
+                    (RETRY, Input::Again(waiting, Question::Save { context, run }, asked))
+                }
+                None => return self.reception.answer(waiting, &Down::NotSaved(run.id(), NotSaved::Unreachable)),
+            },
+        };
+        self.later(time, input, simulation);
+    }
+
+    fn later(&self, wait: Duration, input: Input, simulation: &mut Simulation<'_>) {
+        simulation.hosts[self.id as usize].later(wait, host::Input::Endpoint(input.into()), &mut simulation.network);
+    }
+}

@@ -1,0 +1,75 @@
+//! The simulator: runs a lab world in one thread, on virtual time, and has the lab's judge check it.
+//!
+//! Clients, relays, endpoints, surveyors and the planner are the product's own cores, and packets cross the lab's own
+//! wire. The directory and the log are stand-ins around the product's listing, signing and judging. All randomness
+//! comes from the world's seed, so a run replays exactly.
+
+mod clients;
+mod clock;
+mod directory;
+mod endpoints;
+mod events;
+mod groups;
+mod host;
+mod log;
+mod network;
+mod packets;
+mod planners;
+mod queue;
+mod relays;
+mod simulation;
+mod surveyors;
+
+use std::path::Path;
+
+use alibi_judge::{Costs, Report, Summary};
+use alibi_lab::parts::{Output, Recorder, Scenery};
+use alibi_world::World;
+
+pub use packets::Packets;
+use simulation::Simulation;
+
+/// What a run showed.
+pub struct Findings {
+    pub summary: Summary,
+    /// Those sent in the scored time.
+    pub packets: Packets,
+}
+
+/// Runs a world. With a folder, it writes the history and receipts of that share of the clients there.
+pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
+    events::check(world)?;
+    let (scenery, courier) = Scenery::on_virtual_time(world.clone())?;
+    let Output { kept, history, export } = match out {
+        Some((folder, keep_clients)) => Output::create(&scenery, folder, keep_clients)?,
+        None => Output::none(&scenery),
+    };
+    let mut simulation = Simulation::new(&scenery, courier, Recorder::new(&scenery, history, &kept));
+    simulation.run()?;
+    let Simulation { mut recorder, log, directory, network, .. } = simulation;
+    recorder.end()?;
+    log.read_back(&scenery, &directory, &mut recorder.judge, &kept, export)?;
+    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets })
+}
+
+impl Findings {
+    /// Works out the ceiling too, on every core.
+    pub fn report(&self, world: &World) -> anyhow::Result<Report> {
+        let mut report = Report::new(world, &self.summary, Costs::default())?;
+        report.cpu_us_per_round_trip = None;
+        let each = self.packets.for_each_of(report.offered - report.refused);
+        report.more.insert("packets_per_round_trip".into(), serde_json::to_value(each)?);
+        Ok(report)
+    }
+}
+
+/// `lab sim`: writes a run's folder, prints its report, and returns whether every promise held.
+pub fn run(world: &World, folder: &Path, keep_clients: f64) -> anyhow::Result<bool> {
+    let findings = simulate(world, Some((folder, keep_clients)))?;
+    let report = findings.report(world)?;
+    report.write(folder)?;
+    let each = findings.packets.for_each_of(report.offered - report.refused);
+    let each: Vec<_> = each.iter().map(|(kind, count)| format!("{kind} {count:.2}")).collect();
+    print!("Packets for each round trip sent: {}\n{report}", each.join(", "));
+    Ok(report.broken_promises.is_empty())
+}

@@ -1,0 +1,101 @@
+//! The log's stand-in: the product's verdicts and exports, with each shard's records kept once, in memory.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::PublicKey;
+use alibi_earth::NodeId;
+use alibi_judge::Judge;
+use alibi_lab::parts::{LOG_KEY, Reader, Scenery};
+use alibi_records::receipts::tree::{Frontier, TreeHead};
+use alibi_records::receipts::{
+    Checkpoint, Circuit, Circuits, Context, Day, Listing, Logged, NotSaved, Receipt, Record, Run, RunId, Saved,
+};
+use foldhash::HashSet;
+
+use crate::directory::Directory;
+use crate::groups::{Group, SYNC};
+use crate::network::Network;
+
+/// About how long a run waits for others to share its commit.
+const GATHER: Duration = Duration::from_millis(4);
+/// Every record's date, so that a run's output does not depend on when it was made.
+const DAY: Day = Day(20_000);
+
+pub struct Log {
+    pub shards: Vec<Shard>,
+    circuits: Circuits,
+    saved: HashSet<RunId>,
+}
+
+pub struct Shard {
+    pub group: Group,
+    records: Vec<(Arc<Circuit>, Record)>,
+}
+
+impl Log {
+    pub fn new(scenery: &Scenery) -> Self {
+        let replicas: Vec<_> = scenery.cast.logs.clone().collect();
+        let shard = |replicas: &[NodeId]| Shard { group: Group::new(replicas.to_vec()), records: Vec::new() };
+        let shards = replicas.chunks(scenery.world.settings.infrastructure.replicas).map(shard).collect();
+        Self { shards, circuits: Circuits::default(), saved: HashSet::default() }
+    }
+
+    /// How long saving a run would take. `None` if its shard would not answer now.
+    pub fn call(&self, caller: NodeId, context: &Context, network: &mut Network) -> Option<Duration> {
+        let shard = self.shards.get(usize::from(context.session.shard))?;
+        Some(shard.group.call(caller, network)? + GATHER + SYNC)
+    }
+
+    /// Only the product's clients sign here, so their signatures are left to whoever verifies the export.
+    pub fn save(&mut self, context: &Context, run: Run, directory: &Directory) -> Result<Saved, NotSaved> {
+        let circuit = self.circuits.get(&run.context).map_or_else(|| self.circuits.add(context), Ok)?;
+        let verdicts = run.claims().iter().map(|claim| {
+            let (_, anchors) = directory.snapshot(claim.snapshot).ok_or(NotSaved::Lagging)?;
+            Ok(circuit.judge(claim, |key| anchors.get(key)))
+        });
+        let record = Record { day: DAY, verdicts: verdicts.collect::<Result<_, _>>()?, run };
+        let saved = Saved::committed(record.run.id(), record.verdicts.clone());
+        if self.saved.insert(saved.run()) {
+            self.shards[usize::from(context.session.shard)].records.push((circuit, record));
+        }
+        Ok(saved)
+    }
+
+    /// Gives the judge every receipt, and exports those of the clients that are `kept`, under a tree of those alone.
+    pub fn read_back(
+        self,
+        scenery: &Scenery,
+        directory: &Directory,
+        judge: &mut Judge,
+        kept: &[bool],
+        mut export: impl Write,
+    ) -> anyhow::Result<()> {
+        let key = |client| scenery.cast.member(scenery.cast.client(client)).key;
+        let kept: HashSet<PublicKey> = (0..kept.len()).filter(|&client| kept[client]).map(key).collect();
+        let mut reader = Reader::default();
+        for (number, Shard { mut records, .. }) in (0..).zip(self.shards) {
+            for (circuit, record) in &records {
+                record.receipts().for_each(|(claim, verdict)| reader.tell(judge, circuit, claim, verdict));
+            }
+            records.retain(|(circuit, _)| kept.contains(&circuit.context().session.client));
+            let leaves: Vec<_> = (0..).zip(records.iter().map(|(_, record)| record.leaf())).collect();
+            let mut tree = Frontier::default();
+            leaves.iter().for_each(|(_, leaf)| tree.push(*leaf, |_, _| ()));
+            let head = TreeHead { size: tree.size(), root: tree.root() };
+            let paths = head.paths(&leaves, &[]).unwrap_or_default();
+            let checkpoint = Checkpoint::sign(&scenery.network, number, &head, &scenery.cast.shared_key(LOG_KEY));
+            for (index, ((circuit, record), path)) in (0..).zip(records.into_iter().zip(paths)) {
+                let logged = Logged { record, index, path, checkpoint: checkpoint.clone() };
+                for (claim, verdict) in logged.record.receipts() {
+                    let (head, anchors) = directory.snapshot(claim.snapshot).expect("the claim was judged by it");
+                    let listing = Listing::new(circuit.context(), claim, verdict, *head, anchors);
+                    serde_json::to_writer(&mut export, &Receipt::new(&circuit, &logged, claim, verdict, &listing))?;
+                    export.write_all(b"\n")?;
+                }
+            }
+        }
+        Ok(export.flush()?)
+    }
+}

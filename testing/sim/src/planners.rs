@@ -1,0 +1,112 @@
+//! The planners. Each hears all that any of them is told, so one map stands for them all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Peer, PublicKey};
+use alibi_directory::{Fault, Finding, View};
+use alibi_earth::NodeId;
+use alibi_lab::parts::Scenery;
+use alibi_planner::{Map, NEWS_EVERY, Planning, Settings, ranked};
+use alibi_protocol::advice::{Answer, Feedback, Request, Timing};
+use alibi_world::{Node, Which};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::directory::Directory;
+use crate::host::Host;
+use crate::network::Network;
+
+/// About what one plan costs.
+const PLANNING: Duration = Duration::from_millis(1);
+
+pub struct Planners {
+    members: Vec<(NodeId, Peer)>,
+    planning: Planning,
+    map: Map,
+    view: Arc<View>,
+    surveys: Vec<(PublicKey, Vec<Timing>)>,
+    feedback: Vec<Feedback>,
+    since_tick: Duration,
+    /// Counts the planners' starts. Surveyors measure everything again after each.
+    pub starts: u32,
+    random: StdRng,
+}
+
+impl Planners {
+    pub fn new(scenery: &Scenery, random: &mut StdRng) -> Self {
+        let ids = scenery.cast.named(Node::Planner(Which::All));
+        let (map, view, surveys, feedback, since_tick, starts) = Default::default();
+        Self {
+            members: ids.into_iter().map(|id| (id, scenery.cast.member(id).peer())).collect(),
+            planning: Planning::new(Settings::default()),
+            map,
+            view,
+            surveys,
+            feedback,
+            since_tick,
+            starts,
+            random: StdRng::from_rng(random),
+        }
+    }
+
+    /// Call this just before one starts. If no other has kept running, all that was measured is lost.
+    pub fn starting(&mut self, hosts: &[Host]) {
+        self.starts += 1;
+        if self.running(hosts).next().is_none() {
+            (self.map, self.view) = Default::default();
+        }
+    }
+
+    /// The answer, and how long it takes to come. `None` if no planner can be reached.
+    pub fn plan(
+        &mut self,
+        caller: NodeId,
+        request: &Request,
+        hosts: &[Host],
+        network: &mut Network,
+    ) -> Option<(Duration, Answer)> {
+        let order = ranked(&request.goal, self.members.iter().map(|(_, peer)| *peer).collect());
+        let time = order.into_iter().find_map(|wanted| {
+            let (id, _) = self.running(hosts).find(|(_, peer)| *peer == wanted)?;
+            network.round_trip(caller, id)
+        })?;
+        Some((time + PLANNING, self.planning.answer(&self.map, request, &mut self.random)))
+    }
+
+    pub fn can_hear(&self, caller: NodeId, hosts: &[Host], network: &mut Network) -> bool {
+        self.running(hosts).any(|(id, _)| network.round_trip(caller, id).is_some())
+    }
+
+    pub fn surveyed(&mut self, surveyor: PublicKey, timings: Vec<Timing>) {
+        self.surveys.push((surveyor, timings));
+    }
+
+    pub fn heard(&mut self, feedback: Feedback) {
+        self.feedback.push(feedback);
+    }
+
+    /// Brings the map up to date. Call this every [`NEWS_EVERY`].
+    pub fn take_news(&mut self, directory: &mut Directory, hosts: &[Host], network: &mut Network) {
+        let Some((first, _)) = self.running(hosts).next() else { return };
+        let reader = self.running(hosts).map(|(id, _)| id).find(|&id| directory.group.call(id, network).is_some());
+        if reader.is_some() && self.view.position != directory.view.position {
+            let old = std::mem::replace(&mut self.view, directory.view.clone());
+            old.entries.keys().filter(|key| !self.view.entries.contains_key(key)).for_each(|key| self.map.unlist(key));
+            self.view.entries.values().for_each(|entry| self.map.list(entry));
+        }
+        self.surveys.drain(..).for_each(|(surveyor, timings)| self.map.surveyed(&surveyor, &timings));
+        self.feedback.drain(..).for_each(|feedback| self.map.heard(&feedback));
+        self.since_tick += NEWS_EVERY;
+        if self.since_tick >= Duration::from_secs(1) {
+            self.since_tick = Duration::ZERO;
+            let silent = self.map.tick().into_iter();
+            let silent = silent.map(|it| Finding { key: it.key, circuit_key: it.circuit_key, fault: Fault::Silent });
+            directory.report(reader.unwrap_or(first), silent.collect(), network);
+        }
+    }
+
+    fn running(&self, hosts: &[Host]) -> impl Iterator<Item = (NodeId, Peer)> {
+        self.members.iter().copied().filter(|&(id, _)| hosts[id as usize].is_running())
+    }
+}
