@@ -1,9 +1,13 @@
 //! Showing that a snapshot lists some volunteers, with one proof for all of them.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
 use alibi_base::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle;
+use crate::receipts::tree::{Nodes, TreeHead};
 use crate::snapshot::{Entry, SignedHead, VerifiedHead};
 
 /// The tree under a snapshot's `relays_root`.
@@ -12,7 +16,7 @@ pub struct Volunteers {
     head: SignedHead,
     /// In key order.
     entries: Vec<Entry>,
-    /// The leaves first. Pairing each level and raising an odd node gives the tree of RFC 6962.
+    /// The roots of the perfect subtrees, the leaves first.
     levels: Vec<Vec<Hash>>,
 }
 
@@ -21,11 +25,10 @@ pub struct Volunteers {
 pub struct Inclusion {
     pub head: SignedHead,
     /// No head states it. A false one gains nothing, since a leaf's hash cannot pass for a node's.
-    size: u32,
+    size: u64,
     /// Each entry's place in the tree.
-    places: Vec<u32>,
-    /// The hashes that the entries themselves do not give, in the order in which a climb needs them.
-    siblings: Vec<Hash>,
+    places: Vec<u64>,
+    hashes: Vec<Hash>,
 }
 
 impl Volunteers {
@@ -34,8 +37,8 @@ impl Volunteers {
         let mut entries: Vec<Entry> = entries.filter(|entry| !entry.is_anchor()).cloned().collect();
         entries.sort_by_key(|entry| entry.key);
         let parents = |level: &Vec<Hash>| {
-            let parent = |pair: &[Hash]| pair.get(1).map_or(pair[0], |right| merkle::node_hash(&pair[0], right));
-            (level.len() > 1).then(|| level.chunks(2).map(parent).collect())
+            let parent = |[left, right]: &[Hash; 2]| merkle::node_hash(left, right);
+            (level.len() > 1).then(|| level.as_chunks().0.iter().map(parent).collect())
         };
         let levels = std::iter::successors(Some(entries.iter().map(Entry::leaf).collect()), parents).collect();
         Self { head, entries, levels }
@@ -51,56 +54,30 @@ impl Volunteers {
 
     /// Covers those of the entries that are listed volunteers.
     pub fn prove(&self, entries: &[Entry]) -> Inclusion {
-        let places: Vec<_> = entries.iter().filter_map(|entry| Some(self.place(&entry.key)? as u32)).collect();
-        let (size, mut siblings) = (self.entries.len() as u32, Vec::new());
-        let leaves = places.iter().map(|&place| (place, self.levels[0][place as usize]));
-        climb(leaves.collect(), size, |level, place| {
-            siblings.push(self.levels[level][place as usize]);
-            siblings.last().copied()
-        });
-        Inclusion { head: self.head, size, places, siblings }
+        let places: Vec<_> = entries.iter().filter_map(|entry| Some(self.place(&entry.key)? as u64)).collect();
+        let ascending = Vec::from_iter(BTreeSet::from_iter(places.iter().copied()));
+        let (size, mut hashes) = (self.entries.len() as u64, Vec::new());
+        let Ok(()) = { self }.inclusion(0..size, &ascending, &mut hashes);
+        Inclusion { head: self.head, size, places, hashes }
     }
 }
 
 impl Inclusion {
     /// Whether the head lists each of these that is called a volunteer, just so. It says nothing of the anchors.
     pub fn covers(&self, entries: &[Entry], head: &VerifiedHead) -> bool {
-        let leaves: Vec<_> = entries.iter().filter(|entry| !entry.is_anchor()).map(Entry::leaf).collect();
-        let mut siblings = self.siblings.iter().copied();
-        leaves.len() == self.places.len()
-            && (leaves.is_empty()
-                || climb(self.places.iter().copied().zip(leaves).collect(), self.size, |_, _| siblings.next())
-                    == Some(head.relays_root))
+        let leaves = entries.iter().filter(|entry| !entry.is_anchor());
+        let placed = BTreeSet::from_iter(self.places.iter().copied().zip(leaves.clone().map(Entry::leaf)));
+        let tree = TreeHead { size: self.size, root: head.relays_root };
+        leaves.count() == self.places.len() && tree.includes(&Vec::from_iter(placed), &self.hashes)
     }
 }
 
-/// The root above some leaves, each with its place. `sibling` gives any other node, by its level and place.
-fn climb(
-    mut known: Vec<(u32, Hash)>,
-    mut size: u32,
-    mut sibling: impl FnMut(usize, u32) -> Option<Hash>,
-) -> Option<Hash> {
-    known.sort_unstable();
-    known.dedup();
-    if known.last()?.0 >= size || known.windows(2).any(|pair| pair[0].0 == pair[1].0) {
-        return None;
+impl Nodes for &Volunteers {
+    type Error = Infallible;
+
+    fn perfect(&mut self, start: u64, level: u32) -> Result<Hash, Infallible> {
+        Ok(self.levels[level as usize][(start >> level) as usize])
     }
-    let mut level = 0;
-    while size > 1 {
-        let parent = |children: &[(u32, Hash)]| {
-            let (place, hash) = children[0];
-            let parent = match children.get(1) {
-                Some((_, right)) => merkle::node_hash(&hash, right),
-                None if place % 2 == 1 => merkle::node_hash(&sibling(level, place - 1)?, &hash),
-                None if place + 1 < size => merkle::node_hash(&hash, &sibling(level, place + 1)?),
-                None => hash,
-            };
-            Some((place / 2, parent))
-        };
-        known = known.chunk_by(|a, b| a.0 / 2 == b.0 / 2).map(parent).collect::<Option<_>>()?;
-        (size, level) = (size.div_ceil(2), level + 1);
-    }
-    Some(known[0].1)
 }
 
 #[cfg(test)]
