@@ -21,6 +21,7 @@ mod simulation;
 mod surveyors;
 
 use std::path::Path;
+use std::time::Instant;
 
 use alibi_judge::{Costs, Report, Summary};
 use alibi_lab::parts::{Output, Recorder, Scenery};
@@ -39,6 +40,7 @@ pub struct Findings {
 /// Runs a world. With a folder, it writes the history and receipts of that share of the clients there.
 pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
     events::check(world)?;
+    let start = Instant::now();
     let (scenery, courier) = Scenery::on_virtual_time(world.clone())?;
     let Output { kept, history, export } = match out {
         Some((folder, keep_clients)) => Output::create(&scenery, folder, keep_clients)?,
@@ -46,7 +48,9 @@ pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Find
     };
     let mut simulation = Simulation::new(&scenery, courier, Recorder::new(&scenery, history, &kept));
     simulation.run()?;
-    let Simulation { mut recorder, log, directory, network, .. } = simulation;
+    let Simulation { mut recorder, log, directory, network, planners, .. } = simulation;
+    let (plans, planning) = planners.work;
+    tracing::info!("simulated in {:.1?}, of which {planning:.1?} went on {plans} requests for plans", start.elapsed());
     recorder.end()?;
     log.read_back(&scenery, &directory, &mut recorder.judge, &kept, export)?;
     Ok(Findings { summary: recorder.judge.finish(), packets: network.packets })

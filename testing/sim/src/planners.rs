@@ -1,7 +1,7 @@
 //! The planners. Each hears all that any of them is told, so one map stands for them all.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::{Fault, Finding, View};
@@ -31,12 +31,14 @@ pub struct Planners {
     /// Counts the planners' starts. Surveyors measure everything again after each.
     pub starts: u32,
     random: StdRng,
+    /// How many requests were answered, and the real time that took, which is most of a run's.
+    pub work: (u64, Duration),
 }
 
 impl Planners {
     pub fn new(scenery: &Scenery, random: &mut StdRng) -> Self {
         let ids = scenery.cast.named(Node::Planner(Which::All));
-        let (map, view, surveys, feedback, since_tick, starts) = Default::default();
+        let (map, view, surveys, feedback, since_tick, starts, work) = Default::default();
         Self {
             members: ids.into_iter().map(|id| (id, scenery.cast.member(id).peer())).collect(),
             planning: Planning::new(Settings::default()),
@@ -46,6 +48,7 @@ impl Planners {
             feedback,
             since_tick,
             starts,
+            work,
             random: StdRng::from_rng(random),
         }
     }
@@ -71,7 +74,9 @@ impl Planners {
             let (id, _) = self.running(hosts).find(|(_, peer)| *peer == wanted)?;
             network.round_trip(caller, id)
         })?;
-        Some((time + PLANNING, self.planning.answer(&self.map, request, &mut self.random)))
+        let (start, answer) = (Instant::now(), self.planning.answer(&self.map, request, &mut self.random));
+        self.work = (self.work.0 + 1, self.work.1 + start.elapsed());
+        Some((time + PLANNING, answer))
     }
 
     pub fn can_hear(&self, caller: NodeId, hosts: &[Host], network: &mut Network) -> bool {
