@@ -51,10 +51,9 @@ class Network:
             f'services.inbox = {{ address = "127.0.0.1:{service_port}" }}\n'
         )
         self.run("init", "layout.toml", check=True)
-        for unit in sorted(self.homes.glob("*/*.service")):
-            line = next(line for line in unit.read_text().splitlines() if line.startswith("ExecStart="))
-            words = line.replace("127.0.0.1:", f"{self.ip}:").split()[1:]
-            self.commands[unit.parent.name] = [word.replace("/var/lib/alibi", str(self.homes)) for word in words]
+        for home in sorted(self.homes.iterdir()):
+            program, port_text = home.name.split("-")
+            self.commands[home.name] = [program, "--home", str(home), "--metrics", f"{self.ip}:{port_text}"]
         for port in range(7500, 7500 + VOLUNTEERS):
             self.commands[f"volunteer-{port}"] = (
                 f"relay --home volunteer-{port} --listen {self.ip}:{port} --place {PLACE} --rate-mbit 1000 "

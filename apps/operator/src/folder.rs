@@ -162,7 +162,7 @@ impl Folder {
         Ok(())
     }
 
-    /// Writes a node's home, with a systemd unit that runs it.
+    /// Writes a node's home.
     pub(crate) fn add_node(
         &self,
         program: Program,
@@ -175,10 +175,6 @@ impl Folder {
         identity.write(&home.identity_path())?;
         files::write_toml(&home.config_path(), config)?;
         self.furnish(&home)?;
-        let name = format!("{}-{}", program.name(), address.port());
-        let unit = include_str!("node.service").replace("{program}", program.name()).replace("{name}", &name);
-        let unit = unit.replace("{port}", &address.port().to_string());
-        fs::write(home.path().join(format!("alibi-{name}.service")), unit)?;
         Ok(home)
     }
 }

@@ -9,3 +9,4 @@ pub mod planner;
 pub mod receipts;
 pub mod relay;
 pub mod reporter;
+pub mod service;

@@ -1,4 +1,4 @@
-//! `alibi directory` and `alibi endpoint`.
+//! `alibi directory`, `alibi endpoint` and `alibi service`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -22,6 +22,8 @@ pub enum Command {
         #[arg(long)]
         home: PathBuf,
     },
+    /// Install systemd units for this host's nodes, and print their names
+    Service(super::service::Service),
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
@@ -29,6 +31,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Directory { home, create: true } => alibi_directory::create(&Home::new(home))?,
         Command::Directory { home, create: false } => alibi_directory::run(&Home::new(home))?,
         Command::Endpoint { home } => alibi_endpoint::run(&Home::new(home))?,
+        Command::Service(asked) => return super::service::run(asked),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -251,7 +251,7 @@ async fn add_replica(mut session: Session, beside: SocketAddr, new: NewReplica) 
 }
 
 fn to_start(homes: &[Home]) {
-    println!("Copy each of these folders into /var/lib/alibi on its host, and start the service unit in it:");
+    println!("Copy each of these folders into /var/lib/alibi on its host, and give it a unit with `alibi service`:");
     homes.iter().for_each(|home| println!("  {}", home.path().display()));
 }
 

@@ -183,10 +183,12 @@ impl Network {
     /// Starts one of the cooperative's nodes with the command in its service unit.
     pub fn start_node(&mut self, name: &str) {
         let home = self.home_of(name);
-        let unit = fs::read_to_string(home.join(format!("alibi-{name}.service"))).unwrap();
+        let (mut service, units) = (Command::new(env!("CARGO_BIN_EXE_alibi")), self.path(""));
+        let written = service.arg("service").arg(home).arg("--units").arg(&units).output().unwrap();
+        assert!(written.status.success(), "{written:?}");
+        let unit = fs::read_to_string(units.join(format!("alibi-{name}.service"))).unwrap();
         let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/alibi ")).unwrap();
         let line = line.replace("127.0.0.1:", &format!("{}:", self.ip));
-        let line = line.replace("/var/lib/alibi", home.parent().unwrap().to_str().unwrap());
         self.spawn(name, &line.split(' ').collect::<Vec<_>>());
     }
 

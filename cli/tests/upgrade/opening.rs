@@ -73,7 +73,8 @@ fn log_holds(network: &Network, old_export: &str) {
 fn people_carry_on(network: &Network) {
     network.run(&["audit", "--home", "ned"]).fails(1, "receipts at all");
     for reporter in ["ana", "bo", "gone"] {
-        assert!(network.run(&["confirm", "--home", reporter]).ok().contains("receipts say within 15 km of 48."));
+        let confirmed = network.run(&["confirm", "--home", reporter, "--fixed"]);
+        assert!(confirmed.ok().contains("receipts say within 15 km of 48."));
     }
     network.run(&["doctor", "--home", "ana"]).ok();
     let policy = ["--never", FAR, "--never-area", "area.json", "--margin", "5"];

@@ -1,0 +1,87 @@
+//! `alibi service`: systemd units for this host's nodes.
+//!
+//! Whoever can write a unit can run anything as root. So none is kept in a node's folder, and nothing that a node can
+//! write goes into one.
+
+use std::fs::{self, Permissions};
+use std::io::{Write, stdout};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use alibi_base::{BadInput, Home, files};
+use anyhow::Context;
+
+/// The operator's homes are named for one of these and a port. Any other is a volunteer's.
+const PROGRAMS: [&str; 5] = ["directory", "log", "planner", "relay", "endpoint"];
+/// A unit hides these from its node.
+const HIDDEN: [&str; 3] = ["/home", "/root", "/run/user"];
+
+#[derive(clap::Args)]
+pub struct Service {
+    /// The nodes' home folders, where they will stay
+    #[arg(value_name = "HOME", required_unless_present = "inbox")]
+    homes: Vec<PathBuf>,
+    /// An inbox's folder
+    #[arg(long, value_name = "FOLDER")]
+    inbox: Option<PathBuf>,
+    /// Where systemd finds units at boot
+    #[arg(long, value_name = "FOLDER", default_value = "/etc/systemd/system")]
+    units: PathBuf,
+}
+
+struct Unit {
+    name: String,
+    folder: String,
+    arguments: String,
+}
+
+/// Writes the units, and prints their names for `systemctl`.
+pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
+    let nodes = asked.homes.iter().map(|home| Unit::of_node(home));
+    let units: Vec<Unit> = nodes.chain(asked.inbox.as_deref().map(Unit::of_inbox)).collect::<Result<_, _>>()?;
+    for Unit { name, folder, arguments } in units {
+        let text = include_str!("node.service").replace("{name}", &name).replace("{folder}", &folder);
+        let (text, file) = (text.replace("{arguments}", &arguments), format!("alibi-{name}.service"));
+        let path = asked.units.join(&file);
+        // This replaces a link to a unit in a node's home, and does not write through it.
+        files::write_durably(&path, text.as_bytes())
+            .and_then(|()| fs::set_permissions(&path, Permissions::from_mode(0o644)))
+            .with_context(|| format!("cannot write {}, which takes root", path.display()))?;
+        writeln!(stdout(), "{file}")?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Unit {
+    fn of_node(home: &Path) -> Result<Self, BadInput> {
+        let folder = lasting_path(home)?;
+        if !Home::new(home).config_path().exists() {
+            return Err(files::blame(home, "is no node's home"));
+        }
+        let name = folder.rsplit('/').next().unwrap_or_default().trim_start_matches("alibi-").to_owned();
+        let arguments = match name.split_once('-') {
+            // Nodes speak UDP, so the same port number is free for metrics over TCP.
+            Some((program, port)) if PROGRAMS.contains(&program) && matches!(port.parse::<u16>(), Ok(1024..)) => {
+                format!("{program} --home {folder} --metrics 127.0.0.1:{port}")
+            }
+            Some((program, _)) if PROGRAMS.contains(&program) => format!("{program} --home {folder}"),
+            _ => format!("relay --home {folder}"),
+        };
+        Ok(Self { name, folder, arguments })
+    }
+
+    fn of_inbox(folder: &Path) -> Result<Self, BadInput> {
+        let folder = lasting_path(folder)?;
+        Ok(Self { name: "inbox".into(), arguments: format!("inbox --folder {folder}"), folder })
+    }
+}
+
+/// A folder's whole path, if a unit can name it without quoting, and its node can see it.
+fn lasting_path(folder: &Path) -> Result<String, BadInput> {
+    let whole = folder.canonicalize().map_err(|why| files::blame(folder, why))?;
+    let is_plain = |text: &&str| text.chars().all(|c| c.is_ascii_alphanumeric() || "/._:-".contains(c));
+    let text = whole.to_str().filter(is_plain).filter(|_| !HIDDEN.iter().any(|hidden| whole.starts_with(hidden)));
+    let remedy = "move it under /var/lib, with only letters, digits and ._- in its name";
+    text.map(str::to_owned).ok_or_else(|| files::blame(folder, format!("cannot be a service's folder; {remedy}")))
+}

@@ -1,0 +1,53 @@
+//! The systemd units that `alibi service` installs.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use std::process::{Command, Output};
+
+fn service(root: &Path, arguments: &[&str]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_alibi"));
+    command.current_dir(root).args(["service", "--units", "units"]).args(arguments).output().unwrap()
+}
+
+fn host(folders: &[&str]) -> tempfile::TempDir {
+    let root = tempfile::tempdir().unwrap();
+    fs::create_dir(root.path().join("units")).unwrap();
+    for folder in folders {
+        fs::create_dir(root.path().join(folder)).unwrap();
+        fs::write(root.path().join(folder).join("node.toml"), "").unwrap();
+    }
+    root
+}
+
+#[test]
+fn a_unit_is_out_of_its_nodes_reach_and_never_gives_up() {
+    let root = host(&["log-7100", "alibi-relay", "mail"]);
+    let (root, old) = (root.path(), root.path().join("log-7100/alibi-log-7100.service"));
+    // Release 0.3.0 had systemd follow a link into the home.
+    fs::write(&old, "the node's own").unwrap();
+    symlink(&old, root.join("units/alibi-log-7100.service")).unwrap();
+
+    let names = String::from_utf8(service(root, &["log-7100", "alibi-relay", "--inbox", "mail"]).stdout).unwrap();
+    assert_eq!(names, "alibi-log-7100.service\nalibi-relay.service\nalibi-inbox.service\n");
+    let commands = [("log --home", "log-7100"), ("relay --home", "alibi-relay"), ("inbox --folder", "mail")];
+    for (name, (command, folder)) in names.lines().zip(commands) {
+        let (path, folder) = (root.join("units").join(name), root.join(folder).display().to_string());
+        let (file, unit) = (path.symlink_metadata().unwrap(), fs::read_to_string(&path).unwrap());
+        assert!(file.is_file() && file.permissions().mode() & 0o777 == 0o644);
+        let (general, service) = unit.split_once("[Service]").unwrap();
+        assert!(general.contains("\nStartLimitIntervalSec=0\n") && service.contains("\nRestart=always\n"));
+        assert!(service.contains(&format!("alibi {command} {folder}")), "{unit}");
+        assert!(service.contains(&format!("\nProtectSystem=strict\nReadWritePaths={folder}\n")));
+    }
+    assert_eq!(fs::read_to_string(old).unwrap(), "the node's own");
+}
+
+#[test]
+fn a_folder_that_a_unit_cannot_name_gets_none() {
+    let root = host(&["relay\nUser=root", "my relay", "100%", "relay"]);
+    for folder in ["relay\nUser=root", "my relay", "100%", "units", "missing"] {
+        assert_eq!(service(root.path(), &["relay", folder]).status.code(), Some(2), "{folder}");
+    }
+    assert_eq!(fs::read_dir(root.path().join("units")).unwrap().count(), 0);
+}
