@@ -77,7 +77,9 @@ enum Order {
 }
 
 impl Client {
-    pub fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
+    pub fn start(reporter: &Reporter, mut profile: Profile) -> anyhow::Result<Self> {
+        // She may have typed, hashed a file or slept for long since the profile was made.
+        profile.position = reporter.position()?.0;
         let relay = profile.contacts.an_address().context("no relay is known; join with a new invitation")?;
         let socket = Socket::bind(machine::wildcard(relay))?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;

@@ -14,7 +14,7 @@ mod policy;
 pub use cities::{City, cities};
 pub use countries::{country_name, parse_countries};
 pub use location::{Location, locate, nearest_town};
-pub use policy::{PolicyText, describe};
+pub use policy::{PolicyText, describe, describe_area};
 
 /// A name without its case, accents, punctuation or spacing, so that `Côte d'Ivoire` is `cote divoire`.
 fn fold(name: &str) -> String {

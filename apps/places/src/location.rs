@@ -18,9 +18,9 @@ const SPARE_M: u32 = 5_000;
 /// A namesake that lies this far inside a city's disc is a part of that city.
 const DISTRICT_M: f64 = 5_000.0;
 /// Nobody means North Canton by `Berlin`, its old name. But `Syracuse` may well mean Siracusa.
-const FAR_SMALLER: u32 = 10;
-/// The same for a short form, which people use far more: `São Paulo` is still no village of São Paulo de Frades.
-const FAR_SMALLER_IF_SHORT: u32 = 100;
+const FAR_SMALLER: u32 = 5;
+/// The same for a short form, which people use far more: `Minsk` still does not mean Mińsk Mazowiecki.
+const FAR_SMALLER_IF_SHORT: u32 = 20;
 
 /// Where someone says that they are.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -30,6 +30,11 @@ pub struct PolicyText {
 
 impl PolicyText {
     pub fn parse(&self) -> Result<Policy, BadInput> {
+        self.parse_over(None)
+    }
+
+    /// Takes each part that was not typed from a saved policy, so that asking for more never drops a country.
+    pub fn parse_over(&self, saved: Option<&Policy>) -> Result<Policy, BadInput> {
         let mut never = parse_lists(&self.never, "avoid")?;
         if !self.only.is_empty() {
             let lists: Vec<String> = self.only.iter().map(|list| without_only(list)).collect();
@@ -39,13 +44,20 @@ impl PolicyText {
             never.extend(others.map(|row| row.code));
         }
         let polygons = self.areas.iter().map(|path| geojson::read(path)).collect::<Result<Vec<_>, _>>()?.concat();
-        let policy = Policy {
+        let mut policy = Policy {
             never,
             never_twice: self.never_twice || !self.alliances.is_empty(),
             alliances: self.alliances.iter().map(|text| parse_alliance(text)).collect::<Result<_, _>>()?,
             areas: cover::cover(&polygons, Policy::MOST_AREAS),
             margin_ppm: self.margin.as_deref().map_or(Ok(LEAST_MARGIN_PPM), parse_margin)?,
         };
+        if let Some(saved) = saved.cloned() {
+            policy.never_twice |= saved.never_twice;
+            policy.never = if self.never.is_empty() && self.only.is_empty() { saved.never } else { policy.never };
+            policy.alliances = if self.alliances.is_empty() { saved.alliances } else { policy.alliances };
+            policy.areas = if self.areas.is_empty() { saved.areas } else { policy.areas };
+            policy.margin_ppm = if self.margin.is_none() { saved.margin_ppm } else { policy.margin_ppm };
+        }
         match policy.check() {
             Ok(_) => Ok(policy),
             Err(Reason::EmptyPolicy) => {
@@ -97,9 +109,11 @@ fn parse_margin(text: &str) -> Result<u32, BadInput> {
     ppm.ok_or_else(|| BadInput(format!("the margin {text:?} is not a percentage, such as 45%")))
 }
 
-/// Where discs lie, so that swapped coordinates or a ring that was read inside out stand out.
-fn whereabouts(discs: &[Disc]) -> String {
+/// Where a policy's areas lie, if it has any, so that swapped coordinates or a ring that was read inside out stand out.
+pub fn describe_area(policy: &Policy) -> Option<String> {
     const METRES_PER_DEGREE: f64 = 111_000.0;
+    let discs = &policy.areas;
+    let middle = discs.get(discs.len() / 2)?.centre;
     let reach = |disc: &Disc, sign: f64| disc.centre.lat() + sign * f64::from(disc.radius_m) / METRES_PER_DEGREE;
     let south = discs.iter().map(|disc| reach(disc, -1.0)).fold(90.0, f64::min);
     let north = discs.iter().map(|disc| reach(disc, 1.0)).fold(-90.0, f64::max);
@@ -116,10 +130,10 @@ fn whereabouts(discs: &[Disc]) -> String {
     let towns = towns.filter(|city| discs.iter().any(|disc| holds(disc, city))).take(TOWNS_SHOWN);
     let towns: Vec<String> = towns.map(|city| format!("{} ({})", city.name, city.country)).collect();
     let near = match &towns[..] {
-        [] => format!("with no town in it, {}", nearest_town(discs[discs.len() / 2].centre)),
+        [] => format!("with no town in it, {}", nearest_town(middle)),
         _ => format!("with {} in it", towns.join(", ")),
     };
-    format!("from {} to {}, {near}", latitude(south), latitude(north))
+    Some(format!("from {} to {}, {near}", latitude(south), latitude(north)))
 }
 
 /// One line that says what a policy asks.
@@ -135,7 +149,7 @@ pub fn describe(policy: &Policy) -> String {
         parts.push(format!("never {}", list(policy.never.iter().copied())));
     }
     if !policy.areas.is_empty() {
-        parts.push(format!("never an area of {} discs, {}", policy.areas.len(), whereabouts(&policy.areas)));
+        parts.push(format!("never an area of {} discs", policy.areas.len()));
     }
     if policy.never_twice {
         parts.push("never-twice".into());

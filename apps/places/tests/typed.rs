@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use alibi_base::{BadInput, codec};
-use alibi_places::{PolicyText, describe, locate, nearest_town};
+use alibi_places::{PolicyText, describe, describe_area, locate, nearest_town};
 use alibi_proof::{Point, Policy};
 use geographiclib_rs::{Geodesic, InverseGeodesic};
 use rand::rngs::StdRng;
@@ -346,10 +346,20 @@ fn what_map_tools_add_to_a_boundary_changes_nothing() {
 
 #[test]
 fn an_area_is_shown_back_with_where_it_lies() {
-    let shown = |ring: &str| describe(&area(&polygon(&format!("[[{ring}]]"))).unwrap());
+    let shown = |ring: &str| describe_area(&area(&polygon(&format!("[[{ring}]]"))).unwrap()).unwrap();
     let paris = shown("[2,48.5],[3,48.5],[3,49],[2,49],[2,48.5]");
     assert!(paris.contains("to 49.0°N, with Paris (FR)"), "{paris}");
     let swapped = shown("[48.5,2],[48.5,3],[49,3],[49,2],[48.5,2]");
     assert!(swapped.contains("with no town in it") && swapped.ends_with(", SO"), "{swapped}");
     assert!(shown("[-180,-80],[-60,-70],[60,-70],[180,-80],[-180,-80]").contains("from the South Pole"));
+}
+
+#[test]
+fn an_option_replaces_only_its_own_part_of_a_saved_policy() {
+    let text = PolicyText::default;
+    let saved = PolicyText { never: vec!["RU".into()], margin: Some("45".into()), ..text() }.parse().unwrap();
+    let over = |typed: PolicyText| describe(&typed.parse_over(Some(&saved)).unwrap());
+    assert_eq!(over(PolicyText { never_twice: true, ..text() }), "never RU; never-twice; margin 45%");
+    assert_eq!(over(PolicyText { never: vec!["CN".into()], ..text() }), "never CN; margin 45%");
+    assert_eq!(over(PolicyText { margin: Some("10".into()), ..text() }), "never RU; margin 10%");
 }

@@ -63,7 +63,16 @@ pub struct PolicyArgs {
 impl PolicyArgs {
     /// The policy, which must ask for something.
     pub fn policy(&self) -> Result<Policy, BadInput> {
-        self.text().parse()
+        self.policy_over(None)
+    }
+
+    /// The policy, with a saved one's parts where no option was given. It shows back where a drawn area lies.
+    pub fn policy_over(&self, saved: Option<&Policy>) -> Result<Policy, BadInput> {
+        let policy = self.text().parse_over(saved)?;
+        if let Some(area) = alibi_places::describe_area(&policy).filter(|_| !self.never_area.is_empty()) {
+            eprintln!("The forbidden area lies {area}.");
+        }
+        Ok(policy)
     }
 
     /// The options as typed: equal to the default when none was given.

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
-use alibi_places::describe;
+use alibi_places::{describe, describe_area};
 
 use super::{SessionArgs, setup};
 
@@ -17,6 +17,7 @@ pub async fn run(session: SessionArgs) -> anyhow::Result<ExitCode> {
     line("Network", &reporter.network.name)?;
     line("Position", &setup::in_words(&profile.position, &reporter.position()?.1))?;
     line("Policy", &describe(&profile.policy))?;
+    describe_area(&profile.policy).map(|area| line("Area", &area)).transpose()?;
     line("Bureau", &profile.endpoint)?;
 
     match session.way_in.enter(reporter, profile, examine).await {

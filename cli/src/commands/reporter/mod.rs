@@ -53,6 +53,9 @@ pub struct SettingsArgs {
     max_unproved: Option<u32>,
     #[command(flatten)]
     policy: PolicyArgs,
+    /// Keep no part of the saved policy
+    #[arg(long, help_heading = "Policy")]
+    new_policy: bool,
 }
 
 /// The options of every command that runs a client.
@@ -81,19 +84,19 @@ impl HomeArgs {
 }
 
 impl SettingsArgs {
-    /// What was given. A policy replaces the saved one whole.
-    fn given(&self) -> Result<Settings, BadInput> {
-        let policy = (self.policy.text() != Default::default()).then(|| self.policy.policy()).transpose()?;
-        if let Some(drawn) = policy.as_ref().filter(|policy| !policy.areas.is_empty()) {
-            eprintln!("Read as: {}", alibi_places::describe(drawn));
-        }
+    /// What was given. An option replaces only its own part of the saved policy.
+    fn given(&self, saved: &Settings) -> Result<Settings, BadInput> {
+        let saved = saved.policy.as_ref().filter(|_| !self.new_policy);
+        let is_given = self.new_policy || self.policy.text() != Default::default();
+        let policy = is_given.then(|| self.policy.policy_over(saved)).transpose()?;
         Ok(Settings { bureau: self.bureau.clone(), max_unproved: self.max_unproved, policy })
     }
 }
 
 impl SessionArgs {
     pub fn profile(&self) -> Result<(Reporter, alibi_client::Profile), BadInput> {
-        let (given, reporter) = (self.settings.given()?, self.home.reporter()?);
+        let reporter = self.home.reporter()?;
+        let given = self.settings.given(&reporter.settings)?;
         let profile = reporter.profile(given, self.story.clone())?;
         Ok((reporter, profile))
     }

@@ -60,7 +60,8 @@ pub struct Defaults {
 
 pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     // An invitation works once, so everything else is checked before it is spent.
-    let (settings, place) = (asked.defaults.settings.given()?, asked.at.as_deref().map(locate).transpose()?);
+    let (settings, place) =
+        (asked.defaults.settings.given(&Settings::default())?, asked.at.as_deref().map(locate).transpose()?);
     let mut text = asked.invitation;
     if text == "-" {
         text.clear();
@@ -126,7 +127,8 @@ pub fn in_words(position: &alibi_client::Position, name: &str) -> String {
 }
 
 pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
-    let (given, mut reporter) = (asked.settings.given()?, asked.home.reporter()?);
+    let mut reporter = asked.home.reporter()?;
+    let given = asked.settings.given(&reporter.settings)?;
     if given != Settings::default() {
         if given.bureau.as_ref().is_some_and(|bureau| !reporter.bureaus().contains(bureau)) {
             let known = reporter.bureaus().join(", ");
