@@ -19,10 +19,11 @@ fn an_editor_audits_her_story_and_anyone_verifies_its_bundle_after_the_network_i
     let files = ["--bundle", "harbour.bundle", "--export", "harbour.jsonl"];
     let report = audit(&[&["--story", "harbour", "--never", FAR], &files[..]].concat()).ok();
     assert!(report.contains("2 Proved, 0 Unproved") && report.contains("do not show"), "{report}");
-    audit(&["--story", "harbour", "--never", "five-eyes"]).fails(1, "weaker policy");
+    audit(&["--story", "harbour", "--never", "five-eyes,FR"]).fails(1, "weaker policy");
     audit(&["--story", "mine"]).fails(1, "was not given the story \"mine\"");
     assert!(audit(&[]).ok().contains("2 Proved"));
-    assert!(network.run(&["audit", "--home", "ada"]).ok().contains("3 Proved"));
+    network.run(&["audit", "--home", "ada"]).fails(2, "would show the cooperative her address");
+    assert!(network.run(&["audit", "--home", "ada", "--show-my-address"]).ok().contains("3 Proved"));
 
     let export = fs::read_to_string(network.path("harbour.jsonl")).unwrap();
     let receipt: serde_json::Value = serde_json::from_str(export.lines().next().unwrap()).unwrap();
@@ -39,7 +40,7 @@ fn an_editor_audits_her_story_and_anyone_verifies_its_bundle_after_the_network_i
         network.run(&["audit", "--home", home]).fails(code, words);
     }
     network.run(&["admin", "revoke", "ada"]).ok();
-    network.run(&["audit", "--home", "ada"]).fails(1, "is this key enrolled");
+    network.run(&["audit", "--home", "ada", "--show-my-address"]).fails(1, "is this key enrolled");
     network.run(&["admin", "revoke", "edna"]).ok();
     audit(&[]).fails(1, "is this key enrolled");
 

@@ -9,6 +9,16 @@ use serde_json::{Value, json};
 
 const HOSTILE_STORY: &str = "</script><img src=x onerror=\"window.broken=1\"><!-- &amp; é";
 
+/// Shows each receipt, and gives the pairs of labels on one map whose boxes meet.
+const LABELS_THAT_OVERLAP: &str = "[...document.querySelectorAll('tbody tr').keys()].flatMap((row) => {
+    const [pen, drawn] = [document.getElementById('map').getContext('2d'), []];
+    pen.fillText = (text, x, y) => drawn.push({ text, x, y, width: pen.measureText(text).width });
+    [(row + 1) % 2, row].forEach((row) => (drawn.length = 0, document.querySelectorAll('tbody tr')[row].click()));
+    delete pen.fillText;
+    const meet = (a, b) => a !== b && Math.abs(a.y - b.y) < 16 && 2 * Math.abs(a.x - b.x) < a.width + b.width;
+    return drawn.length < 2 ? ['no labels'] : drawn.filter((a) => drawn.some((b) => meet(a, b)));
+})";
+
 /// A process that is asked to stop when the test ends.
 struct Running {
     child: Child,
@@ -135,6 +145,9 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     assert_eq!(browser.text("totals"), "4 Proved, 1 Unproved. Reporters: 2.");
     assert!(browser.text("report").contains("The receipts do not show"));
 
+    assert!(browser.text("findings").contains("Unproved round trips (1)"));
+    assert!(browser.text("verdict").contains("Unproved"), "it opens on what failed");
+
     browser.pick("verdict", "Unproved");
     assert_eq!(browser.text("totals"), "0 Proved, 1 Unproved. Reporters: 1.");
     assert!(browser.text("inequality").contains(" km ≥ "));
@@ -152,6 +165,8 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     assert!(browser.text("inequality").contains("No country is within reach of both"));
 
     browser.pick("story", "Any");
+    browser.pick("verdict", "Any");
+    assert_eq!(browser.eval(LABELS_THAT_OVERLAP), json!([]));
     browser.eval("[...document.querySelectorAll('tbody tr')].find((row) => row.textContent.includes('img')).click()");
     assert!(browser.text("facts").contains(HOSTILE_STORY));
     assert_eq!(browser.eval("[document.images.length, 'broken' in window]"), json!([0, false]));

@@ -1,12 +1,12 @@
-// The totals, the filters and the table.
+// The totals, the filters and the table, which has the worst receipts first.
 
 const PAGE_ROWS = 20;
 
 /** @type {Receipt[]} */
-const receipts = data.receipts.map(([number, seq, day, reason, [rtt, entry, exit], snapshot, leaseMs]) => {
+const receipts = data.groups.flatMap(({ outcome, holds, rows }) => rows.map(([number, seq, day, reason, [rtt, entry, exit], stages, snapshot, leaseMs]) => {
   const circuit = data.circuits[number];
-  return { id: `${circuit.session}-${seq}`, circuit, day, reason, rtt, entry, exit, snapshot, leaseMs };
-});
+  return { id: `${circuit.session}-${seq}`, circuit, day, outcome, holds, reason, rtt, entry, exit, stages, snapshot, leaseMs };
+}));
 const filters = /** @type {HTMLFormElement} */ (byId("filters"));
 const stories = [...new Set(data.circuits.map((circuit) => circuit.story))].sort();
 /** @type {{matching: Receipt[], first: number, chosen: Receipt | undefined}} */
@@ -20,7 +20,7 @@ function filter() {
   const words = text.trim().toLowerCase();
   const named = new Set(data.circuits.filter((circuit) => `${circuit.reporter} ${circuit.bureau} ${circuit.policy}`.toLowerCase().includes(words)));
   list.matching = receipts.filter((receipt) =>
-    (!verdict || verdictOf(receipt) === verdict) && (!story || receipt.circuit.story === stories[Number(story)]) &&
+    (!verdict || verdictOf(receipt) === verdict || receipt.outcome === verdict) && (!story || receipt.circuit.story === stories[Number(story)]) &&
     (!from || receipt.day >= from) && (!to || receipt.day <= to) && (named.has(receipt.circuit) || receipt.id.includes(words)));
   const proved = list.matching.filter((receipt) => !receipt.reason).length;
   const reporters = new Set(list.matching.map((receipt) => receipt.circuit.reporter)).size;
@@ -52,14 +52,16 @@ function row(receipt) {
   const { circuit, rtt } = receipt;
   const cells = [receipt.id.replace(/^(.{4}).*-/, "$1…-"), receipt.day, circuit.story ?? "", circuit.bureau, rtt === null ? "" : `${figure(rtt / 1000, 1)} ms`];
   const line = element("tr", "", receipt === list.chosen ? "chosen" : "");
-  line.append(...cells.map((text) => element("td", text)), element("td", verdictOf(receipt), receipt.reason ? "bad" : "good"));
+  line.append(...cells.map((text) => element("td", text)), element("td", receipt.outcome, receipt.holds ? "good" : "bad"));
   line.tabIndex = 0;
   line.onclick = () => choose(receipt);
   line.onkeydown = (event) => event.key === "Enter" && choose(receipt);
   return line;
 }
 
-Object.assign(byId("outcome"), data.passed ? { textContent: "passed", className: "good" } : { textContent: "failed", className: "bad" });
+Object.assign(byId("outcome"), { textContent: data.outcome, className: data.passed ? "good" : "bad" });
+byId("findings").replaceChildren(...data.findings.map((finding) => element("li", finding, "bad")));
+data.groups.filter((group) => group.outcome !== "Proved").forEach((group) => filters.verdict.add(new Option(group.outcome)));
 byId("report").textContent = data.report;
 Object.assign(byId("cut"), {
   hidden: receipts.length === data.audited,

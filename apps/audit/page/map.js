@@ -114,7 +114,7 @@ class WorldMap {
     const legs = points.slice(1).map((to, leg) =>
       Array.from({ length: 201 }, (_, step) => unit(mix(points[leg], 1 - step / 200, to, step / 200))));
     this.stroke(view, legs, "#10305a", 2);
-    stops.forEach((stop, index) => this.mark(view.pixel(points[index]), stop.label, index % 2 ? 22 : -12));
+    this.mark(stops.map((stop, index) => ({ at: view.pixel(points[index]), label: stop.label })));
   }
 
   /** @param {View} view @param {(at: Vector) => boolean} forbidden @param {(at: Vector) => boolean} reaches */
@@ -143,14 +143,35 @@ class WorldMap {
     this.pen.stroke();
   }
 
-  /** @param {[number, number]} pixel @param {string} label @param {number} below */
-  mark([x, y], label, below) {
-    Object.assign(this.pen, { fillStyle: "#10305a", strokeStyle: "#fff", lineWidth: 4, lineJoin: "round", textAlign: "center", font: "bold 14px sans-serif" });
-    this.pen.beginPath();
-    this.pen.arc(x, y, 5, 0, 2 * Math.PI);
-    this.pen.stroke();
-    this.pen.fill();
-    this.pen.strokeText(label, x, y + below);
-    this.pen.fillText(label, x, y + below);
+  /** Draws each stop, with its label at the nearest spot that hides no stop and no other label. @param {{at: [number, number], label: string}[]} stops */
+  mark(stops) {
+    const { pen, canvas } = this;
+    Object.assign(pen, { fillStyle: "#10305a", lineJoin: "round", textAlign: "center", textBaseline: "middle", font: "bold 14px sans-serif" });
+    const taken = stops.map(({ at: [x, y] }) => ({ x, y, halfWidth: 6, halfHeight: 6 }));
+    const labels = stops.map(({ at: [x, y], label }) => {
+      const [halfWidth, halfHeight] = [Math.min(pen.measureText(label).width + 6, canvas.width) / 2, 10];
+      const column = Math.max(halfWidth, Math.min(canvas.width - halfWidth, x));
+      const spots = Array.from({ length: 24 }, (_, step) => ({ x: column, y: y + (step % 2 ? 1 : -1) * 20 * (1 + (step >> 1)), halfWidth, halfHeight }));
+      const spot = spots.find((spot) => spot.y >= halfHeight && spot.y <= canvas.height - halfHeight &&
+        taken.every((box) => Math.abs(box.x - spot.x) >= box.halfWidth + halfWidth || Math.abs(box.y - spot.y) >= box.halfHeight + halfHeight)) ?? spots[0];
+      taken.push(spot);
+      Object.assign(pen, { strokeStyle: "#10305a", lineWidth: 1 });
+      pen.beginPath();
+      pen.moveTo(x, y);
+      pen.lineTo(spot.x, spot.y);
+      pen.stroke();
+      return { label, ...spot };
+    });
+    Object.assign(pen, { strokeStyle: "#fff", lineWidth: 4 });
+    for (const { at } of stops) {
+      pen.beginPath();
+      pen.arc(...at, 5, 0, 2 * Math.PI);
+      pen.stroke();
+      pen.fill();
+    }
+    for (const { label, x, y } of labels) {
+      pen.strokeText(label, x, y);
+      pen.fillText(label, x, y);
+    }
   }
 }

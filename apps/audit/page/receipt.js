@@ -1,22 +1,25 @@
 // One receipt: its map, its inequality and its facts. Text reaches the page only through `element` and `textContent`.
 
 /**
- * @typedef {{session: string, reporter: string, story: string | null, bureau: string, policy: string,
- *   regions: string[], areas: Disc[], client: Disc, endpoint: Disc, relays: {key: string, landmark: Disc | null}[],
- *   margin_ppm: number, max_rtt_us: number | null, leg_limits: [number, number][] | null}} Circuit
- * @typedef {{id: string, circuit: Circuit, day: string, reason: string | null, rtt: number | null,
- *   entry: number | null, exit: number | null, snapshot: number, leaseMs: number}} Receipt
+ * @typedef {{session: string, reporter: string, story: string | null, bureau: string, policy: string, held_to: string,
+ *   regions: string[], areas: Disc[], client: Disc, endpoint: Disc, relays: {key: string, landmark: Disc | null, steady: boolean}[],
+ *   margin_ppm: number, max_rtt_us: number | null, max_stage_rtt_us: (number | null)[],
+ *   leg_limits: [number, number][] | null}} Circuit
+ * @typedef {{id: string, circuit: Circuit, day: string, outcome: string, holds: boolean, reason: string | null, rtt: number | null,
+ *   entry: number | null, exit: number | null, stages: number[], snapshot: number, leaseMs: number}} Receipt
+ * @typedef {{disc: Disc, label: string, steady: boolean}} Stop
  */
 
 /** @type {(id: string) => HTMLElement} */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 /**
- * @type {{report: string, passed: boolean, audited: number, speed_m_per_s: number, reasons: Record<string, string>,
- *   circuits: Circuit[], regions: Record<string, number[][]>, outlines: number[][],
- *   receipts: [number, number, string, string | null, (number | null)[], number, number][]}}
+ * @type {{report: string, passed: boolean, outcome: string, findings: string[], audited: number, speed_m_per_s: number,
+ *   reasons: Record<string, string>, circuits: Circuit[], regions: Record<string, number[][]>,
+ *   groups: {outcome: string, holds: boolean,
+ *     rows: [number, number, string, string | null, (number | null)[], number[], number, number][]}[]}}
  */
 const data = JSON.parse(byId("data").textContent ?? "");
-const worldMap = new WorldMap(/** @type {HTMLCanvasElement} */ (byId("map")), data.outlines);
+const worldMap = new WorldMap(/** @type {HTMLCanvasElement} */ (byId("map")), JSON.parse(byId("outlines").textContent ?? ""));
 
 /** @type {(tag: string, text: string, className?: string) => HTMLElement} */
 const element = (tag, text, className = "") => Object.assign(document.createElement(tag), { textContent: text, className });
@@ -29,43 +32,69 @@ const km = (m) => `${figure(m / 1000, 1)} km`;
 /** @type {(circuit: Circuit, us: number) => number} */
 const reachM = (circuit, us) => (us / 1e6) * (1 + circuit.margin_ppm / 1e6) * data.speed_m_per_s;
 
-/** The client, the landmarks and the endpoint: the only places that are known. @param {Circuit} circuit */
+/** The client, the landmarks and the endpoint: the only places that are known. @param {Circuit} circuit @returns {Stop[]} */
 function stopsOf(circuit) {
-  const landmarks = circuit.relays.flatMap(({ landmark }) => (landmark ? [{ disc: landmark, label: "Landmark" }] : []));
-  return [{ disc: circuit.client, label: "Reporter" }, ...landmarks, { disc: circuit.endpoint, label: circuit.bureau }];
+  const known = circuit.relays.flatMap(({ landmark, steady }) => (landmark ? [{ disc: landmark, steady }] : []));
+  const landmarks = known.map((stop, index) => ({ ...stop, label: known.length > 1 ? `Landmark ${index + 1}` : "Landmark" }));
+  return [{ disc: circuit.client, label: "Reporter", steady: true }, ...landmarks, { disc: circuit.endpoint, label: circuit.bureau, steady: true }];
 }
+
+/**
+ * Each stretch that was timed. Without stage times, that is the whole circuit.
+ * @param {Receipt} receipt
+ * @returns {{stops: Stop[], us: number, limit: number | null}[]}
+ */
+function stagesOf({ circuit, rtt, stages }) {
+  const stops = stopsOf(circuit);
+  const ends = stops.flatMap((stop, index) => (stop.steady ? [index] : []));
+  if (stages.length !== ends.length - 1) return [{ stops, us: rtt ?? 0, limit: circuit.max_rtt_us }];
+  return stages.map((us, stage) => ({ stops: stops.slice(ends[stage], ends[stage + 1] + 1), us, limit: circuit.max_stage_rtt_us[stage] ?? null }));
+}
+
+/** @type {(receipt: Receipt) => boolean} */
+const isUntimed = ({ rtt, outcome }) => rtt === null || outcome === "Doubtful" || outcome === "Lost cell";
 
 /**
  * Where payload could have been, and roughly how far that is from the circuit.
  * @param {Receipt} receipt
  * @returns {{reaches: (at: Vector) => boolean, spareM: number}}
  */
-function reachOf({ circuit, rtt, entry, exit }) {
-  const discs = stopsOf(circuit).map((stop) => stop.disc);
-  const points = discs.map(vector);
-  if (rtt === null) return { reaches: () => true, spareM: EARTH_M };
+function reachOf(receipt) {
+  const { circuit, entry, exit } = receipt;
+  const points = stopsOf(circuit).map((stop) => vector(stop.disc));
+  if (isUntimed(receipt)) return { reaches: () => true, spareM: EARTH_M };
   if (circuit.max_rtt_us === null && entry !== null && exit !== null) {
     const [near, far] = [reachM(circuit, entry) / 2 + circuit.client.radius_m, reachM(circuit, exit) / 2 + circuit.endpoint.radius_m];
     const reaches = (/** @type {Vector} */ at) => metres(at, points[0]) <= near || metres(at, points[points.length - 1]) <= far;
     return { reaches, spareM: Math.max(near, far) };
   }
-  // One leg, in one direction, may be longer than the straight way by all that the time leaves over.
-  const legs = points.slice(1).map((to, leg) => ({ from: points[leg], to, m: metres(points[leg], to), blur: discs[leg].radius_m + discs[leg + 1].radius_m }));
-  const over = Math.max(0, reachM(circuit, rtt) - legs.reduce((sum, leg) => sum + 2 * (leg.m - leg.blur), 0));
-  const allowed = Math.max(over, reachM(circuit, circuit.max_rtt_us ?? 0) - legs.reduce((sum, leg) => sum + 2 * leg.m, 0));
-  return { reaches: (at) => legs.some((leg) => metres(leg.from, at) + metres(at, leg.to) <= leg.m + over), spareM: allowed / 2 };
+  // In each stage, one leg in one direction may be longer than the straight way by all that the time leaves over.
+  const legs = stagesOf(receipt).flatMap(({ stops, us, limit }) => {
+    const legs = stops.slice(1).map((to, leg) => {
+      const [a, b] = [stops[leg].disc, to.disc];
+      return { from: vector(a), to: vector(b), m: metres(vector(a), vector(b)), blur: a.radius_m + b.radius_m };
+    });
+    const over = Math.max(0, reachM(circuit, us) - legs.reduce((sum, leg) => sum + 2 * (leg.m - leg.blur), 0));
+    const allowed = Math.max(over, reachM(circuit, limit ?? 0) - legs.reduce((sum, leg) => sum + 2 * leg.m, 0));
+    return legs.map((leg) => ({ ...leg, over, allowed }));
+  });
+  const reaches = (/** @type {Vector} */ at) => legs.some((leg) => metres(leg.from, at) + metres(at, leg.to) <= leg.m + leg.over);
+  return { reaches, spareM: Math.max(...legs.map((leg) => leg.allowed)) / 2 };
 }
 
 /** @param {Receipt} receipt @returns {HTMLElement[]} */
-function inequalities({ circuit, rtt, entry, exit }) {
-  if (rtt === null) return [element("p", "No time can be vouched for, so the packets could have been anywhere.", "bad")];
-  const lines = [];
-  if (circuit.max_rtt_us !== null) {
-    const holds = rtt <= circuit.max_rtt_us;
-    const product = `${ms(rtt)} × ${1 + circuit.margin_ppm / 1e6} × ${figure(data.speed_m_per_s / 1e6, 3)} km/ms = ${km(reachM(circuit, rtt))}`;
-    const bound = `${km(reachM(circuit, circuit.max_rtt_us + 1))}, the shortest round trip that touches a forbidden region`;
-    lines.push(element("p", `Never once: ${product} ${holds ? "<" : "≥"} ${bound}.`, holds ? "good" : "bad"));
-  }
+function inequalities(receipt) {
+  const { circuit, entry, exit } = receipt;
+  if (isUntimed(receipt)) return [element("p", "No time can be vouched for, so the packets could have been anywhere.", "bad")];
+  const lines = stagesOf(receipt).flatMap(({ stops, us, limit }, stage, all) => {
+    if (limit === null) return [];
+    const name = all.length > 1 ? `Stage ${stage + 1}, ${stops[0].label} to ${stops[stops.length - 1].label}` : "Never once";
+    const product = `${ms(us)} × ${1 + circuit.margin_ppm / 1e6} × ${figure(data.speed_m_per_s / 1e6, 3)} km/ms = ${km(reachM(circuit, us))}`;
+    const bound = `${km(reachM(circuit, limit + 1))}, the shortest round trip that touches a forbidden region`;
+    const late = us <= limit ? "" : ` It was ${ms(us - limit)} late, which is ${km(reachM(circuit, us - limit))} more.`;
+    return [element("p", `${name}: ${product} ${late ? "≥" : "<"} ${bound}.${late}`, late ? "bad" : "good")];
+  });
+  if (circuit.leg_limits !== null && entry === null) lines.push(element("p", "Never twice: the legs were not timed.", "bad"));
   if (circuit.leg_limits !== null && entry !== null && exit !== null) {
     const met = circuit.leg_limits.find((limits) => entry <= limits[0] && exit <= limits[1]);
     /** @type {(us: number, limit?: number) => string} */
@@ -80,13 +109,15 @@ function inequalities({ circuit, rtt, entry, exit }) {
 function showReceipt(receipt) {
   const { circuit, reason } = receipt;
   byId("receipt").hidden = false;
-  Object.assign(byId("verdict"), reason ? { textContent: `Unproved: ${data.reasons[reason]}`, className: "bad" } : { textContent: "Proved", className: "good" });
+  const verdict = reason ? `${receipt.outcome}. Unproved: ${data.reasons[reason]}` : receipt.holds ? "Proved" : `${receipt.outcome}: the log says Proved, but it does not hold`;
+  Object.assign(byId("verdict"), { textContent: verdict, className: receipt.holds ? "good" : "bad" });
   const boxes = circuit.regions.flatMap((key) => data.regions[key]);
   worldMap.draw({ stops: stopsOf(circuit), boxes, areas: circuit.areas, ...reachOf(receipt) });
   byId("inequality").replaceChildren(...inequalities(receipt));
   const relays = circuit.relays.map((relay) => `${relay.key} (${relay.landmark ? "landmark" : "volunteer"})`);
   const facts = {
-    Policy: circuit.policy,
+    Policy: circuit.held_to,
+    ...(circuit.policy === circuit.held_to ? {} : { "Sent under": circuit.policy }),
     Circuit: `${relays.join(" → ")}. A volunteer's place is unknown, and no part of the proof.`,
     Story: circuit.story ?? "none",
     Reporter: circuit.reporter,

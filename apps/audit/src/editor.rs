@@ -6,17 +6,18 @@ use std::path::Path;
 use std::sync::Arc;
 
 use alibi_base::Identity;
-use alibi_log::calls::Latest;
+use alibi_log::calls::{AskScope, Latest};
 use alibi_log::{Filter, Shards};
-use alibi_proof::{Policy, Verdict};
+use alibi_proof::Verdict;
 use alibi_records::Network;
-use alibi_records::receipts::{Circuit, Claim, Day, SessionId, Verifier};
+use alibi_records::receipts::{Circuit, Claim, Day, Permit, SessionId, Verifier};
+use alibi_verify::{Fault, Question, Report, Tally};
 use anyhow::Context;
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::pages::{Ahead, Pages, Pinned};
-use crate::{Batch, Entry, Fault, Report, Tally, memory};
+use crate::{Batch, Entry, memory};
 
 /// How many pages are fetched and checked ahead of the one in hand: in all, which bounds memory, and of one shard.
 const PAGES_AHEAD: usize = 16;
@@ -29,6 +30,16 @@ const SESSIONS_A_READ: usize = 50_000;
 pub struct Editor {
     shards: Shards,
     verifier: Arc<Verifier>,
+}
+
+/// One moment of the log, and what of it this key is given.
+pub struct Reading {
+    pinned: Vec<Pinned>,
+    asked: Filter,
+    /// What was asked for, less what this key may not read.
+    pub scope: Filter,
+    /// Only an editor gets one.
+    pub permit: Option<Permit>,
 }
 
 /// A receipt, an opening or a closing count that a read has not met before.
@@ -77,7 +88,8 @@ impl Editor {
             }
             Ok(())
         };
-        self.read(&self.pin().await?, filter, &mut Tally::new(None), &mut show).await
+        let Reading { pinned, scope, .. } = self.begin(filter).await?;
+        self.read(&pinned, &scope, &mut Tally::new(Question::default()), &mut show).await
     }
 
     /// Writes those receipts as JSON lines, and returns their number.
@@ -87,22 +99,24 @@ impl Editor {
             count += Item::export(items, &Item::lines(items)?, out)?;
             Ok(())
         };
-        self.read(&self.pin().await?, filter, &mut Tally::new(None), &mut write).await?;
+        let Reading { pinned, scope, .. } = self.begin(filter).await?;
+        self.read(&pinned, &scope, &mut Tally::new(Question::default()), &mut write).await?;
         Ok(count)
     }
 
-    /// Audits every session that the filter takes any of, and shows each receipt and closing count on the way.
+    /// Audits every session that the reading's scope takes any of, and shows each item on the way.
     ///
     /// `memory` is the file in which this editor keeps the checkpoints that she has seen.
     pub async fn audit(
         &self,
-        filter: &Filter,
-        policy: Option<Policy>,
+        reading: Reading,
+        question: Question,
         memory: &Path,
         mut show: impl FnMut(&[Item]) -> io::Result<()>,
     ) -> anyhow::Result<Report> {
-        let (pinned, mut tally) = (self.pin().await?, Tally::new(policy));
-        tally.expect(filter);
+        let (pinned, filter) = (reading.pinned, &reading.scope);
+        let mut tally = Tally::new(Question { scope: filter.clone(), ..question });
+        tally.expect(&reading.asked);
         for why in memory::check_and_update(memory, &self.shards, self.verifier.network(), &pinned).await? {
             tally.fault(Fault::Rewritten, || why);
         }
@@ -112,7 +126,12 @@ impl Editor {
             let mut sessions = BTreeSet::from_iter(tally.incomplete());
             sessions.extend(self.open_as_it_begins(&pinned, filter).await?);
             for sessions in Vec::from_iter(sessions).chunks(SESSIONS_A_READ) {
-                let rest = Filter { sessions: Some(sessions.iter().copied().collect()), ..Filter::default() };
+                let rest = Filter {
+                    sessions: Some(sessions.iter().copied().collect()),
+                    from: None,
+                    to: None,
+                    ..filter.clone()
+                };
                 self.read(&pinned, &rest, &mut tally, &mut show).await?;
             }
         }
@@ -122,12 +141,13 @@ impl Editor {
     /// The sessions that could send on the filter's first day, though the log may have nothing of them from that day.
     async fn open_as_it_begins(&self, pinned: &[Pinned], filter: &Filter) -> anyhow::Result<Vec<SessionId>> {
         let Some(eve) = filter.from.and_then(|day| day.0.checked_sub(1)).map(Day) else { return Ok(Vec::new()) };
-        let (filter, mut tally) = (Filter { from: Some(eve), to: Some(eve), ..filter.clone() }, Tally::new(None));
+        let (filter, mut tally) =
+            (Filter { from: Some(eve), to: Some(eve), ..filter.clone() }, Tally::new(Question::default()));
         self.read(pinned, &filter, &mut tally, &mut |_| Ok(())).await?;
         Ok(tally.unclosed())
     }
 
-    async fn pin(&self) -> anyhow::Result<Vec<Pinned>> {
+    pub async fn begin(&self, asked: &Filter) -> anyhow::Result<Reading> {
         let mut pinned = Vec::new();
         for shard in self.shards.numbers() {
             let checkpoint = self.shards.read(shard, &Latest).await?;
@@ -135,7 +155,12 @@ impl Editor {
             let tree = tree.with_context(|| format!("log shard {shard} (is network.toml up to date?)"))?;
             pinned.push(Pinned { shard, checkpoint, tree });
         }
-        Ok(pinned)
+        let checkpoints = pinned.iter().map(|pinned| pinned.checkpoint.clone()).collect();
+        let (scope, permit) = match pinned.first() {
+            Some(first) => self.shards.read(first.shard, &AskScope { filter: asked.clone(), checkpoints }).await?,
+            None => anyhow::bail!("the directory lists no log"),
+        };
+        Ok(Reading { pinned, asked: asked.clone(), scope, permit })
     }
 
     /// Reads many shards at once. Their pages are counted in turn, so the order is the same in every read.

@@ -1,22 +1,14 @@
-//! The editor's side: reading the log, believing none of it unchecked, and saying what it shows.
+//! The editor's side: reading the log, and believing none of it unchecked.
 //!
-//! An [`Editor`] fetches [`Batch`]es, each rechecked in full. A [`Tally`] of them gives a [`Report`]. Receipts leave
-//! as JSON lines, plain or in a sealed bundle, and [`verify_file`] checks either with no network.
+//! An [`Editor`] fetches [`Batch`]es, each rechecked in full. What they show, and the files that they leave in, are
+//! left to `alibi-verify`.
 
 mod batch;
-mod bundle;
 mod editor;
 mod memory;
-mod offline;
 mod pages;
-mod report;
-mod tally;
 pub mod viewer;
 
-pub use alibi_log::Filter;
+pub use alibi_records::receipts::Filter;
 pub use batch::{Batch, Entry};
-pub use bundle::{Bundle, fingerprint};
-pub use editor::{Editor, Item, write_line};
-pub use offline::{Checked, Trust, verify_file};
-pub use report::{Fault, Finding, NOT_SHOWN, Report};
-pub use tally::Tally;
+pub use editor::{Editor, Item, Reading, write_line};

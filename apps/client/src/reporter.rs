@@ -75,6 +75,11 @@ impl Reporter {
         Ok(Self { identity: home.identity()?, network: Network::of(&home)?, contacts, settings, home })
     }
 
+    /// Whether this is a reporter's folder, whole or not.
+    pub fn is_at(home: &Home) -> bool {
+        contacts_path(home).exists()
+    }
+
     pub fn save_settings(&self) -> anyhow::Result<()> {
         write(&self.home.config_path(), &self.settings)
     }

@@ -1,6 +1,7 @@
 //! `alibi audit`, as an editor runs it.
 
-use alibi_records::receipts::Day;
+use alibi_proof::{Reason, Timings};
+use alibi_records::receipts::{Claim, Day};
 
 use super::*;
 
@@ -9,7 +10,7 @@ async fn an_audit_passes_a_whole_story_and_names_every_kind_of_fault() {
     let room = Newsroom::start().await;
     let strict = || never(&["RU", "BY"]);
     let whole = room.save_session(room.reporter("whole", strict()).await, 3).await;
-    room.save_session(room.reporter("weak", never(&["RU"])).await, 1).await;
+    room.save_session(room.reporter("weak", never(&["CN"])).await, 1).await;
     room.save(&room.reporter("open", strict()).await.run(room.snapshot, [true])).await;
     let mut slow = room.reporter("slow", strict()).await;
     room.save(&slow.run(room.snapshot, [false])).await;
@@ -35,9 +36,9 @@ async fn an_audit_passes_a_whole_story_and_names_every_kind_of_fault() {
     }
     audit(&format!("--reporter {}", whole.identity.public()), 0);
     for (scope, words) in [
-        ("--story weak", "weaker policy (1)"),
-        ("--story whole --never-twice", "weaker policy (3)"),
-        ("--story whole --margin 45", "weaker policy (3)"),
+        ("--story weak", "prove this one (1)"),
+        ("--story whole --never-twice", "prove this one (3)"),
+        ("--story whole --margin 45", "prove this one (3)"),
         ("--story open", "no closing count"),
         ("--story slow", "Unproved round trips (1)"),
         ("--story gap", "number 0 to 1"),
@@ -103,4 +104,76 @@ async fn a_session_that_passes_midnight_is_audited_whole_from_either_day() {
     }
     // It may have sent on the day after it opened.
     assert_says(&room.alibi(&format!("audit --home editor --from {between}"), 1), "no closing count");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_story_is_found_however_its_accents_were_typed_and_a_narrowed_audit_says_so() {
+    let room = Newsroom::start().await;
+    let (composed, decomposed) = ("Auditor\u{ed}a", "Auditori\u{301}a");
+    let desk = room.rig.enrol("desk", Role::Editor { stories: Some(vec![decomposed.into()]) }).await.unwrap();
+    room.rig.home("desk", &desk).unwrap();
+    let ada = room.save_session(room.reporter(composed, never(&["RU", "BY"])).await, 2).await;
+    room.save_session(room.session(ada.identity.clone(), 0, decomposed, never(&["RU"])), 1).await;
+    room.save(&room.session(ada.identity.clone(), 0, "other", never(&["RU"])).run(room.snapshot, [false])).await;
+    for (home, story) in [("editor", composed), ("editor", decomposed), ("desk", composed)] {
+        let printed = room.alibi(&format!("audit --home {home} --story {story} --never RU,BY,PL"), 1);
+        assert_says(&printed, "3 Proved, 0 Unproved");
+    }
+
+    let key = ada.identity.public();
+    let covers = format!("Covers     all receipts of story {decomposed:?} by reporter");
+    let printed = room.alibi(&format!("audit --home desk --reporter {key} --bundle desk.bundle"), 0);
+    assert_says(&printed, &covers);
+    assert_says(&printed, "may not read all receipts by reporter");
+    assert_says(&room.alibi("verify desk.bundle --network editor/network.toml", 0), &covers);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_rechecks_the_times_sorts_the_misses_and_shows_its_tolerance() {
+    let room = Newsroom::start().await;
+    // Its times are at the limit for Russia, so they prove Australia too, and not Poland.
+    room.save_session(room.reporter("near", never(&["RU"])).await, 2).await;
+    let passed = room.alibi("audit --home editor --story near --never AU", 0);
+    assert_says(&passed, "2 Proved under another policy");
+    assert_says(&passed, "AU, RU, by every");
+    assert_says(&room.alibi("audit --home editor --story near --never AU,PL", 1), "could have reached PL\n");
+
+    let mut lossy = room.reporter("lossy", never(&["CN", "RU"])).await;
+    let mut claims = Vec::from_iter((0..96).map(|_| lossy.claim(room.snapshot, true)));
+    for (claim, late_us) in claims.iter_mut().zip([Some(800), None, Some(9_000), Some(200_000), None]) {
+        let slow = |late_us| claim.0.measured.map(|best| Timings { rtt_us: best.rtt_us + late_us, ..best });
+        let measured = late_us.map_or(Err(Reason::LostCell), slow);
+        *claim = (Claim { measured, ..claim.0 }, Verdict::Unproved(measured.err().unwrap_or(Reason::TooSlow)));
+    }
+    for some in claims.chunks(48) {
+        room.save(&lossy.sign(some.iter().copied())).await;
+    }
+    room.save(&lossy.close()).await;
+    let audit = |options: &str, code| room.alibi(&format!("audit --home editor --story lossy {options}"), code);
+    let failed = audit("--never CN,RU", 1);
+    let in_order = [
+        "Long detours (2)",
+        "-3: ",
+        "reached CN, RU\n",
+        "-2: ",
+        "reached RU\n",
+        "Lost cells (2)",
+        "anywhere",
+        "Narrow misses (1)",
+        "-0: ",
+    ];
+    in_order
+        .iter()
+        .fold(failed.as_str(), |rest, words| rest.split_once(words).unwrap_or_else(|| panic!("{words}: {failed}")).1);
+    assert_says(&audit("--never AU", 1), "Unproved round trips (5)");
+    assert_says(&audit("--tolerate lost=2%,narrow=1,long=2", 1), "Unproved round trips (2)");
+    assert_says(&audit("--tolerate lost=100%,narrow=100%", 1), "Long detours: 2");
+    audit("--tolerate 5%", 2);
+    let tolerant = audit("--tolerate lost=2.1%,narrow=1,long=2 --bundle lossy.bundle", 0);
+    for printed in [tolerant, room.alibi("verify lossy.bundle --network editor/network.toml", 0)] {
+        assert_says(&printed, "passed only within a tolerance, with 5 Unproved");
+        assert_says(&printed, "Tolerance  long=2, lost=2.1%, narrow=1");
+    }
+    // A circuit that could never prove the policy is no accident, and no tolerance covers it.
+    assert_says(&audit("--never DE --tolerate lost=100%,narrow=100%,long=100%", 1), "which do not prove this one (96)");
 }

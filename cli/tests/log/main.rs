@@ -79,6 +79,7 @@ impl Newsroom {
 
     /// Saves a whole session of that many Proved round trips.
     async fn save_session(&self, mut reporter: Reporter, count: usize) -> Reporter {
+        self.save(&reporter.open()).await;
         self.save(&reporter.run(self.snapshot, vec![true; count])).await;
         self.save(&reporter.close()).await;
         reporter

@@ -1,8 +1,9 @@
 //! `alibi verify` on exports and bundles that someone has changed.
 
-use alibi_audit::{Trust, verify_file};
+use alibi_base::Hash;
 use alibi_proof::Alliance;
-use alibi_records::receipts::{Line, Verifier};
+use alibi_records::receipts::{Line, Permit, Verified, Verifier};
+use alibi_verify::{Bundle, Question, Tally, Trust, verify_file};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
@@ -119,12 +120,71 @@ async fn a_bundle_verifies_with_the_network_gone_and_only_if_it_is_whole() {
     let good = room.file("good.bundle");
     room.verify(&good.replace('\n', "\r\n"), 0);
     room.verify(&good.replace("\"never\":[\"RU\"]", "\"never\":[\"RU\",\"US\"]"), 1);
-    room.verify(&good.replacen("\"bundle\":1", "\"bundle\":2", 1), 2);
+    room.verify(&good.replacen("\"bundle\":2", "\"bundle\":3", 1), 2);
     let lines: Vec<&str> = good.lines().collect();
     for gone in 0..lines.len() {
         room.verify(&[&lines[..gone], &lines[gone + 1..]].concat().join("\n"), 1);
     }
     room.verify(&format!("{good}{}", lines[1]), 1);
+}
+
+impl Newsroom {
+    /// A bundle with only those of another's lines that are of this session, and a report to match.
+    fn cut_down(&self, bundle: &str, session: &str, permit: Permit, sealer: &Identity) -> String {
+        let (network, question) = (&self.rig.network, Question::default());
+        let mut forged = Bundle::begin(Vec::new(), network, &question, permit).unwrap();
+        let (mut tally, verifier) = (Tally::new(question), Verifier::new(network.clone()));
+        for (text, line) in bundle.lines().filter_map(|text| Some((text, Line::parse(text).ok()?))) {
+            let Verified { circuit, record, receipt, .. } = verifier.verify(&[line]).remove(0).unwrap();
+            if circuit.session().to_string() == session {
+                forged.add(text.as_bytes(), circuit.context().borders).unwrap();
+                match receipt {
+                    Some((claim, verdict)) => tally.receipt(&circuit, record.day, &claim, verdict),
+                    None => tally.opening_or_closing(&circuit, &record.run.body),
+                };
+            }
+        }
+        String::from_utf8(forged.seal(&tally.report(), sealer).unwrap().0).unwrap()
+    }
+}
+
+/// Seals these lines anew, as anyone can.
+fn resealed(lines: &[String], sealer: &Identity) -> String {
+    let chain = lines.iter().fold(Hash::ZERO, |chain, line| Hash::of_parts(&[&chain.0, line.as_bytes()]));
+    let seal = json!({"sealed_by": sealer.public(), "signature": sealer.sign("alibi bundle 1", &chain.0)});
+    format!("{}\n{seal}\n", lines.join("\n"))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bundle_with_a_failing_session_left_out_is_not_the_editors_and_has_another_fingerprint() {
+    let room = exported().await;
+    let good = room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    let printed = room.alibi("audit --home editor --bundle all.bundle", 1);
+    let by_fingerprint =
+        format!("verify copy --fingerprint {}", printed.split("fingerprint is ").nth(1).unwrap().trim());
+    let (bundle, session) = (room.file("all.bundle"), good.context().session.id().to_string());
+    let header: Value = serde_json::from_str(bundle.lines().next().unwrap()).unwrap();
+    let permit: Permit = serde_json::from_value(header["permit"].clone()).unwrap();
+
+    let forger = Identity::generate();
+    let own = Permit::sign(forger.public(), &Filter::default(), permit.day, permit.checkpoints.clone(), &forger);
+    for (permit, words) in [(permit.clone(), "not sealed by the editor"), (own, "did not give an editor")] {
+        assert_says(&room.verify(&room.cut_down(&bundle, &session, permit, &forger), 1), words);
+        room.alibi(&by_fingerprint, 1);
+    }
+    // Only the editor herself can, and not under the fingerprint that she gave out.
+    let hers = room.cut_down(&bundle, &session, permit, &room.editor);
+    assert_says(&room.verify(&hers, 0), "an editor of this network");
+    assert_says(&room.alibi(&by_fingerprint, 1), "not the bundle that has that fingerprint");
+
+    // It cannot pass for a bundle from before there were permits, with its openings or without.
+    let mut lines: Vec<String> = hers.lines().map(String::from).collect();
+    lines.pop();
+    lines[0] = json!({"bundle": 1, "network": header["network"], "scope": header["scope"], "policy": null}).to_string();
+    assert_says(&room.verify(&resealed(&lines, &forger), 1), "newer than any bundle of the first format");
+
+    room.rig.home("reporter", &good.identity).unwrap();
+    assert_says(&room.alibi("audit --home reporter --bundle own.bundle", 2), "only an editor");
 }
 
 #[tokio::test(flavor = "multi_thread")]

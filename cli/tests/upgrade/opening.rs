@@ -29,6 +29,7 @@ fn all_that_a_release_stored_opens_whole() {
 fn exports_verify(network: &Network) {
     let verify = |file| network.run(&["verify", file, "--network", "edna/network.toml"]).ok();
     assert!(verify("harbour.bundle").contains("2 Proved, 0 Unproved.\nThe bundle is whole"));
+    assert!(verify("harbour.bundle").contains("NOTHING IN IT SHOWS that this key is an editor's"));
     let export = read(network, "all.jsonl");
     let unproved = export.matches(r#""verdict":"unproved""#).count();
     assert!(

@@ -106,4 +106,5 @@ reasons! {
     PastLimits "past_limits" "there are more areas, alliances or landmarks than a proof may have",
     Suspended "suspended" "the client was suspended while it was on its way",
     WrongStages "wrong_stages" "the stage times do not match the circuit's steady landmarks",
+    OldBorders "old_borders" "it names a superseded border set, and the newest would not prove it",
 }

@@ -9,6 +9,7 @@ use alibi_base::{Hash, Identity, Peer, PublicKey, Signature, codec};
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::receipts::tree::TreeHead;
 use crate::{merkle, stored};
 
 const HEAD_PURPOSE: &str = "alibi snapshot head 1";
@@ -150,8 +151,10 @@ impl VerifiedHead {
     /// Returns the entry if this snapshot lists it as an anchor.
     pub fn check<'a>(&self, anchor: &'a ProvenAnchor) -> Result<&'a Entry, SnapshotError> {
         let ProvenAnchor { entry, index, path } = anchor;
-        let root = merkle::root_from_path(entry.leaf(), u64::from(*index), u64::from(self.anchor_count), path);
-        (root == Some(self.anchors_root)).then_some(entry).ok_or(SnapshotError::NotListed(self.number))
+        let tree = TreeHead { size: self.anchor_count.into(), root: self.anchors_root };
+        tree.includes(&[(u64::from(*index), entry.leaf())], path)
+            .then_some(entry)
+            .ok_or(SnapshotError::NotListed(self.number))
     }
 }
 
@@ -214,7 +217,9 @@ impl From<Vec<Entry>> for Anchors {
     fn from(mut entries: Vec<Entry>) -> Self {
         entries.sort_by_key(|entry| entry.key);
         let leaves: Vec<Hash> = entries.iter().map(Entry::leaf).collect();
-        let (root, paths) = merkle::root_and_paths(&leaves);
+        let root = merkle::root(&leaves);
+        let (tree, leaves) = (TreeHead { size: leaves.len() as u64, root }, Vec::from_iter((0..).zip(leaves)));
+        let paths = tree.paths(&leaves, &[]).unwrap_or_default();
         let places = entries.iter().map(|entry| entry.key).zip(0..).collect();
         let prove = |((entry, path), index)| ProvenAnchor { entry, index, path };
         Self { proven: entries.into_iter().zip(paths).zip(0..).map(prove).collect(), places, root }

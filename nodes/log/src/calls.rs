@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alibi_base::{Hash, Signature};
-use alibi_records::receipts::{Body, Checkpoint, Context, Day, NotSaved, Record, Run, Saved, Verdicts};
+use alibi_records::receipts::{Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, Verdicts};
 use alibi_records::snapshot::{Anchors, SignedHead};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -77,7 +77,23 @@ impl Call for Consistency {
     type Reply = Reply<(Hash, Vec<Hash>)>;
 }
 
-/// Asks for the next records that the filter takes, in the tree of `size` leaves.
+/// Asks which part of a filter's receipts this key may read. An editor also gets the log's signed word on that.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AskScope {
+    pub filter: Filter,
+    /// Those at which she will read, by shard.
+    pub checkpoints: Vec<Checkpoint>,
+}
+
+impl Call for AskScope {
+    const NAME: &'static str = "log.scope";
+    const MAX_REQUEST: usize = Read::MAX_REQUEST;
+    const MAX_REPLY: usize = 2 * Read::MAX_REQUEST;
+    type Reply = Reply<(Filter, Option<Permit>)>;
+}
+
+/// Asks for the next records that the filter takes, in the tree of `size` leaves. It is refused unless this key may
+/// read them all, so that a part never passes for the whole.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Read {
     pub filter: Arc<Filter>,

@@ -7,7 +7,6 @@
 mod batch;
 pub mod calls;
 mod check;
-mod filter;
 mod gate;
 mod intake;
 mod machine;
@@ -19,7 +18,7 @@ mod status;
 mod store;
 mod submitter;
 
-pub use filter::Filter;
+pub use alibi_records::receipts::Filter;
 pub use node::{Config, Server, create, run};
 pub use retention::{Pruned, SignedPruned};
 pub use shards::Shards;

@@ -14,7 +14,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::Status;
-use crate::calls::{Consistency, GetStatus, Latest, Read, Reply, Retain, Retained, Snapshots, Submit};
+use crate::calls::{AskScope, Consistency, GetStatus, Latest, Read, Reply, Retain, Retained, Snapshots, Submit};
 use crate::check::Checker;
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
@@ -130,6 +130,7 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers(node, &log, |log, _, _, call: Snapshots| log.snapshots(call));
+    serve_readers::<AskScope, _>(node, &log, Reading::scope);
     serve_readers::<Read, _>(node, &log, Reading::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| retain(it.clone(), caller, order));

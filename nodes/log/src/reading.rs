@@ -6,14 +6,14 @@ use std::sync::Arc;
 use alibi_base::{Hash, Identity, PublicKey};
 use alibi_directory::Follower;
 use alibi_records::Network;
-use alibi_records::receipts::Checkpoint;
 use alibi_records::receipts::tree::Nodes;
+use alibi_records::receipts::{Checkpoint, Permit, same_story};
 use alibi_records::roster::Role;
 use alibi_replica::{Replica, Unavailable};
 use tokio::sync::Semaphore;
 
 use crate::Filter;
-use crate::calls::{Consistency, Cursor, Listed, Page, Read, Refusal, Reply, Snapshots};
+use crate::calls::{AskScope, Consistency, Cursor, Listed, Page, Read, Refusal, Reply, Snapshots};
 use crate::machine::Log;
 use crate::store::{Dictionaries, ReadError, View};
 
@@ -54,16 +54,29 @@ impl Reading {
         self.with_view(new, move |view| Ok((view.root(0..old)?, view.consistency(old, new)?))).await
     }
 
+    pub async fn scope(
+        self: Arc<Self>,
+        reader: PublicKey,
+        role: Role,
+        asked: AskScope,
+    ) -> Reply<(Filter, Option<Permit>)> {
+        Ok(narrow(asked.filter, reader, &role).map(|scope| {
+            let sign = || Permit::sign(reader, &scope, crate::node::today(), asked.checkpoints, &self.signing_key);
+            let permit = matches!(role, Role::Editor { .. }).then(sign);
+            (scope, permit)
+        }))
+    }
+
     pub async fn read(
         self: Arc<Self>,
         reader: PublicKey,
         role: Role,
         Read { filter, size, cursor }: Read,
     ) -> Reply<Page> {
-        let filter = match narrow(Arc::unwrap_or_clone(filter), reader, &role) {
-            Ok(filter) => filter,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
+        match narrow((*filter).clone(), reader, &role) {
+            Ok(scope) if scope == *filter => {}
+            other => return Ok(Err(other.err().unwrap_or(Refusal::NotYours))),
+        }
         Ok(match self.with_view(size, move |view| view.page(&filter, size, cursor)).await? {
             Err(Refusal::Pruned(record)) => {
                 let next = Cursor { leaf: record.pruned.leaves.end, contexts_from: 0 };
@@ -133,7 +146,7 @@ fn narrow(mut filter: Filter, reader: PublicKey, role: &Role) -> Result<Filter, 
         Role::Editor { stories: None } => {}
         Role::Editor { stories: Some(given) } => {
             let asked = filter.stories.get_or_insert_with(|| given.iter().cloned().collect());
-            if let Some(story) = asked.iter().find(|story| !given.contains(story)) {
+            if let Some(story) = asked.iter().find(|story| !given.iter().any(|given| same_story(given, story))) {
                 return Err(Refusal::NotYourStory(story.clone()));
             }
         }

@@ -1,4 +1,4 @@
-//! A log that holds the right key and lies with it convinces neither an audit nor an offline check.
+//! Records made by a log that holds the right key: one that lies, or one of an earlier release.
 
 use alibi_base::{Identity, PublicKey};
 use alibi_proof::{Borders, Disc, Policy, Reason, Timings};
@@ -6,15 +6,20 @@ use alibi_records::Network;
 use alibi_records::receipts::{Anchor, Body, Context, Day, Hop, Run, Session, Verifier};
 use alibi_records::snapshot::{self, CircuitKey, Head, Kind};
 
+use alibi_verify::{Fault, Question, Tally, Trust, verify_file};
+
 use super::*;
 
 const FAST: Timings =
     Timings { rtt_us: 10_000, entry_rtt_us: None, exit_rtt_us: None, stages: alibi_proof::StageTimes::None };
 const SLOW: Timings = Timings { rtt_us: 500_000, ..FAST };
 
-/// Logs a claim with these times as Proved, after `lie` has had its way with the record and the snapshot's anchors.
-/// Returns what an audit makes of that, and what an offline check does.
-fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::Entry>)) -> [Option<Flaw>; 2] {
+/// Logs a claim as Proved, with the times that `timed` gives for its context, after `lie` has had its way with the
+/// record and the snapshot's anchors. Returns the page that holds it, its export, and their verifier.
+fn logged(
+    timed: impl FnOnce(&mut Context) -> Timings,
+    lie: impl FnOnce(&mut Record, &mut Vec<snapshot::Entry>),
+) -> (Unchecked, Line, Verifier) {
     let [client, directory, log] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
     let (snapshot_keys, log_keys) = (vec![directory.public()], vec![log.public()]);
     let network =
@@ -24,7 +29,7 @@ fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::E
         (PublicKey([4; 32]), Kind::Endpoint { name: "paris".into(), surveyed: disc("48.86,2.35"), steady: false });
     let (address, circuit_key) = (([127, 0, 0, 1], 1).into(), CircuitKey([5; 32]));
     let endpoint = snapshot::Entry { key, address, circuit_key, operator: key, capacity: 1, kind };
-    let context = Context {
+    let mut context = Context {
         session: Session::start(client.public(), [6; 16], 1, None),
         policy: Policy::new(["CN".parse().unwrap()], false),
         borders: Borders::current().hash(),
@@ -33,7 +38,7 @@ fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::E
         endpoint: Anchor::of(&endpoint).unwrap(),
         hops: [7, 8, 9].map(|key| Hop::Volunteer(PublicKey([key; 32]))),
     };
-    let claim = Claim { seq: 0, snapshot: 1, lease_age_ms: 0, measured: Ok(timings) };
+    let claim = Claim { seq: 0, snapshot: 1, lease_age_ms: 0, measured: Ok(timed(&mut context)) };
     let run = Run::sign(&client, context.hash(), vec![claim]);
     let (mut record, mut anchors) =
         (Record { day: Day(1), run, verdicts: vec![Verdict::Proved].into() }, vec![endpoint]);
@@ -50,7 +55,13 @@ fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::E
 
     let exporter = Batch { page, leaves: vec![(0, tree.root)], paths: OnceLock::new() };
     let line = exporter.line(0, Some((&record.run.claims()[0], Verdict::Proved)));
-    [exporter.page.check().err().map(|why| why.downcast().unwrap()), verifier.verify(&[line]).remove(0).err()]
+    (exporter.page, line, verifier)
+}
+
+/// What an audit makes of such a record, and what an offline check does.
+fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::Entry>)) -> [Option<Flaw>; 2] {
+    let (page, line, verifier) = logged(|_| timings, lie);
+    [page.check().err().map(|why| why.downcast().unwrap()), verifier.verify(&[line]).remove(0).err()]
 }
 
 #[test]
@@ -68,4 +79,36 @@ fn the_logs_word_alone_proves_nothing() {
     assert!(verdicts(FAST, |_, anchors| anchors.clear()).iter().all(Option::is_some));
     assert!(verdicts(FAST, |_, anchors| anchors[0].circuit_key.0[0] ^= 1).iter().all(Option::is_some));
     assert!(verdicts(FAST, |record, _| record.verdicts.clear()).iter().all(Option::is_some));
+}
+
+#[test]
+fn superseded_borders_prove_only_what_the_newest_would() {
+    let second = Borders::by_hash(&Hash::of_parts(&[include_bytes!("../../../../core/proof/borders/2.bin")])).unwrap();
+    for newest_proves in [true, false] {
+        let timed = |context: &mut Context| {
+            // From Sabang, the nearest of Malaysia is Pulau Perak, which the second set lacks.
+            context.client = Disc::new("5.89,95.32".parse().unwrap(), 1000);
+            (context.borders, context.policy) = (second.hash(), Policy::new(["MY".parse().unwrap()], false));
+            let terms = context.terms(if newest_proves { Borders::current() } else { second }, &context.policy);
+            let rtt_us = terms.unwrap().max_rtt_us().unwrap();
+            Timings { rtt_us, ..FAST }
+        };
+        let (page, line, verifier) = logged(timed, |_, _| ());
+        let batch = page.check().expect("what an earlier log proved can still be read");
+        let (Entry { circuit, record, .. }, anchors) = (&batch.entries()[0], &batch.page.snapshots[&1].1);
+        let (claim, listed) = (&record.run.claims()[0], |key: &PublicKey| anchors.get(key));
+
+        let today = circuit.judge(claim, listed);
+        assert_eq!(today.reason(), (!newest_proves).then_some(Reason::OldBorders));
+        assert_eq!(circuit.recheck(claim, today, listed), Ok(()));
+
+        let mut tally = Tally::new(Question::default());
+        tally.receipt(circuit, record.day, claim, Verdict::Proved);
+        let report = tally.report();
+        assert_eq!(report.faults.contains_key(&Fault::OldBorders), !newest_proves, "{report}");
+        assert_eq!(report.all_avoided.is_empty(), !newest_proves);
+        let export = serde_json::to_vec(&line).unwrap();
+        let checked = verify_file(export.as_slice(), Trust::Network(verifier.network().clone())).unwrap();
+        assert_eq!(checked.passed(), newest_proves, "{checked:?}");
+    }
 }

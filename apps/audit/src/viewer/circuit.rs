@@ -1,7 +1,8 @@
 //! What the page needs to know of a circuit.
 
-use alibi_proof::{Disc, Terms};
+use alibi_proof::{Country, Disc, Stage, Terms};
 use alibi_records::receipts::Circuit;
+use alibi_verify::Assessor;
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -12,14 +13,16 @@ pub struct Details {
     bureau: String,
     /// In words.
     policy: String,
-    /// Keys into the page's regions.
-    regions: Vec<String>,
+    /// The policy that the audit held it to, in words. The regions, the margin and the limits are that one's.
+    held_to: String,
+    regions: Vec<Country>,
     areas: Vec<Disc>,
     client: Disc,
     endpoint: Disc,
     relays: [Relay; 3],
     margin_ppm: u32,
     max_rtt_us: Option<u32>,
+    max_stage_rtt_us: Vec<Option<u32>>,
     /// The pairs of entry and exit times of which one must be met, for never-twice.
     leg_limits: Option<Vec<[u32; 2]>>,
 }
@@ -28,11 +31,13 @@ pub struct Details {
 struct Relay {
     key: String,
     landmark: Option<Disc>,
+    steady: bool,
 }
 
 impl Details {
-    pub fn of(circuit: &Circuit, regions: Vec<String>) -> Self {
-        let (context, terms) = (circuit.context(), circuit.terms());
+    pub fn of(circuit: &Circuit, assessor: &Assessor) -> Self {
+        let (context, policy, terms) = (circuit.context(), assessor.policy(circuit), assessor.terms(circuit));
+        let terms = terms.as_deref();
         let limits = terms.and_then(Terms::leg_limits);
         Self {
             session: circuit.session().to_string(),
@@ -40,16 +45,19 @@ impl Details {
             story: context.session.story.clone(),
             bureau: context.endpoint_name.clone(),
             policy: alibi_places::describe(&context.policy),
-            regions,
-            areas: context.policy.areas.clone(),
+            held_to: alibi_places::describe(policy),
+            regions: policy.never.iter().copied().collect(),
+            areas: policy.areas.clone(),
             client: context.client,
             endpoint: context.endpoint.disc,
             relays: context.hops.map(|hop| Relay {
                 key: format!("{:?}", hop.key()),
                 landmark: hop.landmark().map(|anchor| anchor.disc),
+                steady: hop.is_steady(),
             }),
-            margin_ppm: context.policy.margin_ppm,
+            margin_ppm: policy.margin_ppm,
             max_rtt_us: terms.and_then(Terms::max_rtt_us),
+            max_stage_rtt_us: terms.map_or(&[][..], Terms::stages).iter().map(Stage::max_rtt_us).collect(),
             leg_limits: limits.map(|ways| ways.iter().map(|way| [way.entry_rtt_us, way.exit_rtt_us]).collect()),
         }
     }

@@ -4,7 +4,6 @@
 //! no evidence itself: that is what a bundle is for.
 
 mod circuit;
-mod outlines;
 mod page;
 
 pub use page::Page;

@@ -5,9 +5,10 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use alibi_audit::viewer::Page;
-use alibi_audit::{Bundle, Editor, Item, NOT_SHOWN, Report, fingerprint, write_line};
+use alibi_audit::{Editor, Item, write_line};
 use alibi_base::{BadInput, Home, files};
 use alibi_records::Network;
+use alibi_verify::{Bundle, NOT_SHOWN, Question, Report, Tolerance};
 use tempfile::NamedTempFile;
 
 use super::Scope;
@@ -15,7 +16,7 @@ use crate::commands::explain::PolicyArgs;
 
 #[derive(clap::Args)]
 pub struct Audit {
-    /// The editor's folder, with identity.key and network.toml. A reporter's own folder reads her own receipts
+    /// The editor's folder, with identity.key and network.toml
     #[arg(long, env = "ALIBI_HOME")]
     home: PathBuf,
     /// Write the receipts to this file, one JSON object a line, whether the audit passes or not
@@ -27,6 +28,13 @@ pub struct Audit {
     /// Write a web page with totals, filters and a map of each receipt, to open in a browser
     #[arg(long, value_name = "FILE")]
     page: Option<PathBuf>,
+    /// Pass with up to this many Unproved round trips of each kind, as in lost=2%,narrow=10. The kinds are lost,
+    /// narrow, long and doubtful. The report and the bundle show it [default: none]
+    #[arg(long, value_name = "KIND=LIMIT,...")]
+    tolerate: Option<Tolerance>,
+    /// Let a reporter's folder read her own receipts. That goes straight to the log, and not through a circuit
+    #[arg(long)]
+    show_my_address: bool,
     /// Print the report as one JSON object
     #[arg(long)]
     json: bool,
@@ -45,15 +53,30 @@ impl Audit {
         if network.operator_keys.contains(&identity.public()) {
             return Err(BadInput::new("the operator's key reads no receipts; use `alibi admin add-editor`").into());
         }
+        if alibi_client::Reporter::is_at(&home) && !self.show_my_address {
+            let why = "this is a reporter's folder, and an audit would show the cooperative her address; ask an editor \
+                       to run it, or add --show-my-address";
+            return Err(BadInput::new(why).into());
+        }
         let outputs: Vec<&PathBuf> = [&self.export, &self.bundle, &self.page].into_iter().flatten().collect();
         if BTreeSet::from_iter(&outputs).len() < outputs.len() {
             return Err(BadInput::new("two of --export, --bundle and --page name the same file").into());
         }
-        let mut page = self.page.map(Output::create).transpose()?.map(|out| (Page::default(), out));
+        let mut page = self.page.map(Output::create).transpose()?.map(|out| (Page::new(policy.clone()), out));
         let mut export = self.export.map(Output::create).transpose()?;
         let bundle = self.bundle.map(Output::create).transpose()?;
-        let mut bundle = bundle.map(|out| Bundle::begin(out, &network, &filter, policy.as_ref())).transpose()?;
 
+        let editor = Editor::connect(network.clone(), identity.clone()).await?;
+        let reading = editor.begin(&filter).await?;
+        if reading.scope != filter {
+            eprintln!("This key may not read {filter}. The audit covers only {}.", reading.scope);
+        }
+        let question = Question { scope: reading.scope.clone(), policy, tolerance: self.tolerate.unwrap_or_default() };
+        let begin = |out| {
+            let permit = reading.permit.clone().ok_or(BadInput::new("only an editor seals a bundle; use --export"))?;
+            anyhow::Ok(Bundle::begin(out, &network, &question, permit)?)
+        };
+        let mut bundle = bundle.map(begin).transpose()?;
         let write = |items: &[Item]| {
             let lines = if export.is_some() || bundle.is_some() { Item::lines(items)? } else { Vec::new() };
             if let Some(out) = &mut export {
@@ -62,17 +85,20 @@ impl Audit {
             if let Some((page, _)) = &mut page {
                 items.iter().for_each(|item| page.add(item));
             }
-            bundle.as_mut().map_or(Ok(()), |bundle| bundle.add(items, &lines))
+            let Some(bundle) = &mut bundle else { return Ok(()) };
+            items
+                .iter()
+                .zip(&lines)
+                .try_for_each(|(item, line)| bundle.add(line, item.entry().circuit.context().borders))
         };
-        let editor = Editor::connect(network.clone(), identity.clone()).await?;
-        let report = editor.audit(&filter, policy, &home.data().join("checkpoints.toml"), write).await?;
+        let report = editor.audit(reading, question, &home.data().join("checkpoints.toml"), write).await?;
 
         if let Some(export) = export {
             eprintln!("Wrote {} receipts to {}", report.receipts(), export.finish()?.display());
         }
         if let Some(bundle) = bundle {
-            let path = bundle.seal(&report, &identity)?.finish()?;
-            eprintln!("Wrote the bundle {}. Its keys' fingerprint is {}", path.display(), fingerprint(&network));
+            let (out, fingerprint) = bundle.seal(&report, &identity)?;
+            eprintln!("Wrote the bundle {}. Its fingerprint is {fingerprint}", out.finish()?.display());
         }
         if let Some((page, mut out)) = page {
             page.write(&report, &mut out)?;

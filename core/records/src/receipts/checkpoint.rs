@@ -10,6 +10,8 @@ use crate::receipts::tree::TreeHead;
 
 /// The byte by which a signed note names Ed25519.
 const ED25519: u8 = 1;
+/// The format asks for room for 16.
+const MOST_SIGNATURES: usize = 100;
 
 /// The text of a shard's signed word on its tree.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,22 +27,28 @@ impl Checkpoint {
 
     /// The tree that one of the network's log keys, past or present, vouches for as this shard's.
     pub fn verify(&self, network: &Network, shard: u16) -> Result<TreeHead, Flaw> {
-        let (head, signature) = self.parse().ok_or(Flaw::Checkpoint)?;
-        let origin = origin(network, shard);
-        let body = body(&origin, &head);
-        // Writing the note again, rather than parsing all of it, leaves no byte that could be changed.
-        let signed_by = |key: &PublicKey| {
-            self.0 == note(&origin, &body, key, &signature) && key.verifies_bare(body.as_bytes(), &signature)
-        };
-        network.log_keys.iter().any(signed_by).then_some(head).ok_or(Flaw::Checkpoint)
+        self.check(&origin(network, shard), &network.log_keys).ok_or(Flaw::Checkpoint)
     }
 
-    fn parse(&self) -> Option<(TreeHead, Signature)> {
+    /// Signatures under other keys, such as a witness's, are passed over. Each under a known key must be right.
+    fn check(&self, origin: &str, keys: &[PublicKey]) -> Option<TreeHead> {
         let mut lines = self.0.lines().skip(1);
         let size = lines.next()?.parse().ok()?;
-        let root = Hash(BASE64_STANDARD.decode(lines.next()?).ok()?.try_into().ok()?);
-        let signature = BASE64_STANDARD.decode(lines.nth(1)?.rsplit(' ').next()?).ok()?;
-        Some((TreeHead { size, root }, Signature(*signature.last_chunk()?)))
+        let head = TreeHead { size, root: Hash(BASE64_STANDARD.decode(lines.next()?).ok()?.try_into().ok()?) };
+        // Writing the body again, rather than parsing all of it, leaves no byte that could be changed.
+        let body = body(origin, &head);
+        let lines = self.0.strip_prefix(&body)?.strip_prefix('\n')?.strip_suffix('\n')?.split('\n');
+        let mut signed = false;
+        for (number, line) in lines.enumerate() {
+            let (name, bytes) = line.strip_prefix("\u{2014} ").filter(|_| number < MOST_SIGNATURES)?.split_once(' ')?;
+            let bytes = BASE64_STANDARD.decode(bytes).ok()?;
+            let (id, signature) = bytes.split_first_chunk()?;
+            if let Some(key) = keys.iter().find(|key| name == origin && key_id(name, key) == *id) {
+                key.verifies_bare(body.as_bytes(), &Signature(signature.try_into().ok()?)).then_some(())?;
+                signed = true;
+            }
+        }
+        signed.then_some(head)
     }
 }
 
@@ -54,14 +62,37 @@ fn body(origin: &str, head: &TreeHead) -> String {
     format!("{origin}\n{}\n{}\n", head.size, BASE64_STANDARD.encode(head.root.0))
 }
 
+fn key_id(name: &str, key: &PublicKey) -> [u8; 4] {
+    *Hash::of_parts(&[name.as_bytes(), &[b'\n', ED25519], &key.0]).0.first_chunk().expect("a hash is longer")
+}
+
 fn note(name: &str, body: &str, key: &PublicKey, signature: &Signature) -> String {
-    let key_id = Hash::of_parts(&[name.as_bytes(), &[b'\n', ED25519], &key.0]);
-    format!("{body}\n\u{2014} {name} {}\n", BASE64_STANDARD.encode([&key_id.0[..4], &signature.0].concat()))
+    format!("{body}\n\u{2014} {name} {}\n", BASE64_STANDARD.encode([&key_id(name, key)[..], &signature.0].concat()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_further_signature_is_passed_over_unless_it_claims_to_be_the_logs() {
+        let [log, witness] = [1, 2].map(|seed| Identity::from_seed([seed; 32]));
+        let (origin, head) = ("alibi/test/log/0", TreeHead { size: 7, root: Hash([9; 32]) });
+        let body = body(origin, &head);
+        let line = |name, key: &Identity, signer: &Identity| {
+            note(name, "", &key.public(), &signer.sign_bare(body.as_bytes())).split_off(1)
+        };
+        let check = |lines: &[&str]| Checkpoint(format!("{body}\n{}", lines.concat())).check(origin, &[log.public()]);
+        let (ours, theirs, forged) =
+            (line(origin, &log, &log), line("witness", &witness, &witness), line(origin, &log, &witness));
+        let same_name = line(origin, &witness, &witness);
+        for good in [[&ours, &theirs], [&theirs, &ours], [&same_name, &ours]] {
+            assert_eq!(check(&good.map(String::as_str)), Some(head));
+        }
+        for bad in [[&theirs, ""], [&ours, &forged], [&ours, "words\n"], [&ours, "\n"]] {
+            assert_eq!(check(&bad), None, "{bad:?}");
+        }
+    }
 
     #[test]
     fn a_note_is_written_as_in_the_specifications_example() {

@@ -4,8 +4,9 @@ use std::fmt;
 use std::time::SystemTime;
 
 use alibi_base::BadInput;
-use jiff::SignedDuration;
 use jiff::civil::{Date, date};
+use jiff::tz::Offset;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const EPOCH: Date = date(1970, 1, 1);
@@ -32,7 +33,9 @@ impl std::str::FromStr for Day {
     type Err = BadInput;
 
     fn from_str(text: &str) -> Result<Self, BadInput> {
-        let date = Date::strptime("%Y-%m-%d", text).ok();
+        // A moment stands for the UTC day that holds it.
+        let moment = || text.parse::<Timestamp>().ok().map(|moment| Offset::UTC.to_datetime(moment).date());
+        let date = Date::strptime("%Y-%m-%d", text).ok().or_else(moment).or_else(|| text.parse().ok());
         let days = date.and_then(|date| u16::try_from(date.duration_since(EPOCH).as_secs() / SECONDS).ok());
         days.map(Self).ok_or_else(|| BadInput(format!("{text:?} is not a date from 1970 to 2148, such as 2027-01-31")))
     }
@@ -51,6 +54,22 @@ impl<'de> Deserialize<'de> for Day {
             String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
         } else {
             u16::deserialize(from).map(Self)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_moment_stands_for_its_day_in_utc() {
+        let days = ["2027-01-05", "2027-1-5", "2027-01-05T00:00:00Z", "2027-01-05 23:59", "2027-01-05T23:59:59.9Z"];
+        for text in days.into_iter().chain(["2027-01-06T01:00:00+02:00", "2027-01-04T22:00-05:00"]) {
+            assert_eq!(text.parse::<Day>().unwrap().to_string(), "2027-01-05", "{text}");
+        }
+        for text in ["2027-02-30", "05/01/2027", "1969-12-31T23:59:59Z", "2027-01-05T25:00:00Z", "2200-01-01"] {
+            assert!(text.parse::<Day>().is_err(), "{text}");
         }
     }
 }

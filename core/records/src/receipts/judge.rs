@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use crate::snapshot::{Entry, Kind};
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey};
-use alibi_proof::{Borders, Disc, Reason, Terms, Verdict};
+use alibi_proof::{Borders, Disc, Policy, Reason, Terms, Verdict};
 use quick_cache::sync::Cache;
 
 use crate::receipts::{Anchor, Claim, ClientKey, Context, Flaw, Hop, NotSaved, Run, SessionId, Unconfirmed};
@@ -22,6 +22,8 @@ pub struct Circuit {
     session: SessionId,
     key: ClientKey,
     terms: Result<Arc<Terms>, Reason>,
+    /// Its terms under the newest border set, if it names an older one.
+    newest_terms: Option<Result<Arc<Terms>, Reason>>,
     /// Whether it was looked up since the last [`Circuits::forget_idle`].
     used: AtomicBool,
 }
@@ -60,19 +62,26 @@ impl Circuits {
             return Err(NotSaved::Malformed);
         }
         let borders = Borders::by_hash(&context.borders).ok_or(NotSaved::UnknownBorders)?;
+        let (terms, newest) = (self.terms(context, borders, &context.policy), Borders::current());
+        let newest_terms = (context.borders != newest.hash()).then(|| self.terms(context, newest, &context.policy));
+        let (session, key) = (context.session.id(), ClientKey::new(context.session.client));
+        let circuit =
+            Arc::new(Circuit { context: context.clone(), hash, session, key, terms, newest_terms, used: true.into() });
+        self.by_hash.insert(hash, circuit.clone());
+        Ok(circuit)
+    }
+
+    /// [`Context::terms`], remembered.
+    pub fn terms(&self, context: &Context, borders: &Borders, policy: &Policy) -> Result<Arc<Terms>, Reason> {
         let landmark = |hop: &Hop| Some((hop.landmark()?.disc, hop.is_steady()));
         let landmarks: Vec<(Disc, bool)> = context.hops.iter().filter_map(landmark).collect();
-        let (policy, client, endpoint) = (&context.policy, context.client, context.endpoint.disc);
-        let geometry = Hash::of("geometry", &(context.borders, policy, client, &landmarks, endpoint));
-        let terms = self.terms.get(&geometry).unwrap_or_else(|| {
+        let geometry =
+            Hash::of("geometry", &(borders.hash(), policy, context.client, &landmarks, context.endpoint.disc));
+        self.terms.get(&geometry).unwrap_or_else(|| {
             let terms = context.terms(borders, policy).map(Arc::new);
             self.terms.insert(geometry, terms.clone());
             terms
-        });
-        let (session, key) = (context.session.id(), ClientKey::new(context.session.client));
-        let circuit = Arc::new(Circuit { context: context.clone(), hash, session, key, terms, used: true.into() });
-        self.by_hash.insert(hash, circuit.clone());
-        Ok(circuit)
+        })
     }
 }
 
@@ -99,8 +108,29 @@ impl Circuit {
         self.terms.as_deref().ok()
     }
 
+    /// The same under the newest border set.
+    pub fn newest_terms(&self) -> Option<&Arc<Terms>> {
+        self.newest_terms.as_ref().unwrap_or(&self.terms).as_ref().ok()
+    }
+
+    /// Whether it names a superseded border set, which may lack land, and the newest would not prove this claim.
+    pub fn rests_on_old_borders(&self, claim: &Claim) -> bool {
+        self.newest_terms.as_ref().is_some_and(|newest| match (newest, &claim.measured) {
+            (Ok(terms), Ok(timings)) => !terms.judge(timings, claim.lease_age_ms).is_proved(),
+            _ => true,
+        })
+    }
+
     /// Judges a claim. `listed` looks a key up among the anchors of the snapshot that the claim names.
     pub fn judge<'a>(&self, claim: &Claim, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> Verdict {
+        match self.judge_as_named(claim, listed) {
+            Verdict::Proved if self.rests_on_old_borders(claim) => Verdict::Unproved(Reason::OldBorders),
+            verdict => verdict,
+        }
+    }
+
+    /// Judges it under the border set that it names, and no other.
+    fn judge_as_named<'a>(&self, claim: &Claim, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> Verdict {
         match (&claim.measured, &self.terms) {
             (Err(reason), _) => Verdict::Unproved(*reason),
             _ if !self.anchors_match(listed) => Verdict::Unproved(Reason::AnchorsNotInSnapshot),
@@ -119,8 +149,12 @@ impl Circuit {
         logged: Verdict,
         listed: impl Fn(&PublicKey) -> Option<&'a Entry>,
     ) -> Result<(), Flaw> {
-        let rechecked = self.judge(claim, listed);
-        (rechecked == logged).then_some(()).ok_or(Flaw::Verdict { logged, rechecked })
+        let rechecked = self.judge_as_named(claim, listed);
+        // The log went by the newest set of its own day, which may not be today's.
+        let superseded = rechecked.is_proved() && self.newest_terms.is_some();
+        (rechecked == logged || superseded && logged == Verdict::Unproved(Reason::OldBorders))
+            .then_some(())
+            .ok_or(Flaw::Verdict { logged, rechecked })
     }
 
     /// Every waypoint but the client must have been surveyed where the context says, and be steady if it ends a stage.

@@ -9,11 +9,14 @@ mod checkpoint;
 mod context;
 mod day;
 mod export;
+mod filter;
 mod judge;
+mod permit;
 mod planted;
 mod record;
 mod run;
 mod signatures;
+mod story;
 pub mod tree;
 mod verify;
 
@@ -22,10 +25,13 @@ pub use checkpoint::Checkpoint;
 pub use context::{Anchor, Context, Hop, MAX_CONTEXT_BYTES, MAX_LABEL_BYTES, Session, SessionId};
 pub use day::Day;
 pub use export::{Closing, Evidence, Line, Listing, Logged, Opening, Place, Receipt};
+pub use filter::Filter;
 pub use judge::{Circuit, Circuits};
+pub use permit::Permit;
 pub use record::{Record, Verdicts};
 pub use run::{Body, Claim, ClaimId, Claims, MAX_CLAIMS, OPENING_LASTS, Run, RunId, UNKNOWN_COUNT};
 pub use signatures::{ClientKey, Unconfirmed, check_signatures};
+pub use story::{check_story, same_story, story_key};
 pub use verify::{Flaw, Verified, Verifier};
 
 /// The first half of a value's hash, which is enough for a name.
@@ -45,10 +51,4 @@ pub fn with_encoding<T>(value: &impl serde::Serialize, read: impl FnOnce(&[u8]) 
     let result = read(&bytes[..len]);
     BUFFER.set(bytes);
     result
-}
-
-/// Refuses a label that no receipt could carry.
-pub fn check_story(label: &str) -> Result<(), alibi_base::BadInput> {
-    let fits = (1..=MAX_LABEL_BYTES).contains(&label.len());
-    fits.then_some(()).ok_or_else(|| alibi_base::BadInput(format!("a story's label has 1 to {MAX_LABEL_BYTES} bytes")))
 }

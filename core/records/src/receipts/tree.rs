@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// Where a span of two leaves or more divides: after the largest power of two that is less than its length.
 fn split(span: &Range<u64>) -> u64 {
-    span.start + (1 << (span.end - span.start - 1).ilog2())
+    span.start + crate::merkle::split(span.end - span.start)
 }
 
 /// The right edge of a growing tree, which is all that appending needs.

@@ -45,6 +45,7 @@ pub enum Flaw {
 pub struct Verified {
     pub circuit: Arc<Circuit>,
     pub record: Record,
+    pub checkpoint: Checkpoint,
     /// The line's own claim and verdict, of the record's several. `None` for an opening or a closing.
     pub receipt: Option<(Claim, Verdict)>,
 }
@@ -106,7 +107,7 @@ impl Verifier {
         if expected != *line {
             return Err(Flaw::Field(differing_field(&expected, line)));
         }
-        Ok(Verified { circuit, record: logged.record, receipt })
+        Ok(Verified { circuit, record: logged.record, checkpoint: logged.checkpoint, receipt })
     }
 
     fn check_place(&self, circuit: &Circuit, logged: &Logged) -> Result<(), Flaw> {

@@ -1,21 +1,23 @@
 //! A bundle: one audit in one file, with all that rechecking it needs.
 //!
-//! Its lines are a [`Header`], the receipts and closing counts, the [`BorderSet`]s that they name, the [`Summary`],
-//! and the [`Seal`]. Each receipt stands by its own evidence. The seal adds the editor's word that none was left out.
+//! Its lines are a [`Header`], the receipts, openings and closing counts, the [`BorderSet`]s that they name, the
+//! [`Summary`] and the [`Seal`]. Each receipt stands by its own evidence. The seal adds the word of whoever made it
+//! that none was left out, and the header's permit shows that she is one of the network's editors.
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use alibi_base::{Hash, Identity, PublicKey, Signature};
-use alibi_log::Filter;
 use alibi_proof::Borders;
 use alibi_records::Network;
+use alibi_records::receipts::{Day, Filter, Permit};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 
-use crate::{Item, NOT_SHOWN, Report};
+use crate::{NOT_SHOWN, Question, Report, Tolerance};
 
-pub const FORMAT: u32 = 1;
+/// The first format has no permit and no tolerance.
+pub const FORMAT: u32 = 2;
 const SEAL_PURPOSE: &str = "alibi bundle 1";
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +28,21 @@ pub struct Header {
     pub network: Network,
     pub scope: Filter,
     pub policy: Option<alibi_proof::Policy>,
+    #[serde(default)]
+    pub tolerance: Tolerance,
+    pub permit: Option<Permit>,
+}
+
+/// A bundle that is whole.
+#[derive(Debug)]
+pub struct Sealed {
+    pub by: PublicKey,
+    /// The day on which the log found that key to be an editor's. A bundle of the first format shows no such thing.
+    pub editor_on: Option<Day>,
+    /// Names this one bundle, with its keys and its seal.
+    pub fingerprint: Hash,
+    /// Its audit, done again.
+    pub report: Report,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -56,6 +73,11 @@ pub struct Chain(Hash);
 impl Chain {
     pub const START: Self = Self(Hash::ZERO);
 
+    /// A bundle's fingerprint, once its last line has been added.
+    pub fn hash(self) -> Hash {
+        self.0
+    }
+
     pub fn add(&mut self, line: &[u8]) {
         self.0 = Hash::of_parts(&[&self.0.0, line]);
     }
@@ -74,8 +96,8 @@ impl BorderSet {
     }
 }
 
-/// A short name for the keys on which receipts rest. With it, a bundle's own copy of them can be trusted.
-pub fn fingerprint(network: &Network) -> Hash {
+/// What was given out as the fingerprint of a bundle of the first format. It names only the network's keys.
+pub fn keys_fingerprint(network: &Network) -> Hash {
     Hash::of("alibi network keys 1", &(&network.name, &network.snapshot_keys, &network.log_keys))
 }
 
@@ -87,26 +109,28 @@ pub struct Bundle<W> {
 }
 
 impl<W: Write> Bundle<W> {
-    pub fn begin(out: W, network: &Network, scope: &Filter, policy: Option<&alibi_proof::Policy>) -> io::Result<Self> {
+    pub fn begin(out: W, network: &Network, question: &Question, permit: Permit) -> io::Result<Self> {
         let mut bundle = Self { out, chain: Chain::START, borders: BTreeSet::new() };
         let network = Network { directory: Vec::new(), ..network.clone() };
-        bundle.write(&Header { bundle: FORMAT, network, scope: scope.clone(), policy: policy.cloned() })?;
+        let Question { scope, policy, tolerance } = question.clone();
+        bundle.write(&Header { bundle: FORMAT, network, scope, policy, tolerance, permit: Some(permit) })?;
         Ok(bundle)
     }
 
-    /// `lines` are these items' [`Item::lines`].
-    pub fn add(&mut self, items: &[Item], lines: &[Vec<u8>]) -> io::Result<()> {
-        self.borders.extend(items.iter().map(|item| item.entry().circuit.context().borders));
-        lines.iter().try_for_each(|line| self.write_bytes(line))
+    /// Adds an exported line, which names this border set.
+    pub fn add(&mut self, line: &[u8], borders: Hash) -> io::Result<()> {
+        self.borders.insert(borders);
+        self.write_bytes(line)
     }
 
-    pub fn seal(mut self, report: &Report, editor: &Identity) -> io::Result<W> {
+    /// Also returns the bundle's fingerprint.
+    pub fn seal(mut self, report: &Report, editor: &Identity) -> io::Result<(W, Hash)> {
         for set in std::mem::take(&mut self.borders).into_iter().filter_map(BorderSet::of) {
             self.write(&set)?;
         }
         self.write(&Summary { report: report.clone(), not_shown: NOT_SHOWN.map(String::from).into() })?;
         self.write(&Seal { sealed_by: editor.public(), signature: editor.sign(SEAL_PURPOSE, &self.chain.0.0) })?;
-        Ok(self.out)
+        Ok((self.out, self.chain.hash()))
     }
 
     fn write(&mut self, line: &impl Serialize) -> io::Result<()> {

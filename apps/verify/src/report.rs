@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use alibi_places::describe;
-use alibi_proof::{Country, Policy, Reason, Verdict};
-use alibi_records::receipts::Day;
+use alibi_proof::{Country, Policy, Reason};
+use alibi_records::receipts::{Day, Filter};
 use serde::{Deserialize, Serialize};
 
-/// How many cases of each fault a report names.
-const EXAMPLES: usize = 10;
+use crate::{Miss, Tolerance};
+
+/// How many cases of each kind a report names.
+pub(crate) const EXAMPLES: usize = 10;
 
 /// Every report says this, whether it passes or not.
 pub const NOT_SHOWN: [&str; 7] = [
@@ -22,27 +24,38 @@ pub const NOT_SHOWN: [&str; 7] = [
     "that a detour was prevented: timing only detects one afterwards",
 ];
 
+/// What an editor asks of an audit.
+#[derive(Debug, Clone, Default)]
+pub struct Question {
+    pub scope: Filter,
+    /// What every receipt must prove. With none, each must prove its own.
+    pub policy: Option<Policy>,
+    pub tolerance: Tolerance,
+}
+
 /// A reason for an audit to fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
     Rewritten,
     NoReceipts,
-    Unproved,
     WeakerPolicy,
+    OldBorders,
     Gap,
     Unclosed,
     Miscounted,
     Pruned,
+    Unproved,
 }
 
 impl Fault {
-    fn headline(self) -> &'static str {
+    pub fn headline(self) -> &'static str {
         match self {
             Self::Rewritten => "The log has rewritten history that this editor saw",
             Self::NoReceipts => "There are no receipts at all",
             Self::Unproved => "Unproved round trips",
-            Self::WeakerPolicy => "Round trips under a weaker policy",
+            Self::WeakerPolicy => "Round trips under a weaker policy, which do not prove this one",
+            Self::OldBorders => "Round trips Proved under superseded borders, which the newest would not prove",
             Self::Gap => "Round trips with no receipt",
             Self::Unclosed => "Sessions with no closing count, so their last round trips may be missing",
             Self::Miscounted => "Sessions whose closing count is less than their receipts show",
@@ -59,12 +72,20 @@ pub struct Finding {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Report {
+    /// The receipts that were read: those asked for, less any that the reader's key may not read.
+    pub scope: Filter,
     /// What the editor asked that every receipt prove.
     pub policy: Option<Policy>,
+    pub tolerance: Tolerance,
+    /// The log's verdicts.
     pub proved: u64,
     pub unproved: BTreeMap<Reason, u64>,
+    /// How many were Proved under another policy, in times that prove this one too.
+    pub rechecked: u64,
+    /// The Unproved round trips by kind, tolerated or not, the worst of each first.
+    pub misses: BTreeMap<Miss, Finding>,
     pub sessions: u64,
     pub reporters: u64,
     /// The first and last day of the receipts.
@@ -83,14 +104,13 @@ impl Report {
         self.proved + self.unproved.values().sum::<u64>()
     }
 
-    pub(crate) fn count(&mut self, policy: &Policy, day: Day, verdict: Verdict) {
-        self.days = Some(self.days.map_or((day, day), |(first, last)| (first.min(day), last.max(day))));
-        match verdict {
-            Verdict::Unproved(reason) => *self.unproved.entry(reason).or_default() += 1,
-            Verdict::Proved if self.proved == 0 => self.all_avoided = policy.never.clone(),
-            Verdict::Proved => self.all_avoided.retain(|country| policy.never.contains(country)),
+    /// `passed` or `FAILED`, and never a bare `passed` if that rests on a tolerance.
+    pub fn outcome(&self) -> String {
+        match (self.passed(), self.receipts() - self.proved) {
+            (false, _) => "FAILED".into(),
+            (true, 0) => "passed".into(),
+            (true, tolerated) => format!("passed only within a tolerance, with {tolerated} Unproved"),
         }
-        self.proved += u64::from(verdict.is_proved());
     }
 
     pub(crate) fn note(&mut self, fault: Fault, count: u64, example: impl FnOnce() -> String) {
@@ -108,11 +128,18 @@ fn list(countries: &BTreeSet<Country>) -> String {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Audit {}.\n", if self.passed() { "passed" } else { "FAILED" })?;
-        writeln!(f, "Policy     {}", self.policy.as_ref().map_or("none was asked for".into(), describe))?;
+        writeln!(f, "Audit {}.\n", self.outcome())?;
+        writeln!(f, "Covers     {}", self.scope)?;
+        writeln!(f, "Policy     {}", self.policy.as_ref().map_or("each receipt's own".into(), describe))?;
+        if !self.tolerance.is_none() {
+            writeln!(f, "Tolerance  {}", self.tolerance)?;
+        }
         writeln!(f, "Receipts   {} Proved, {} Unproved", self.proved, self.receipts() - self.proved)?;
         for (reason, count) in &self.unproved {
             writeln!(f, "           {count} {}", reason.name())?;
+        }
+        if self.rechecked > 0 {
+            writeln!(f, "           {} Proved under another policy were fast enough for this one", self.rechecked)?;
         }
         writeln!(f, "Sessions   {}\nReporters  {}", self.sessions, self.reporters)?;
         if let Some((first, last)) = self.days {
@@ -120,10 +147,17 @@ impl fmt::Display for Report {
         }
         if !self.all_avoided.is_empty() {
             writeln!(f, "Avoided    {}, by every Proved round trip", list(&self.all_avoided))?;
+        } else if self.proved > 0 {
+            writeln!(f, "Avoided    no one country, by every Proved round trip")?;
         }
-        for (fault, Finding { count, examples }) in &self.faults {
-            writeln!(f, "\n{} ({count}):", fault.headline())?;
-            examples.iter().try_for_each(|example| writeln!(f, "  {}", example.replace(char::is_control, " ")))?;
+        let mut section = |title: &str, Finding { count, examples }: &Finding, remark: &str| {
+            writeln!(f, "\n{title} ({count}){remark}:")?;
+            examples.iter().try_for_each(|example| writeln!(f, "  {}", example.replace(char::is_control, " ")))
+        };
+        self.faults.iter().try_for_each(|(fault, finding)| section(fault.headline(), finding, ""))?;
+        for (&kind, finding) in &self.misses {
+            let tolerated = self.tolerance.allows(kind, finding.count, self.receipts());
+            section(kind.title(), finding, if tolerated { ", tolerated" } else { "" })?;
         }
         writeln!(f, "\nThe receipts do not show:")?;
         NOT_SHOWN.iter().try_for_each(|limit| writeln!(f, "  - {limit}"))

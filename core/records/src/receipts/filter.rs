@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::{Day, Session, SessionId};
 use serde::{Deserialize, Serialize};
+
+use crate::receipts::{Day, Session, SessionId, same_story};
 
 /// A receipt must meet every condition that is set. The default takes them all.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +26,8 @@ impl Filter {
     }
 
     pub fn takes_session(&self, session: &Session) -> bool {
-        self.stories.as_ref().is_none_or(|stories| session.story.as_ref().is_some_and(|story| stories.contains(story)))
+        let has_story = |asked: &String| session.story.as_ref().is_some_and(|story| same_story(story, asked));
+        self.stories.as_ref().is_none_or(|stories| stories.iter().any(has_story))
             && self.clients.as_ref().is_none_or(|clients| clients.contains(&session.client))
             && self.sessions.as_ref().is_none_or(|sessions| sessions.contains(&session.id()))
     }

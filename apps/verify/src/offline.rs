@@ -3,14 +3,14 @@
 use std::io::{BufRead, Read};
 
 use alibi_base::{BadInput, Hash, PublicKey};
-use alibi_log::Filter;
+use alibi_proof::Verdict;
 use alibi_records::Network;
-use alibi_records::receipts::{Line, Verified, Verifier};
+use alibi_records::receipts::{Body, Circuit, Claim, ClaimId, Filter, Line, Permit, Verified, Verifier};
 use rayon::prelude::*;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
-use crate::bundle::{self, BorderSet, Chain, Header, Seal, Summary};
-use crate::{Fault, Report, Tally, fingerprint};
+use crate::bundle::{self, BorderSet, Chain, Header, Seal, Summary, keys_fingerprint};
+use crate::{Question, Report, Sealed, Tally, describe_reach, describe_stages};
 
 /// The longest line. Only a bundle's border set comes near it.
 const MOST_LINE_BYTES: u64 = 16 << 20;
@@ -18,12 +18,13 @@ const MOST_LINE_BYTES: u64 = 16 << 20;
 const BYTES_AT_ONCE: usize = 32 << 20;
 const LINES_AT_ONCE: usize = 16_384;
 const LINES_A_BATCH: usize = 256;
-const NAMED_FAILURES: usize = 20;
+/// How many receipts are described, and how many lines that fail.
+const NAMED: usize = 20;
 
 /// Where the verifier's trust in the keys comes from. A bundle's own copy proves nothing: anyone can make keys.
 pub enum Trust {
     Network(Network),
-    /// The [`fingerprint`] of the keys in a bundle.
+    /// One bundle's [`Sealed::fingerprint`].
     Fingerprint(Hash),
 }
 
@@ -32,21 +33,37 @@ pub struct Checked {
     /// Receipts that hold, by their verdict.
     pub proved: u64,
     pub unproved: u64,
+    /// The first few of them, each with its stages.
+    pub described: Vec<String>,
     pub failed: u64,
     /// The first few lines that fail, by number, and why.
     pub failures: Vec<(u64, String)>,
-    /// For a bundle that holds: who sealed it, what it covers, and its audit, done again.
-    pub bundle: Option<(PublicKey, Filter, Report)>,
+    pub bundle: Option<Sealed>,
 }
 
 impl Checked {
     pub fn passed(&self) -> bool {
-        self.failed == 0 && self.bundle.as_ref().is_none_or(|(_, _, report)| report.passed())
+        self.failed == 0 && self.bundle.as_ref().is_none_or(|sealed| sealed.report.passed())
+    }
+
+    fn failing(line: u64, why: &str) -> Self {
+        Self { failed: 1, failures: vec![(line, why.into())], ..Self::default() }
+    }
+
+    fn count(&mut self, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
+        *if verdict.is_proved() { &mut self.proved } else { &mut self.unproved } += 1;
+        if self.described.len() < NAMED {
+            let id = ClaimId { session: circuit.session(), seq: claim.seq };
+            let verdict = verdict.reason().map_or("Proved".into(), |reason| format!("Unproved: {reason}"));
+            let timed = circuit.terms().zip(claim.measured.ok());
+            let stages = timed.map(|(terms, timings)| describe_stages(circuit.context(), terms, &timings));
+            self.described.push([vec![format!("{id} {verdict}")], stages.unwrap_or_default()].concat().join("\n  "));
+        }
     }
 
     fn fail(&mut self, line: u64, why: impl ToString) {
         self.failed += 1;
-        if self.failures.len() < NAMED_FAILURES {
+        if self.failures.len() < NAMED {
             self.failures.push((line, why.to_string().replace(char::is_control, " ")));
         }
     }
@@ -58,27 +75,32 @@ pub fn verify_file(input: impl BufRead, trust: Trust) -> Result<Checked, BadInpu
     let first = lines.next()?.ok_or(BadInput::new("there are no receipts in it"))?;
     let header = header(&first.1)?;
     let mut checked = Checked::default();
-    let network = match (trust, &header) {
-        (Trust::Network(network), _) => network,
+    let (network, fingerprint) = match (trust, &header) {
+        (Trust::Network(network), _) => (network, None),
         (Trust::Fingerprint(_), None) => return Err(BadInput::new("only a bundle can be checked by a fingerprint")),
-        (Trust::Fingerprint(trusted), Some(header)) if fingerprint(&header.network) == trusted => {
-            header.network.clone()
-        }
-        (Trust::Fingerprint(_), Some(_)) => {
-            checked.fail(first.0, "the bundle's keys do not have that fingerprint");
-            return Ok(checked);
+        (Trust::Fingerprint(trusted), Some(header)) => {
+            let names_keys = header.bundle == 1 && keys_fingerprint(&header.network) == trusted;
+            (header.network.clone(), (!names_keys).then_some(trusted))
         }
     };
-    let verifier = Verifier::new(network);
-    let (mut opened, mut some) = match header {
-        Some(header) => (Some(Opened::new(header, &first.1)), Vec::new()),
+    let (mut opened, mut some) = match header.map(|header| Opened::new(header, &first.1, &network)) {
+        Some(Ok(opened)) => (Some(opened), Vec::new()),
+        Some(Err(why)) => return Ok(Checked::failing(first.0, why)),
         None => (None, vec![first]),
     };
+    let verifier = Verifier::new(network);
     while lines.fill(&mut some)? {
         let results: Vec<_> = some.par_chunks(LINES_A_BATCH).flat_map_iter(|some| verify(&verifier, some)).collect();
         for ((number, text), result) in some.drain(..).zip(results) {
-            if let Ok(Verified { receipt: Some((_, verdict)), .. }) = &result {
-                *if verdict.is_proved() { &mut checked.proved } else { &mut checked.unproved } += 1;
+            if let Ok(Verified { circuit, receipt: Some((claim, verdict)), .. }) = &result {
+                // A bundle's audit reports these.
+                if opened.is_none() && verdict.is_proved() && circuit.rests_on_old_borders(claim) {
+                    let reach = || describe_reach(circuit.context(), &circuit.context().policy, claim.measured.ok());
+                    let reach = (checked.failures.len() < NAMED).then(reach).unwrap_or_default();
+                    checked.fail(number, format!("it was Proved under superseded borders, and by the newest, {reach}"));
+                    continue;
+                }
+                checked.count(circuit, claim, *verdict);
             }
             if result.is_err() && parse::<std::collections::BTreeMap<String, IgnoredAny>>(&text).is_none() {
                 return Err(BadInput(format!("line {number} is not a JSON object")));
@@ -89,6 +111,10 @@ pub fn verify_file(input: impl BufRead, trust: Trust) -> Result<Checked, BadInpu
             };
             result.unwrap_or_else(|why| checked.fail(number, why));
         }
+    }
+    // Until here, nothing has shown that the keys were the network's.
+    if opened.as_ref().zip(fingerprint).is_some_and(|(opened, trusted)| opened.chain.hash() != trusted) {
+        return Ok(Checked::failing(lines.number, "this is not the bundle that has that fingerprint"));
     }
     match opened.filter(|_| checked.failed == 0).map(Opened::close).transpose() {
         Ok(bundle) => checked.bundle = bundle,
@@ -105,8 +131,11 @@ fn header(text: &str) -> Result<Option<Header>, BadInput> {
     let Some(format) = parse::<serde_json::Value>(text).and_then(|line| line.get("bundle").cloned()) else {
         return Ok(None);
     };
-    if format != bundle::FORMAT {
-        return Err(BadInput(format!("the bundle's format is {format}, and this program reads {}", bundle::FORMAT)));
+    if !(1..=bundle::FORMAT).any(|known| format == known) {
+        return Err(BadInput(format!(
+            "the bundle's format is {format}, and this program reads up to {}",
+            bundle::FORMAT
+        )));
     }
     serde_json::from_str(text).map_err(|why| BadInput(format!("the bundle's first line: {why}")))
 }
@@ -162,6 +191,7 @@ impl<R: BufRead> Lines<R> {
 /// A bundle being read.
 struct Opened {
     scope: Filter,
+    permit: Option<Permit>,
     tally: Tally,
     chain: Chain,
     summary: Option<Summary>,
@@ -169,10 +199,17 @@ struct Opened {
 }
 
 impl Opened {
-    fn new(header: Header, text: &str) -> Self {
+    fn new(header: Header, text: &str, network: &Network) -> Result<Self, &'static str> {
+        let Header { bundle: format, scope, policy, tolerance, permit, .. } = header;
+        match &permit {
+            None if format == 1 && tolerance.is_none() => {}
+            Some(permit) if permit.is_for(&scope, network) => {}
+            _ => return Err("this network's log did not give an editor these receipts to read"),
+        }
         let mut chain = Chain::START;
         chain.add(text.as_bytes());
-        Self { scope: header.scope, tally: Tally::new(header.policy), chain, summary: None, sealed_by: None }
+        let tally = Tally::new(Question { scope: scope.clone(), policy, tolerance });
+        Ok(Self { scope, permit, tally, chain, summary: None, sealed_by: None })
     }
 
     fn take(&mut self, text: &str, verified: Result<Verified, String>) -> Result<(), String> {
@@ -181,10 +218,20 @@ impl Opened {
         if self.sealed_by.is_some() {
             return Err("it comes after the seal".into());
         }
-        let Verified { circuit, record, receipt } = match verified {
+        let Verified { circuit, record, checkpoint, receipt } = match verified {
             Ok(verified) => verified,
             Err(why) => return self.take_own(text, before).unwrap_or(Err(&why)).map_err(String::from),
         };
+        match &self.permit {
+            Some(permit) if !permit.checkpoints.contains(&checkpoint) => {
+                return Err("it is not from the reading that the bundle's permit is for".into());
+            }
+            // Or else anyone could take a permit off, and seal what she liked.
+            None if matches!(record.run.body, Body::Open { .. }) => {
+                return Err("it is newer than any bundle of the first format".into());
+            }
+            _ => {}
+        }
         if let Some((claim, verdict)) = receipt {
             self.tally.receipt(&circuit, record.day, &claim, verdict);
         } else {
@@ -210,27 +257,22 @@ impl Opened {
         Some(Ok(()))
     }
 
-    fn close(self) -> Result<(PublicKey, Filter, Report), &'static str> {
-        let (sealed_by, stated) = self.sealed_by.zip(self.summary).ok_or("the bundle is cut short")?;
-        let mut report = self.tally.report();
-        // A bundle keeps the verdict that it was sealed with, and release 0.1.0 let one of several stories be empty.
-        if let Some(found) = stated.report.faults.get(&Fault::NoReceipts) {
-            report.faults.entry(Fault::NoReceipts).or_insert_with(|| found.clone());
+    fn close(self) -> Result<Sealed, &'static str> {
+        let (by, Summary { report: stated, .. }) = self.sealed_by.zip(self.summary).ok_or("the bundle is cut short")?;
+        if self.permit.as_ref().is_some_and(|permit| permit.editor != by) {
+            return Err("the bundle was not sealed by the editor who read its receipts");
         }
-        // These two were seen at the log, and the receipts cannot show them.
-        let at_the_log = |(fault, _): &(&Fault, _)| matches!(fault, Fault::Rewritten | Fault::Pruned);
-        report
-            .faults
-            .extend(stated.report.faults.iter().filter(at_the_log).map(|(fault, found)| (*fault, found.clone())));
-        // The examples are sentences, which another release may word differently.
+        let mut report = self.tally.report();
+        // The rest follows from these, by rules and borders that a later release may make stricter.
         let figures = |report: &Report| {
-            let mut figures = report.clone();
-            figures.faults.values_mut().for_each(|finding| finding.examples.clear());
-            figures
+            let Report { policy, tolerance, proved, unproved, sessions, reporters, days, .. } = report.clone();
+            (policy, tolerance, proved, unproved, sessions, reporters, days)
         };
-        if figures(&report) != figures(&stated.report) {
+        if figures(&report) != figures(&stated) {
             return Err("the bundle's report is not what its receipts show");
         }
-        Ok((sealed_by, self.scope, report))
+        // It keeps every fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.
+        stated.faults.into_iter().for_each(|(fault, found)| _ = report.faults.entry(fault).or_insert(found));
+        Ok(Sealed { by, editor_on: self.permit.map(|permit| permit.day), fingerprint: self.chain.hash(), report })
     }
 }

@@ -1,0 +1,20 @@
+//! What receipts show, worked out with no network: this crate has no sockets, and nothing of Raft or QUIC.
+//!
+//! A [`Tally`] holds rechecked receipts to a [`Question`], and gives a [`Report`]. A [`Bundle`] seals both in one file,
+//! and [`verify_file`] checks that, or a plain export. Fetching receipts from the log is left to `alibi-audit`.
+
+mod bundle;
+mod offline;
+mod outcome;
+mod report;
+mod tally;
+mod times;
+mod tolerance;
+
+pub use bundle::{Bundle, Sealed};
+pub use offline::{Checked, Trust, verify_file};
+pub use outcome::{Assessor, Miss, Outcome};
+pub use report::{Fault, Finding, NOT_SHOWN, Question, Report};
+pub use tally::Tally;
+use times::{describe_reach, describe_stages};
+pub use tolerance::{Limit, Tolerance};

@@ -1,0 +1,143 @@
+//! What one receipt shows of the policy that an editor asks for, under the newest borders.
+
+use std::sync::Arc;
+
+use alibi_proof::{Borders, LegLimits, Policy, Reason, Terms, Timings, Verdict};
+use alibi_records::receipts::{Circuit, Circuits, Claim};
+use serde::{Deserialize, Serialize};
+
+/// A round trip that is late by no more than this is a narrow miss. Jitter on Wi-Fi and mobile links reaches it.
+const NARROW_US: i64 = 5_000;
+
+/// The kinds of Unproved round trip, worst first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Miss {
+    Long,
+    /// Something that the times rest on was wrong or stale: a position, a clock, a lease.
+    Doubtful,
+    Lost,
+    Narrow,
+}
+
+impl Miss {
+    pub const ALL: [Self; 4] = [Self::Long, Self::Doubtful, Self::Lost, Self::Narrow];
+
+    /// As it is typed.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Long => "long",
+            Self::Doubtful => "doubtful",
+            Self::Lost => "lost",
+            Self::Narrow => "narrow",
+        }
+    }
+
+    pub fn title(self) -> &'static str {
+        match self {
+            Self::Long => "Long detours",
+            Self::Doubtful => "Doubtful places or times",
+            Self::Lost => "Lost cells",
+            Self::Narrow => "Narrow misses",
+        }
+    }
+}
+
+/// Worst first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Outcome {
+    /// It was sent under another policy, and its circuit or its times cannot prove the one asked for.
+    WeakerPolicy,
+    /// It was Proved under a border set that lacked some land, and the newest would not prove it.
+    OldBorders,
+    Missed(Miss),
+    /// It was Proved under another policy, and its times prove the one asked for too.
+    Rechecked,
+    Proved,
+}
+
+impl Outcome {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::WeakerPolicy => "Weaker policy",
+            Self::OldBorders => "Old borders",
+            Self::Missed(Miss::Long) => "Long detour",
+            Self::Missed(Miss::Doubtful) => "Doubtful",
+            Self::Missed(Miss::Lost) => "Lost cell",
+            Self::Missed(Miss::Narrow) => "Narrow miss",
+            Self::Rechecked => "Proved again",
+            Self::Proved => "Proved",
+        }
+    }
+
+    pub fn holds(self) -> bool {
+        matches!(self, Self::Rechecked | Self::Proved)
+    }
+}
+
+/// Holds receipts to one policy, or with none each to its own.
+pub struct Assessor {
+    asked: Option<Policy>,
+    geometry: Circuits,
+}
+
+impl Assessor {
+    pub fn new(asked: Option<Policy>) -> Self {
+        Self { asked, geometry: Circuits::default() }
+    }
+
+    /// The policy that this circuit's receipts are held to.
+    pub fn policy<'a>(&'a self, circuit: &'a Circuit) -> &'a Policy {
+        self.asked.as_ref().unwrap_or(&circuit.context().policy)
+    }
+
+    /// That policy's terms on this circuit.
+    pub fn terms(&self, circuit: &Circuit) -> Option<Arc<Terms>> {
+        match &self.asked {
+            Some(asked) if *asked != circuit.context().policy => {
+                self.geometry.terms(circuit.context(), Borders::current(), asked).ok()
+            }
+            _ => circuit.newest_terms().cloned(),
+        }
+    }
+
+    /// `logged` must have been rechecked. Also gives the microseconds by which the round trip was late, if it was.
+    pub fn assess(&self, circuit: &Circuit, claim: &Claim, logged: Verdict) -> (Outcome, i64) {
+        let own = &circuit.context().policy;
+        let covered = self.asked.as_ref().is_none_or(|asked| own.covers(asked));
+        let outdated = logged.is_proved() && circuit.rests_on_old_borders(claim);
+        if logged.is_proved() && covered && !outdated {
+            return (Outcome::Proved, 0);
+        }
+        let terms = self.terms(circuit);
+        let timed = terms.as_deref().zip(claim.measured.ok());
+        let late_us = timed.map_or(0, |(terms, timings)| late_us(terms, &timings));
+        let could_prove =
+            terms.as_deref().is_some_and(Terms::attainable) && (own.never_twice || !self.policy(circuit).never_twice);
+        let proves = |(terms, timings): (&Terms, Timings)| terms.judge(&timings, claim.lease_age_ms).is_proved();
+        let outcome = match logged.reason() {
+            None if outdated => Outcome::OldBorders,
+            None if timed.is_some_and(proves) => Outcome::Rechecked,
+            None => Outcome::WeakerPolicy,
+            Some(_) if !covered && !could_prove => Outcome::WeakerPolicy,
+            Some(_) if late_us > NARROW_US => Outcome::Missed(Miss::Long),
+            Some(Reason::TooSlow | Reason::LegTooSlow | Reason::OldBorders) if timed.is_some() => {
+                Outcome::Missed(Miss::Narrow)
+            }
+            Some(Reason::LostCell | Reason::TimedOut | Reason::MissingLegTime) => Outcome::Missed(Miss::Lost),
+            Some(_) => Outcome::Missed(Miss::Doubtful),
+        };
+        (outcome, late_us)
+    }
+}
+
+/// How much sooner its latest stage or leg would have had to be.
+fn late_us(terms: &Terms, timings: &Timings) -> i64 {
+    let once = terms.tightest(timings).map_or(0, |(_, spare_us)| -spare_us);
+    let twice = timings.entry_rtt_us.zip(timings.exit_rtt_us).and_then(|(entry_us, exit_us)| {
+        let over =
+            |way: &LegLimits| entry_us.saturating_sub(way.entry_rtt_us).max(exit_us.saturating_sub(way.exit_rtt_us));
+        terms.leg_limits()?.iter().map(over).min()
+    });
+    once.max(twice.unwrap_or(0).into())
+}

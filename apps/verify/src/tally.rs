@@ -1,0 +1,270 @@
+//! Counting rechecked receipts into a report, and noticing what is missing. It has no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alibi_base::PublicKey;
+use alibi_proof::{Country, Verdict};
+use alibi_records::receipts::{
+    Body, Circuit, Claim, ClaimId, Context, Day, Filter, SessionId, UNKNOWN_COUNT, same_story,
+};
+use foldhash::HashMap;
+use rangemap::RangeInclusiveSet;
+
+use crate::report::EXAMPLES;
+use crate::{Assessor, Fault, Finding, Miss, Outcome, Question, Report, describe_reach};
+
+/// Its memory grows with the sessions that it meets, and not with their Proved receipts.
+pub struct Tally {
+    report: Report,
+    assessor: Assessor,
+    /// The receipts that do not hold.
+    failures: BTreeMap<Outcome, Failures>,
+    sessions: HashMap<SessionId, Session>,
+    /// The stories and reporters that were asked for by name, and of which nothing has come yet.
+    awaited_stories: BTreeSet<String>,
+    awaited_reporters: BTreeSet<PublicKey>,
+}
+
+#[derive(Default)]
+struct Failures {
+    count: u64,
+    /// The latest few, the very latest first.
+    worst: Vec<Failure>,
+}
+
+struct Failure {
+    late_us: i64,
+    context: Context,
+    claim: Claim,
+    verdict: Verdict,
+}
+
+struct Session {
+    reporter: PublicKey,
+    seen: RangeInclusiveSet<u64>,
+    /// Those of `seen` that do not hold.
+    failed: BTreeMap<Outcome, RangeInclusiveSet<u64>>,
+    /// An honest client signs one.
+    counts: BTreeSet<u64>,
+    opened: bool,
+}
+
+impl Tally {
+    pub fn new(Question { scope, policy, tolerance }: Question) -> Self {
+        let (failures, sessions, awaited_stories, awaited_reporters) = Default::default();
+        let (assessor, report) =
+            (Assessor::new(policy.clone()), Report { scope, policy, tolerance, ..Report::default() });
+        Self { report, assessor, failures, sessions, awaited_stories, awaited_reporters }
+    }
+
+    /// Makes it a fault if a story or reporter that the filter names has no receipt, as a misspelt one has none.
+    pub fn expect(&mut self, filter: &Filter) {
+        self.awaited_stories = filter.stories.clone().unwrap_or_default();
+        self.awaited_reporters = filter.clients.clone().unwrap_or_default();
+    }
+
+    /// Counts a receipt, and says whether it is news.
+    ///
+    /// A late retry is in the log twice, and is counted once. But if a client signed two claims with one id, the
+    /// better must not hide the worse.
+    pub fn receipt(&mut self, circuit: &Circuit, day: Day, claim: &Claim, verdict: Verdict) -> bool {
+        let (outcome, late_us) = self.assessor.assess(circuit, claim, verdict);
+        let session = self.session(circuit);
+        let begins = session.seen.is_empty();
+        let first = insert(&mut session.seen, claim.seq);
+        let first_failure = !outcome.holds() && insert(session.failed.entry(outcome).or_default(), claim.seq);
+        if !first && !first_failure {
+            return false;
+        }
+        if begins {
+            let whose = &circuit.context().session;
+            self.awaited_stories.retain(|story| whose.story.as_ref().is_none_or(|found| !same_story(found, story)));
+            self.awaited_reporters.remove(&whose.client);
+        }
+        self.count(circuit, day, verdict, outcome);
+        if !outcome.holds() {
+            let Failures { count, worst } = self.failures.entry(outcome).or_default();
+            *count += 1;
+            let place = worst.partition_point(|failure| failure.late_us >= late_us);
+            if place < EXAMPLES {
+                worst.insert(place, Failure { late_us, context: circuit.context().clone(), claim: *claim, verdict });
+                worst.truncate(EXAMPLES);
+            }
+        }
+        true
+    }
+
+    fn count(&mut self, circuit: &Circuit, day: Day, verdict: Verdict, outcome: Outcome) {
+        let (report, own, asked) =
+            (&mut self.report, &circuit.context().policy.never, &self.assessor.policy(circuit).never);
+        report.days = Some(report.days.map_or((day, day), |(first, last)| (first.min(day), last.max(day))));
+        if let Some(reason) = verdict.reason() {
+            return *report.unproved.entry(reason).or_default() += 1;
+        }
+        if report.proved == 0 {
+            report.all_avoided = own | asked;
+        }
+        let avoided = |country: &Country| own.contains(country) || outcome.holds() && asked.contains(country);
+        report.all_avoided.retain(|country| outcome != Outcome::OldBorders && avoided(country));
+        report.proved += 1;
+        report.rechecked += u64::from(outcome == Outcome::Rechecked);
+    }
+
+    /// Counts a run that has no claims, and says whether it is news.
+    pub fn opening_or_closing(&mut self, circuit: &Circuit, body: &Body) -> bool {
+        match *body {
+            Body::Open { .. } | Body::Close { count: UNKNOWN_COUNT } => {
+                !std::mem::replace(&mut self.session(circuit).opened, true)
+            }
+            Body::Close { count } => self.session(circuit).counts.insert(count),
+            _ => false,
+        }
+    }
+
+    pub fn fault(&mut self, fault: Fault, example: impl FnOnce() -> String) {
+        self.report.note(fault, 1, example);
+    }
+
+    fn session(&mut self, circuit: &Circuit) -> &mut Session {
+        self.sessions.entry(circuit.session()).or_insert_with(|| {
+            let (seen, failed, counts, opened) = Default::default();
+            Session { reporter: circuit.context().session.client, seen, failed, counts, opened }
+        })
+    }
+
+    /// The sessions that so far have a gap, or no closing count.
+    pub fn incomplete(&self) -> Vec<SessionId> {
+        let incomplete = |session: &Session| session.counts.is_empty() || !session.gaps().is_empty();
+        self.sessions.iter().filter(|(_, session)| incomplete(session)).map(|(id, _)| *id).collect()
+    }
+
+    pub fn unclosed(&self) -> Vec<SessionId> {
+        self.sessions.iter().filter(|(_, session)| session.counts.is_empty()).map(|(id, _)| *id).collect()
+    }
+
+    pub fn report(self) -> Report {
+        let Self { mut report, failures, sessions, awaited_stories, awaited_reporters, .. } = self;
+        failures.into_iter().for_each(|(outcome, failures)| failures.add_to(&mut report, outcome));
+        let mut sessions = Vec::from_iter(sessions);
+        sessions.sort_unstable_by_key(|(id, _)| *id);
+        for (id, session) in &sessions {
+            let whose = || format!("session {id} of reporter {:.12}", session.reporter);
+            for (first, last) in session.gaps() {
+                let which = || if first == last { first.to_string() } else { format!("{first} to {last}") };
+                report
+                    .note(Fault::Gap, (last - first).saturating_add(1), || format!("{}: number {}", whose(), which()));
+            }
+            match session.counts.first() {
+                None => report.note(Fault::Unclosed, 1, whose),
+                Some(&count) if session.last() >= Some(count) => report.note(Fault::Miscounted, 1, whose),
+                Some(_) => {}
+            }
+        }
+        report.sessions = sessions.len() as u64;
+        report.reporters = sessions.iter().map(|(_, session)| session.reporter).collect::<BTreeSet<_>>().len() as u64;
+        if report.receipts() == 0 {
+            report.note(Fault::NoReceipts, 1, || "check the story's spelling, the reporter's key and the dates".into());
+        } else {
+            let stories = awaited_stories.iter().map(|story| format!("of story {story:?}"));
+            let reporters = awaited_reporters.iter().map(|reporter| format!("by reporter {reporter}"));
+            stories.chain(reporters).for_each(|which| report.note(Fault::NoReceipts, 1, || which));
+        }
+        report
+    }
+}
+
+impl Failures {
+    fn add_to(self, report: &mut Report, outcome: Outcome) {
+        let describe = |Failure { context, claim, verdict, .. }: &Failure| {
+            let id = ClaimId { session: context.session.id(), seq: claim.seq };
+            let timings =
+                claim.measured.ok().filter(|_| !matches!(outcome, Outcome::Missed(Miss::Doubtful | Miss::Lost)));
+            let asked = report.policy.as_ref().filter(|_| outcome != Outcome::OldBorders);
+            let reach = describe_reach(context, asked.unwrap_or(&context.policy), timings);
+            match verdict.reason().filter(|_| timings.is_none()) {
+                _ if outcome == Outcome::WeakerPolicy => {
+                    format!("{id}, sent under {}: {reach}", alibi_places::describe(&context.policy))
+                }
+                Some(reason) => format!("{id}: {reason}; {reach}"),
+                None => format!("{id}: {reach}"),
+            }
+        };
+        let finding = Finding { count: self.count, examples: self.worst.iter().map(describe).collect() };
+        match outcome {
+            Outcome::Missed(kind) => {
+                if !report.tolerance.allows(kind, self.count, report.receipts()) {
+                    report.note(Fault::Unproved, self.count, || format!("{}: {}", kind.title(), self.count));
+                }
+                report.misses.insert(kind, finding);
+            }
+            Outcome::OldBorders => drop(report.faults.insert(Fault::OldBorders, finding)),
+            _ => drop(report.faults.insert(Fault::WeakerPolicy, finding)),
+        }
+    }
+}
+
+impl Session {
+    /// The highest number that the receipts or any closing count show to have been used.
+    fn last(&self) -> Option<u64> {
+        let counted = self.counts.last().and_then(|count| count.checked_sub(1));
+        self.seen.last().map(|range| *range.end()).max(counted)
+    }
+
+    /// The first and last number of each stretch that has no receipt.
+    fn gaps(&self) -> Vec<(u64, u64)> {
+        let Some(last) = self.last() else { return Vec::new() };
+        self.seen.gaps(&(0..=last)).map(|gap| gap.into_inner()).collect()
+    }
+}
+
+/// Whether the number was new.
+fn insert(set: &mut RangeInclusiveSet<u64>, number: u64) -> bool {
+    let new = !set.contains(&number);
+    set.insert(number..=number);
+    new
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_proof::{Borders, Disc, Policy, StageTimes, Timings};
+    use alibi_records::receipts::{Anchor, Circuits, Hop, Session};
+    use alibi_records::snapshot::CircuitKey;
+
+    use super::*;
+
+    #[test]
+    fn a_staged_receipt_answers_another_policy_stage_by_stage() {
+        let never = |code: &str| Policy::new([code.parse().unwrap()], false);
+        let (key, disc) = (PublicKey([1; 32]), |place: &str| Disc::new(place.parse().unwrap(), 1000));
+        let anchor = |place| Anchor { key, circuit_key: CircuitKey([2; 32]), disc: disc(place) };
+        let context = Context {
+            session: Session::start(key, [3; 16], 1, None),
+            policy: never("CN"),
+            borders: Borders::current().hash(),
+            client: disc("38.72,-9.14"),
+            endpoint_name: "warsaw".into(),
+            endpoint: anchor("52.23,21.01"),
+            hops: [Hop::Volunteer(key), Hop::SteadyLandmark(anchor("48.86,2.35")), Hop::Volunteer(key)],
+        };
+        let circuit = Circuits::default().add(&context).unwrap();
+        let terms = context.terms(Borders::current(), &never("BY")).unwrap();
+        let [first_us, second_us] = [0, 1].map(|stage| terms.stages()[stage].max_rtt_us().unwrap());
+        let audit = |stages: [u32; 2]| {
+            let rtt_us = stages.iter().sum();
+            let timings = Timings { rtt_us, entry_rtt_us: None, exit_rtt_us: None, stages: StageTimes::Two(stages) };
+            let claim = Claim { seq: 0, snapshot: 1, lease_age_ms: 0, measured: Ok(timings) };
+            let mut tally = Tally::new(Question { policy: Some(never("BY")), ..Question::default() });
+            tally.receipt(&circuit, Day(1), &claim, Verdict::Proved);
+            tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
+            tally.report()
+        };
+        assert!(first_us + second_us > terms.max_rtt_us().unwrap(), "the whole time alone would not prove it");
+        let in_time = audit([first_us, second_us]);
+        assert!(in_time.passed() && in_time.rechecked == 1, "{in_time}");
+        let late = audit([first_us - 5_000, second_us + 1]).to_string();
+        assert!(
+            late.contains("FAILED") && late.contains("landmark 01010101 to bureau") && late.contains("reached BY"),
+            "{late}"
+        );
+    }
+}

@@ -1,0 +1,95 @@
+//! How many Unproved round trips of each kind an editor has said that she will accept.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use alibi_base::BadInput;
+use serde::{Deserialize, Serialize};
+
+use crate::Miss;
+
+const MILLION: u32 = 1_000_000;
+
+/// The default accepts none.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tolerance(BTreeMap<Miss, Limit>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    Count(u64),
+    /// Of all the receipts that are audited.
+    PerMillion(u32),
+}
+
+impl Tolerance {
+    pub fn is_none(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn allows(&self, kind: Miss, count: u64, receipts: u64) -> bool {
+        self.0.get(&kind).is_some_and(|limit| match *limit {
+            Limit::Count(most) => count <= most,
+            Limit::PerMillion(share) => {
+                u128::from(count) * u128::from(MILLION) <= u128::from(receipts) * u128::from(share)
+            }
+        })
+    }
+}
+
+/// As in `lost=2%,narrow=10`.
+impl FromStr for Tolerance {
+    type Err = BadInput;
+
+    fn from_str(text: &str) -> Result<Self, BadInput> {
+        let mut limits = BTreeMap::new();
+        for part in text.split(',') {
+            let (kind, limit) = read_part(part).ok_or_else(|| {
+                let kinds = Miss::ALL.map(Miss::name).join(", ");
+                BadInput(format!("{part:?} is not like lost=2% or narrow=10; the kinds are {kinds}"))
+            })?;
+            if limits.insert(kind, limit).is_some() {
+                return Err(BadInput(format!("{} is given twice", kind.name())));
+            }
+        }
+        Ok(Self(limits))
+    }
+}
+
+fn read_part(part: &str) -> Option<(Miss, Limit)> {
+    let (kind, limit) = part.split_once('=')?;
+    let kind = Miss::ALL.into_iter().find(|known| known.name().eq_ignore_ascii_case(kind.trim()))?;
+    let Some(percent) = limit.trim().strip_suffix('%') else {
+        return Some((kind, Limit::Count(limit.trim().parse().ok()?)));
+    };
+    let percent = percent.trim().parse().ok().filter(|percent: &f64| (0.0..=100.0).contains(percent))?;
+    Some((kind, Limit::PerMillion((percent * 1e4).round() as u32)))
+}
+
+impl fmt::Display for Tolerance {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let part = |(kind, limit): (&Miss, &Limit)| match *limit {
+            Limit::Count(most) => format!("{}={most}", kind.name()),
+            Limit::PerMillion(share) => format!("{}={}%", kind.name(), f64::from(share) / 1e4),
+        };
+        f.write_str(&self.0.iter().map(part).collect::<Vec<_>>().join(", "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tolerance_allows_what_it_states_and_no_more() {
+        let tolerance: Tolerance = "Narrow = 3, lost=0.5%".parse().unwrap();
+        assert_eq!(tolerance.to_string(), "lost=0.5%, narrow=3");
+        assert!(tolerance.allows(Miss::Lost, 5, 1000) && !tolerance.allows(Miss::Lost, 5, 999));
+        assert!(tolerance.allows(Miss::Narrow, 3, 3) && !tolerance.allows(Miss::Narrow, 4, 1000));
+        assert!(!tolerance.allows(Miss::Long, 1, u64::MAX));
+        for bad in ["", "2%", "lost", "lost=0.5", "lost=101%", "lost=-1", "lost=NaN%", "slow=1", "lost=1,lost=2"] {
+            assert!(bad.parse::<Tolerance>().is_err(), "{bad}");
+        }
+    }
+}
