@@ -12,18 +12,22 @@ use crate::Refusal;
 /// A round trip to make.
 #[derive(Debug, Clone)]
 pub struct Offer {
-    /// Names it in events. In the lab it also marks the payload cells.
+    /// Names it in events. In the lab it also marks the payload cells. It is below [`Self::TAGS`].
     pub tag: u64,
     pub request: Request,
 }
 
 impl Offer {
+    /// Each later attempt at an offer has this much added to its tag.
+    pub const TAGS: u64 = 1 << 44;
+
     pub fn message(tag: u64, service: &str, body: Vec<u8>) -> Self {
         Self { tag, request: Request::Message { service: service.to_owned(), body } }
     }
 }
 
-/// An offer ends in `Refused`, or goes through `Sent`, `Ended` and `Saved`.
+/// An offer ends in `Refused`, or goes through `Sent`, `Ended` and `Saved`. So does each later attempt at it,
+/// which is a round trip of its own. Only an Unproved attempt has a next, so an offer that was retried is not Proved.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Event {
     /// No payload left, and none will.
@@ -35,7 +39,16 @@ pub enum Event {
     /// It is Unproved, and has been counted against its circuit. This comes at most once.
     Counted { tag: u64 },
     /// No more of its payload will leave or arrive. The verdict is the client's own, until the log gives one.
-    Ended { tag: u64, id: ClaimId, verdict: Verdict, timings: Option<Timings>, last_payload: Stamp },
+    /// `cells` are those of its request and of the reply that came. `retry` is the tag of the next attempt, if there is one.
+    Ended {
+        tag: u64,
+        id: ClaimId,
+        verdict: Verdict,
+        timings: Option<Timings>,
+        last_payload: Stamp,
+        cells: u32,
+        retry: Option<u64>,
+    },
     /// The log has the receipt on a majority's disks. `tag` is `None` for a claim from before a restart.
     Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict },
     /// An idle stream has something to fetch.

@@ -1,5 +1,6 @@
 //! One client on a thread of its own, for programs that await its round trips.
 
+use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -49,9 +50,9 @@ pub enum Unfinished {
 /// A stage fails if it will never come: after a refusal, or once the client has stopped.
 pub struct Trip {
     pub reply: oneshot::Receiver<Result<Reply, NoReply>>,
-    /// The client's own verdict, which follows the reply at once, and the times if every cell had one.
+    /// The client's own verdict, and the times if every cell had one. A message that had to be sent again is Unproved.
     pub verdict: oneshot::Receiver<(Verdict, Option<Timings>)>,
-    /// The log's verdict, once the receipt is saved.
+    /// The log's verdict and the first attempt's receipt, once every attempt's is saved.
     pub saved: oneshot::Receiver<(ClaimId, Verdict)>,
 }
 
@@ -67,6 +68,31 @@ struct Waiters {
     reply: Option<oneshot::Sender<Result<Reply, NoReply>>>,
     verdict: Option<oneshot::Sender<(Verdict, Option<Timings>)>>,
     saved: oneshot::Sender<(ClaimId, Verdict)>,
+    /// The attempts that are yet to be refused or saved.
+    attempts: u32,
+    /// The first attempt's receipt. If there was another, this one is Unproved.
+    receipt: Option<(ClaimId, Verdict)>,
+}
+
+impl Waiters {
+    /// Takes an event of the `first` attempt, or of a later one.
+    fn hear(&mut self, event: Event, first: bool) {
+        self.attempts -= u32::from(matches!(event, Event::Refused { .. } | Event::Saved { .. }));
+        let reply = match event {
+            Event::Refused { cause, .. } => Err(if first { NoReply::Refused(cause) } else { NoReply::Lost }),
+            Event::Replied { reply, .. } => Ok(reply),
+            Event::Ended { verdict, timings, retry, .. } => {
+                self.verdict.take().map(|waiter| waiter.send((verdict, timings)));
+                if retry.is_some() {
+                    return self.attempts += 1;
+                }
+                Err(NoReply::Lost)
+            }
+            Event::Saved { id, verdict, .. } if first => return self.receipt = Some((id, verdict)),
+            _ => return,
+        };
+        self.reply.take().map(|waiter| waiter.send(reply));
+    }
 }
 
 enum Order {
@@ -105,7 +131,9 @@ impl Client {
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
     pub fn round_trip(&self, request: Request) -> Trip {
         let (reply, verdict, saved) = (oneshot::channel(), oneshot::channel(), oneshot::channel());
-        self.order(Order::Offer(request, Waiters { reply: Some(reply.0), verdict: Some(verdict.0), saved: saved.0 }));
+        let waiters =
+            Waiters { reply: Some(reply.0), verdict: Some(verdict.0), saved: saved.0, attempts: 1, receipt: None };
+        self.order(Order::Offer(request, waiters));
         Trip { reply: reply.1, verdict: verdict.1, saved: saved.1 }
     }
 
@@ -227,31 +255,24 @@ fn pass_on(
     told: &watch::Sender<Status>,
     bells: &broadcast::Sender<u64>,
 ) {
-    let mut answer = |tag, reply| {
-        if let Some(waiter) = waiters.get_mut(&tag).and_then(|waiters| waiters.reply.take()) {
-            waiter.send(reply).ok();
-        }
+    let offer = match event {
+        Event::Refused { tag, .. } | Event::Replied { tag, .. } | Event::Ended { tag, .. } => Some(tag),
+        Event::Saved { tag, .. } => tag,
+        _ => None,
     };
+    if let Some(Entry::Occupied(mut entry)) = offer.map(|tag| waiters.entry(tag % Offer::TAGS)) {
+        entry.get_mut().hear(event, offer < Some(Offer::TAGS));
+        if entry.get().attempts == 0
+            && let Waiters { saved, receipt: Some(receipt), .. } = entry.remove()
+        {
+            saved.send(receipt).ok();
+        }
+        return;
+    }
     match event {
-        Event::Refused { tag, cause } => {
-            answer(tag, Err(NoReply::Refused(cause)));
-            waiters.remove(&tag);
-        }
-        Event::Replied { tag, reply } => answer(tag, Ok(reply)),
-        Event::Ended { tag, verdict, timings, .. } => {
-            answer(tag, Err(NoReply::Lost));
-            if let Some(waiter) = waiters.get_mut(&tag).and_then(|waiters| waiters.verdict.take()) {
-                waiter.send((verdict, timings)).ok();
-            }
-        }
-        Event::Saved { tag, id, verdict } => {
-            if let Some(waiters) = tag.and_then(|tag| waiters.remove(&tag)) {
-                waiters.saved.send((id, verdict)).ok();
-            }
-        }
         Event::Bell { stream } => drop(bells.send(stream)),
         Event::Ready(outlook) => drop(told.send_replace(Status::Ready(outlook))),
         Event::Blocked(cause) => drop(told.send_replace(Status::Blocked(cause))),
-        Event::Sent { .. } | Event::Counted { .. } | Event::Closed => {}
+        _ => {}
     }
 }

@@ -24,6 +24,8 @@ pub struct Profile {
     pub policy: Policy,
     /// The count that she gave, if any.
     pub max_unproved: Option<u32>,
+    /// The Unproved round trips after which the whole session sends no more.
+    pub stop_after: Option<u32>,
     pub story: Option<String>,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<IpAddr>,

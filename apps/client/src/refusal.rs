@@ -49,6 +49,10 @@ pub enum Refusal {
     NotOpened(NotSaved),
     #[error("circuit after circuit went Unproved ({0}), so sending is paused; the network may be diverting you")]
     Paused(Reason),
+    #[error("the session has stopped, as you asked, after {unproved} Unproved round trips (the last: {last})")]
+    Stopped { unproved: u32, last: Reason },
+    #[error("the bureau that the request went to has restarted or is gone")]
+    BureauChanged,
     #[error("no circuit has passed its probes yet; try again shortly")]
     NoCircuit,
     #[error("too many round trips are already waiting; send more slowly")]

@@ -37,6 +37,7 @@ pub struct Reporter {
 pub struct Settings {
     pub bureau: Option<String>,
     pub max_unproved: Option<u32>,
+    pub stop_after: Option<u32>,
     pub policy: Option<Policy>,
 }
 
@@ -159,6 +160,7 @@ impl Reporter {
             contacts: self.contacts.clone(),
             policy,
             max_unproved: chosen.max_unproved.or(self.settings.max_unproved),
+            stop_after: chosen.stop_after.or(self.settings.stop_after),
             story,
             local_ip: None,
         })

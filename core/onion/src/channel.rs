@@ -35,6 +35,11 @@ impl Channel {
         self.sent = self.sent.max(other.sent);
     }
 
+    /// The highest number of a span that has opened, and how many have.
+    pub fn arrivals(&self) -> (u32, u32) {
+        (self.seen.highest, self.seen.marked)
+    }
+
     /// Seals a span whose plaintext is in place. `None` means that the channel has used up its numbers.
     #[must_use]
     pub fn seal(&mut self, clear: &[u8], span: &mut [u8]) -> Option<()> {
@@ -86,6 +91,8 @@ const WORDS: u32 = 8;
 #[derive(Default)]
 struct ReplayWindow {
     newest_word: u32,
+    highest: u32,
+    marked: u32,
     bits: [u64; WORDS as usize],
 }
 
@@ -103,7 +110,8 @@ impl ReplayWindow {
         for entered in (self.newest_word + 1..=word).take(WORDS as usize) {
             self.bits[(entered % WORDS) as usize] = 0;
         }
-        self.newest_word = self.newest_word.max(word);
+        (self.newest_word, self.highest) = (self.newest_word.max(word), self.highest.max(number));
+        self.marked += 1;
         self.bits[(word % WORDS) as usize] |= 1 << (number % 64);
     }
 }

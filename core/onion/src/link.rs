@@ -103,6 +103,11 @@ impl Link {
         get(self.channel.open(clear, span)?)
     }
 
+    /// The highest number of a cell that has opened, and how many have.
+    pub fn arrivals(&self) -> (u32, u32) {
+        self.channel.arrivals()
+    }
+
     /// Sends the answer to a create, whose layers are in place.
     pub fn send_created(&mut self, cell: &mut Cell, out: &mut impl FnMut(Outgoing<'_>)) {
         write_header(cell, Kind::Created, self.id);

@@ -65,14 +65,14 @@ pub fn to_client(input: &[u8]) -> bool {
     let memory = codec::decode::<Memory>(input).unwrap_or_default();
     let (mut chooser, mut now) =
         (Chooser::new(samples::goal(), memory, &mut StdRng::seed_from_u64(0)), Stamp::default());
-    black_box(chooser.next(now));
+    black_box(chooser.next(now, Default::default()));
     let Some(messages) = values::<Down>(input) else { return false };
     for message in messages {
         match message {
             Down::Plan { answer: Some(answer), .. } => {
                 // No changed plan passes its check, so the chooser is given the plan as it came.
                 if let Vouched::Plan(plan, _) = &*answer {
-                    chooser.answered(now, Some(advice::Answer::Plan(plan.clone())));
+                    chooser.answered(now, Some(advice::Answer::Plan(plan.clone())), Default::default());
                 }
                 black_box(answer.check(|head| head.verify(&NETWORK.snapshot_keys).ok()));
             }
@@ -87,7 +87,7 @@ pub fn to_client(input: &[u8]) -> bool {
             _ => {}
         }
         now = now + Duration::from_secs(1);
-        if let alibi_client::chooser::Step::Refuse { refusal, .. } = chooser.next(now) {
+        if let alibi_client::chooser::Step::Refuse { refusal, .. } = chooser.next(now, Default::default()) {
             black_box(refusal.to_string());
         }
     }

@@ -128,7 +128,12 @@ pub fn registrations() -> Vec<Vec<u8>> {
 pub fn ups() -> Vec<Vec<u8>> {
     let plan = codec::encode(&Up::Plan { nonce: 1, request: alibi_protocol::advice::Request::new(goal()) });
     let relays = [3, 2, 4].map(|index| (&ENTRIES[index].key).into());
-    let feedback = Up::Feedback(Feedback { relays, outcome: Outcome::Tight, pings_us: Some([500, 12_000, 13_000]) });
+    let feedback = Up::Feedback(Feedback {
+        relays,
+        outcome: Outcome::Tight,
+        late_stage: Some(1),
+        pings_us: Some([500, 12_000, 13_000]),
+    });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
     let claims = Up::Claims(Claims { context, run });
     vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims)]

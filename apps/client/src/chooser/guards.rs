@@ -25,10 +25,11 @@ impl Guards {
         self.0.iter().map(|guard| guard.relay).collect()
     }
 
-    /// How reluctant the client is to enter by this relay. It takes the lowest on offer.
-    pub fn reluctance(&self, relay: RelayId) -> u8 {
+    /// How reluctant the client is to enter by this relay. It takes the lowest on offer. Being `in_use` counts as
+    /// one failure, so that a standby enters elsewhere.
+    pub fn reluctance(&self, relay: RelayId, in_use: bool) -> u8 {
         match self.0.iter().find(|guard| guard.relay == relay) {
-            Some(guard) => 2 * guard.strikes,
+            Some(guard) => 2 * (guard.strikes + u8::from(in_use)),
             // While there is room, a stranger comes after the guards that have not failed.
             None if self.0.len() < Request::MOST_GUARDS => 1,
             None => 2 * MOST_STRIKES - 1,

@@ -1,48 +1,50 @@
-//! A client's side of planning: when to ask, which relays to draw, whether to keep them, and how long to wait.
+//! A client's side of planning: when to ask, which relays to draw, and how long to wait.
 
+mod budget;
 mod guards;
 mod memory;
-mod patience;
 mod step;
-mod trial;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Peer, Stamp};
-use alibi_proof::{Terms, Timings};
+use alibi_protocol::advice::{Answer, Cause, Feedback, GOOD_US, Goal, Outcome, Ping, Refusal, RelayId, Request, Route};
 use alibi_records::snapshot::Entry;
 use rand::rngs::StdRng;
 use rand::{CryptoRng, Rng, SeedableRng};
 
+use self::budget::Budget;
 pub use self::memory::Memory;
-use self::patience::{Patience, Service, Setback};
-pub use self::step::{Ending, Losses, Step};
-use self::trial::{AMPLE_US, Trial, clamp, tightness};
-pub use self::trial::{Probing, is_clear_miss, slack_us};
-use alibi_protocol::advice::{Answer, Cause, Feedback, Goal, Outcome, Ping, Refusal, RelayId, Request, Route};
+pub use self::step::{Choice, Ending, Standpoint, Step};
 
-/// Circuits tried from one plan before a new one is asked for. Asking costs more packets than being turned away, so a
-/// circuit that finds a relay full counts only every second time.
+/// Circuits tried from one plan before a new one is asked for.
 const TRIES_PER_PLAN: u32 = 3;
 /// The chance that a route is passed over for the next.
 const PASS_OVER: f64 = 0.25;
-const PLAN_LIFE: Duration = Duration::from_secs(900);
-const SHUN_FULL: Duration = Duration::from_secs(3);
-const SHUN_DEAD: Duration = Duration::from_secs(30);
+/// A route has enough slack if it has this many times her jitter. Those with less fall into ranks.
+const ENOUGH_JITTERS: u32 = 3;
+const SLACK_RANKS: u32 = 5;
+const AVOID_FULL: Duration = Duration::from_secs(3);
+const AVOID_DEAD: Duration = Duration::from_secs(30);
 /// Payload is held through a wait this short, and refused during a longer one.
-const LONGEST_QUIET_WAIT: Duration = Duration::from_secs(1);
-/// In a crowd the first few waits are longer, and most of them still end in a circuit.
-const LONGEST_QUIET_WAIT_IN_A_CROWD: Duration = Duration::from_secs(4);
+const LONGEST_QUIET_WAIT: Duration = Duration::from_secs(2);
+/// How long a planner's refusal stands: at first, at most, and if only the reporter can mend it.
+const FIRST_REFUSAL: Duration = Duration::from_millis(1500);
+const LONGEST_REFUSAL: Duration = Duration::from_secs(90);
+const LASTING_REFUSAL: Duration = Duration::from_secs(600);
 const SCOUTING_ROUNDS: u32 = 3;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
 /// The few that came from circuits alone are forgotten after each.
 const REFUSALS_PER_SCOUTING: u32 = 4;
 /// Proved round trips after which a circuit's entry is forgiven its earlier failures.
 const GOOD_SPELL: u32 = 20;
-/// With this much slack on top of the queues that its plan expects, a circuit can afford fuller relays.
-const TOLERANT_SLACK_US: u32 = 8_000;
+/// A ping's time for each kilometre on an ordinary route, and the least on top of that which is put down to the last mile.
+const ORDINARY_US_PER_KM: f64 = 20.0;
+const NOTABLE_LAST_MILE_US: u32 = 10_000;
 const MOST_FEEDBACK: usize = 8;
 
 type Triple = [RelayId; 3];
@@ -55,31 +57,25 @@ pub struct Chooser {
     random: StdRng,
     /// A step that has been decided but not yet taken, or a wait that has not yet run out.
     pending: Option<Step>,
-    attempt: Option<Attempt>,
     /// Circuits drawn from the present plan.
     tried: Vec<Triple>,
     tries_left: u32,
-    refresh_at: Option<Stamp>,
     /// By [`RelayId::of_circuit`], so that no other order of the same relays is drawn either.
     stopped: BTreeSet<RelayId>,
     /// Those of them that plans have offered again, the latest first. The planner is told to leave them out.
     reoffered: Vec<RelayId>,
-    shunned: Vec<(RelayId, Stamp)>,
+    /// Relays that were found dead or full, and until when.
+    avoided: Vec<(RelayId, Stamp)>,
     scouts: Vec<Peer>,
     scouting_rounds: u32,
     pings: Vec<Ping>,
-    patience: Patience,
+    /// How far apart two times to one scout were: the sum, and the pairs.
+    scouts_apart_us: (u32, u32),
+    budget: Budget,
+    /// Since a circuit last passed its probes: the planner's refusals, and why the latest circuit failed.
+    refusals: u32,
+    trouble: Option<Cause>,
     feedback: Vec<Feedback>,
-}
-
-#[derive(Debug)]
-struct Attempt {
-    relays: Triple,
-    route: Route,
-    trial: Trial,
-    pings_us: [Option<u32>; 3],
-    in_use_since: Option<Stamp>,
-    proved: u32,
 }
 
 impl Chooser {
@@ -89,17 +85,18 @@ impl Chooser {
             memory,
             random: StdRng::from_rng(random),
             pending: None,
-            attempt: None,
             tried: Vec::new(),
             tries_left: 1,
-            refresh_at: None,
             stopped: BTreeSet::new(),
             reoffered: Vec::new(),
-            shunned: Vec::new(),
+            avoided: Vec::new(),
             scouts: Vec::new(),
             scouting_rounds: 0,
             pings: Vec::new(),
-            patience: Patience::default(),
+            scouts_apart_us: (0, 0),
+            budget: Budget::default(),
+            refusals: 0,
+            trouble: None,
             feedback: Vec::new(),
         }
     }
@@ -113,182 +110,139 @@ impl Chooser {
         (self.goal.client, self.tries_left) = (client, 0);
     }
 
-    /// It changes after [`Self::answered`] and [`Probing::Use`].
+    /// It changes after [`Self::answered`] and [`Self::accepted`].
     pub fn memory(&self) -> &Memory {
         &self.memory
     }
 
-    /// Call this whenever the client has no circuit, and is not in the middle of an earlier step.
-    pub fn next(&mut self, now: Stamp) -> Step {
-        self.attempt = None;
-        self.shunned.retain(|&(_, until)| now < until);
+    /// Why the latest circuit failed, unless one has passed its probes since.
+    pub fn trouble(&self) -> Option<&Cause> {
+        self.trouble.as_ref()
+    }
+
+    /// Whether the budget has room for a circuit that is not needed yet.
+    pub fn affords_standby(&self, now: Stamp) -> bool {
+        self.budget.has_spare(now)
+    }
+
+    /// Call this whenever the client wants a circuit, and is not in the middle of an earlier step.
+    pub fn next(&mut self, now: Stamp, standpoint: Standpoint) -> Step {
+        self.avoided.retain(|&(_, until)| now < until);
         match self.pending.take() {
-            Some(step @ (Step::Wait(until) | Step::Pause(until) | Step::Refuse { until, .. })) if now < until => {
+            Some(step @ (Step::Wait(until) | Step::Refuse { until, .. })) if now < until => {
                 return self.pending.insert(step).clone();
             }
             Some(step @ Step::Scout(_)) => return step,
             _ => {}
         }
-        let drawn = if self.tries_left > 0 { self.draw() } else { None };
-        drawn.unwrap_or_else(|| Step::Ask(self.request(self.scouting_rounds < SCOUTING_ROUNDS)))
-    }
-
-    /// A request to send over a working circuit, when the plan kept for its failure has grown old or been used.
-    pub fn refresh(&mut self, now: Stamp) -> Option<Request> {
-        self.refresh_at.take_if(|due| *due <= now).map(|_| self.request(false))
+        let drawn = if self.tries_left > 0 || standpoint.cut_off { self.draw(standpoint) } else { None };
+        // Scouting shows her address to more relays, which a standby is not worth.
+        let may_scout = self.scouting_rounds < SCOUTING_ROUNDS && standpoint.holds.is_none();
+        drawn.unwrap_or_else(|| Step::Ask(self.request(may_scout, standpoint)))
     }
 
     /// Takes the answer to a request, or `None` if none came.
-    pub fn answered(&mut self, now: Stamp, answer: Option<Answer>) {
-        self.refresh_at = Some(now + self.jittered(PLAN_LIFE));
+    pub fn answered(&mut self, now: Stamp, answer: Option<Answer>, standpoint: Standpoint) {
         let cause = match answer {
             Some(Answer::Plan(plan)) => {
                 self.memory.plan = Some(plan);
-                if self.note_reoffered() && self.attempt.is_none() && self.usable().is_empty() {
+                if self.note_reoffered() && self.usable(standpoint).is_empty() {
                     return self.tries_left = 0;
                 }
-                Cause::ProbesFail
+                self.trouble.clone().unwrap_or(Cause::ProbesFail)
             }
-            _ if self.attempt.is_some() => return,
             Some(Answer::Scout(scouts)) => {
                 self.pending = Some(Step::Scout(scouts.clone()));
                 (self.scouts, self.tries_left) = (scouts, 0);
                 self.scouting_rounds += 1;
                 return;
             }
-            Some(Answer::Refused(refusal)) => return self.refuse(now, refusal),
-            None if self.usable().is_empty() => Cause::NoPlanner,
-            None => return self.tries_left = TRIES_PER_PLAN,
+            // The plan in hand has given one circuit that works, so it is kept.
+            Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => return self.refuse(now, refusal),
+            _ if self.usable(standpoint).is_empty() => Cause::NoPlanner,
+            _ => return self.tries_left = TRIES_PER_PLAN,
         };
         // With no planner, the old plan's routes get another turn.
         self.tried.clear();
         self.tries_left = TRIES_PER_PLAN;
-        if self.attempt.is_none() && self.usable().is_empty() {
+        if standpoint.holds.is_none() && self.usable(standpoint).is_empty() {
             self.refuse(now, cause.into());
         }
     }
 
     pub fn scouted(&mut self, address: SocketAddr, rtt_us: u32) {
         if let Some(scout) = self.scouts.iter().find(|scout| scout.address == address) {
-            self.note_ping(RelayId::from(&scout.key), rtt_us);
+            let relay = RelayId::from(&scout.key);
+            if let Some(earlier) = self.pings.iter().find(|ping| ping.relay == relay) {
+                let (sum_us, pairs) = self.scouts_apart_us;
+                self.scouts_apart_us = (sum_us.saturating_add(earlier.rtt_us.abs_diff(rtt_us)), pairs + 1);
+            }
+            self.note_ping(relay, rtt_us);
         }
     }
 
-    /// Takes the time from the client to one hop of the circuit and back.
-    pub fn pinged(&mut self, hop: u8, rtt_us: u32) {
-        let Some(attempt) = &mut self.attempt else { return };
-        let Some(least_us) = attempt.pings_us.get_mut(usize::from(hop)) else { return };
+    /// Takes the time from the client to one hop of a circuit and back.
+    pub fn pinged(&mut self, choice: &mut Choice, hop: usize, rtt_us: u32) {
+        let Some(least_us) = choice.pings_us.get_mut(hop) else { return };
         *least_us = Some(least_us.map_or(rtt_us, |least_us| least_us.min(rtt_us)));
         if hop == 0 {
-            let entry = attempt.relays[0];
-            self.note_ping(entry, rtt_us);
+            self.note_ping(choice.relays[0], rtt_us);
         }
     }
 
-    /// Takes a probe's timings, or `None` if it was lost or flawed.
-    pub fn probed(&mut self, now: Stamp, terms: &Terms, timings: Option<&Timings>) -> Probing {
-        let Some(attempt) = &mut self.attempt else { return Probing::Drop };
-        let (probing, entry) = (attempt.trial.probed(terms, timings), attempt.relays[0]);
-        match probing {
-            Probing::Again => {}
-            Probing::Use => {
-                attempt.in_use_since = Some(now);
-                let crowded = attempt.route.crowded;
-                self.memory.guards.adopt(entry);
-                self.report(Outcome::Good);
-                self.patience.accepted();
-                // One failure of a circuit that worked is met from the plan in hand.
-                self.tries_left = self.tries_left.max(1);
-                if crowded {
-                    // A new plan would cost the crowd three cells, and be stale before it was needed.
-                    self.tries_left = TRIES_PER_PLAN;
-                } else if self.tried.len() >= TRIES_PER_PLAN as usize || self.refresh_at.is_none() {
-                    self.refresh_at = Some(now);
-                }
-            }
-            Probing::Drop => {
-                let setback = match (attempt.trial.was_late(), attempt.route.crowded) {
-                    (true, true) => Setback::Full,
-                    (true, false) => Setback::Late,
-                    (false, _) => Setback::Unfit,
-                };
-                self.blame(false);
-                self.back_off(now, setback, false);
-            }
-        }
-        probing
+    /// Takes word that a circuit has passed its probes.
+    pub fn accepted(&mut self, choice: &Choice) {
+        self.memory.guards.adopt(choice.relays[0]);
+        self.report(choice, Outcome::Good);
+        (self.refusals, self.trouble) = (0, None);
     }
 
-    /// Whether a relay of the present circuit is thought to be busy.
-    pub fn is_crowded(&self) -> bool {
-        self.attempt.as_ref().is_some_and(|attempt| attempt.route.crowded)
-    }
-
-    /// Whether to tell the present circuit's relays that it can afford longer queues. That hints at the policy, so they
-    /// are told only in a crowd, where it may win the circuit a place.
-    pub fn is_tolerant(&self) -> bool {
-        self.attempt.as_ref().is_some_and(|Attempt { route, .. }| route.crowded && route.slack_us >= TOLERANT_SLACK_US)
-    }
-
-    /// Counts a Proved round trip on the present circuit.
-    pub fn proved(&mut self) {
-        let Some(attempt) = &mut self.attempt else { return };
-        attempt.proved = attempt.proved.saturating_add(1);
-        if attempt.proved == GOOD_SPELL {
-            self.memory.guards.forgive(attempt.relays[0]);
+    /// Counts a Proved round trip of so many cells, which is the `nth` of its circuit.
+    pub fn proved(&mut self, choice: &Choice, nth: u32, cells: u32) {
+        self.budget.earn(cells);
+        if nth == GOOD_SPELL {
+            self.memory.guards.forgive(choice.relays[0]);
         }
     }
 
-    /// Takes the end of the present circuit. It is not needed after [`Probing::Drop`].
-    pub fn ended(&mut self, now: Stamp, ending: Ending, losses: Losses) {
-        let Some(&Attempt { relays, route, ref trial, in_use_since, proved, .. }) = self.attempt.as_ref() else {
-            return;
-        };
-        let (lost, foreseen) = (losses.all, if trial.was_tight() { losses.narrow } else { 0 });
-        let service = in_use_since.map(|since| Service { time: now.at_least_since(since), proved, lost, foreseen });
-        service.into_iter().for_each(|service| self.patience.served(service));
-        let mut shun = |hop: u8, time| self.shunned.extend(relays.get(usize::from(hop)).map(|&id| (id, now + time)));
-        let setback = match ending {
+    /// Takes the end of a circuit.
+    pub fn ended(&mut self, now: Stamp, choice: &Choice, ending: Ending) {
+        let Choice { relays, route, ample, .. } = *choice;
+        let mut avoid = |hop: u8, time| self.avoided.extend(relays.get(usize::from(hop)).map(|&id| (id, now + time)));
+        let blame = |spoiled| Some(if spoiled { Outcome::Spoiled } else { Outcome::Tight });
+        // A sign of congestion counts as several tries, since each takes a little more from those who have room.
+        let (tries, outcome, cause) = match ending {
             Ending::Full { hop } => {
-                shun(hop, SHUN_FULL);
-                // The entry may be lying about the next hop, to be tried again with another.
-                self.memory.guards.strike(relays[0]);
-                self.tries_left += self.patience.turnings_away() % 2;
+                avoid(hop, AVOID_FULL);
                 // Whatever the plan says, there is a crowd now.
                 self.memory.plan.iter_mut().flat_map(|plan| &mut plan.routes).for_each(|route| route.crowded = true);
-                if service.is_some() { Setback::Shed } else { Setback::Full }
+                (3.0, None, Cause::Busy)
             }
             Ending::Broken { hop } => {
-                hop.into_iter().for_each(|hop| shun(hop, SHUN_DEAD));
-                self.blame(true);
-                Setback::Unfit
+                hop.into_iter().for_each(|hop| avoid(hop, AVOID_DEAD));
+                (1.0, blame(true), Cause::ProbesFail)
             }
             Ending::Outdated => {
                 // The relay is alive, so a new plan may name it. After an upgrade, every relay has restarted.
                 self.tries_left = 0;
-                self.blame(true);
-                Setback::Unfit
+                (1.0, blame(true), Cause::ProbesFail)
             }
-            Ending::Late => {
-                self.blame(false);
-                Setback::Late
-            }
-            Ending::Stopped => {
+            Ending::Late { far: true, .. } if route.crowded => (3.0, blame(ample), Cause::Busy),
+            Ending::Late { by_us, far } => (1.0 + f32::from(far && ample), blame(ample && far), self.why_late(by_us)),
+            Ending::Stopped { explained } => {
                 self.stopped.insert(RelayId::of_circuit(relays));
-                self.blame(false);
-                match service.filter(|_| !route.crowded) {
-                    Some(service) if service.was_unlucky() => Setback::Unlucky,
-                    // It passed its probes, and has slowed down since.
-                    Some(_) => Setback::Late,
-                    None => Setback::Unfit,
-                }
+                (1.0 + f32::from(!explained), blame(ample && !explained), Cause::ProbesFail)
             }
-            Ending::Closed => {
-                self.tried.retain(|tried| *tried != relays);
-                return self.attempt = None;
-            }
+            Ending::Closed => return self.tried.retain(|tried| *tried != relays),
         };
-        self.back_off(now, setback, service.is_some_and(|service| service.is_barren()));
+        // Even a full next hop may be the entry's lie, to be tried again with another.
+        self.memory.guards.strike(relays[0]);
+        outcome.into_iter().for_each(|outcome| self.report(choice, outcome));
+        let wait = self.budget.spend(tries, now);
+        let (until, refusal) = (now + self.jittered(wait), cause.clone().into());
+        self.pending =
+            Some(if wait <= LONGEST_QUIET_WAIT { Step::Wait(until) } else { Step::Refuse { refusal, until } });
+        self.trouble = Some(cause);
     }
 
     /// What the planners should hear. It is not urgent, and may be lost.
@@ -296,15 +250,35 @@ impl Chooser {
         std::mem::take(&mut self.feedback)
     }
 
-    fn request(&self, may_scout: bool) -> Request {
-        let relays = self.shunned.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, _)| relay);
+    /// It is her own connection if every relay that she has pinged is later than its distance explains, by more than
+    /// the circuit missed.
+    fn why_late(&self, by_us: u32) -> Cause {
+        let excess_us = |relay: &Entry| {
+            let ping = self.pings.iter().find(|ping| ping.relay == RelayId::from(&relay.key))?;
+            let way_us = self.goal.client.centre.approx_distance_m(relay.place()) / 1000.0 * ORDINARY_US_PER_KM;
+            Some(ping.rtt_us.saturating_sub(way_us as u32))
+        };
+        match self.memory.plan.iter().flat_map(|plan| &plan.relays).filter_map(excess_us).min() {
+            Some(adds_us) if adds_us >= by_us.max(NOTABLE_LAST_MILE_US) => Cause::SlowLastMile { adds_us },
+            _ => Cause::TooSlow { by_us },
+        }
+    }
+
+    fn request(&self, may_scout: bool, standpoint: Standpoint) -> Request {
+        let relays = self.avoided.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, _)| relay);
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
             shunned: relays.chain(self.reoffered.iter().copied()).collect(),
             pings: self.pings.clone(),
             may_scout,
+            jitter_us: self.jitter_us(standpoint),
         }
+    }
+
+    /// The standard deviation of her own link's RTT, or zero if nothing has shown it.
+    fn jitter_us(&self, standpoint: Standpoint) -> u32 {
+        standpoint.jitter_us.or(self.scouts_apart_us.0.checked_div(self.scouts_apart_us.1)).unwrap_or(0)
     }
 
     fn planned(&self) -> Vec<(Triple, Route)> {
@@ -314,10 +288,11 @@ impl Chooser {
     }
 
     /// The plan's routes that may be drawn now.
-    fn usable(&self) -> Vec<(Triple, Route)> {
+    fn usable(&self, standpoint: Standpoint) -> Vec<(Triple, Route)> {
         let allowed = |&(relays, _): &(Triple, Route)| {
-            let fresh = !self.tried.contains(&relays) && self.shunned.iter().all(|(id, _)| !relays.contains(id));
-            fresh && !self.stopped.contains(&RelayId::of_circuit(relays))
+            let fresh = !self.tried.contains(&relays) && self.avoided.iter().all(|(id, _)| !relays.contains(id));
+            let circuit = RelayId::of_circuit(relays);
+            fresh && !self.stopped.contains(&circuit) && standpoint.holds.map(RelayId::of_circuit) != Some(circuit)
         };
         self.planned().into_iter().filter(allowed).collect()
     }
@@ -335,31 +310,30 @@ impl Chooser {
         self.reoffered.len() > known
     }
 
-    fn draw(&mut self) -> Option<Step> {
-        let mut usable = self.usable();
-        let plan = self.memory.plan.as_ref()?;
-        let (relays, route) = {
-            // Whichever relay spoiled the last circuit, one that shares none with it avoids that relay.
-            let last = self.tried.last().map_or(&[][..], |relays| &relays[1..]);
-            let rank = |(relays, route): &(Triple, Route)| {
-                let shared = relays.iter().filter(|id| last.contains(id)).count();
-                (tightness(route), self.memory.guards.reluctance(relays[0]), shared)
-            };
-            let best = usable.iter().map(rank).min()?;
-            usable.retain(|route| rank(route) == best);
-            // The planner drew its first route by capacity alone, and each later one around those before it.
-            let passed = (1..usable.len()).take_while(|_| self.random.random_bool(PASS_OVER)).count();
-            usable[passed]
+    fn draw(&mut self, standpoint: Standpoint) -> Option<Step> {
+        let (mut usable, enough_us) =
+            (self.usable(standpoint), self.jitter_us(standpoint).saturating_mul(ENOUGH_JITTERS).max(GOOD_US as u32));
+        // Whichever relay spoiled the last circuit or will spoil the one in use, a route that shares none avoids it.
+        let held = standpoint.holds.as_ref().map_or(&[][..], |relays| relays);
+        let last = self.tried.last().map_or(&[][..], |relays| &relays[1..]);
+        let rank = |(relays, route): &(Triple, Route)| {
+            let tightness = enough_us.saturating_sub(route.slack_us).div_ceil(enough_us / SLACK_RANKS);
+            let shared = |others: &[RelayId]| relays.iter().filter(|id| others.contains(id)).count();
+            let reluctance = self.memory.guards.reluctance(relays[0], held.contains(&relays[0]));
+            (tightness, reluctance, shared(held), shared(last))
         };
-        let hops = Box::new(plan.hops(&route)?.map(Entry::clone));
-        let trial = Trial::new(&route, self.patience.failures(), self.patience.was_unlucky());
-        self.attempt = Some(Attempt { relays, route, trial, pings_us: [None; 3], in_use_since: None, proved: 0 });
+        let best = usable.iter().map(rank).min()?;
+        usable.retain(|route| rank(route) == best);
+        // The planner drew its first route by capacity alone, and each later one around those before it.
+        let passed = (1..usable.len()).take_while(|_| self.random.random_bool(PASS_OVER)).count();
+        let (relays, route) = usable[passed];
+        let hops = Box::new(self.memory.plan.as_ref()?.hops(&route)?.map(Entry::clone));
         self.tried.push(relays);
-        self.tries_left -= 1;
-        let doubtful = clamp(route.slack_us) < AMPLE_US || self.patience.failures() > 0;
-        // After good service, one failure is chance. A second means that the planner is wrong about some link.
-        let excused = self.patience.has_credit() && self.patience.failures() < 2;
-        Some(Step::Build { hops, ping: doubtful && !route.crowded && !excused })
+        self.tries_left = self.tries_left.saturating_sub(1);
+        let ample = route.slack_us >= enough_us.saturating_add(GOOD_US as u32);
+        // Pings would only add to a crowd's queue. Otherwise they show the planner which link it is wrong about.
+        let ping = !route.crowded && (!ample || self.trouble.is_some());
+        Some(Step::Build { hops, choice: Choice { relays, route, ping, late_stage: None, pings_us: [None; 3], ample } })
     }
 
     fn note_ping(&mut self, relay: RelayId, rtt_us: u32) {
@@ -370,43 +344,31 @@ impl Chooser {
         self.pings.truncate(Request::MOST_PINGS);
     }
 
-    fn report(&mut self, outcome: Outcome) {
-        let Some(attempt) = self.attempt.as_ref().filter(|_| self.feedback.len() < MOST_FEEDBACK) else { return };
-        let pings_us = match attempt.pings_us {
+    fn report(&mut self, choice: &Choice, outcome: Outcome) {
+        let pings_us = match choice.pings_us {
             [Some(entry), Some(middle), Some(exit)] => Some([entry, middle, exit]),
             _ => None,
         };
-        self.feedback.push(Feedback { relays: attempt.relays, outcome, pings_us });
+        if self.feedback.len() < MOST_FEEDBACK {
+            let late_stage = choice.late_stage.filter(|_| outcome != Outcome::Good);
+            self.feedback.push(Feedback { relays: choice.relays, outcome, pings_us, late_stage });
+        }
     }
 
-    /// Holds the present circuit's failure against its entry, and tells the planners.
-    fn blame(&mut self, broke: bool) {
-        let Some(attempt) = &self.attempt else { return };
-        let spoiled = broke || clamp(attempt.route.slack_us) >= AMPLE_US;
-        self.memory.guards.strike(attempt.relays[0]);
-        self.report(if spoiled { Outcome::Spoiled } else { Outcome::Tight });
-    }
-
-    fn back_off(&mut self, now: Stamp, setback: Setback, barren: bool) {
-        let wait = self.patience.set_back(setback, barren);
-        let until = now + self.jittered(wait);
-        let (cause, longest_quiet) = match self.is_crowded() || matches!(setback, Setback::Full | Setback::Shed) {
-            true => (Cause::Busy, LONGEST_QUIET_WAIT_IN_A_CROWD),
-            false => (Cause::ProbesFail, LONGEST_QUIET_WAIT),
-        };
-        self.attempt = None;
-        self.pending = Some(match (wait <= longest_quiet, barren) {
-            (true, _) => Step::Wait(until),
-            (false, true) => Step::Pause(until),
-            (false, false) => Step::Refuse { refusal: cause.into(), until },
-        });
-    }
-
+    /// A refusal stands for as long as its cause is likely to last.
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
-        let wait = self.patience.refused(&refusal.cause);
+        let doubled = |times: u32| (FIRST_REFUSAL * (1 << times.min(16))).min(LONGEST_REFUSAL);
+        let wait = match &refusal.cause {
+            cause if cause.is_lasting() => LASTING_REFUSAL,
+            Cause::Busy => self.budget.spend(3.0, now).max(FIRST_REFUSAL),
+            Cause::UnknownEndpoint | Cause::NoPlanner => doubled(self.refusals.min(1)),
+            // Only a new landmark or relay could help.
+            Cause::NoWayAround => doubled(self.refusals + 4),
+            _ => doubled(self.refusals),
+        };
+        self.refusals += u32::from(refusal.cause != Cause::Busy);
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
-
-        if self.scouting_rounds == 0 || self.patience.refusals().max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
+        if self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = (Vec::new(), 0);
         }
         self.tries_left = 0;

@@ -1,13 +1,18 @@
 //! What a [`Chooser`] tells its client to do, and what it is told of the outcome.
 
+use std::time::Duration;
+
 use alibi_base::{Peer, Stamp};
+use alibi_protocol::advice::{Refusal, RelayId, Request, Route};
 use alibi_records::snapshot::Entry;
 
 #[cfg(doc)]
 use crate::chooser::Chooser;
-use alibi_protocol::advice::{Refusal, Request};
 
-/// What a client without a circuit should do next.
+/// With this much slack on top of the queues that its plan expects, a circuit can afford fuller relays.
+const TOLERANT_SLACK_US: u32 = 8_000;
+
+/// What a client that wants a circuit should do next.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Step {
     /// Send this to the endpoint, over any circuit, and call [`Chooser::answered`].
@@ -15,16 +20,50 @@ pub enum Step {
     /// Send each relay two survey challenges, give the times to [`Chooser::scouted`], and when all have answered
     /// or 500 ms have passed call [`Chooser::next`].
     Scout(Vec<Peer>),
-    /// Build through entry, middle and exit, then probe and call [`Chooser::probed`]. If `ping` is set, ping each hop
-    /// beside each probe and call [`Chooser::pinged`]. Call [`Chooser::ended`] if it fails at any time.
-    Build { hops: Box<[Entry; 3]>, ping: bool },
+    /// Build through entry, middle and exit, and probe. Call [`Chooser::accepted`] if it passes, and
+    /// [`Chooser::ended`] when it ends.
+    Build { hops: Box<[Entry; 3]>, choice: Choice },
     /// Hold payload, and call [`Chooser::next`] then.
     Wait(Stamp),
     /// Refuse payload, and call [`Chooser::next`] at `until`.
     Refuse { refusal: Refusal, until: Stamp },
-    /// Circuit after circuit has passed its probes and then lost payload. Refuse payload, and call [`Chooser::next`]
-    /// then.
-    Pause(Stamp),
+}
+
+/// One circuit that was drawn.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Choice {
+    pub relays: [RelayId; 3],
+    pub route: Route,
+    /// Whether to ping each hop beside the probes, and call [`Chooser::pinged`].
+    pub ping: bool,
+    /// The stage that was late last, if it has several.
+    pub late_stage: Option<u8>,
+    pub(super) pings_us: [Option<u32>; 3],
+    /// Whether it should have had so much slack that lateness is its relays' fault.
+    pub(super) ample: bool,
+}
+
+impl Choice {
+    pub fn predicted_rtt(&self) -> Duration {
+        Duration::from_micros(self.route.rtt_us.into())
+    }
+
+    /// Whether to tell its relays that it can afford longer queues. That hints at the policy, so they are told only in
+    /// a crowd, where it may win the circuit a place.
+    pub fn is_tolerant(&self) -> bool {
+        self.route.crowded && self.route.slack_us >= TOLERANT_SLACK_US
+    }
+}
+
+/// What the chooser needs to know of its client.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Standpoint {
+    /// The circuit that it has, if this one is to be a standby.
+    pub holds: Option<[RelayId; 3]>,
+    /// It has no circuit to ask by, so the plan in hand must do.
+    pub cut_off: bool,
+    /// The standard deviation of its slack, once a circuit has shown that.
+    pub jitter_us: Option<u32>,
 }
 
 /// Why a circuit ended. Hops count from 0 at the entry.
@@ -36,19 +75,11 @@ pub enum Ending {
     Broken { hop: Option<u8> },
     /// A hop has restarted since the plan was made.
     Outdated,
-    /// Its probes stayed too slow for the policy.
-    Late,
-    /// It passed its count of Unproved round trips. These three relays are never drawn together again.
-    Stopped,
+    /// Its probes missed the limit, by about this much. `far` if jitter does not explain that.
+    Late { by_us: u32, far: bool },
+    /// It passed its count of Unproved round trips. These three relays are never drawn together again. `explained` if
+    /// the loss and jitter that the client has measured account for that.
+    Stopped { explained: bool },
     /// The client closed it for reasons of its own.
     Closed,
-}
-
-/// The round trips that a circuit did not prove.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Losses {
-    /// Unproved, or still unanswered.
-    pub all: u32,
-    /// Those that came back, and were no [clear miss](crate::chooser::is_clear_miss).
-    pub narrow: u32,
 }

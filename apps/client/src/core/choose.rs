@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::chooser::{Ending, Losses, Probing, Step, slack_us};
+use crate::chooser::{Ending, Standpoint, Step};
 use alibi_onion::LinkId;
 use alibi_onion::client::{Hop, Route};
 use alibi_proof::{Borders, Terms, Timings};
@@ -15,16 +15,17 @@ use rand::Rng;
 use super::Core;
 use super::choosing::{Scouted, Stage};
 use super::circuit::{Circuit, Lane, Role};
+use super::dial;
+use super::health::TooLate;
 use super::lease::Listing;
-use super::lull::Finding;
 use super::outbox::Sealed;
 use super::session::Session;
 use super::turn::{Action, Turn};
 use crate::{Expiry, Refusal, bureau_names};
 
-/// The time that an endpoint may need to try more than one planner.
-const PLANNER_WAIT: Duration = Duration::from_millis(1_500);
-const ASKS: u8 = 2;
+/// The time that a planner gets at each ask. The first repeat is for a lost cell, and the rest let an endpoint try more
+/// than one planner.
+const PLANNER_WAITS_MS: [u64; 3] = [250, 1_000, 1_500];
 const SCOUT_WAIT: Duration = Duration::from_millis(500);
 const CHALLENGES: usize = 2;
 /// The wait before a bureau that is not listed is looked for again.
@@ -32,19 +33,30 @@ const UNLISTED_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_UNLISTED_WAIT: Duration = Duration::from_secs(15);
 /// Feedback waits this long for a cell to ride on.
 const FEEDBACK_WAIT: Duration = Duration::from_secs(5);
-/// A generous RTT for a circuit through these places: a fixed part, and a part for each kilometre of the way.
-const RTT_BASE: Duration = Duration::from_millis(60);
-const RTT_PER_KM: Duration = Duration::from_micros(30);
 
 impl Core {
     /// Takes steps toward a circuit until one has to be waited for.
     pub(super) fn choose(&mut self, turn: &mut Turn) {
-        while self.wants_circuit() && self.take_step(turn) {}
+        while self.wants_circuit(turn) && self.take_step(turn) {}
         self.choosing.release_challenges(turn);
     }
 
-    fn wants_circuit(&self) -> bool {
-        self.watch.expired().is_none() && (self.phase == super::Phase::Open || !self.waiting.is_empty())
+    fn wants_circuit(&self, turn: &mut Turn) -> bool {
+        let under_way = !matches!(self.choosing.stage, Stage::Free);
+        self.watch.expired().is_none()
+            && (self.phase == super::Phase::Open || !self.waiting.is_empty())
+            && self.counts.bar(turn).is_none()
+            && (under_way || self.in_role(Role::Active).is_none_or(|active| self.wants_standby(active, turn)))
+    }
+
+    pub(super) fn standpoint(&self) -> Standpoint {
+        let lane = self.in_role(Role::Active).and_then(|active| self.circuits[active].lane.as_ref());
+        let cut_off = self.circuits.iter().all(|circuit| !circuit.is_open() || circuit.health.is_silent());
+        Standpoint {
+            holds: lane.map(|lane| lane.choice.relays),
+            cut_off,
+            jitter_us: self.own_link.slack.deviation_us(),
+        }
     }
 
     /// Returns whether anything changed.
@@ -57,10 +69,7 @@ impl Core {
                 (challenges.iter().all(|challenge| challenge.answered) || turn.reached(*until)).then_some(Stage::Free)
             }
             Stage::Drawn { .. } => self.build(turn),
-            Stage::Built => {
-                self.refresh_plan(turn);
-                None
-            }
+            Stage::Built => None,
         };
         next.map(|stage| self.choosing.enter(stage)).is_some()
     }
@@ -74,7 +83,11 @@ impl Core {
         if matches!(self.leases.listing(&endpoint), Listing::Absent) && !self.leases.is_doubted() {
             return Some(self.endpoint_unlisted(turn));
         }
-        Some(match self.choosing.chooser()?.next(turn.now) {
+        let standpoint = self.standpoint();
+        if standpoint.holds.is_some() {
+            self.standby.tried(turn);
+        }
+        Some(match self.choosing.chooser()?.next(turn.now, standpoint) {
             Step::Ask(request) => {
                 Stage::Asking { request: request.into(), nonce: turn.shared.random.random(), asks: 0, until: turn.now }
             }
@@ -87,18 +100,14 @@ impl Core {
                 let challenges = relays.iter().cycle().take(CHALLENGES * relays.len()).map(challenge).collect();
                 Stage::Scouting { challenges, until: turn.after(SCOUT_WAIT) }
             }
-            Step::Build { hops, ping } => {
+            Step::Build { hops, choice } => {
                 // In a crowd most tries are turned away, so offers are not held, nor the lease renewed, for each.
                 self.choosing.refusal.take_if(|refusal| !refusal.is_busy());
-                Stage::Drawn { hops, ping }
+                Stage::Drawn { hops, choice }
             }
             Step::Wait(until) => Stage::Until(until),
-            Step::Pause(until) => {
-                self.choosing.refusal = self.session.as_ref().map(|session| Refusal::Paused(session.last_reason));
-                Stage::Until(until)
-            }
             Step::Refuse { refusal, until } => {
-                self.choosing.refusal = Some(Refusal::Plan(refusal));
+                self.choosing.refusal = standpoint.holds.is_none().then_some(Refusal::Plan(refusal));
                 Stage::Until(until)
             }
         })
@@ -140,30 +149,22 @@ impl Core {
     fn ask_for_plan(&mut self, turn: &mut Turn) -> Option<Stage> {
         // No plan can be checked under a key that she lacks, and that is not the planners' fault.
         let control = self.control().filter(|_| self.leases.trouble(false) != Refusal::UnknownSigner)?;
+        let standpoint = self.standpoint();
         let Stage::Asking { request, nonce, asks, until } = &mut self.choosing.stage else { return None };
         if !turn.reached(*until) {
             return None;
         }
         let circuit = &mut self.circuits[control];
-        if *asks > 0 {
+        if *asks > 1 {
             circuit.answer_overdue(turn);
         }
-        if *asks == ASKS {
-            self.choosing.chooser()?.answered(turn.now, None);
+        let Some(&wait_ms) = PLANNER_WAITS_MS.get(usize::from(*asks)) else {
+            self.choosing.chooser()?.answered(turn.now, None, standpoint);
             return Some(Stage::Free);
-        }
+        };
         circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
-        (*asks, *until) = (*asks + 1, turn.after(2 * circuit.rtt() + PLANNER_WAIT));
+        (*asks, *until) = (*asks + 1, turn.after(circuit.wire.timeout() + Duration::from_millis(wait_ms)));
         None
-    }
-
-    fn refresh_plan(&mut self, turn: &mut Turn) {
-        if let Some(control) = self.control().filter(|&control| self.circuits[control].role == Role::Active)
-            && let Some(request) = self.choosing.chooser().and_then(|chooser| chooser.refresh(turn.now))
-        {
-            let nonce = *self.choosing.refreshing.insert(turn.shared.random.random());
-            self.circuits[control].say(&Up::Plan { nonce, request }, turn.now + FEEDBACK_WAIT);
-        }
     }
 
     /// Builds the drawn circuit, once a snapshot has given the endpoint's entry.
@@ -175,14 +176,11 @@ impl Core {
             _ => return Some(self.endpoint_unlisted(turn)),
         };
         let log_shards = self.leases.current()?.log_shards;
-        let Stage::Drawn { hops, ping } = &self.choosing.stage else { return None };
+        let Stage::Drawn { hops, choice } = &self.choosing.stage else { return None };
         let profile = &self.profile;
         let session = self.session.get_or_insert_with(|| {
             let (nonce, story) = (turn.shared.random.random(), profile.story.clone());
-            Session::new(
-                alibi_records::receipts::Session::start(self.key, nonce, log_shards, story),
-                profile.max_unproved.unwrap_or(crate::DEFAULT_MAX_UNPROVED),
-            )
+            Session::new(alibi_records::receipts::Session::start(self.key, nonce, log_shards, story))
         });
         let borders = Borders::current();
         let context = Sealed::new(Context {
@@ -194,81 +192,101 @@ impl Core {
             endpoint: Anchor::of(&endpoint)?,
             hops: hops.each_ref().map(alibi_records::receipts::Hop::of),
         });
-        let stopped = session.has_stopped(context.relays());
-        let Context { policy, client, endpoint: Anchor { disc, .. }, .. } = &context.context;
+        let stopped = self.counts.has_stopped(context.relays());
+        if profile.policy.never_twice {
+            self.counts.ask_never_twice();
+        }
+        let policy = &profile.policy;
         let terms = context.context.terms(borders, policy).ok().filter(Terms::attainable);
 
         let nodes = [&hops[0], &hops[1], &hops[2], &endpoint];
-        let places = [client.centre, nodes[0].place(), nodes[1].place(), nodes[2].place(), disc.centre];
-        let way_m: f64 = places.windows(2).map(|leg| leg[0].approx_distance_m(leg[1])).sum();
         let hop = |node: &Entry| Hop { key: node.key, address: node.address, circuit_key: Some(node.circuit_key.0) };
         let mut route = Route::new(nodes.map(hop));
-        (route.time_legs, route.expected_rtt) = (policy.never_twice, RTT_BASE + RTT_PER_KM.mul_f64(way_m / 1000.0));
-
+        (route.time_legs, route.expected_rtt) = (policy.never_twice, choice.predicted_rtt());
         route.stamping = [hops[1].is_steady(), hops[2].is_steady()];
-        route.tolerant = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_tolerant());
+        route.tolerant = choice.is_tolerant();
 
-        let lane = terms.filter(|_| !stopped).map(|terms| Lane::new(context.clone(), terms, nodes, *ping));
+        let lane = terms
+            .filter(|_| !stopped)
+            .map(|terms| (Lane::new(context.clone(), terms, nodes, *choice), self.own_link.slack.inherit()));
         let Some(mut circuit) = lane.and_then(|lane| Circuit::build(&route, Some(lane), &profile.identity, turn))
         else {
-            let ending = if stopped { Ending::Stopped } else { Ending::Broken { hop: None } };
-            self.choosing.chooser()?.ended(turn.now, ending, Losses::default());
+            let ending = if stopped { Ending::Stopped { explained: true } } else { Ending::Broken { hop: None } };
+            let choice = *choice;
+            self.choosing.chooser()?.ended(turn.now, &choice, ending);
             return Some(Stage::Free);
         };
         self.pace.into_iter().for_each(|gap| circuit.wire.set_pace(gap));
-        self.dialer.defer(turn.now + 2 * route.expected_rtt);
+        self.dialer.defer(turn.now + 4 * route.expected_rtt + dial::STAGGER);
         self.circuits.push(circuit);
         Some(Stage::Built)
     }
 
-    /// Takes a probe's timings, or `None` if it had a flaw.
+    /// Takes a probe's timings, or `None` if it came back without.
     pub(super) fn probed(&mut self, index: usize, timings: Option<Timings>, turn: &mut Turn) {
+        let role = if self.in_role(Role::Active).is_some() { Role::Standby } else { Role::Active };
         let Some(circuit) = Some(&mut self.circuits[index]).filter(|circuit| circuit.is_chosen()) else { return };
-        let (Some(lane), Some(chooser)) = (&mut circuit.lane, &mut self.choosing.chooser) else { return };
-        let slack_us = timings.and_then(|timings| slack_us(&lane.terms, &timings));
-        if circuit.lull.is_on() {
-            if circuit.lull.probed(slack_us, turn) == Finding::Lasting {
-                return self.leave(Ending::Late, turn);
-            }
-        } else if circuit.role == Role::Trying && !chooser.is_crowded() {
-            slack_us.into_iter().for_each(|slack_us| circuit.lull.tried(slack_us, turn));
+        let Some(lane) = &mut circuit.lane else { return };
+        // Until the snapshot vouches for the landmarks, the fault may be the plan's and not the position's.
+        if timings.is_some_and(|timings| timings.rtt_us < lane.terms.least_rtt_us())
+            && lane.vouched(&self.leases) == Some(true)
+        {
+            return self.expire_position(Expiry::Contradicted, turn);
         }
-        if circuit.role != Role::Trying || circuit.lull.is_on() {
-            return;
+        let slack_us = timings.and_then(|timings| lane.timed(timings));
+        if let Err(TooLate { by_us, far }) = circuit.health.probed(slack_us, turn) {
+            self.leave(index, Ending::Late { by_us, far }, turn);
+        } else if circuit.role == Role::Trying && circuit.health.is_fit() {
+            circuit.role = role;
+            self.choosing.chooser().into_iter().for_each(|chooser| chooser.accepted(&lane.choice));
+            self.choosing.refusal = None;
+            self.choosing.enter(Stage::Free);
+            self.choosing.keep(turn);
+            self.standby.found();
         }
-        if let Some(timings) = timings {
-            lane.probes.last = Some(timings);
-            lane.probes.least_rtt_us = lane.probes.least_rtt_us.min(timings.rtt_us);
-            // Until the snapshot vouches for the landmarks, the fault may be the plan's and not the position's.
-            if timings.rtt_us < lane.terms.least_rtt_us() && lane.vouched(&self.leases) == Some(true) {
-                return self.expire_position(Expiry::Contradicted, turn);
-            }
-        }
-        match chooser.probed(turn.now, &lane.terms, timings.as_ref()) {
-            Probing::Again => return,
-            Probing::Use => {
-                circuit.role = Role::Active;
-                self.choosing.refusal = None;
-                self.choosing.keep(turn);
-            }
-            Probing::Drop => {
-                circuit.retire();
-                self.choosing.enter(Stage::Free);
-            }
-        }
-        self.send_feedback(turn);
     }
 
-    /// Ends the payload of the circuit that is on trial or in use, if there is one.
-    pub(super) fn leave(&mut self, ending: Ending, turn: &mut Turn) {
-        let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.is_chosen()) else {
-            return;
-        };
-        let all = self.session.as_ref().zip(circuit.lane.as_ref()).map_or(0, |(session, lane)| session.lost_on(lane));
-        let losses = Losses { all, narrow: circuit.lull.narrow_misses };
+    /// Ends a circuit's payload, if it was chosen for any.
+    pub(super) fn leave(&mut self, index: usize, ending: Ending, turn: &mut Turn) {
+        let Some(circuit) = Some(&mut self.circuits[index]).filter(|circuit| circuit.is_chosen()) else { return };
+        let Some(&Lane { choice, mut service, .. }) = circuit.lane.as_deref() else { return };
+        if circuit.role == Role::Trying || matches!(self.choosing.stage, Stage::Until(_)) {
+            self.choosing.enter(Stage::Free);
+        }
+        // Round trips in flight count as one, lest a relay swallow them unnoticed.
+        service.unexplained = service.unexplained.max(u32::from(service.proved == 0 && circuit.has_flights()));
+        self.own_link.add(circuit.wire.link_loss());
         circuit.retire();
-        self.choosing.enter(Stage::Free);
-        self.choosing.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, ending, losses));
+        let ending = match ending {
+            Ending::Stopped { .. } => Ending::Stopped { explained: self.own_link.explains(&service) },
+            other => other,
+        };
+        self.choosing.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, &choice, ending));
+        if ending != Ending::Closed && self.own_link.has_failed(&service) {
+            self.counts.circuit_failed(turn);
+        }
+        if let (Ending::Broken { .. } | Ending::Outdated, Some(standby)) = (ending, self.in_role(Role::Standby)) {
+            // It may share the hop that broke.
+            self.circuits[standby].doubt_unless_just_heard(turn);
+        }
+        self.heed_counts(turn);
+        self.mind_standby(turn);
+    }
+
+    pub(super) fn leave_all(&mut self, turn: &mut Turn) {
+        (0..self.circuits.len()).for_each(|index| self.leave(index, Ending::Closed, turn));
+    }
+
+    /// Leaves every circuit on which the counts allow no more payload.
+    pub(super) fn heed_counts(&mut self, turn: &mut Turn) {
+        let barred = self.counts.bar(turn).is_some();
+        for index in 0..self.circuits.len() {
+            if self.counts.has_stopped(self.circuits[index].relays) {
+                self.leave(index, Ending::Stopped { explained: false }, turn);
+            } else if barred {
+                self.leave(index, Ending::Closed, turn);
+            }
+        }
     }
 
     pub(super) fn send_feedback(&mut self, turn: &mut Turn) {

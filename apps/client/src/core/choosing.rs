@@ -1,6 +1,6 @@
 //! How far a client has got toward its next circuit, and what it remembers of earlier goals.
 
-use crate::chooser::{Chooser, Memory};
+use crate::chooser::{Choice, Chooser, Memory, Standpoint};
 use alibi_base::{Hash, Peer, Stamp};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{LinkId, Outgoing, Purpose};
@@ -35,9 +35,9 @@ pub enum Stage {
     /// Waiting for the endpoint's entry.
     Drawn {
         hops: Box<[Entry; 3]>,
-        ping: bool,
+        choice: Choice,
     },
-    /// A circuit is `Trying` or `Active`.
+    /// A circuit is `Trying`.
     Built,
 }
 
@@ -58,8 +58,6 @@ pub struct Choosing {
     memories: Vec<(Hash, Memory)>,
     /// How often the client has moved on to the bureau's next instance.
     pub moves: usize,
-    /// The nonce of a request made while a circuit works.
-    pub refreshing: Option<u32>,
     /// Holds until a circuit is drawn.
     pub refusal: Option<Refusal>,
     /// The nonces of scouting that is over.
@@ -92,7 +90,7 @@ impl Choosing {
             self.memories.insert(0, (name, chooser.memory().clone()));
             self.memories.truncate(GOALS_REMEMBERED);
         }
-        (self.refreshing, self.refusal) = (None, None);
+        self.refusal = None;
     }
 
     pub fn enter(&mut self, stage: Stage) {
@@ -121,13 +119,11 @@ impl Choosing {
         }
     }
 
-    pub fn answered(&mut self, nonce: u32, answer: Option<alibi_protocol::advice::Answer>, now: Stamp) {
-        let asked = matches!(self.stage, Stage::Asking { nonce: ours, .. } if ours == nonce);
-        let refreshed = self.refreshing.take_if(|ours| *ours == nonce).is_some() && matches!(self.stage, Stage::Built);
-        if let Some(chooser) = self.chooser().filter(|_| asked || refreshed) {
-            chooser.answered(now, answer);
-        }
-        if asked {
+    pub fn answered(&mut self, nonce: u32, answer: Option<alibi_protocol::advice::Answer>, at: Standpoint, now: Stamp) {
+        if matches!(self.stage, Stage::Asking { nonce: ours, .. } if ours == nonce) {
+            if let Some(chooser) = self.chooser() {
+                chooser.answered(now, answer, at);
+            }
             self.enter(Stage::Free);
         }
     }

@@ -1,5 +1,6 @@
 //! Keeping a way open to the endpoint, and what passes along it besides payload.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::chooser::Ending as Left;
@@ -11,6 +12,7 @@ use alibi_records::receipts::NotSaved;
 
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
+use super::health::Company;
 use super::lease::Needs;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
@@ -23,9 +25,7 @@ impl Core {
     /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail.
     pub(super) fn control(&self) -> Option<usize> {
         let open = self.circuits.iter().enumerate().filter(|(_, circuit)| circuit.is_open());
-        let rank =
-            |circuit: &Circuit| (circuit.role != Role::Active, circuit.is_suspect(), circuit.role != Role::Spare);
-        open.min_by_key(|(_, circuit)| rank(circuit)).map(|(index, _)| index)
+        open.min_by_key(|(_, circuit)| (circuit.health.is_silent(), circuit.role)).map(|(index, _)| index)
     }
 
     /// Handles the circuits' events. Returns whether any of them calls for more decisions.
@@ -45,32 +45,30 @@ impl Core {
         match event {
             WireEvent::Ready { .. } => self.dialer.connected(turn),
             WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
-            WireEvent::Unanswered => circuit.suspect(turn.now),
+            WireEvent::Unanswered => circuit.health.unanswered(turn),
             WireEvent::Spoiled { trip, flaw } => self.spoiled(index, trip, flaw, turn),
             WireEvent::Replied { trip, reply } => {
-                circuit.heard_endpoint(turn.now);
+                circuit.health.heard_endpoint(turn.now);
                 self.replied(index, trip, &reply, turn);
             }
             WireEvent::Finished { trip, outcome } => self.finished(index, trip, outcome, turn),
+            // The circuit's health has its own timer for those, and the close that follows says more.
+            WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
             WireEvent::Probed { outcome, .. } => {
-                if !matches!(outcome, Err(Flaw::TimedOut | Flaw::Closed)) {
-                    circuit.heard_endpoint(turn.now);
-                }
-                // The close that follows says more than the probe that it cut short.
-                if outcome != Err(Flaw::Closed) {
-                    self.probed(index, outcome.ok(), turn);
-                }
+                circuit.health.heard_endpoint(turn.now);
+                self.probed(index, outcome.ok(), turn);
             }
             WireEvent::Pong { hop, rtt } => {
-                circuit.heard_relay(hop);
-                if let Some(chooser) = self.choosing.chooser().filter(|_| circuit.role == Role::Trying) {
-                    chooser.pinged(hop as u8, micros(rtt));
+                circuit.health.heard_relay(hop);
+                if let (Role::Trying, Some(lane), Some(chooser)) =
+                    (circuit.role, &mut circuit.lane, self.choosing.chooser())
+                {
+                    chooser.pinged(&mut lane.choice, hop, micros(rtt));
                 }
             }
-            WireEvent::Crowded { hop } if circuit.is_chosen() => self.leave(Left::Full { hop: hop as u8 }, turn),
-            WireEvent::Crowded { .. } => {}
+            WireEvent::Crowded { hop } => self.leave(index, Left::Full { hop: hop as u8 }, turn),
             WireEvent::Control(bytes) => {
-                circuit.heard_endpoint(turn.now);
+                circuit.health.heard_endpoint(turn.now);
                 codec::decode(&bytes).into_iter().for_each(|message| self.hear(index, message, turn));
             }
             WireEvent::Closed(ending) => self.closed(index, &ending, turn),
@@ -80,18 +78,22 @@ impl Core {
     fn hear(&mut self, index: usize, message: Down, turn: &mut Turn) {
         match message {
             Down::Lease(lease) => {
-                if self.leases.answered(&lease, turn)
-                    && let Some(circuit) = self.chosen().filter(|circuit| circuit.role == Role::Active)
-                    && let Some(hop) = circuit.relays.iter().position(|relay| lease.unlisted.contains(relay))
-                {
-                    self.leave(Left::Broken { hop: Some(hop as u8) }, turn);
+                if !self.leases.answered(&lease, turn) {
+                    return;
+                }
+                for index in [Role::Standby, Role::Active].map(|role| self.in_role(role)).into_iter().flatten() {
+                    if let Some(hop) =
+                        self.circuits[index].relays.iter().position(|relay| lease.unlisted.contains(relay))
+                    {
+                        self.leave(index, Left::Broken { hop: Some(hop as u8) }, turn);
+                    }
                 }
             }
             Down::NoLease { nonce } => self.leases.declined(nonce, turn),
             Down::Plan { nonce, answer } => match answer.map(|answer| answer.check(|head| turn.shared.verify(head))) {
                 // One that the snapshot does not bear out is as good as lost.
                 Some(None) => {}
-                checked => self.choosing.answered(nonce, checked.flatten(), turn.now),
+                checked => self.choosing.answered(nonce, checked.flatten(), self.standpoint(), turn.now),
             },
             Down::Saved(saved) => {
                 let Some((context, claims)) = self.outbox.saved(&saved, turn) else { return };
@@ -99,7 +101,9 @@ impl Core {
                 self.session.iter_mut().for_each(|session| session.saved(saved.run()));
                 for (id, mark, verdict) in claims {
                     if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
-                        self.count_unproved(mark.tag, context.relays(), reason, turn);
+                        turn.tell(Event::Counted { tag: mark.tag });
+                        self.counts.overruled(context.relays(), reason, mark.cells, turn.now);
+                        self.heed_counts(turn);
                     }
                     turn.tell(Event::Saved { tag: mark.map(|mark| mark.tag), id, verdict });
                 }
@@ -136,7 +140,7 @@ impl Core {
                 Ending::Endpoint { .. } => Left::Broken { hop: None },
                 Ending::Idle | Ending::Local => Left::Closed,
             };
-            self.leave(left, turn);
+            self.leave(index, left, turn);
         }
         let circuit = &mut self.circuits[index];
         circuit.role = Role::Gone;
@@ -147,20 +151,22 @@ impl Core {
         }
     }
 
-    /// Probes a circuit on trial, gives up dead ones, and leaves one whose anchors the snapshot contradicts.
+    /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
+        self.mind_standby(turn);
+        let has_several = self.circuits.iter().filter(|circuit| circuit.is_open()).count() > 1;
         for index in 0..self.circuits.len() {
-            self.circuits[index].probe(!self.waiting.is_empty(), turn);
-            if let Some(hop) = self.circuits[index].check(turn) {
-                self.circuits[index].wire.close();
+            let circuit = &mut self.circuits[index];
+            if let Some(hop) = circuit.probe(Company { last_heard: self.last_heard, has_several }, turn) {
+                circuit.wire.close();
                 self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
+            } else if circuit.is_chosen()
+                && circuit.lane.as_ref().and_then(|it| it.vouched(&self.leases)) == Some(false)
+            {
+                // Either the plan or the lease is behind the other.
+                self.leases.doubt();
+                self.leave(index, Left::Broken { hop: None }, turn);
             }
-        }
-        let lane = self.chosen().and_then(|circuit| circuit.lane.as_ref());
-        if lane.is_some_and(|lane| lane.vouched(&self.leases) == Some(false)) {
-            // Either the plan or the lease is behind the other.
-            self.leases.doubt();
-            self.leave(Left::Broken { hop: None }, turn);
         }
     }
 
@@ -188,24 +194,25 @@ impl Core {
 
     pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
         let Some(control) = self.control() else { return };
-        let chosen = self.circuits.iter().find(|circuit| circuit.is_chosen());
-        let lane = chosen.and_then(|circuit| circuit.lane.as_ref());
+        let chosen = || self.circuits.iter().filter(|circuit| circuit.is_chosen());
+        let lanes = || chosen().filter_map(|circuit| circuit.lane.as_ref());
         let for_payload = self.choosing.goal().is_some() && self.choosing.refusal.is_none();
         // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.
         let queueing = self.choosing.refusal.as_ref().is_some_and(Refusal::is_busy);
         let due = if queueing { self.leases.is_doubted() } else { self.leases.is_due(for_payload, riding, turn) };
-        if !due && lane.is_some_and(|lane| lane.vouched(&self.leases).is_some()) {
+        let all_asked = lanes().map(|lane| lane.vouched(&self.leases).is_some()).min() == Some(true);
+        if !due && all_asked && self.choosing.drawn().is_empty() {
             return self.leases.suffices();
         }
-        let entries = lane.map_or(self.choosing.drawn(), |lane| &lane.anchors);
-        let landmarks = entries.iter().filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
+        let entries = lanes().flat_map(|lane| &lane.anchors).chain(self.choosing.drawn());
+        let landmarks = entries.filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.choosing.goal().map(|goal| goal.endpoint);
         let needs = Needs {
-            anchors: &landmarks.map(|entry| entry.key).chain(endpoint).collect::<Vec<_>>(),
-            relays: chosen.map_or(&[], |circuit| &circuit.relays),
+            anchors: &Vec::from_iter(BTreeSet::from_iter(landmarks.map(|entry| entry.key).chain(endpoint))),
+            relays: &chosen().flat_map(|circuit| circuit.relays).collect::<Vec<_>>(),
             due,
             riding,
-            rtt: self.circuits[control].rtt(),
+            timeout: self.circuits[control].wire.timeout(),
         };
         let overdue = self.leases.is_overdue(turn.now);
         if let Some(request) = self.leases.request(&needs, turn) {
@@ -224,7 +231,7 @@ impl Core {
             self.circuits[control].say(&Up::Contacts, turn.now);
             self.contacts_due = turn.after(CONTACTS_WAIT);
         }
-        if self.circuits[control].is_suspect() {
+        if self.circuits[control].health.is_silent() {
             return;
         }
         let answers_due = self.leases.is_asking() || self.dialer.stale && self.contacts_due > turn.now;

@@ -5,10 +5,12 @@ use alibi_protocol::advice::{Cause, GOOD_US};
 use alibi_records::receipts::Context;
 
 use super::Core;
+use super::circuit::Lane;
 use super::outbox::Sealed;
+use super::slack::slack_us;
 use super::turn::Turn;
 use crate::Refusal;
-use crate::chooser::{Ending, slack_us};
+use crate::chooser::Ending;
 
 impl Core {
     /// Checks the position. Each turn begins here, so a reply is judged by a disc that held her when it had arrived.
@@ -23,19 +25,19 @@ impl Core {
 
     /// Puts the larger disc into every circuit, for round trips in flight too, and leaves those that it makes tight.
     fn widen(&mut self, turn: &mut Turn) {
-        let (client, mut tight) = (self.watch.disc(), false);
-        for circuit in &mut self.circuits {
-            let chosen = circuit.is_chosen();
+        let (client, mut tight) = (self.watch.disc(), Vec::new());
+        for (index, circuit) in self.circuits.iter_mut().enumerate() {
             let Some(lane) = &mut circuit.lane else { continue };
-            let context = Context { client, ..lane.context.context.clone() };
+            let last_slack_us = |lane: &Lane| slack_us(&lane.terms, &lane.last?);
+            let (before_us, context) = (last_slack_us(lane), Context { client, ..lane.context.context.clone() });
             lane.terms = context.terms(Borders::current(), &context.policy).expect("no radius makes a policy wrong");
             lane.context = Sealed::new(context);
-            tight |= chosen && lane.probes.last.is_some_and(|last| slack_us(&lane.terms, &last) < Some(GOOD_US));
+            let Some((before_us, after_us)) = before_us.zip(last_slack_us(lane)) else { continue };
+            circuit.health.slack.shift(after_us - before_us);
+            tight.extend((after_us < GOOD_US).then_some(index));
         }
         self.choosing.chooser().into_iter().for_each(|chooser| chooser.widen(client));
-        if tight {
-            self.leave(Ending::Closed, turn);
-        }
+        tight.into_iter().for_each(|index| self.leave(index, Ending::Closed, turn));
     }
 
     /// The refusal as she should hear it: with the disc's growth, if that may be all that stands in the way.

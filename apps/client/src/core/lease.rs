@@ -25,7 +25,8 @@ const RENEW_AT: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(10)
 const IDLE_RENEWAL: Duration = Duration::from_secs(60);
 /// A request that rides on a data cell is answered on the reply, if the service is this quick.
 const REPLY_WAIT: Duration = Duration::from_millis(500);
-/// The time that an endpoint may need for a read of the directory.
+/// The time that an endpoint may need for a read of the directory. The first repeat, for a lost cell, comes sooner.
+const FIRST_READ_WAIT: Duration = Duration::from_millis(100);
 const READ_WAIT: Duration = Duration::from_millis(700);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
@@ -79,7 +80,7 @@ pub struct Needs<'a> {
     pub due: bool,
     /// A cell is about to leave.
     pub riding: bool,
-    pub rtt: Duration,
+    pub timeout: Duration,
 }
 
 pub struct Leases {
@@ -164,9 +165,9 @@ impl Leases {
         }
     }
 
-    /// Whether a request has gone unanswered for longer than it should.
+    /// Whether a request and its repeat have gone unanswered for longer than it should.
     pub fn is_overdue(&self, now: Stamp) -> bool {
-        !self.asks.is_empty() && self.quiet_until <= now
+        self.asks.len() > 1 && self.quiet_until <= now
     }
 
     pub fn is_asking(&self) -> bool {
@@ -222,7 +223,8 @@ impl Leases {
         self.asks.truncate(ASKS_REMEMBERED - 1);
         let (anchors, proven_under) = (request.landmarks.clone(), request.proven_under);
         self.asks.insert(0, Ask { nonce: request.nonce, at: turn.now, anchors, proven_under });
-        self.quiet_until = turn.after(answer_within + 2 * needs.rtt + READ_WAIT);
+        self.quiet_until =
+            turn.after(answer_within + needs.timeout + if self.asks.len() > 1 { READ_WAIT } else { FIRST_READ_WAIT });
         Some(request)
     }
 

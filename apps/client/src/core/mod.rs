@@ -8,15 +8,21 @@ mod choose;
 mod choosing;
 mod circuit;
 mod control;
+mod counts;
 mod dial;
+mod flight;
 mod growth;
+mod health;
 mod knock;
 mod lease;
-mod lull;
 mod outbox;
+mod outcome;
 mod payload;
 mod roll_call;
+mod service;
 mod session;
+mod slack;
+mod standby;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -41,7 +47,7 @@ pub use turn::{Action, Shared};
 
 use crate::position::Watch;
 use crate::store::{Kept, Slot};
-use crate::{Expiry, Link, Offer, Position, Profile, Refusal};
+use crate::{Expiry, Link, Position, Profile, Refusal};
 
 pub struct Core {
     profile: Profile,
@@ -53,11 +59,16 @@ pub struct Core {
     outbox: Outbox,
     /// It starts with the first payload circuit, since it names a log shard.
     session: Option<Session>,
+    counts: counts::Counts,
+    own_link: service::OwnLink,
+    /// When any circuit last took a datagram.
+    last_heard: Stamp,
+    standby: standby::Search,
     dialer: Dialer,
     choosing: Choosing,
     circuits: Vec<Circuit>,
-    /// Offers, oldest first, each with the time at which it was made.
-    waiting: VecDeque<(Offer, Stamp)>,
+    /// Oldest first.
+    waiting: VecDeque<flight::Attempt>,
     backlog: backlog::Backlog,
     pace: Option<Duration>,
     status: Status,
@@ -106,6 +117,10 @@ impl Core {
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             outbox: Outbox::new(kept),
             session: None,
+            counts: counts::Counts::new(&profile),
+            own_link: service::OwnLink::default(),
+            last_heard: now,
+            standby: standby::Search::default(),
             dialer,
             choosing: Choosing::new(recall(kept, Slot::Choices).unwrap_or_default()),
             circuits: Vec::new(),
@@ -223,7 +238,7 @@ impl Core {
 
     /// Stops all payload, and plans anew.
     fn start_over(&mut self, turn: &mut Turn) {
-        self.leave(crate::chooser::Ending::Closed, turn);
+        self.leave_all(turn);
         self.choosing.restart();
         self.status = Status::Waiting(turn.now + payload::PATIENCE);
     }
@@ -239,7 +254,9 @@ impl Core {
             self.dialer.receive(datagram);
             return false;
         };
-        circuit.wire.receive(now, datagram)
+        let taken = circuit.wire.receive(now, datagram);
+        self.last_heard = if taken { now } else { self.last_heard };
+        taken
     }
 
     /// Decides all that there is to decide. No packet leaves.
@@ -277,7 +294,7 @@ impl Core {
         deadlines.fold(if again { now } else { self.wake }, Stamp::min)
     }
 
-    fn chosen(&self) -> Option<&Circuit> {
-        self.circuits.iter().find(|circuit| circuit.is_chosen())
+    fn in_role(&self, role: Role) -> Option<usize> {
+        self.circuits.iter().position(|circuit| circuit.role == role)
     }
 }

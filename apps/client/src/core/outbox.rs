@@ -50,6 +50,7 @@ pub struct Mark {
     pub tag: u64,
     /// Whether it was already counted as Unproved.
     pub counted: bool,
+    pub cells: u32,
 }
 
 /// A claim that the log has saved. One from before a restart has no mark.

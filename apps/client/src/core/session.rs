@@ -1,28 +1,18 @@
-//! A session's opening and numbering, and its count of Unproved round trips on each circuit (P6).
+//! A session's opening and numbering.
 
 use std::sync::Arc;
 
-use alibi_base::planted::{Fault, planted};
-use alibi_base::{Identity, PublicKey, Stamp};
-use alibi_proof::Reason;
-use alibi_protocol::advice::RelayId;
+use alibi_base::{Identity, Stamp};
 use alibi_records::receipts::{ClaimId, OPENING_LASTS, Run, RunId, SessionId};
-use foldhash::HashMap;
 
-use super::circuit::Lane;
 use super::outbox::Sealed;
 
 pub struct Session {
     pub record: alibi_records::receipts::Session,
     pub id: SessionId,
-    max_unproved: u32,
     sent: u64,
     /// The context of the latest opening or round trip, under which the closing count is signed.
     last_context: Option<Arc<Sealed>>,
-    /// By [`circuit_name`].
-    unproved: HashMap<[RelayId; 3], u32>,
-    /// Why the latest Unproved round trip was.
-    pub last_reason: Reason,
     openings: u32,
     /// The opening that the log has yet to save, and when it was signed.
     opening: Option<(RunId, Stamp)>,
@@ -30,29 +20,10 @@ pub struct Session {
     opened: Option<Stamp>,
 }
 
-/// The relays in order, so that neither a rebuild nor another order of them starts a new count. A session keeps every
-/// count, so names are short: two circuits that shared one would only stop sooner.
-fn circuit_name(relays: [PublicKey; 3]) -> [RelayId; 3] {
-    let mut name = relays.each_ref().map(RelayId::from);
-    name.sort_unstable();
-    name
-}
-
 impl Session {
-    pub fn new(record: alibi_records::receipts::Session, max_unproved: u32) -> Self {
-        let (id, unproved) = (record.id(), HashMap::default());
-        Self {
-            record,
-            id,
-            max_unproved,
-            sent: 0,
-            last_context: None,
-            unproved,
-            last_reason: Reason::TimedOut,
-            openings: 0,
-            opening: None,
-            opened: None,
-        }
+    pub fn new(record: alibi_records::receipts::Session) -> Self {
+        let id = record.id();
+        Self { record, id, sent: 0, last_context: None, openings: 0, opening: None, opened: None }
     }
 
     /// Names the round trip whose payload is leaving.
@@ -88,21 +59,7 @@ impl Session {
         self.last_context.take().map(|context| (context, self.sent))
     }
 
-    pub fn count_unproved(&mut self, relays: [PublicKey; 3], reason: Reason) {
-        *self.unproved.entry(circuit_name(relays)).or_default() += 1;
-        self.last_reason = reason;
-    }
-
-    fn count(&self, relays: [PublicKey; 3]) -> u32 {
-        self.unproved.get(&circuit_name(relays)).copied().unwrap_or(0)
-    }
-
-    pub fn has_stopped(&self, relays: [PublicKey; 3]) -> bool {
-        self.count(relays) > self.max_unproved && !planted(Fault::PayloadAfterCount)
-    }
-
-    /// The round trips that a circuit has lost. Those in flight count as one, lest a relay swallow them unnoticed.
-    pub fn lost_on(&self, lane: &Lane) -> u32 {
-        self.count(lane.context.relays()).max(u32::from(!lane.flights.is_empty()))
+    pub fn sent(&self) -> u64 {
+        self.sent
     }
 }

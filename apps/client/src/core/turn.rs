@@ -37,6 +37,8 @@ pub struct Shared {
     pub store_failing: bool,
     /// Names this run of the program to endpoints.
     pub(super) sender: u64,
+    /// The offers that it has taken.
+    pub(super) offers: u64,
     snapshot_keys: Vec<PublicKey>,
     /// Thousands of clients are handed the same head, and one check of its signature serves them all.
     heads: VecDeque<VerifiedHead>,
@@ -46,6 +48,7 @@ impl Shared {
     pub fn new(snapshot_keys: Vec<PublicKey>, mut random: StdRng) -> Self {
         Self {
             sender: random.random(),
+            offers: 0,
             random,
             actions: Vec::new(),
             store_failing: false,

@@ -48,9 +48,13 @@ pub struct SettingsArgs {
     /// The bureau to send to
     #[arg(long, value_name = "NAME", visible_alias = "endpoint")]
     bureau: Option<String>,
-    /// The Unproved round trips that a circuit may have before it is left for good [default: 3]
+    /// The Unproved round trips that a circuit may have before it is left for good [default: 3, which Proved ones
+    /// work off on a lossy link]
     #[arg(long, value_name = "COUNT")]
     max_unproved: Option<u32>,
+    /// The Unproved round trips after which a session sends nothing more, on any circuit
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    stop_after: Option<u32>,
     #[command(flatten)]
     policy: PolicyArgs,
     /// Keep no part of the saved policy
@@ -89,7 +93,12 @@ impl SettingsArgs {
         let saved = saved.policy.as_ref().filter(|_| !self.new_policy);
         let is_given = self.new_policy || self.policy.text() != Default::default();
         let policy = is_given.then(|| self.policy.policy_over(saved)).transpose()?;
-        Ok(Settings { bureau: self.bureau.clone(), max_unproved: self.max_unproved, policy })
+        Ok(Settings {
+            bureau: self.bureau.clone(),
+            max_unproved: self.max_unproved,
+            stop_after: self.stop_after,
+            policy,
+        })
     }
 }
 

@@ -136,12 +136,17 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
                 "alibi: your invitation lists only {known}; `alibi doctor` says whether this one has opened since"
             );
         }
-        let Settings { bureau, max_unproved, policy } = reporter.settings;
+        let Settings { bureau, max_unproved, stop_after, policy } = reporter.settings;
         let (bureau, max_unproved) = (given.bureau.or(bureau), given.max_unproved.or(max_unproved));
-        reporter.settings = Settings { bureau, max_unproved, policy: given.policy.or(policy) };
+        reporter.settings = Settings {
+            bureau,
+            max_unproved,
+            stop_after: given.stop_after.or(stop_after),
+            policy: given.policy.or(policy),
+        };
         reporter.save_settings()?;
     }
-    let Settings { bureau, max_unproved, policy } = &reporter.settings;
+    let Settings { bureau, max_unproved, stop_after, policy } = &reporter.settings;
     let bureau = match (bureau, &reporter.bureaus()[..]) {
         (Some(bureau), _) | (None, [bureau]) => bureau.clone(),
         (None, several) => format!("none chosen of {}", several.join(", ")),
@@ -150,5 +155,8 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     writeln!(stdout(), "Bureau: {bureau}")?;
     writeln!(stdout(), "Policy: {}", policy.as_ref().map_or("none".to_owned(), describe))?;
     writeln!(stdout(), "Unproved round trips allowed on a circuit: {}", max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED))?;
+    if let Some(count) = stop_after {
+        writeln!(stdout(), "Unproved round trips that stop a session: {count}")?;
+    }
     Ok(ExitCode::SUCCESS)
 }

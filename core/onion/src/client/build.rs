@@ -14,20 +14,22 @@ use crate::noise::Initiator;
 use crate::packet::{Cell, get, put};
 use crate::{Binding, LinkId, MAX_HELLO_BYTES, Outgoing, Purpose, RELAYS, SendError, keys};
 
-const ATTEMPTS: u32 = 3;
-/// Time for four handshakes on busy machines.
-const SLACK: Duration = Duration::from_millis(200);
+/// What each attempt allows, beside the way, for four handshakes on ever busier machines.
+const SLACKS_MS: [u64; 4] = [40, 120, 200, 300];
+/// The first repeat is for a lost packet. Later ones look for the hop at fault.
+const PLAIN_ATTEMPTS: usize = 2;
 
 pub struct Builder {
     create: Cell,
     /// The handshakes that are not finished, the nearest hop's last.
     initiators: Vec<Initiator>,
     patience: Duration,
-    attempts: u32,
+    attempts: usize,
     /// Whether an attempt waits to be sent.
     ready: bool,
     due: Stamp,
-    pub started: Stamp,
+    started: Stamp,
+    last_left: Stamp,
 }
 
 impl Builder {
@@ -64,9 +66,15 @@ impl Builder {
             create = cell;
             initiators.push(initiator);
         }
-        let patience = route.expected_rtt * 3 / 2 + SLACK;
-        let builder = Self { create, initiators, patience, attempts: 0, ready: true, due: now, started: now };
+        let patience = route.expected_rtt * 5 / 4;
+        let builder =
+            Self { create, initiators, patience, attempts: 0, ready: true, due: now, started: now, last_left: now };
         Ok((builder, Onward::new(LinkId(ids[0]), route.hops[0].address, secrets[0])))
+    }
+
+    /// The RTT that an answer at this time suggests. It may be to any attempt.
+    pub fn rtt(&self, now: Stamp) -> Duration {
+        now.at_most_since(self.started).min(now.at_most_since(self.last_left).max(self.patience))
     }
 
     pub fn deadline(&self) -> Stamp {
@@ -75,24 +83,25 @@ impl Builder {
 
     /// Gives up after the last attempt, and names the first hop that never answered.
     pub fn tick(&mut self, now: Stamp, layers: &[Channel]) -> Result<(), Ending> {
-        if now >= self.due && self.attempts == ATTEMPTS {
+        if now >= self.due && self.attempts == SLACKS_MS.len() {
             return Err(Ending::Hop { hop: layers.len().min(RELAYS), cause: Cause::Silent });
         }
         self.ready |= now >= self.due;
         Ok(())
     }
 
-    /// A repeat also sends a copy that turns back at each relay that has not been heard from.
+    /// A late repeat also sends a copy that turns back at each relay that has not been heard from.
     pub fn transmit(&mut self, now: Stamp, entry: &Onward, layers: &[Channel], out: &mut impl FnMut(Outgoing<'_>)) {
         if !std::mem::take(&mut self.ready) {
             return;
         }
-        let nearest = if self.attempts == 0 { RELAYS } else { layers.len().min(RELAYS) };
+        let nearest = if self.attempts < PLAIN_ATTEMPTS { RELAYS } else { layers.len().min(RELAYS) };
         for stop in (nearest..=RELAYS).rev() {
             self.create[STOP] = stop as u8;
             out(Outgoing::untagged(entry.peer, &self.create, Purpose::Setup));
         }
-        (self.attempts, self.due) = (self.attempts + 1, now + self.patience);
+        self.due = now + self.patience + Duration::from_millis(SLACKS_MS[self.attempts]);
+        (self.attempts, self.last_left) = (self.attempts + 1, now);
     }
 
     /// Reads an answer, finishing each handshake in it. Returns the welcome or the ending, if it holds either.

@@ -42,21 +42,28 @@ pub enum Event {
         trip: Trip,
         outcome: Result<Timings, Flaw>,
     },
-    /// A round trip or probe is overdue, and so is the answer to the query about it. The circuit may be dead.
+    /// A round trip is overdue, and so is the answer to the query about it. The circuit may be dead.
     Unanswered,
     /// A relay answered a ping. Its word is all that this rests on, so it is advice and never proof.
     Pong {
         hop: usize,
         rtt: Duration,
     },
-    /// A relay is overloaded, and will close the circuit unless its payload stops. Control messages still pass, and so
-    /// do replies that are not late.
+    /// A relay is overloaded, and will close the circuit unless its payload stops. Control messages and replies
+    /// still pass.
     Crowded {
         hop: usize,
     },
     Control(Vec<u8>),
     /// The circuit's last event, after every round trip's. Transmit once more, then drop it.
     Closed(Ending),
+}
+
+/// The cells that an entry relay has sent to its client, and those of them that never came.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LinkLoss {
+    pub sent: u32,
+    pub lost: u32,
 }
 
 /// Why some payload cell of a round trip has no timing.

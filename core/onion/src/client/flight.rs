@@ -16,12 +16,14 @@ use crate::message::{Assembly, Chunk, Chunks, chunk_count};
 use crate::stamping::{STAMPERS, Stamps};
 use crate::timing::{pair_rtt_us, stage_rtt_us};
 
-/// How much later than usual a cell may be before it counts as lost.
+/// How much later than usual an ack, a hold or a trailer may be. The reply has come, so nobody waits meanwhile.
 const GRACE: Duration = Duration::from_millis(200);
-/// How much slower than usual a service may be before the client asks what became of its request.
-const SERVICE_SLACK: Duration = Duration::from_millis(300);
+/// What busy machines may add to an RTT that has never varied.
+const STALL: Duration = Duration::from_millis(15);
+/// How long a service is expected to take, until one has answered.
+const FIRST_HOLD: Duration = Duration::from_millis(240);
 /// Each query doubles the wait for the next, this many times, so that a late network gets no flood of them.
-const MAX_DOUBLINGS: u32 = 3;
+const MAX_DOUBLINGS: u32 = 5;
 const LONGEST_USUAL_HOLD: Duration = Duration::from_secs(1);
 
 /// What a circuit's flights share.
@@ -32,7 +34,9 @@ pub struct Shared {
     pub payload_stopped: bool,
     /// Smoothed figures. They set timers only.
     pub usual_rtt: Duration,
-    pub usual_hold: Duration,
+    pub usual_jitter: Duration,
+    /// It follows a longer hold at once.
+    pub usual_hold: Option<Duration>,
 }
 
 impl Shared {
@@ -40,14 +44,32 @@ impl Shared {
         self.usual_rtt + GRACE
     }
 
+    /// How much later than usual a cell may be before it is asked after, or counts as lost.
+    fn lateness(&self) -> Duration {
+        4 * self.usual_jitter + self.usual_rtt / 8 + STALL
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.usual_rtt + self.lateness()
+    }
+
     fn patience(&self) -> Duration {
-        self.usual_rtt * 3 / 2 + self.usual_hold * 2 + SERVICE_SLACK
+        self.timeout() + self.usual_hold.unwrap_or(FIRST_HOLD) * 5 / 4
+    }
+
+    /// How long after a later cell one may still come. On timed legs it may wait for its token.
+    fn overtaking(&self) -> Duration {
+        if self.time_legs { self.grace() } else { 2 * self.lateness() }
     }
 
     fn learn(&mut self, rtt_us: u32, hold_us: Option<u32>) {
-        let smooth = |usual: Duration, us: u32| (usual * 3 + Duration::from_micros(us.into())) / 4;
-        self.usual_rtt = smooth(self.usual_rtt, rtt_us);
-        self.usual_hold = hold_us.map_or(self.usual_hold, |us| smooth(self.usual_hold, us).min(LONGEST_USUAL_HOLD));
+        let smooth = |usual: Duration, time: Duration| (usual * 3 + time) / 4;
+        let rtt = Duration::from_micros(rtt_us.into());
+        self.usual_jitter = smooth(self.usual_jitter, rtt.abs_diff(self.usual_rtt));
+        self.usual_rtt = smooth(self.usual_rtt, rtt);
+        if let Some(hold) = hold_us.map(|us| Duration::from_micros(us.into()).min(LONGEST_USUAL_HOLD)) {
+            self.usual_hold = Some(smooth(self.usual_hold.unwrap_or(hold), hold).max(hold));
+        }
     }
 }
 
@@ -68,7 +90,7 @@ pub enum Cargo {
 /// What a flight is waiting for, and so what it does when it has waited too long.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Awaiting {
-    /// Its request's turn to leave, which needs no timer.
+    /// Its request's turn to leave, or a probe's answer. Neither needs a timer.
     Turn,
     /// The reply; then it sends a query.
     Reply,
@@ -105,6 +127,8 @@ pub struct Flight {
     flaw: Option<Flaw>,
     ask: Option<Ask>,
     doublings: u32,
+    /// Whether a query has gone unanswered since the last status.
+    overdue: bool,
     awaiting: Awaiting,
     due: Stamp,
     expires: Stamp,
@@ -128,6 +152,7 @@ impl Flight {
             flaw: None,
             ask: None,
             doublings: 0,
+            overdue: false,
             awaiting: Awaiting::Turn,
             due: expires,
             expires,
@@ -156,7 +181,7 @@ impl Flight {
         }
         assert!(!resend || self.flaw.is_some(), "a resend without a flaw");
         self.unacked += 1;
-        if !self.has_unsent() {
+        if !self.has_unsent() && !self.is_probe() {
             self.wait(Awaiting::Reply, now + shared.patience());
         }
         let Cargo::Payload { request, tag } = &self.cargo else { return Some((Frame::Probe { trip }, 0)) };
@@ -212,7 +237,11 @@ impl Flight {
             None if shared.time_legs => self.spoil(Flaw::NoToken, shared),
             None => {}
         }
-        self.wait(if self.reply.is_whole() { Awaiting::Timings } else { Awaiting::Reply }, now + shared.grace());
+        match (self.reply.is_whole(), chunk.index + 1 == chunk.count) {
+            (true, _) => self.wait(Awaiting::Timings, now + shared.grace()),
+            (false, true) => self.wait(Awaiting::Stragglers, now + shared.overtaking()),
+            (false, false) => self.wait(Awaiting::Reply, now + shared.timeout()),
+        }
         if self.reply.is_whole() && !self.is_probe() {
             shared.events.push_back(Event::Replied { trip: self.trip, reply: self.reply.take() });
         }
@@ -234,11 +263,15 @@ impl Flight {
 
     fn status(&mut self, now: Stamp, received: Chunks, replied: bool, shared: &mut Shared) {
         let missing = Chunks::all_of(self.cargo.request()).without(received);
+        let overdue = std::mem::take(&mut self.overdue);
         if replied {
             // A status waits for no token, so it can overtake the reply.
-            self.wait(Awaiting::Stragglers, now + shared.grace());
+            self.wait(Awaiting::Stragglers, now + shared.overtaking());
         } else if missing.is_empty() {
             self.wait(Awaiting::Reply, now + shared.patience() * (1 << self.doublings));
+        } else if overdue {
+            // The circuit has turned slow, and the request may yet come behind its query.
+            self.wait(Awaiting::Reply, now + shared.timeout());
         } else if self.may_recover(shared) {
             self.unsent = missing;
             self.wait(Awaiting::Turn, self.expires);
@@ -254,28 +287,23 @@ impl Flight {
             _ if now >= self.expires => self.fail(Flaw::TimedOut, shared),
             Awaiting::Turn => {}
             Awaiting::Reply | Awaiting::Status => {
-                shared.events.extend((self.awaiting == Awaiting::Status).then_some(Event::Unanswered));
+                self.overdue = self.awaiting == Awaiting::Status;
+                shared.events.extend(self.overdue.then_some(Event::Unanswered));
                 self.ask = Some(Ask::Query);
-                self.wait(Awaiting::Status, now + shared.grace() * (1 << self.doublings));
+                self.wait(Awaiting::Status, now + shared.timeout() * (1 << self.doublings));
                 self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
             }
             Awaiting::Stragglers => {
                 self.ask = self.may_recover(shared).then_some(Ask::Resend);
-                self.wait(Awaiting::Reply, now + shared.grace());
+                self.wait(Awaiting::Reply, now + shared.timeout());
             }
         }
-    }
-
-    /// Has it time out when it would have asked after its reply. Through an overloaded relay, queries and their answers
-    /// would only add to the queue.
-    pub fn hush(&mut self) {
-        self.expires = self.expires.min(self.due);
     }
 
     /// Marks a loss, and ends the flight unless payload may be sent again.
     fn may_recover(&mut self, shared: &mut Shared) -> bool {
         self.spoil(Flaw::Lost, shared);
-        if self.is_probe() || shared.payload_stopped {
+        if shared.payload_stopped {
             self.fail(Flaw::Lost, shared);
         }
         !self.finished

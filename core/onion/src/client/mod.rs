@@ -13,7 +13,7 @@ use alibi_base::Stamp;
 use rand::prelude::*;
 
 use self::build::Builder;
-pub use self::event::{Cause, Ending, Event, Flaw, Trip};
+pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
 use self::flight::{Arrival, Cargo, Flight, Shared};
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
@@ -88,7 +88,8 @@ impl ClientCircuit {
             stamping: route.stamping,
             payload_stopped: !route.carries_payload(),
             usual_rtt: route.expected_rtt,
-            usual_hold: Duration::ZERO,
+            usual_jitter: Duration::ZERO,
+            usual_hold: None,
         };
         Ok(Self {
             state: State::Building(Box::new(builder)),
@@ -130,6 +131,17 @@ impl ClientCircuit {
         self.shared.usual_rtt
     }
 
+    /// How long an answer that the endpoint gives at once may take, before it is overdue.
+    pub fn timeout(&self) -> Duration {
+        self.shared.timeout()
+    }
+
+    /// What the entry's numbering of its cells shows of the client's own link.
+    pub fn link_loss(&self) -> LinkLoss {
+        let (sent, opened) = self.onion.entry.link.as_ref().map_or((0, 0), |link| link.arrivals());
+        LinkLoss { sent, lost: sent.saturating_sub(opened) }
+    }
+
     /// Starts a round trip. After `timeout` it finishes as `TimedOut`.
     pub fn send(&mut self, now: Stamp, request: Vec<u8>, tag: u64, timeout: Duration) -> Result<Trip, SendError> {
         SendError::check_length(&request, MAX_MESSAGE_BYTES)?;
@@ -139,7 +151,7 @@ impl ClientCircuit {
         self.launch(Cargo::Payload { request, tag }, now + timeout)
     }
 
-    /// Starts a round trip of padding, which is timed like payload and never resent.
+    /// Starts a round trip of padding, which is timed like payload and never resent or asked after.
     pub fn probe(&mut self, now: Stamp) -> Result<Trip, SendError> {
         self.launch(Cargo::Probe, now + self.shared.grace() * PROBE_GRACES)
     }
@@ -241,7 +253,7 @@ impl ClientCircuit {
         match builder.read(cell, &mut self.onion.layers)? {
             Ok(welcome) => {
                 // Waiting for tokens crosses each outer leg twice more.
-                self.shared.usual_rtt = now.at_most_since(builder.started) * (1 + u32::from(self.shared.time_legs));
+                self.shared.usual_rtt = builder.rtt(now) * (1 + u32::from(self.shared.time_legs));
                 (self.state, self.confirm_by, self.last_sent) = (State::Open, Some(now + CONFIRM_DELAY), now);
                 self.shared.events.push_back(Event::Ready { welcome });
             }
@@ -295,7 +307,6 @@ impl ClientCircuit {
             self.shared.events.push_back(Event::Pong { hop, rtt: now.at_most_since(sent) });
         }
         if note == Note::Crowded {
-            self.flights.iter_mut().for_each(Flight::hush);
             self.shared.events.push_back(Event::Crowded { hop });
         }
         build::ending(hop, note).map(|ending| self.end(ending))

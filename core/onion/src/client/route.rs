@@ -35,7 +35,7 @@ pub struct Route {
     pub stamping: [bool; STAMPERS],
     /// Whether to tell the relays that longer queues than usual will do.
     pub tolerant: bool,
-    /// A generous guess of the RTT, until it is measured. It sets only how soon a create is repeated.
+    /// A guess of the RTT, until it is measured. It sets only how soon a create is repeated.
     pub expected_rtt: Duration,
 }
 

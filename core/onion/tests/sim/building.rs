@@ -111,11 +111,11 @@ fn a_shed_client_is_warned_and_then_spared_while_it_finishes() {
     let dropped = net.send(request(400, 400), 1);
     net.run(ms(ONE_RTT));
     assert_eq!(net.events.last(), Some(&Event::Crowded { hop: 1 }));
-    let (packets, spared) = (net.log.len(), net.send(request(400, 400), 2));
+    let spared = net.send(request(400, 400), 2);
     net.run(ms(2_500));
     assert!(net.outcome(spared).is_ok());
-    assert_eq!(net.outcome(dropped), Err(Flaw::TimedOut));
-    assert_eq!(net.log.len() - packets, 8, "the dropped cell was asked about");
+    assert_eq!(net.outcome(dropped), Err(Flaw::Lost));
+    assert!(net.reply(dropped).is_some());
 }
 
 #[test]

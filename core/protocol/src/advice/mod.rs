@@ -62,6 +62,8 @@ pub struct Request {
     pub pings: Vec<Ping>,
     /// Whether [`Answer::Scout`] is still acceptable.
     pub may_scout: bool,
+    /// The standard deviation of the RTT of its own link, or zero if that is unknown.
+    pub jitter_us: u32,
 }
 
 impl Request {
@@ -71,7 +73,7 @@ impl Request {
     pub const MOST_PINGS: usize = 80;
 
     pub fn new(goal: Goal) -> Self {
-        Self { goal, guards: Vec::new(), shunned: Vec::new(), pings: Vec::new(), may_scout: false }
+        Self { goal, guards: Vec::new(), shunned: Vec::new(), pings: Vec::new(), may_scout: false, jitter_us: 0 }
     }
 
     pub fn is_within_limits(&self) -> bool {
@@ -141,6 +143,8 @@ pub struct Feedback {
     pub outcome: Outcome,
     /// The least times from the client to each relay and back, along the circuit.
     pub pings_us: Option<[u32; 3]>,
+    /// The stage that was late, counting from the client, if the circuit has several.
+    pub late_stage: Option<u8>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,12 +2,13 @@
 //!
 //! `cargo run --release -p alibi-planner --example planning -- costs`
 
+#[allow(dead_code)]
 mod best;
 mod costs;
-mod rehearsal;
 mod siting;
+#[allow(dead_code)]
 mod stage;
-mod tally;
+#[allow(dead_code)]
 mod uplink;
 
 use std::path::PathBuf;
@@ -58,8 +59,6 @@ struct Arguments {
 enum Task {
     /// The CPU time of plans and of changes, and the throughput of several planners.
     Costs,
-    /// The share that would prove if no link were hijacked, and the most that any planner could prove.
-    Rehearse,
     /// Where the landmarks would let the most prove.
     Sites,
 }
@@ -81,7 +80,6 @@ fn main() -> anyhow::Result<()> {
     let settings = Settings { landmarks: !arguments.no_landmarks, ..Settings::default() };
     match arguments.task {
         Task::Costs => costs::measure(&arguments.world()?, settings),
-        Task::Rehearse => rehearsal::run(&arguments.world()?, settings, arguments.late_us),
         Task::Sites => siting::choose(&arguments),
     }
 }

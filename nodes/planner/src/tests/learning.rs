@@ -61,7 +61,7 @@ fn relays_that_spoil_circuits_stop_being_drawn_and_the_others_do_not() {
         let plan = network.plan();
         let relays = plan.hops(&plan.routes[0]).unwrap().map(|hop| RelayId::from(&hop.key));
         let outcome = if relays.iter().any(|id| spoilers.contains(id)) { Outcome::Spoiled } else { Outcome::Good };
-        network.map.heard(&Feedback { relays, outcome, pings_us: None });
+        network.map.heard(&Feedback { relays, outcome, late_stage: None, pings_us: None });
     }
     assert!(network.share_of(0..10) < 0.01);
     assert!((0.09..0.13).contains(&network.share_of(10..20)));

@@ -1,6 +1,5 @@
 //! A small network whose true times are known, and tests that drive planner and chooser through their public calls.
 
-mod choosing;
 mod learning;
 
 use alibi_base::{Hash, PublicKey};

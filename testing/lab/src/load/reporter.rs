@@ -43,6 +43,7 @@ impl Reporter {
             contacts,
             policy: self.policy(),
             max_unproved: self.max_unproved,
+            stop_after: None,
             story: None,
             local_ip: Some(self.address.into()),
         }

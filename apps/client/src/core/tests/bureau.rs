@@ -56,7 +56,7 @@ impl Bureau {
         while let Some(event) = endpoint.next_event() {
             match event {
                 Event::Request { circuit, trip, request } => {
-                    if let Ok(Request::Message { body, .. }) = codec::decode(&request) {
+                    if let Some((Request::Message { body, .. }, _)) = Request::decode(&request) {
                         endpoint.reply(circuit, trip, codec::encode(&Reply::Body(body))).ok();
                     }
                 }

@@ -14,6 +14,7 @@ use crate::{Event, Refusal};
 pub struct Trip {
     pub refused: Option<Refusal>,
     pub sent: Option<Departure>,
+    pub retry: Option<u64>,
     pub replied: Option<Stamp>,
     /// The number of the event that told it.
     pub counted: Option<usize>,
@@ -57,9 +58,12 @@ impl Sim {
                     assert!(again.is_none());
                 }
                 Event::Replied { tag, reply } => {
-                    assert_eq!(reply, Reply::Body(vec![tag as u8; 400]));
+                    assert!(
+                        [400, self.request_bytes].iter().any(|&bytes| reply == Reply::Body(vec![tag as u8; bytes]))
+                    );
                     trips.entry(tag).or_default().replied = Some(at);
                 }
+                Event::Ended { tag, retry, .. } => trips.entry(tag).or_default().retry = retry,
                 Event::Counted { tag } => assert!(trips.entry(tag).or_default().counted.replace(number).is_none()),
                 Event::Saved { tag: Some(tag), id, verdict } => {
                     let (trip, (claim, logged)) = (trips.entry(tag).or_default(), self.bureau.receipts[&id]);
@@ -75,10 +79,8 @@ impl Sim {
             assert_eq!(trips[tag].refused, None, "payload left for a refused round trip");
             let circuit = trips[tag].circuit().unwrap();
             let count = counted.iter().filter(|(on, number)| *on == circuit && number < told).count();
-            assert!(
-                count <= self.profile.max_unproved.unwrap() as usize,
-                "payload left after {count} Unproved round trips"
-            );
+            let passed = self.profile.max_unproved.is_some_and(|most| count > most as usize);
+            assert!(!passed, "payload left after {count} Unproved round trips");
         }
         trips
     }

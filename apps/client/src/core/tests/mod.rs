@@ -4,8 +4,8 @@ mod bureau;
 mod entries;
 mod growth;
 mod history;
-mod lulls;
 mod sim;
+mod trouble;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;

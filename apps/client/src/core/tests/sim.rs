@@ -25,7 +25,7 @@ use crate::{Event, Offer, Position, Profile};
 
 pub const RELAYS: usize = 12;
 pub const LANDMARK: usize = 1;
-const ENDPOINT: usize = RELAYS;
+pub const ENDPOINT: usize = RELAYS;
 const CLIENT: usize = RELAYS + 1;
 pub const LINK: Duration = Duration::from_millis(3);
 const FSYNC: Duration = Duration::from_millis(5);
@@ -84,7 +84,10 @@ pub struct Sim {
     /// The nodes that the client has sent anything to.
     pub shown_to: BTreeSet<usize>,
     pub packet_count: u64,
+    pub request_bytes: usize,
     pub loss: f64,
+    /// The share of packets that her own link loses, and the mean of its jitter, each way.
+    pub last_mile: (f64, Duration),
     /// Added to payload cells only, as by someone who can tell them from probes.
     pub diversion: Duration,
     /// A relay, and the range of milliseconds that each packet to it takes longer.
@@ -131,6 +134,7 @@ impl Sim {
             contacts: Arc::new(Contacts::sample(bureau.listed.iter(), seed)),
             policy: Policy::new(["CN".parse().unwrap()], false),
             max_unproved: Some(3),
+            stop_after: None,
             story: None,
             local_ip: Some(address(CLIENT).ip()),
         };
@@ -155,7 +159,9 @@ impl Sim {
             payload_cells: Vec::new(),
             shown_to: BTreeSet::new(),
             packet_count: 0,
+            request_bytes: 400,
             loss: 0.0,
+            last_mile: Default::default(),
             diversion: Duration::ZERO,
             slow: None,
             dead: BTreeSet::new(),
@@ -173,10 +179,18 @@ impl Sim {
         self.storing = None;
     }
 
+    /// Starts the endpoint again, with a new circuit key that the next snapshot lists.
+    pub fn restart_endpoint(&mut self) {
+        let keys = NodeKeys::new(&Identity::from_seed([ENDPOINT as u8; 32]), &mut self.random);
+        self.bureau.listed[ENDPOINT].circuit_key = CircuitKey(keys.circuit_key());
+        self.bureau.snapshot += 1;
+        self.endpoint = Endpoint::new(keys, Default::default(), &mut self.random);
+    }
+
     pub fn offer(&mut self) -> u64 {
         self.offered += 1;
         self.core.offer(
-            Offer::message(self.offered, "echo", vec![self.offered as u8; 400]),
+            Offer::message(self.offered, "echo", vec![self.offered as u8; self.request_bytes]),
             self.now,
             &mut self.shared,
         );
@@ -277,7 +291,11 @@ impl Sim {
             let delay = LINK + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
             let slow = self.slow.clone().filter(|(relay, _)| *relay == to);
             let delay = delay + Duration::from_millis(slow.map_or(0, |(_, ms)| self.random.random_range(ms)));
-            if !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
+            let (loss, jitter) = if from == CLIENT || to == CLIENT { self.last_mile } else { Default::default() };
+            let mut draw = || self.random.random_range(f64::EPSILON..1.0);
+            let delay = delay + if jitter.is_zero() { jitter } else { jitter.mul_f64(-draw().ln()) };
+            let lost = loss > 0.0 && draw() < loss;
+            if !lost && !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
                 self.in_flight.insert(((self.now + delay).raw_ns, self.packet_count), Packet { from, to, bytes, tag });
             }
         }

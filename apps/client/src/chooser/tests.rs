@@ -1,0 +1,168 @@
+//! The chooser against a planner that draws at random from a hundred volunteers, and offers each guard.
+
+use alibi_base::{Hash, PublicKey};
+use alibi_proof::{Disc, Policy};
+use alibi_protocol::advice::Plan;
+use alibi_records::snapshot::{CircuitKey, Kind};
+use rand::seq::SliceRandom;
+
+use super::*;
+
+const DIVERTED: Ending = Ending::Stopped { explained: false };
+
+fn volunteer(number: u8) -> Entry {
+    let (key, claimed) = (PublicKey(Hash::of("test", &number).0), "40.42,-3.7".parse().unwrap());
+    let (address, circuit_key) = (([10, 0, 0, number], 9000).into(), CircuitKey(key.0));
+    Entry { key, address, circuit_key, operator: key, capacity: 10_000, kind: Kind::Volunteer { claimed } }
+}
+
+fn id(relay: &Entry) -> RelayId {
+    RelayId::from(&relay.key)
+}
+
+struct Client {
+    chooser: Chooser,
+    random: StdRng,
+    volunteers: Vec<Entry>,
+    planner_answers: bool,
+    standpoint: Standpoint,
+    now: Stamp,
+}
+
+impl Client {
+    fn new(memory: Memory, seed: u64) -> Self {
+        let (client, policy) =
+            (Disc::coarse("38.72,-9.14".parse().unwrap()), Policy::new(["CN".parse().unwrap()], false));
+        let mut random = StdRng::seed_from_u64(seed);
+        let chooser = Chooser::new(Goal { client, endpoint: volunteer(200).key, policy }, memory, &mut random);
+        let (volunteers, standpoint) = ((0..100).map(volunteer).collect(), Standpoint::default());
+        Self { chooser, random, volunteers, planner_answers: true, standpoint, now: Stamp::default() }
+    }
+
+    fn plan(&mut self, request: &Request) -> Answer {
+        self.volunteers.shuffle(&mut self.random);
+        self.volunteers.sort_by_key(|relay| !request.guards.contains(&id(relay)));
+        let route =
+            |n: u8| Route { hops: [n % 5, 5 + n % 6, 11 + n % 7], rtt_us: 30_000, slack_us: 20_000, crowded: false };
+        Answer::Plan(Plan { relays: self.volunteers[..18].to_vec(), routes: (0..32).map(route).collect() })
+    }
+
+    /// Follows the chooser to its next circuit, or to a refusal.
+    fn build(&mut self) -> Result<Choice, Cause> {
+        loop {
+            match self.chooser.next(self.now, self.standpoint) {
+                Step::Ask(request) => {
+                    let answer = self.planner_answers.then(|| self.plan(&request));
+                    self.chooser.answered(self.now, answer, self.standpoint);
+                }
+                Step::Build { choice, .. } => return Ok(choice),
+                Step::Wait(until) => self.now = until,
+                Step::Refuse { refusal, until } => {
+                    self.now = until;
+                    return Err(refusal.cause);
+                }
+                Step::Scout(_) => unreachable!("this planner asks for no pings"),
+            }
+        }
+    }
+
+    /// The seconds at which it tries a circuit in ten minutes, if each ends so, and what it is refused for meanwhile.
+    fn tries_s(&mut self, ping_us: u32, ending: Ending) -> (Vec<u64>, Vec<Cause>) {
+        let (mut tries_s, mut causes) = (Vec::new(), Vec::new());
+        while self.now < Stamp::default() + Duration::from_secs(600) {
+            match self.build() {
+                Ok(mut choice) => {
+                    tries_s.push(self.now.at_least_since(Stamp::default()).as_secs());
+                    self.chooser.pinged(&mut choice, 0, ping_us);
+                    self.chooser.ended(self.now, &choice, ending);
+                }
+                Err(cause) => causes.push(cause),
+            }
+        }
+        causes.dedup();
+        (tries_s, causes)
+    }
+}
+
+#[test]
+fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
+    let mut first = Client::new(Memory::default(), 1);
+    first.build().unwrap();
+    let mut client = Client { planner_answers: false, ..Client::new(first.chooser.memory().clone(), 2) };
+    let mut used = BTreeSet::new();
+    // So many failures earn waits, after each of which it tries again.
+    let not_a_wait = |built: &Result<_, Cause>| *built != Err(Cause::ProbesFail);
+    while let Some(Ok(choice)) = std::iter::repeat_with(|| client.build()).find(not_a_wait) {
+        assert!(used.insert(RelayId::of_circuit(choice.relays)));
+        client.chooser.ended(client.now, &choice, DIVERTED);
+    }
+    assert_eq!((used.len(), client.build()), (32, Err(Cause::NoPlanner)));
+}
+
+#[test]
+fn a_client_keeps_to_three_entries_through_many_failures() {
+    let (mut client, mut entries) = (Client::new(Memory::default(), 1), BTreeSet::new());
+    for _ in 0..50 {
+        let choice = client.build().unwrap();
+        entries.insert(choice.relays[0]);
+        client.chooser.accepted(&choice);
+        (1..=30).for_each(|nth| client.chooser.proved(&choice, nth, 2));
+        client.chooser.ended(client.now, &choice, DIVERTED);
+    }
+    assert_eq!(entries.len(), 3);
+}
+
+#[test]
+fn a_standby_shares_no_relay_with_the_circuit_in_use() {
+    for seed in 0..20 {
+        let mut client = Client::new(Memory::default(), seed);
+        let active = client.build().unwrap();
+        client.chooser.accepted(&active);
+        client.standpoint.holds = Some(active.relays);
+        assert!(client.build().unwrap().relays.iter().all(|relay| !active.relays.contains(relay)));
+    }
+}
+
+#[test]
+fn late_circuits_are_tried_ever_more_slowly_and_the_refusal_says_whose_the_delay_is() {
+    let late = Ending::Late { by_us: 15_000, far: false };
+    let (tries_s, causes) = Client::new(Memory::default(), 1).tries_s(8_000, late);
+    assert!((20..60).contains(&tries_s.len()), "{tries_s:?}");
+    assert_eq!(causes, [Cause::TooSlow { by_us: 15_000 }]);
+    let (_, causes) = Client::new(Memory::default(), 1).tries_s(68_000, late);
+    assert!(matches!(causes[..], [Cause::SlowLastMile { adds_us: 55_000..62_000 }]), "{causes:?}");
+}
+
+#[test]
+fn a_client_in_a_crowd_tries_a_few_times_and_then_twice_a_minute() {
+    let (tries_s, causes) = Client::new(Memory::default(), 1).tries_s(8_000, Ending::Full { hop: 1 });
+    assert!(tries_s[3] < 7 && (20..32).contains(&tries_s.len()), "{tries_s:?}");
+    assert_eq!(causes, [Cause::Busy]);
+}
+
+#[test]
+fn relays_hear_of_ample_slack_only_in_a_crowd() {
+    let mut client = Client::new(Memory::default(), 1);
+    let choice = client.build().unwrap();
+    client.chooser.ended(client.now, &choice, Ending::Full { hop: 1 });
+    assert!(!choice.is_tolerant() && client.build().unwrap().is_tolerant());
+}
+
+#[test]
+fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {
+    let hostile: Vec<_> = (0..10).map(|number| id(&volunteer(number))).collect();
+    let settle = |seed| {
+        let mut client = Client::new(Memory::default(), seed);
+        loop {
+            let Ok(choice) = client.build() else { continue };
+            let [entry, middle, exit] = choice.relays.map(|relay| hostile.contains(&relay));
+            client.chooser.accepted(&choice);
+            if entry && exit || !(entry || middle || exit) {
+                return entry;
+            }
+            client.chooser.ended(client.now, &choice, DIVERTED);
+        }
+    };
+    let caught = (0..10_000).filter(|&seed| settle(seed)).count();
+    assert!((50..160).contains(&caught), "{caught} in 10,000, where chance alone gives 100");
+}

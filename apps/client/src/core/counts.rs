@@ -1,0 +1,179 @@
+//! A session's counts of Unproved round trips, which stop circuits (P6), pause the session, or end it.
+
+use std::time::Duration;
+
+use alibi_base::planted::{Fault, planted};
+use alibi_base::{PublicKey, Stamp};
+use alibi_proof::Reason;
+use alibi_protocol::advice::RelayId;
+use foldhash::HashMap;
+
+use super::turn::Turn;
+use crate::{DEFAULT_MAX_UNPROVED, Profile, Refusal};
+
+/// The parts of one Unproved round trip. Most numbers of cells divide a tenth of it.
+const WHOLE: u64 = 10 * CREDIT;
+const CREDIT: u64 = 720_720 * 8;
+/// Counts fade while two circuits have been stopped within this time.
+const FADING: Duration = Duration::from_secs(600);
+/// The failed circuits at which a session pauses, and the Proved round trips that make up for one.
+const PAUSE_AT: f32 = 3.0;
+const PROVED_PER_FAILURE: f32 = 12.0;
+const FIRST_PAUSE: Duration = Duration::from_secs(3);
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+
+pub struct Counts {
+    /// The reporter's limits, for a circuit and for the session.
+    max_unproved: Option<u32>,
+    stop_after: Option<u32>,
+    never_twice: bool,
+    /// By [`name`].
+    circuits: HashMap<[RelayId; 3], Count>,
+    /// The last two stops, the latest first.
+    stops: [Option<Stamp>; 2],
+    unproved: u32,
+    /// Why the latest Unproved round trip was.
+    last_reason: Reason,
+    failures: f32,
+    paused_until: Stamp,
+}
+
+#[derive(Default)]
+struct Count {
+    parts: u64,
+    /// Whether `parts` may be above what the rule gives, which happens where the order or size of round trips was not
+    /// known in time. Such a count stops its circuit early, and so that stop must not make others fade.
+    rounded_up: bool,
+    /// All that has ever been taken off.
+    faded: u64,
+    /// The cells of its largest Unproved round trip, and a guess at those whose replies are still to come.
+    largest: u32,
+    unfinished: u32,
+    guessed: u32,
+    last_unproved: Stamp,
+    stopped: bool,
+}
+
+/// An Unproved round trip that was counted before it ended.
+#[derive(Debug, Clone, Copy)]
+pub struct Counted {
+    faded: u64,
+}
+
+/// The relays in order, so that neither a rebuild nor another order of them starts a new count. A session keeps every
+/// count, so names are short: two circuits that shared one would only stop sooner.
+fn name(relays: [PublicKey; 3]) -> [RelayId; 3] {
+    let mut name = relays.each_ref().map(RelayId::from);
+    name.sort_unstable();
+    name
+}
+
+impl Count {
+    fn give_back(&mut self, parts: u64) {
+        self.parts += parts;
+        self.rounded_up |= parts > 0;
+    }
+}
+
+impl Counts {
+    pub fn new(profile: &Profile) -> Self {
+        Self {
+            max_unproved: profile.max_unproved,
+            stop_after: profile.stop_after,
+            never_twice: false,
+            circuits: HashMap::default(),
+            stops: [None; 2],
+            unproved: 0,
+            last_reason: Reason::TimedOut,
+            failures: 0.0,
+            paused_until: Stamp::default(),
+        }
+    }
+
+    /// From now on no count fades.
+    pub fn ask_never_twice(&mut self) {
+        self.never_twice = true;
+    }
+
+    pub fn has_stopped(&self, relays: [PublicKey; 3]) -> bool {
+        self.circuits.get(&name(relays)).is_some_and(|count| count.stopped) && !planted(Fault::PayloadAfterCount)
+    }
+
+    /// Whether the session has had all the Unproved round trips that she allows it.
+    pub fn is_spent(&self) -> bool {
+        self.stop_after.is_some_and(|most| self.unproved >= most)
+    }
+
+    /// Why no payload may leave on any circuit.
+    pub fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
+        if self.is_spent() {
+            return Some(Refusal::Stopped { unproved: self.unproved, last: self.last_reason });
+        }
+        (!turn.reached(self.paused_until)).then_some(Refusal::Paused(self.last_reason))
+    }
+
+    /// Counts a round trip that is likely to have so many cells. Call [`Self::ended`] once that is known.
+    pub fn unproved(&mut self, relays: [PublicKey; 3], reason: Reason, cells: u32, now: Stamp) -> Counted {
+        (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);
+        let count = self.circuits.entry(name(relays)).or_default();
+        count.parts += WHOLE;
+        (count.unfinished, count.guessed, count.last_unproved) = (count.unfinished + 1, count.guessed.max(cells), now);
+        let counted = Counted { faded: count.faded };
+        self.check(relays, now);
+        counted
+    }
+
+    pub fn ended(&mut self, relays: [PublicKey; 3], counted: Counted, cells: u32, now: Stamp) {
+        let count = self.circuits.entry(name(relays)).or_default();
+        if cells > count.largest.max(count.guessed) {
+            count.give_back(count.faded - counted.faded);
+        }
+        (count.largest, count.unfinished) = (count.largest.max(cells), count.unfinished.saturating_sub(1));
+        count.guessed = if count.unfinished > 0 { count.guessed } else { 0 };
+        self.check(relays, now);
+    }
+
+    /// Counts a round trip that the client took for Proved, and the log did not.
+    pub fn overruled(&mut self, relays: [PublicKey; 3], reason: Reason, cells: u32, now: Stamp) {
+        let count = self.circuits.entry(name(relays)).or_default();
+        count.give_back(count.faded.min(CREDIT));
+        let counted = self.unproved(relays, reason, cells, now);
+        self.ended(relays, counted, cells, now);
+    }
+
+    fn check(&mut self, relays: [PublicKey; 3], now: Stamp) {
+        let most = u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE;
+        if let Some(count) = self.circuits.get_mut(&name(relays)).filter(|count| !count.stopped && count.parts > most) {
+            count.stopped = true;
+            self.stops = if count.rounded_up { self.stops } else { [Some(now), self.stops[0]] };
+        }
+    }
+
+    /// Takes a Proved round trip, whose reply came at `replied`.
+    pub fn proved(&mut self, relays: [PublicKey; 3], cells: u32, replied: Stamp) {
+        self.failures = (self.failures - 1.0 / PROVED_PER_FAILURE).max(0.0);
+        let fades = self.max_unproved.is_none()
+            && !self.never_twice
+            && self.stops[1].is_some_and(|stop| replied.at_most_since(stop) < FADING);
+        let Some(count) = self.circuits.get_mut(&name(relays)).filter(|count| fades && count.parts > 0) else { return };
+        // A reply earns nothing against what was counted at or after its own moment.
+        if replied.at_least_since(count.last_unproved.max(self.stops[0].unwrap_or_default())).as_micros() == 0 {
+            return count.rounded_up = true;
+        }
+        let largest = u64::from(count.largest.max(count.guessed).max(cells));
+        let credit = (CREDIT * u64::from(cells) / largest).min(count.parts);
+        let guessed = count.guessed > count.largest.max(cells);
+        count.rounded_up |= guessed || !(CREDIT * u64::from(cells)).is_multiple_of(largest);
+        (count.parts, count.faded) = (count.parts - credit, count.faded + credit);
+        count.rounded_up &= count.parts > 0;
+    }
+
+    /// Takes the end of a circuit that passed its probes and then lost payload, for no reason that the client has
+    /// measured. Each from the third on pauses the session for twice as long.
+    pub fn circuit_failed(&mut self, turn: &mut Turn) {
+        self.failures += 1.0;
+        if self.failures >= PAUSE_AT {
+            self.paused_until = turn.back_off(FIRST_PAUSE, (self.failures - PAUSE_AT) as u32, LONGEST_PAUSE);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! An offer on its way: waiting, leaving, and perhaps leaving again by another circuit.
+
+use alibi_base::Stamp;
+use alibi_onion::CHUNK_BYTES;
+use alibi_protocol::service::{RETRY_WITHIN, Request};
+use alibi_records::receipts::ClaimId;
+use alibi_records::snapshot::CircuitKey;
+
+use super::counts::Counted;
+use super::lease::Freshness;
+use super::payload::PATIENCE;
+use crate::Offer;
+
+const MOST_ATTEMPTS: u8 = if cfg!(test) { 3 } else { 1 };
+
+/// An offer, or a later attempt at one.
+pub struct Attempt {
+    pub offer: Offer,
+    /// When it began to wait.
+    pub since: Stamp,
+    /// The same for every attempt at one offer.
+    pub number: u64,
+    pub earlier: Option<Earlier>,
+}
+
+/// The attempts that got no reply.
+#[derive(Clone, Copy)]
+pub struct Earlier {
+    count: u8,
+    first_left: Stamp,
+    /// Only the endpoint process with this key knows whether they arrived.
+    pub process: CircuitKey,
+}
+
+/// An attempt that a circuit has taken. Until a cell has left, it can still go by another.
+pub struct Flight {
+    pub attempt: Attempt,
+    /// Its request's, and its reply's once that has come.
+    pub cells: u32,
+    pub left: Option<Left>,
+}
+
+pub struct Left {
+    pub id: ClaimId,
+    pub under: Freshness,
+    pub first_payload: Stamp,
+    pub last_payload: Stamp,
+    pub replied: Option<Stamp>,
+    pub counted: Option<Counted>,
+}
+
+pub fn cells(message: &[u8]) -> u32 {
+    message.len().div_ceil(CHUNK_BYTES).max(1) as u32
+}
+
+impl Attempt {
+    /// A stream's steps have numbers of their own, and whoever runs the stream sends them again.
+    pub fn is_message(&self) -> bool {
+        matches!(self.offer.request, Request::Message { .. })
+    }
+
+    /// The next attempt, if there may be one, after this one left for `process` and got no reply.
+    pub fn again(mut self, left: Stamp, process: CircuitKey, now: Stamp) -> Option<Self> {
+        let earlier = self.earlier.get_or_insert(Earlier { count: 0, first_left: left, process });
+        earlier.count += 1;
+        let in_time = now.at_most_since(earlier.first_left) + PATIENCE < RETRY_WITHIN;
+        let allowed = earlier.count < MOST_ATTEMPTS && in_time && self.is_message();
+        (self.offer.tag, self.since) = (self.offer.tag + Offer::TAGS, now);
+        allowed.then_some(self)
+    }
+}

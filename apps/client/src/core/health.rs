@@ -1,0 +1,222 @@
+//! Whether a circuit may carry payload now. One that may not is probed until it may, or is given up.
+//!
+//! A new circuit, one that was surprisingly late and one that has fallen silent all take this one way. A new circuit
+//! costs the network several round trips, so trouble that others may share is sat out: a delay that keeps changing is a
+//! queue, and silence on every circuit is the client's own connection. A detour's delay does not change.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_base::planted::{Fault, planted};
+use alibi_onion::RELAYS;
+use rand::Rng;
+
+use super::slack::Slack;
+use super::turn::Turn;
+
+/// The probes in time, less the late ones, at which a circuit passes and fails. So one that is late more often than
+/// not seldom passes, whatever its jitter.
+const PASS: i8 = 2;
+const FAIL: i8 = -3;
+/// The gaps between probes of a queue double from the first, and the circuit is left after a time from the range.
+const FIRST_GAP: Duration = Duration::from_millis(200);
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+const QUEUE_PATIENCE_S: std::ops::Range<f32> = 3.0..6.0;
+/// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
+const WITNESSED: u8 = 2;
+const LEAST_SILENCE: Duration = Duration::from_millis(300);
+/// While nothing at all is heard, it is dead after the first if it is her only circuit, and otherwise the second.
+const LONE_SILENCE: Duration = Duration::from_secs(1);
+const LONGEST_SILENCE: Duration = Duration::from_secs(3);
+
+pub struct Health {
+    pub slack: Slack,
+    score: i8,
+    /// Whether it has ever passed.
+    passed: bool,
+    /// The slack of the latest time that was late.
+    last_miss_us: Option<i32>,
+    /// When it was last fit, and the probes since.
+    doubted: Stamp,
+    probes: u32,
+    /// When the next probe leaves. If one is `awaited`, it is overdue then.
+    probe_at: Stamp,
+    awaited: bool,
+    give_up_at: Stamp,
+    silence: Option<Silence>,
+    pub last_heard: Stamp,
+}
+
+struct Silence {
+    since: Stamp,
+    lost: u32,
+    witnessed: u8,
+    /// The relays that have answered a ping.
+    answered: [bool; RELAYS],
+}
+
+/// What the client has heard on all its circuits.
+#[derive(Clone, Copy)]
+pub struct Company {
+    pub last_heard: Stamp,
+    pub has_several: bool,
+}
+
+pub enum Duty {
+    Probe {
+        ping: bool,
+    },
+    /// This is the first hop that does not answer.
+    Dead {
+        hop: usize,
+    },
+}
+
+/// A circuit whose probes stay late.
+pub struct TooLate {
+    pub by_us: u32,
+    pub far: bool,
+}
+
+impl Health {
+    /// Only a circuit that is to carry payload is `on_trial`.
+    pub fn new(slack: Slack, on_trial: bool, now: Stamp) -> Self {
+        Self {
+            slack,
+            score: if on_trial { 0 } else { PASS },
+            passed: false,
+            last_miss_us: None,
+            doubted: now,
+            probes: 0,
+            probe_at: now,
+            awaited: false,
+            give_up_at: now,
+            silence: None,
+            last_heard: now,
+        }
+    }
+
+    pub fn is_fit(&self) -> bool {
+        self.score >= PASS && self.silence.is_none()
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silence.is_some()
+    }
+
+    /// Since when it has been unfit, if it is.
+    pub fn doubted_since(&self) -> Option<Stamp> {
+        (!self.is_fit()).then_some(self.doubted)
+    }
+
+    /// No payload leaves until a probe is in time.
+    pub fn doubt(&mut self, turn: &mut Turn) {
+        self.begin(turn);
+        self.score = self.score.min(PASS - 1);
+    }
+
+    /// Takes word that something went unanswered. No payload leaves until the endpoint is heard again.
+    pub fn unanswered(&mut self, turn: &mut Turn) {
+        self.begin(turn);
+        self.fall_silent(turn.now);
+    }
+
+    /// Ends its trials: from now on it only has to answer.
+    pub fn excuse(&mut self) {
+        self.score = PASS;
+    }
+
+    fn begin(&mut self, turn: &mut Turn) {
+        if self.is_fit() {
+            let patience = Duration::from_secs_f32(turn.shared.random.random_range(QUEUE_PATIENCE_S));
+            (self.doubted, self.give_up_at, self.probe_at) =
+                (turn.now, turn.now + patience, turn.after(Duration::ZERO));
+            (self.probes, self.awaited, self.last_miss_us) = (0, false, None);
+        }
+    }
+
+    fn fall_silent(&mut self, now: Stamp) -> &mut Silence {
+        self.silence.get_or_insert(Silence { since: now, lost: 0, witnessed: 0, answered: [false; RELAYS] })
+    }
+
+    pub fn heard_endpoint(&mut self, now: Stamp) {
+        (self.last_heard, self.silence) = (now, None);
+    }
+
+    pub fn heard_relay(&mut self, hop: usize) {
+        if let Some(answered) = self.silence.as_mut().and_then(|silence| silence.answered.get_mut(hop)) {
+            *answered = true;
+        }
+    }
+
+    /// Takes the time that a round trip had to spare, and returns whether it was late by more than jitter.
+    pub fn timed(&mut self, slack_us: i32, turn: &mut Turn) -> bool {
+        let surprise = self.slack.is_surprise(slack_us);
+        self.slack.learn(slack_us);
+        // The planted bug sends on through a detour, which probes would stop as well as the count does.
+        if surprise && !planted(Fault::PayloadAfterCount) {
+            self.doubt(turn);
+            self.last_miss_us = Some(slack_us);
+        }
+        surprise
+    }
+
+    /// Takes the time that a probe had to spare, or `None` if it came back without one.
+    pub fn probed(&mut self, slack_us: Option<i32>, turn: &mut Turn) -> Result<(), TooLate> {
+        (self.awaited, self.probe_at) = (false, turn.after(Duration::ZERO));
+        if self.score >= PASS {
+            return Ok(());
+        }
+        let far = slack_us.is_some_and(|slack_us| self.slack.is_surprise(slack_us));
+        self.score += match slack_us {
+            Some(slack_us) if self.slack.is_convincing(slack_us) && self.score >= 0 => PASS,
+            Some(0..) => 1,
+            Some(slack_us) => {
+                let before_us = self.last_miss_us.replace(slack_us);
+                let steady = before_us.is_some_and(|us| us.abs_diff(slack_us) as f32 <= self.slack.reach_us() / 2.0);
+                match (far, steady) {
+                    (true, true) => -2,
+                    (true, false) if self.passed => {
+                        self.probe_at = turn.back_off(FIRST_GAP, self.probes.saturating_sub(1), LONGEST_GAP);
+                        0
+                    }
+                    _ => -1,
+                }
+            }
+            None => -1,
+        };
+        slack_us.filter(|_| !far || !self.passed).into_iter().for_each(|slack_us| self.slack.learn(slack_us));
+        self.passed |= self.score >= PASS;
+        if self.score <= FAIL || far && self.passed && self.give_up_at <= turn.now {
+            return Err(TooLate { by_us: self.last_miss_us.map_or(0, i32::unsigned_abs), far });
+        }
+        Ok(())
+    }
+
+    /// What is due on an open circuit whose answers are overdue after `timeout`.
+    pub fn duty(&mut self, timeout: Duration, company: Company, turn: &mut Turn) -> Option<Duty> {
+        if self.is_fit() || !turn.reached(self.probe_at) {
+            return None;
+        }
+        let mut lost = 0;
+        if self.awaited {
+            let silence = self.fall_silent(turn.now);
+            silence.lost += 1;
+            silence.witnessed += u8::from(company.last_heard > silence.since);
+            let longest = match company.has_several {
+                _ if silence.witnessed >= WITNESSED => LEAST_SILENCE,
+                true => LONGEST_SILENCE,
+                false => LONE_SILENCE,
+            };
+            if silence.lost > WITNESSED.into() && silence.since + longest <= turn.now {
+                let hop = silence.answered.iter().rposition(|&answered| answered).map_or(0, |hop| hop + 1);
+                return Some(Duty::Dead { hop });
+            }
+            lost = silence.lost;
+        }
+        let wait = (timeout * (1 << (lost / 2).min(8))).min(timeout.max(LONGEST_GAP / 4));
+        (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
+        // Most silences come of one lost packet, or stall, and a probe or two end them.
+        Some(Duty::Probe { ping: lost > 1 })
+    }
+}

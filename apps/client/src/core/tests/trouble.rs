@@ -1,0 +1,198 @@
+//! What a client does when its circuit turns late, loses cells or dies.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use alibi_proof::Reason;
+
+use super::history::Trip;
+use super::sim::{ENDPOINT, Sim};
+use super::{RTT, ask_twice, working, working_with};
+use crate::{Offer, Refusal};
+
+fn node(sim: &Sim, key: alibi_base::PublicKey) -> usize {
+    sim.bureau.listed.iter().position(|entry| entry.key == key).unwrap()
+}
+
+/// A client whose exit has just turned slow.
+fn slowed(seed: u64, ms: RangeInclusive<u64>) -> Sim {
+    let mut sim = working(seed);
+    let exit = sim.history()[&1].sent.unwrap().relays[2];
+    sim.slow = Some((node(&sim, exit), ms));
+    sim
+}
+
+fn offer_each_half_second(sim: &mut Sim, count: usize) {
+    for _ in 0..count {
+        sim.offer();
+        sim.run(Duration::from_millis(500));
+    }
+}
+
+/// How many circuits carried payload, and how many round trips were sent and not Proved.
+fn cost(sim: &mut Sim) -> (usize, usize) {
+    sim.run_s(5);
+    let trips = sim.history();
+    let circuits: BTreeSet<_> = trips.values().filter_map(Trip::circuit).collect();
+    (circuits.len(), trips.values().filter(|trip| trip.sent.is_some() && !trip.is_proved()).count())
+}
+
+#[test]
+fn a_passing_queue_on_every_circuit_costs_one_round_trip_and_no_circuit() {
+    for seed in 200..210 {
+        let mut sim = working(seed);
+        sim.slow = Some((ENDPOINT, 30..=150));
+        offer_each_half_second(&mut sim, 5);
+        sim.slow = None;
+        offer_each_half_second(&mut sim, 10);
+        assert!(sim.try_one().is_proved());
+        assert_eq!(cost(&mut sim), (1, 1), "seed {seed}");
+        assert!(sim.history().values().filter_map(|trip| trip.refused.as_ref()).all(Refusal::is_busy));
+    }
+}
+
+#[test]
+fn a_steady_detour_is_left_after_one_round_trip_with_no_offer_refused() {
+    for seed in 210..220 {
+        let mut sim = slowed(seed, 30..=30);
+        offer_each_half_second(&mut sim, 10);
+        assert_eq!(cost(&mut sim), (2, 1), "seed {seed}");
+        assert!(sim.history().values().all(|trip| trip.refused.is_none()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_queue_that_lasts_is_left_too_and_is_seldom_probed() {
+    for seed in 220..230 {
+        // There is no standby yet.
+        let mut sim = Sim::new(seed, |_| {});
+        sim.run_s(1);
+        let exit = sim.core.circuits[0].relays[2];
+        sim.slow = Some((node(&sim, exit), 30..=150));
+        sim.offer();
+        while sim.payload_cells.is_empty() {
+            sim.run(Duration::from_millis(1));
+        }
+        let before = sim.packet_count;
+        sim.run_s(2);
+        (0..100).for_each(|_| _ = sim.offer());
+        sim.run(Duration::from_millis(500));
+        assert!(sim.packet_count - before <= 8 * 8, "{} packets", sim.packet_count - before);
+        offer_each_half_second(&mut sim, 30);
+        assert!(sim.try_one().is_proved());
+        assert_eq!(cost(&mut sim), (2, 1), "seed {seed}");
+    }
+}
+
+/// A client that has had time to get a standby, and the relays of the circuit in use.
+fn settled(seed: u64) -> (Sim, [usize; 3]) {
+    let mut sim = working(seed);
+    let relays = sim.try_one().sent.unwrap().relays.map(|key| node(&sim, key));
+    (sim, relays)
+}
+
+#[test]
+fn a_queue_at_one_relay_costs_one_round_trip_and_holds_no_offer_for_long() {
+    for seed in 230..240 {
+        let (mut sim, relays) = settled(seed);
+        sim.slow = Some((relays[2], 30..=150));
+        sim.offer();
+        sim.run(Duration::from_millis(400));
+        let offered = sim.now;
+        assert_eq!(sim.try_one().sent.unwrap().at, offered);
+        assert_eq!(cost(&mut sim), (2, 1), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_message_whose_relay_dies_is_finished_on_the_standby_within_a_second() {
+    for (seed, hop) in (240..249).zip((0..3).cycle()) {
+        let (mut sim, relays) = settled(seed);
+        sim.dead.insert(relays[hop]);
+        let (offered, first) = (sim.now, sim.try_one());
+        let second = &sim.history()[&first.retry.unwrap()];
+        assert_eq!(first.retry, Some(3 + Offer::TAGS));
+        assert!(first.replied.is_none() && first.saved.is_some() && !first.is_proved() && second.is_proved());
+        assert!(second.replied.unwrap().at_most_since(offered) < Duration::from_secs(1), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_retry_never_goes_to_another_process_than_its_first_attempt() {
+    let (mut sim, _) = settled(250);
+    sim.offer();
+    sim.restart_endpoint();
+    assert!(sim.try_one().refused.is_none());
+    let retry = sim.history()[&3].retry.unwrap();
+    assert_eq!(sim.history()[&retry].refused, Some(Refusal::BureauChanged));
+}
+
+#[test]
+fn two_seconds_without_her_own_link_cost_no_circuit() {
+    for seed in 260..270 {
+        let (mut sim, _) = settled(seed);
+        let ids = |sim: &Sim| sim.core.circuits.iter().map(|circuit| circuit.id()).collect::<Vec<_>>();
+        let before = ids(&sim);
+        sim.last_mile.0 = 1.0;
+        offer_each_half_second(&mut sim, 4);
+        sim.last_mile.0 = 0.0;
+        assert!(sim.try_one().is_proved());
+        assert_eq!(ids(&sim), before);
+        assert!(sim.history().values().all(|trip| trip.replied.is_some()));
+    }
+}
+
+#[test]
+fn a_lost_request_is_sent_again_after_two_round_trips_and_a_little() {
+    let (mut sim, _) = settled(270);
+    sim.last_mile.0 = 1.0;
+    let (offered, tag) = (sim.now, sim.offer());
+    sim.run(Duration::ZERO);
+    sim.last_mile.0 = 0.0;
+    sim.run_s(2);
+    let trip = &sim.history()[&tag];
+    assert_eq!(trip.verdict().unwrap().reason(), Some(Reason::LostCell));
+    assert!(trip.replied.unwrap().at_most_since(offered) < 4 * RTT + RTT / 4);
+}
+
+#[test]
+fn on_a_lossy_link_the_count_fades_after_two_stops_unless_she_gave_it_or_asks_never_twice() {
+    for (max_unproved, never_twice, fades) in [(None, false, true), (Some(3), false, false), (None, true, false)] {
+        let mut sim = working_with(280, |profile| {
+            profile.max_unproved = max_unproved;
+            ask_twice(profile, never_twice);
+        });
+        sim.last_mile = (0.01, Duration::from_micros(200));
+        sim.load(100, 10.0);
+        sim.run_s(5);
+        let (trips, mut unproved) = (sim.history(), std::collections::BTreeMap::<_, u32>::new());
+        for trip in trips.values().filter(|trip| trip.counted.is_some()) {
+            *unproved.entry(trip.circuit()).or_default() += 1;
+        }
+        assert!(trips.values().all(|trip| trip.refused.is_none()));
+        assert_eq!(unproved.values().any(|count| *count > 8), fades, "{unproved:?}");
+        assert_eq!(unproved.len() <= 3, fades, "{unproved:?}");
+    }
+}
+
+#[test]
+fn stops_that_her_own_links_loss_explains_pause_nothing() {
+    let mut sim = working_with(290, |profile| profile.max_unproved = None);
+    (sim.last_mile.0, sim.request_bytes) = (0.02, 16_000);
+    sim.load(30, 3.0);
+    let (circuits, unproved) = cost(&mut sim);
+    assert!(circuits >= 6 && unproved >= 30, "{circuits} {unproved}");
+    assert!(sim.history().values().all(|trip| trip.refused.is_none()));
+}
+
+#[test]
+fn a_session_sends_nothing_after_the_unproved_round_trips_that_she_allows_it() {
+    let mut sim = working_with(300, |profile| profile.stop_after = Some(2));
+    sim.diversion = Duration::from_millis(30);
+    offer_each_half_second(&mut sim, 10);
+    sim.diversion = Duration::ZERO;
+    sim.run_s(600);
+    assert_eq!(sim.try_one().refused, Some(Refusal::Stopped { unproved: 2, last: Reason::TooSlow }));
+    assert_eq!(sim.payload_cells.len(), 3);
+}
