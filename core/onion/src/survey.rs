@@ -12,12 +12,14 @@ use crate::packet::{HEADER_BYTES, Kind, LinkId, parse_header, write_header};
 /// The length of a challenge, and of an answer.
 pub const SURVEY_BYTES: usize = 64;
 
-/// How busy a relay says that it is. An endpoint gives zeros.
+/// What a node says of itself. An endpoint counts no packets or circuits.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// The packets a second that it has been sending lately.
     pub packets_per_s: u32,
     pub circuits: u32,
+    /// For an anchor: the least that its own times to the anchors around it have risen.
+    pub rise_us: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! Whether a landmark or endpoint is known, right now, to be where it was surveyed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use alibi_base::Stamp;
 
@@ -16,6 +16,7 @@ struct Shared {
     until_raw_ns: AtomicU64,
     until_boot_ns: AtomicU64,
     listed: AtomicBool,
+    rise_us: AtomicU32,
 }
 
 impl Footing {
@@ -28,6 +29,15 @@ impl Footing {
     pub fn is_confirmed(&self, now: Stamp) -> bool {
         now.raw_ns < self.0.until_raw_ns.load(Ordering::Relaxed)
             && now.boot_ns < self.0.until_boot_ns.load(Ordering::Relaxed)
+    }
+
+    pub fn set_rise_us(&self, rise_us: u32) {
+        self.0.rise_us.store(rise_us, Ordering::Relaxed);
+    }
+
+    /// What the anchor's own routes have added to its times, which it tells those who time it.
+    pub fn rise_us(&self) -> u32 {
+        self.0.rise_us.load(Ordering::Relaxed)
     }
 
     /// Says whether the newest snapshot lists this run of the node.

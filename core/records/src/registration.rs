@@ -224,6 +224,11 @@ impl Registrar {
         self.footing.as_ref().is_some_and(|footing| !footing.is_confirmed(now))
     }
 
+    /// See [`Footing::rise_us`]. A volunteer has none.
+    pub fn rise_us(&self) -> u32 {
+        self.footing.as_ref().map_or(0, Footing::rise_us)
+    }
+
     /// When to call [`Self::poll`].
     pub fn deadline(&self) -> Stamp {
         self.due

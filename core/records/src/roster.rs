@@ -62,6 +62,10 @@ impl Role {
         }
     }
 
+    pub fn is_steady(&self) -> bool {
+        matches!(self, Self::Landmark { steady: true, .. } | Self::Endpoint { steady: true, .. })
+    }
+
     /// Whether it is the role of one of the cooperative's processes, rather than of a person.
     pub fn is_node(&self) -> bool {
         matches!(self, Self::Landmark { .. } | Self::Endpoint { .. } | Self::Planner { .. } | Self::Log { .. })

@@ -57,7 +57,9 @@ impl<H: Hook> Carrier<H> {
             self.uplink.push(packet.from, 0, &registration);
             return None;
         }
-        if packet.bytes.len() != SURVEY_BYTES && self.registrar.is_held(now) {
+        if packet.bytes.len() == SURVEY_BYTES {
+            self.uplink.rise_us = self.registrar.rise_us();
+        } else if self.registrar.is_held(now) {
             return None;
         }
         let challenged = self.hook.incoming(now, &mut packet)

@@ -3,6 +3,9 @@
 //! A move in any direction takes it farther from the anchors behind it, and no delay can bring them nearer again. So
 //! for every direction, two of the three nearest sites behind it must keep answering as promptly as they did after its
 //! survey. Delay, loss and load can only withhold that confirmation.
+//!
+//! Routes change far more often than machines move. So a steady anchor that has confirmed its place once keeps it for as
+//! long as it runs, and any running anchor allows for what a witness's own routes have added.
 
 use std::collections::VecDeque;
 use std::f64::consts::TAU;
@@ -13,11 +16,12 @@ use alibi_base::{PublicKey, Stamp};
 use alibi_directory::{Learned, Recalled, View};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_proof::Point;
+use alibi_records::roster::Role;
 use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 
 use crate::places::rtt_us;
-use crate::witness::{SILENCE, Witness};
+use crate::witness::{SILENCE, Standing, Witness};
 
 /// How long a confirmation lasts, and so how long an anchor that is moved while it runs can go on.
 const GOOD_FOR: Duration = Duration::from_secs(8);
@@ -32,6 +36,10 @@ const EAGER_FOR: Duration = Duration::from_secs(20);
 const DIRECTIONS: usize = 24;
 /// A site is behind a direction if it lies within 60° of the opposite one.
 const BEHIND_COSINE: f64 = -0.5;
+/// If all of those are silent, the sites within 90° stand in, since the move would take it farther from them too.
+const ASTERN_COSINE: f64 = 0.0;
+/// An anchor's rise is its own only if it shows toward this many sites: whoever asks, and three others.
+const RISEN_SITES: usize = 4;
 /// Of the nearest `JUDGES` sites that answer, `NEEDED` must be prompt. `KNOWN` are timed, so that some can fall silent.
 const NEEDED: usize = 2;
 const JUDGES: usize = 3;
@@ -42,7 +50,8 @@ const SITE_M: f64 = 50_000.0;
 #[derive(Debug)]
 struct Site {
     place: Point,
-    behind: [bool; DIRECTIONS],
+    /// The cosine of its angle to each direction.
+    cosines: [f64; DIRECTIONS],
     members: Vec<PublicKey>,
     /// Whether the last verdict looked at it, and whether it is near enough to be timed.
     consulted: bool,
@@ -71,6 +80,10 @@ pub(crate) struct Fence {
     started: Stamp,
     recalled: Recalled,
     learns: bool,
+    steady: bool,
+    /// When this run first confirmed its place, and whether it has since done so with no witness silent.
+    first_confirmed: Option<Stamp>,
+    beyond_doubt: bool,
     witnesses: HashMap<PublicKey, Witness>,
     /// The nearest first.
     sites: Vec<Site>,
@@ -83,8 +96,23 @@ pub(crate) struct Fence {
 
 impl Fence {
     pub fn new(now: Stamp, own: PublicKey, run: CircuitKey, claimed: Point, recalled: Recalled) -> Self {
-        let (learns, witnesses, sites, confirmed, waiting) = Default::default();
-        Self { own, run, claimed, started: now, recalled, learns, witnesses, sites, confirmed, due: now, waiting }
+        let (learns, steady, first_confirmed, beyond_doubt, witnesses, sites, confirmed, waiting) = Default::default();
+        Self {
+            own,
+            run,
+            claimed,
+            started: now,
+            recalled,
+            learns,
+            steady,
+            first_confirmed,
+            beyond_doubt,
+            witnesses,
+            sites,
+            confirmed,
+            due: now,
+            waiting,
+        }
     }
 
     /// Takes the directory's memory. Call [`Self::follow`] next.
@@ -99,6 +127,7 @@ impl Fence {
     /// Chooses the witnesses anew: every anchor that is remembered or listed.
     pub fn follow(&mut self, view: &View) {
         self.learns = view.anchors.get(&self.own).is_some_and(|entry| entry.circuit_key == self.run);
+        self.steady = view.roster.role(&self.own).is_some_and(Role::is_steady);
         let remembered: HashMap<_, _> = self.recalled.rtts_us.iter().map(|known| (known.0.key, *known)).collect();
         let (mut before, mut places) = (std::mem::take(&mut self.witnesses), Vec::new());
         for member in view.roster.nodes().filter(|member| member.key != self.own) {
@@ -130,7 +159,19 @@ impl Fence {
     /// Weighs the answers so far, and returns the challenges that are due. They must leave no earlier than `now`.
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
         while self.waiting.pop_front_if(|(_, _, sent)| *sent + 2 * SILENCE <= now).is_some() {}
-        self.confirmed = self.confirmed.max(self.weigh(now));
+        if self.confirmed.is_some_and(|confirmed| now.slept_since(confirmed)) {
+            // It may have been carried anywhere meanwhile, so it starts again.
+            (self.confirmed, self.first_confirmed, self.beyond_doubt, self.started) = (None, None, false, now);
+            self.witnesses.values_mut().for_each(|witness| witness.prompt = None);
+            self.waiting.clear();
+        }
+        let vouched = self.weigh(now);
+        self.first_confirmed = self.first_confirmed.or(vouched.map(|_| now));
+        // One lucky answer, or a moment's silence of those who would object, must not last for the whole run.
+        let renewed = vouched.zip(self.first_confirmed).is_some_and(|(vouched, first)| first + SILENCE <= vouched);
+        let is_silent = |site: &Site| site.consulted && matches!(site.voice(now, true, &self.witnesses), Voice::Silent);
+        self.beyond_doubt = self.beyond_doubt || renewed && !self.sites.iter().any(is_silent);
+        self.confirmed = if self.standing().settled { Some(now) } else { self.confirmed.max(vouched) };
         if now >= self.confirmed_until() {
             // What it measures in doubt must not be remembered, even if it later comes home.
             self.witnesses.values_mut().for_each(Witness::unlearn);
@@ -153,12 +194,24 @@ impl Fence {
 
     /// Takes an answer that arrived no later than `now`.
     pub fn answered(&mut self, now: Stamp, answer: &Answer) {
+        let standing = self.standing();
         let index = self.waiting.iter().rposition(|&(nonce, ..)| nonce == answer.nonce);
         if let Some((_, key, sent)) = index.and_then(|index| self.waiting.remove(index))
             && let Some(witness) = self.witnesses.get_mut(&key)
         {
-            witness.answered(sent, rtt_us(sent, now), CircuitKey(answer.circuit_key), self.learns);
+            witness.answered(sent, rtt_us(sent, now), answer, standing);
         }
+    }
+
+    fn standing(&self) -> Standing {
+        Standing { learns: self.learns, running: self.beyond_doubt, settled: self.beyond_doubt && self.steady }
+    }
+
+    /// The least that its times have risen to every site that it asks, which it tells those who time it.
+    pub fn rise_us(&self, now: Stamp) -> u32 {
+        let of_site = |site: &Site| site.remembered(&self.witnesses).filter_map(|witness| witness.rise_us(now)).min();
+        let rises_us: Vec<u32> = self.sites.iter().filter(|site| site.consulted).filter_map(of_site).collect();
+        rises_us.iter().copied().min().filter(|_| rises_us.len() >= RISEN_SITES).unwrap_or(0)
     }
 
     pub fn confirmed_until(&self) -> Stamp {
@@ -187,27 +240,36 @@ impl Fence {
         self.sites.iter_mut().for_each(|site| (site.consulted, site.wanted) = (false, false));
         let mut vouched = Some(now);
         for direction in 0..DIRECTIONS {
-            let (mut near, mut living, mut judges) = (0, 0, Vec::new());
-            for (site, voice) in self.sites.iter_mut().zip(&voices).filter(|(site, _)| site.behind[direction]) {
-                site.wanted |= near < KNOWN;
-                near += usize::from(!matches!(voice, Voice::Gone));
-                if judges.len() < JUDGES && living < KNOWN {
-                    site.consulted = true;
-                    living += usize::from(matches!(voice, Voice::Silent | Voice::Heard { .. }));
-                    if let Voice::Heard { prompt } = voice {
-                        judges.push(*prompt);
-                    }
-                }
+            let (living, mut judges) = self.consult(&voices, direction, BEHIND_COSINE);
+            if living > 0 && judges.is_empty() {
+                judges = self.consult(&voices, direction, ASTERN_COSINE).1;
             }
-            if let Some(last_needed) = living.min(NEEDED).checked_sub(1) {
+            if living > 0 {
                 judges.sort_by(|a, b| b.cmp(a));
-                vouched = vouched.min(judges.get(last_needed).copied().flatten());
+                vouched = vouched.min(judges.iter().take(NEEDED).next_back().copied().flatten());
             }
         }
         // An anchor in doubt is not cleared by having outlived all who knew it.
         let all_gone = voices.iter().any(|voice| matches!(voice, Voice::Gone))
             && voices.iter().all(|voice| matches!(voice, Voice::Gone | Voice::Unknown));
         vouched.filter(|_| !(doubted && all_gone))
+    }
+
+    /// How many of the nearest sites behind a direction are not gone, and when each that answers was last prompt.
+    fn consult(&mut self, voices: &[Voice], direction: usize, cosine: f64) -> (usize, Vec<Option<Stamp>>) {
+        let (mut near, mut living, mut judges) = (0, 0, Vec::new());
+        for (site, voice) in self.sites.iter_mut().zip(voices).filter(|(site, _)| site.cosines[direction] <= cosine) {
+            site.wanted |= near < KNOWN;
+            near += usize::from(!matches!(voice, Voice::Gone));
+            if judges.len() < JUDGES && living < KNOWN {
+                site.consulted = true;
+                living += usize::from(matches!(voice, Voice::Silent | Voice::Heard { .. }));
+                if let Voice::Heard { prompt } = voice {
+                    judges.push(*prompt);
+                }
+            }
+        }
+        (living, judges)
     }
 }
 
@@ -218,10 +280,10 @@ impl Site {
         let (sin_lon, cos_lon) = y.atan2(x).sin_cos();
         let (east, north) = (b * cos_lon - a * sin_lon, c * x.hypot(y) - z * (a * cos_lon + b * sin_lon));
         let (bearing, beside) = (east.atan2(north), own.approx_distance_m(place) < SITE_M);
-        let behind = std::array::from_fn(|direction| {
-            beside || (TAU * direction as f64 / DIRECTIONS as f64 - bearing).cos() <= BEHIND_COSINE
+        let cosines = std::array::from_fn(|direction| {
+            if beside { -1.0 } else { (TAU * direction as f64 / DIRECTIONS as f64 - bearing).cos() }
         });
-        Self { place, behind, members: vec![first], consulted: false, wanted: false }
+        Self { place, cosines, members: vec![first], consulted: false, wanted: false }
     }
 
     fn remembered<'a>(&'a self, all: &'a HashMap<PublicKey, Witness>) -> impl Iterator<Item = &'a Witness> + Clone {

@@ -82,6 +82,7 @@ impl Keeper {
         }
         let challenges = self.fence.poll(now);
         self.hold.footing.confirm_until(self.fence.confirmed_until());
+        self.hold.footing.set_rise_us(self.fence.rise_us(now));
         challenges
     }
 

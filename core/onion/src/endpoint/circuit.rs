@@ -77,6 +77,10 @@ impl Circuit {
         }
     }
 
+    pub fn carries_payload(&self) -> bool {
+        self.mode.carries_payload
+    }
+
     pub fn buffered_bytes(&self) -> usize {
         self.job_bytes + self.outbound.buffered_bytes() + self.inbound.buffered_bytes()
     }

@@ -90,6 +90,8 @@ pub struct Endpoint<T> {
     /// Datagrams that no circuit will be there to send. Each answers one that came.
     loose: Loose,
     events: VecDeque<Event<T>>,
+    in_place: bool,
+    rise_us: u32,
 }
 
 struct Entry<T> {
@@ -122,7 +124,15 @@ impl<T> Endpoint<T> {
             touched: Vec::new(),
             loose: Loose::default(),
             events: VecDeque::new(),
+            in_place: true,
+            rise_us: 0,
         }
+    }
+
+    /// Says whether the endpoint's place is confirmed, and gives its [`Load::rise_us`]. While it is not, it ignores
+    /// every circuit that could carry payload, and the others carry on.
+    pub fn stand(&mut self, in_place: bool, rise_us: u32) {
+        (self.in_place, self.rise_us) = (in_place, rise_us);
     }
 
     /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge, or a cell that
@@ -141,7 +151,8 @@ impl<T> Endpoint<T> {
                 }
             }
             (Kind::Challenge, Err(_)) => {
-                let answer = survey::answer(&self.gate.keys, bytes, Load::default);
+                let answer =
+                    survey::answer(&self.gate.keys, bytes, || Load { rise_us: self.rise_us, ..Load::default() });
                 return answer.map(|answer| self.loose.0.push((from, answer.to_vec(), Purpose::Survey))).is_some();
             }
             _ => {}
@@ -150,6 +161,9 @@ impl<T> Endpoint<T> {
     }
 
     fn cell(&mut self, now: Stamp, handle: Handle, cell: &mut Cell, tag: u64) -> bool {
+        if !self.in_place && self.entries.get(&handle).is_some_and(|entry| entry.circuit.carries_payload()) {
+            return false;
+        }
         let (has_room, mut taken) = (self.has_room(), false);
         let destroyed = self.change(handle, |circuit, events| {
             taken = circuit.receive(cell, &mut Arrival { now, handle, tag, has_room, events }).is_some();
@@ -162,6 +176,7 @@ impl<T> Endpoint<T> {
     }
 
     fn create(&mut self, now: Stamp, create: &Create<'_>, decide: impl FnOnce(Hello<'_>) -> Decision<T>) -> Option<()> {
+        (self.in_place || create.by_identity).then_some(())?;
         if let Some(handle) = self.handles.get(&create.id) {
             return self.entries.get_mut(handle)?.circuit.greet(create.check, &mut self.loose.sink());
         }

@@ -80,3 +80,19 @@ fn a_trailer_follows_each_reply_at_once_with_the_exit_leg_s_worst() {
     net.drop_nth(0, |packet| packet.purpose == Purpose::Ack && packet.to == ENDPOINT);
     assert_eq!(net.trip(400, 400), Err(Flaw::NoTrailer));
 }
+
+#[test]
+fn an_endpoint_in_doubt_of_its_place_takes_control_messages_and_no_payload() {
+    let mut net = Network::open(12, false);
+    net.endpoint.stand(false, 0);
+    assert!(net.trip(400, 400).is_err() && net.served.is_empty());
+    net.rebuild();
+    net.run(ms(3_000));
+    assert!(!net.client.is_open());
+
+    net.route.hops.iter_mut().for_each(|hop| hop.circuit_key = None);
+    net.rebuild();
+    net.client.send_control(b"claim".to_vec(), net.now(CLIENT)).unwrap();
+    net.run(ms(200));
+    assert_eq!(net.controls, [b"claim"]);
+}

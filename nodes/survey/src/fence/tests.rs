@@ -40,6 +40,9 @@ struct Other {
     run: u8,
     listed_run: Option<u8>,
     alive: bool,
+    /// What its own routes add to every answer, and what it says that they add.
+    added_us: u64,
+    said_us: u32,
 }
 
 struct Scene {
@@ -48,6 +51,7 @@ struct Scene {
     memory: HashMap<PublicKey, u32>,
     fence: Fence,
     links: Links,
+    steady: bool,
 }
 
 fn peer(number: u8) -> Peer {
@@ -59,12 +63,18 @@ impl Scene {
     fn new(places: &[&str]) -> Self {
         let anchor = |place: &&str| {
             let surveyed = place.parse().unwrap();
-            Other { surveyed, truth: surveyed, run: 0, listed_run: Some(0), alive: true }
+            Other { surveyed, truth: surveyed, run: 0, listed_run: Some(0), alive: true, added_us: 0, said_us: 0 }
         };
         let (anchors, now): (Vec<_>, _) = (places.iter().map(anchor).collect(), Stamp::default() + RETRY);
         let fence = Fence::new(now, peer(0).key, CircuitKey([0; 32]), anchors[0].surveyed, Recalled::default());
-        let mut scene =
-            Self { now, anchors, memory: HashMap::default(), fence, links: Links::new(&Settings::default()).unwrap() };
+        let mut scene = Self {
+            now,
+            anchors,
+            memory: HashMap::default(),
+            fence,
+            links: Links::new(&Settings::default()).unwrap(),
+            steady: false,
+        };
         assert_eq!(scene.run(10, |_| 0), 100);
         scene
     }
@@ -87,7 +97,7 @@ impl Scene {
             Arc::make_mut(&mut view.roster).insert(Member {
                 key,
                 name: String::new(),
-                role: Role::Landmark { surveyed, steady: false },
+                role: Role::Landmark { surveyed, steady: self.steady },
             });
             entries.extend(anchor.listed_run.map(|run| {
                 let (circuit_key, kind) = (CircuitKey([run; 32]), Kind::Landmark { surveyed, steady: false });
@@ -111,8 +121,15 @@ impl Scene {
                     let [here, there] = [self.anchors[0].truth, other.truth].map(|at| Place::new(at.lat(), at.lon()));
                     let rtt_us =
                         (self.links.plain(here, there).delay_us + self.links.plain(there, here).delay_us) as u64;
-                    let answer = Answer { nonce, circuit_key: [other.run; 32], load: Load::default() };
-                    self.fence.answered(self.now + Duration::from_micros(rtt_us + added_us(answers)), &answer);
+                    let answer = Answer {
+                        nonce,
+                        circuit_key: [other.run; 32],
+                        load: Load { rise_us: other.said_us, ..Load::default() },
+                    };
+                    self.fence.answered(
+                        self.now + Duration::from_micros(rtt_us + other.added_us + added_us(answers)),
+                        &answer,
+                    );
                 }
             }
             let learned = self.fence.learned().rtts_us;
@@ -135,10 +152,13 @@ impl Scene {
 fn no_delay_lets_in_an_anchor_that_restarted_elsewhere() {
     for place in [MOROCCO, "45.8,4.8", "51.5,-0.1", "48.4,-4.5", "48.6,7.8", "40.7,-74.0"] {
         for added_us in [0, 1_000, 5_000, 50_000, 1_500_000] {
-            let mut scene = Scene::new(&WORLD);
-            scene.go(0, place);
-            scene.restart();
-            assert_eq!(scene.run(12, |_| added_us), 0, "{place} with {added_us} µs");
+            for steady in [false, true] {
+                let mut scene = Scene { steady, ..Scene::new(&WORLD) };
+                scene.anchors.iter_mut().for_each(|anchor| anchor.said_us = 5_000);
+                scene.go(0, place);
+                scene.restart();
+                assert_eq!(scene.run(12, |_| added_us), 0, "{place} with {added_us} µs");
+            }
         }
     }
 }
@@ -210,6 +230,61 @@ fn neither_a_cut_nor_the_objector_s_death_clears_a_moved_anchor() {
     for (alive, listed_run) in [(false, Some(0)), (true, Some(0)), (false, None)] {
         (scene.anchors[1].alive, scene.anchors[1].listed_run) = (alive, listed_run);
         assert_eq!(scene.run(10, |_| 0), 0);
+    }
+}
+
+#[test]
+fn a_witness_s_own_rise_stops_no_running_anchor_up_to_a_limit() {
+    for (added_us, said_us, goes_on) in [(3_000, 3_000, true), (3_000, 0, false), (8_000, 8_000, false)] {
+        let mut scene = Scene::new(&[WORLD[0], WORLD[3], WORLD[7]]);
+        (scene.anchors[1].added_us, scene.anchors[1].said_us) = (added_us, said_us);
+        assert_eq!(scene.run(30, |_| 0) == 300, goes_on, "{added_us} µs, of which it owned to {said_us}");
+    }
+}
+
+#[test]
+fn an_anchor_owns_only_to_a_rise_that_all_of_several_sites_show() {
+    let rise_us = |places: &[&str], slow: usize| {
+        let mut scene = Scene::new(places);
+        scene.anchors[1..].iter_mut().take(slow).for_each(|anchor| anchor.added_us = 3_000);
+        scene.run(5, |_| 0);
+        scene.fence.rise_us(scene.now)
+    };
+    assert_eq!([rise_us(&WORLD, 15), rise_us(&WORLD, 4), rise_us(&WORLD[..4], 3)], [3_000, 0, 0]);
+}
+
+#[test]
+fn a_steady_anchor_follows_its_routes_while_it_runs_and_restarts_on_the_new_times() {
+    let mut scene = Scene { steady: true, ..Scene::new(&WORLD) };
+    for added_us in [4_000, 0] {
+        assert_eq!(scene.run(100, |_| added_us), 1000);
+        scene.restart();
+        scene.anchors[0].listed_run = Some(scene.anchors[0].run);
+        assert!(scene.run(10, |_| added_us) >= 98);
+    }
+    // The times fell again, so the longer routes left no room for a move.
+    scene.go(0, "45.8,4.8");
+    scene.restart();
+    assert_eq!(scene.run(10, |_| 0), 0);
+}
+
+#[test]
+fn a_steady_anchor_that_was_suspended_must_confirm_its_place_again() {
+    let mut scene = Scene { steady: true, ..Scene::new(&WORLD) };
+    scene.run(1, |_| 0);
+    scene.go(0, MOROCCO);
+    scene.now = Stamp { asleep_ns: 1, ..scene.now + RENEW_AFTER };
+    assert_eq!(scene.run(30, |_| 0), 0);
+}
+
+#[test]
+fn a_restart_does_not_wait_for_a_dead_witness_that_another_can_replace() {
+    let places = [WORLD[0], WORLD[1], WORLD[2], WORLD[3], WORLD[5], WORLD[6], WORLD[7], WORLD[8]];
+    for dead in 1..places.len() {
+        let mut scene = Scene::new(&places);
+        scene.anchors[dead].alive = false;
+        scene.restart();
+        assert!(scene.run(10, |_| 0) >= 80, "with {} dead", places[dead]);
     }
 }
 
