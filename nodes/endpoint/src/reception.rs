@@ -69,6 +69,11 @@ impl Reception {
         Self { senders, ..self }
     }
 
+    /// See [`Endpoint::stand`].
+    pub fn stand(&mut self, in_place: bool, rise_us: u32) {
+        self.circuits.stand(in_place, rise_us);
+    }
+
     /// Returns whether a circuit took the datagram.
     pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
         let decide = |hello: Hello<'_>| {

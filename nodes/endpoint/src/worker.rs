@@ -12,7 +12,6 @@ use alibi_directory::Update;
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::endpoint::Handle;
-use alibi_onion::survey::SURVEY_BYTES;
 use alibi_onion::{Incoming, NodeKeys, Outgoing};
 use alibi_protocol::Down;
 use alibi_protocol::service::{Failure, Reply, Request};
@@ -114,17 +113,14 @@ impl Worker {
 
     fn receive(&mut self, inbox: &mut Inbox) {
         let reading = self.arrivals.read();
-        let now = reading.now;
+        let (now, footing) = (reading.now, &self.backend.footing);
+        self.circuits.stand(footing.is_confirmed(now), footing.rise_us());
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
             if backend.registries.contains(&datagram.peer) {
                 if let Some(answer) = backend.registrar.lock().handle(datagram.bytes, now) {
                     self.outbox.push(datagram.peer, None, 0, &answer);
                 }
-                continue;
-            }
-            if datagram.bytes.len() != SURVEY_BYTES && !backend.footing.is_confirmed(now) {
-                self.outbox.decline(&datagram);
                 continue;
             }
             let arrived = reading.arrival(&datagram);
