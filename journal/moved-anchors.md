@@ -70,3 +70,27 @@ of `fenwater`'s anchors were confirmed in the wrong place:
 
 The long ones are anchors whose neighbours are thousands of kilometres away, where another route differs by more than the move does.
 The check is no substitute for a survey.
+
+## When routes change and nothing has moved
+
+The check stopped far more honest anchors than moved ones. With one landmark's routes 3 ms longer, 7 of 8 anchors stopped, since in a small
+network most have a direction in which that landmark is one of only two witnesses. 2 ms at the bureau stopped it until the operator came.
+
+| Option | |
+|---|---|
+| Widen the disc by the rise | Not built. A sound widening is over 2,000 km, and a smaller one leaves moved anchors working outside their discs. |
+| Ignore the slowest witness | Not built. Among few anchors the slowest is often the only one behind the move. |
+| Allow a witness the rise that it sees toward everyone | Built. It rides in the answer to a challenge, so it needs no directory. It is the least over all of at least four sites, the asker among them, so the asker's own move cannot raise it. |
+| A steady anchor keeps its place while it runs | Built. The statement that lets it end a stage already says that it cannot move. |
+
+- **Settling takes more than one answer.** The first draft made a steady anchor's first confirmation last for its whole run. One lucky
+  answer, or a second's silence of the witnesses who would object, would then have cleared a moved anchor for good, where it used to gain 8 s. It now
+  needs a renewal a second later, with no witness silent. The allowance for a witness's rise waits for the same.
+- **Times must fall again.** If a steady anchor's times could only rise, whoever delayed it for a minute would leave room for a later move.
+  They follow both ways, when the least answers of two half-minutes agree, so that one short cut does not become the standard.
+- **A dead witness.** A starting anchor needed two prompt sites wherever two were listed, and so waited for a dead one to be dropped. It now
+  goes by those that answer, and looks out to 90° if all within 60° are silent. With none on that side it still waits: a moved anchor that is cut
+  off from its only objector looks just the same.
+
+The same 536 restarts as above, on today's landmarks, went unseen in 92%, 50%, 22%, 4.1%, 0.9% and 0.2% of moves of 100, 200, 300, 500, 700 and
+1,000 km, and in none longer. The documented figures before this change were 50%, 4% and 0.2% at 200, 500 and 1,000 km.
