@@ -82,7 +82,7 @@ fn relay(start: Start) -> anyhow::Result<ExitCode> {
     if let Some(place) = place {
         tracing::info!("the relay's place is {}", place.name);
     }
-    alibi_relay::run(&home).map(|()| ExitCode::SUCCESS)
+    alibi_relay::run(&home, alibi_survey::run).map(|()| ExitCode::SUCCESS)
 }
 
 fn status(home: &Home, wait_s: u32, json: bool) -> anyhow::Result<ExitCode> {

@@ -2,7 +2,7 @@
 //!
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
-mod footing;
+mod confirmation;
 pub mod merkle;
 mod network;
 pub mod receipts;
@@ -12,5 +12,5 @@ pub mod snapshot;
 mod stored;
 pub mod volunteers;
 
-pub use footing::Footing;
+pub use confirmation::Confirmation;
 pub use network::{DirectoryReplica, Network};

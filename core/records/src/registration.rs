@@ -14,7 +14,7 @@ use rand::{CryptoRng, Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::snapshot::CircuitKey;
-use crate::{Footing, Network};
+use crate::{Confirmation, Network};
 
 /// The length of every request.
 pub const REQUEST_BYTES: usize = 400;
@@ -22,7 +22,7 @@ const REGISTER_PURPOSE: &str = "alibi registration 1";
 const ENDORSE_PURPOSE: &str = "alibi relay endorsement 1";
 
 const FIRST_RETRY: Duration = Duration::from_millis(300);
-/// How often an anchor looks at its footing, and how soon after a standing it may ask again.
+/// How often an anchor looks at its confirmation, and how soon after a standing it may ask again.
 const HOLD_POLL: Duration = Duration::from_millis(100);
 const ANCHOR_RETRY: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
@@ -184,14 +184,14 @@ pub struct Registrar {
     asking: bool,
     random: StdRng,
     /// For a landmark or endpoint.
-    footing: Option<Footing>,
+    confirmation: Option<Confirmation>,
 }
 
 /// What a landmark's or endpoint's survey needs, to keep it from working while its place is in doubt.
 pub struct Hold {
     pub claimed: Point,
     pub run: CircuitKey,
-    pub footing: Footing,
+    pub confirmation: Confirmation,
 }
 
 impl Registrar {
@@ -209,24 +209,24 @@ impl Registrar {
             standing: None,
             asking: false,
             random: StdRng::from_rng(random),
-            footing: None,
+            confirmation: None,
         }
     }
 
-    /// From now on it registers only while the returned footing is confirmed.
+    /// From now on it registers only while the returned confirmation is confirmed.
     pub fn hold(&mut self) -> Hold {
-        let footing = self.footing.get_or_insert_default().clone();
-        Hold { claimed: self.descriptor.claimed, run: self.descriptor.circuit_key, footing }
+        let confirmation = self.confirmation.get_or_insert_default().clone();
+        Hold { claimed: self.descriptor.claimed, run: self.descriptor.circuit_key, confirmation }
     }
 
     /// Whether the node must ignore cells, because proofs would rest on a place that is not confirmed.
     pub fn is_held(&self, now: Stamp) -> bool {
-        self.footing.as_ref().is_some_and(|footing| !footing.is_confirmed(now))
+        self.confirmation.as_ref().is_some_and(|confirmation| !confirmation.is_confirmed(now))
     }
 
-    /// See [`Footing::rise_us`]. A volunteer has none.
+    /// See [`Confirmation::rise_us`]. A volunteer has none.
     pub fn rise_us(&self) -> u32 {
-        self.footing.as_ref().map_or(0, Footing::rise_us)
+        self.confirmation.as_ref().map_or(0, Confirmation::rise_us)
     }
 
     /// When to call [`Self::poll`].
@@ -244,7 +244,7 @@ impl Registrar {
             return Vec::new();
         }
         // An anchor follows the directory, and so can see when it has been dropped.
-        let content = self.footing.as_ref().is_some_and(Footing::is_listed)
+        let content = self.confirmation.as_ref().is_some_and(Confirmation::is_listed)
             && self.settled.is_some_and(|settled| now < settled + REFRESH);
         if content || self.is_held(now) {
             self.due = now + HOLD_POLL;
@@ -275,7 +275,7 @@ impl Registrar {
                     tracing::error!("this node is {standing}");
                 }
                 (self.standing, self.settled) = (Some(standing), Some(now));
-                let wait = if self.footing.is_some() { ANCHOR_RETRY } else { NEGLECT };
+                let wait = if self.confirmation.is_some() { ANCHOR_RETRY } else { NEGLECT };
                 (self.nonce, self.retry, self.due) = (self.random.random(), FIRST_RETRY, now + self.jittered(wait));
                 None
             }
@@ -290,7 +290,7 @@ impl Registrar {
 
     /// Notes a surveyor's challenge, which suggests that the node is still listed.
     pub fn challenged(&mut self, now: Stamp) {
-        let listed_volunteer = self.footing.is_none() && self.standing.is_some_and(Standing::is_listed);
+        let listed_volunteer = self.confirmation.is_none() && self.standing.is_some_and(Standing::is_listed);
         if let Some(settled) = self.settled.filter(|_| listed_volunteer) {
             self.due = (now + NEGLECT).min(settled + REFRESH).max(self.due);
         }

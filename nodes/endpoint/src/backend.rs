@@ -9,7 +9,7 @@ use alibi_log::Submitter;
 use alibi_net::clock;
 use alibi_planner::Planners;
 use alibi_protocol::{Contacts, Down, Vouched, advice};
-use alibi_records::Footing;
+use alibi_records::Confirmation;
 use alibi_records::registration::Registrar;
 use alibi_records::volunteers::Volunteers;
 use alibi_stream::Streams;
@@ -26,7 +26,7 @@ pub struct Backend {
     pub senders: Senders,
     pub registries: Vec<SocketAddr>,
     pub registrar: Mutex<Registrar>,
-    pub footing: Footing,
+    pub confirmation: Confirmation,
     pub contacts: Mutex<Contacts>,
     pub volunteers: Mutex<Option<Arc<Volunteers>>>,
 }

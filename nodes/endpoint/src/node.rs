@@ -46,7 +46,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let directory = Follower::start(&node, &network);
         let mut registrar = Registrar::new(&network, identity.clone(), descriptor, &mut rand::rng());
         let hold = registrar.hold();
-        let footing = hold.footing.clone();
+        let confirmation = hold.confirmation.clone();
         alibi_survey::start(identity.public(), node.clone(), directory.clone(), hold)?;
         let backend = Arc::new(Backend {
             key: identity.public(),
@@ -57,7 +57,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             senders: Default::default(),
             registries: network.directory.iter().map(|replica| replica.registry).collect(),
             registrar: Mutex::new(registrar),
-            footing,
+            confirmation,
             contacts: Mutex::default(),
             volunteers: Mutex::default(),
         });

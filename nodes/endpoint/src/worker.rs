@@ -113,8 +113,8 @@ impl Worker {
 
     fn receive(&mut self, inbox: &mut Inbox) {
         let reading = self.arrivals.read();
-        let (now, footing) = (reading.now, &self.backend.footing);
-        self.circuits.stand(footing.is_confirmed(now), footing.rise_us());
+        let (now, confirmation) = (reading.now, &self.backend.confirmation);
+        self.circuits.stand(confirmation.is_confirmed(now), confirmation.rise_us());
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
             if backend.registries.contains(&datagram.peer) {

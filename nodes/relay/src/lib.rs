@@ -14,7 +14,9 @@ mod scope;
 mod status;
 mod uplink;
 
-use alibi_base::Home;
+use alibi_base::{Home, Identity};
+use alibi_records::Network;
+use alibi_records::registration::Hold;
 
 pub use admission::Admission;
 pub use carrier::{Carrier, Heard};
@@ -22,14 +24,21 @@ pub use config::{Caps, Config, Settings};
 pub use hook::{Controls, Hook};
 pub use status::Status;
 
+/// What a landmark runs beside its relay, on a thread of its own. The caller brings it, since a volunteer needs none of it.
+pub type Survey = fn(Identity, Network, Hold) -> anyhow::Result<()>;
+
 /// Runs the relay of a home folder, until it fails.
-pub fn run(home: &Home) -> anyhow::Result<()> {
-    run_with(home, hook::Honest)
+pub fn run(home: &Home, survey: Survey) -> anyhow::Result<()> {
+    start(home, hook::Honest, Some(survey))
 }
 
-/// Runs a relay whose packets all pass a hook.
+/// Runs a volunteer's relay whose packets all pass a hook.
 pub fn run_with(home: &Home, hook: impl Hook) -> anyhow::Result<()> {
-    let node = node::Node::start(home, hook)?;
+    start(home, hook, None)
+}
+
+fn start(home: &Home, hook: impl Hook, survey: Option<Survey>) -> anyhow::Result<()> {
+    let node = node::Node::start(home, hook, survey)?;
     if let Err(error) = pages::release() {
         tracing::debug!(%error, "what the relay needed to start stays resident");
     }

@@ -14,7 +14,7 @@ use anyhow::Context;
 use crate::carrier::{Carrier, Heard};
 use crate::month::Month;
 use crate::status::{self, MonthStatus, UNHEARD_S};
-use crate::{Config, Hook, Status};
+use crate::{Config, Hook, Status, Survey};
 
 /// How often a resting relay looks at the calendar.
 const REST: Duration = Duration::from_secs(60);
@@ -39,13 +39,14 @@ pub struct Node<H> {
 }
 
 impl<H: Hook> Node<H> {
-    pub fn start(home: &Home, hook: H) -> anyhow::Result<Self> {
+    pub fn start(home: &Home, hook: H, survey: Option<Survey>) -> anyhow::Result<Self> {
         let (config, identity, network) = (Config::of(home)?, home.identity()?, Network::of(home)?);
         let socket = Socket::bind(config.listen).with_context(|| format!("cannot listen on UDP {}", config.listen))?;
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         if config.landmark {
-            start_survey(identity.clone(), network.clone(), carrier.registrar.hold())?;
+            let survey = survey.context("a relay with a hook cannot be a landmark")?;
+            start_survey(survey, identity.clone(), network.clone(), carrier.registrar.hold())?;
         }
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
         Ok(Self {
@@ -171,9 +172,9 @@ impl<H: Hook> Node<H> {
 }
 
 /// A landmark that cannot survey stops altogether, so that whatever supervises it starts it again.
-fn start_survey(identity: Identity, network: Network, hold: Hold) -> std::io::Result<()> {
+fn start_survey(survey: Survey, identity: Identity, network: Network, hold: Hold) -> std::io::Result<()> {
     let survey = move || {
-        if let Err(error) = alibi_survey::run(identity, network, hold) {
+        if let Err(error) = survey(identity, network, hold) {
             tracing::error!("the survey failed: {error:#}");
             std::process::exit(1);
         }

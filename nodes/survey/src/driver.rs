@@ -77,7 +77,7 @@ impl Driver {
         let (mut polled, mut reported) = (Stamp::default(), Stamp::default());
         loop {
             let report_due = reported + REPORT_EVERY;
-            let due = [self.surveyor.deadline(), Some(keeper.fence.deadline())]
+            let due = [self.surveyor.deadline(), Some(keeper.check.deadline())]
                 .into_iter()
                 .flatten()
                 .fold(report_due, Stamp::min);
@@ -89,7 +89,7 @@ impl Driver {
             for datagram in inbox.datagrams() {
                 if let (arrived, Some(answer)) = (reading.arrival(&datagram), Answer::decode(datagram.bytes)) {
                     self.surveyor.answered(arrived, &answer);
-                    keeper.fence.answered(arrived, &answer);
+                    keeper.check.answered(arrived, &answer);
                 }
             }
             let now = reading.now;

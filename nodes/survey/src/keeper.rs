@@ -1,4 +1,4 @@
-//! Ties an anchor's [`Fence`] to the directory, and to the [`Footing`] that lets the anchor work.
+//! Ties an anchor's [`PlaceCheck`] to the directory, and to the [`Confirmation`] that lets the anchor work.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::JoinHandle;
 
-use crate::fence::Fence;
+use crate::place_check::PlaceCheck;
 
 /// The least time between calls to the directory.
 const CALL_EVERY: Duration = Duration::from_millis(500);
@@ -20,12 +20,12 @@ const CALL_EVERY: Duration = Duration::from_millis(500);
 const DROP_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Keeper {
-    pub fence: Fence,
+    pub check: PlaceCheck,
     key: PublicKey,
     hold: Hold,
     directory: Follower,
     runtime: Handle,
-    /// The root of the anchors that the fence last followed.
+    /// The root of the anchors that the check last followed.
     anchors: Hash,
     /// Whether the directory's memory may have changed since it was last asked.
     outdated: bool,
@@ -48,11 +48,11 @@ impl Keeper {
             }
             std::thread::sleep(CALL_EVERY);
         };
-        let mut fence = Fence::new(clock::now(), key, hold.run, hold.claimed, recalled);
-        fence.follow(&directory.view());
+        let mut check = PlaceCheck::new(clock::now(), key, hold.run, hold.claimed, recalled);
+        check.follow(&directory.view());
         let (called, reporting) = Default::default();
         Self {
-            fence,
+            check,
             key,
             hold,
             directory,
@@ -71,18 +71,18 @@ impl Keeper {
         let view = self.directory.view();
         self.outdated |= roster_changed;
         if std::mem::replace(&mut self.anchors, view.anchors.root()) != self.anchors || roster_changed {
-            self.fence.follow(&view);
+            self.check.follow(&view);
         }
     }
 
     /// The challenges that are due. They must leave no earlier than `now`.
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
-        if now < self.fence.deadline() {
+        if now < self.check.deadline() {
             return Vec::new();
         }
-        let challenges = self.fence.poll(now);
-        self.hold.footing.confirm_until(self.fence.confirmed_until());
-        self.hold.footing.set_rise_us(self.fence.rise_us(now));
+        let challenges = self.check.poll(now);
+        self.hold.confirmation.confirm_until(self.check.confirmed_until());
+        self.hold.confirmation.set_rise_us(self.check.rise_us(now));
         challenges
     }
 
@@ -91,8 +91,8 @@ impl Keeper {
         match self.call.as_mut().map(oneshot::Receiver::try_recv) {
             Some(Ok(recalled)) => {
                 self.call = None;
-                self.fence.recall(recalled);
-                self.fence.follow(&self.directory.view());
+                self.check.recall(recalled);
+                self.check.follow(&self.directory.view());
             }
             Some(Err(TryRecvError::Closed)) => (self.call, self.outdated) = (None, true),
             Some(Err(TryRecvError::Empty)) | None => {}
@@ -105,10 +105,10 @@ impl Keeper {
         let listed = view.entries.get(&self.key).is_some_and(|entry| entry.circuit_key == self.hold.run);
         let enrolled = view.roster.surveyed(&self.key).is_some();
         drop(view);
-        self.hold.footing.set_listed(listed);
+        self.hold.confirmation.set_listed(listed);
         self.note_lapse(now);
 
-        let learned = self.fence.learned();
+        let learned = self.check.learned();
         if enrolled && self.call.is_none() && (self.outdated || !learned.rtts_us.is_empty()) {
             let ((answer, call), directory) = (oneshot::channel(), self.directory.clone());
             self.runtime.spawn(async move { directory.remember(learned).await.map(|recalled| answer.send(recalled)) });
@@ -118,7 +118,7 @@ impl Keeper {
 
     /// Has a node whose place stays unconfirmed dropped, under whichever of its runs the directory last heard from.
     fn note_lapse(&mut self, now: Stamp) {
-        let lapsed = self.fence.lapse() <= now;
+        let lapsed = self.check.lapse() <= now;
         let news = std::mem::replace(&mut self.lapsed, lapsed) != lapsed;
         match (news, lapsed) {
             (true, true) => tracing::error!(
@@ -133,8 +133,8 @@ impl Keeper {
         }
         let listed = self.directory.view().anchors.get(&self.key).is_some();
         let unsaid = self.reporting.as_ref().is_none_or(|last| last.is_finished() && listed);
-        if unsaid && self.fence.lapse() + DROP_AFTER <= now {
-            let runs = self.fence.last_run().into_iter().chain([self.hold.run]);
+        if unsaid && self.check.lapse() + DROP_AFTER <= now {
+            let runs = self.check.last_run().into_iter().chain([self.hold.run]);
             let findings = runs.map(|circuit_key| Finding { key: self.key, circuit_key, fault: Fault::Unconfirmed });
             let (findings, directory) = (findings.collect(), self.directory.clone());
             self.reporting = Some(self.runtime.spawn(async move { directory.report(findings).await.is_ok() }));

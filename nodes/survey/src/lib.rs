@@ -7,8 +7,8 @@
 //! Each anchor must also keep confirming its own place, by its times to the anchors around it.
 
 mod driver;
-mod fence;
 mod keeper;
+mod place_check;
 mod places;
 mod schedule;
 mod surveyor;

@@ -27,7 +27,7 @@ const MOST_RISE_US: u32 = 5_000;
 
 /// What this anchor may make of an answer.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Standing {
+pub(crate) struct Certainty {
     /// It is listed at its surveyed place.
     pub learns: bool,
     /// It has confirmed its place since it started.
@@ -77,7 +77,7 @@ impl Witness {
         self.unanswered_since.get_or_insert(now);
     }
 
-    pub fn answered(&mut self, sent: Stamp, rtt_us: u32, answer: &Answer, own: Standing) {
+    pub fn answered(&mut self, sent: Stamp, rtt_us: u32, answer: &Answer, own: Certainty) {
         let run = CircuitKey(answer.circuit_key);
         if own.learns && self.listed == Some(run) {
             self.lesson.take(sent, rtt_us);

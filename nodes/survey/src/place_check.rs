@@ -21,7 +21,7 @@ use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 
 use crate::places::rtt_us;
-use crate::witness::{SILENCE, Standing, Witness};
+use crate::witness::{Certainty, SILENCE, Witness};
 
 /// How long a confirmation lasts, and so how long an anchor that is moved while it runs can go on.
 const GOOD_FOR: Duration = Duration::from_secs(8);
@@ -73,7 +73,7 @@ enum Voice {
 
 /// Decides which anchors to challenge, and until when their answers confirm this one's place.
 #[derive(Debug)]
-pub(crate) struct Fence {
+pub(crate) struct PlaceCheck {
     own: PublicKey,
     run: CircuitKey,
     claimed: Point,
@@ -94,7 +94,7 @@ pub(crate) struct Fence {
     waiting: VecDeque<(u64, PublicKey, Stamp)>,
 }
 
-impl Fence {
+impl PlaceCheck {
     pub fn new(now: Stamp, own: PublicKey, run: CircuitKey, claimed: Point, recalled: Recalled) -> Self {
         let (learns, steady, first_confirmed, beyond_doubt, witnesses, sites, confirmed, waiting) = Default::default();
         Self {
@@ -171,7 +171,7 @@ impl Fence {
         let renewed = vouched.zip(self.first_confirmed).is_some_and(|(vouched, first)| first + SILENCE <= vouched);
         let is_silent = |site: &Site| site.consulted && matches!(site.voice(now, true, &self.witnesses), Voice::Silent);
         self.beyond_doubt = self.beyond_doubt || renewed && !self.sites.iter().any(is_silent);
-        self.confirmed = if self.standing().settled { Some(now) } else { self.confirmed.max(vouched) };
+        self.confirmed = if self.certainty().settled { Some(now) } else { self.confirmed.max(vouched) };
         if now >= self.confirmed_until() {
             // What it measures in doubt must not be remembered, even if it later comes home.
             self.witnesses.values_mut().for_each(Witness::unlearn);
@@ -194,17 +194,17 @@ impl Fence {
 
     /// Takes an answer that arrived no later than `now`.
     pub fn answered(&mut self, now: Stamp, answer: &Answer) {
-        let standing = self.standing();
+        let certainty = self.certainty();
         let index = self.waiting.iter().rposition(|&(nonce, ..)| nonce == answer.nonce);
         if let Some((_, key, sent)) = index.and_then(|index| self.waiting.remove(index))
             && let Some(witness) = self.witnesses.get_mut(&key)
         {
-            witness.answered(sent, rtt_us(sent, now), answer, standing);
+            witness.answered(sent, rtt_us(sent, now), answer, certainty);
         }
     }
 
-    fn standing(&self) -> Standing {
-        Standing { learns: self.learns, running: self.beyond_doubt, settled: self.beyond_doubt && self.steady }
+    fn certainty(&self) -> Certainty {
+        Certainty { learns: self.learns, running: self.beyond_doubt, settled: self.beyond_doubt && self.steady }
     }
 
     /// The least that its times have risen to every site that it asks, which it tells those who time it.

@@ -9,17 +9,17 @@ use alibi_base::Stamp;
 ///
 /// It starts unconfirmed, and runs out unless renewed, so a survey that stalls can only keep the anchor out.
 #[derive(Debug, Clone, Default)]
-pub struct Footing(Arc<Shared>);
+pub struct Confirmation(Arc<State>);
 
 #[derive(Debug, Default)]
-struct Shared {
+struct State {
     until_raw_ns: AtomicU64,
     until_boot_ns: AtomicU64,
     listed: AtomicBool,
     rise_us: AtomicU32,
 }
 
-impl Footing {
+impl Confirmation {
     pub fn confirm_until(&self, until: Stamp) {
         self.0.until_raw_ns.store(until.raw_ns, Ordering::Relaxed);
         self.0.until_boot_ns.store(until.boot_ns, Ordering::Relaxed);

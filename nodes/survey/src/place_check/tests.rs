@@ -49,7 +49,7 @@ struct Scene {
     now: Stamp,
     anchors: Vec<Other>,
     memory: HashMap<PublicKey, u32>,
-    fence: Fence,
+    check: PlaceCheck,
     links: Links,
     steady: bool,
 }
@@ -66,12 +66,12 @@ impl Scene {
             Other { surveyed, truth: surveyed, run: 0, listed_run: Some(0), alive: true, added_us: 0, said_us: 0 }
         };
         let (anchors, now): (Vec<_>, _) = (places.iter().map(anchor).collect(), Stamp::default() + RETRY);
-        let fence = Fence::new(now, peer(0).key, CircuitKey([0; 32]), anchors[0].surveyed, Recalled::default());
+        let check = PlaceCheck::new(now, peer(0).key, CircuitKey([0; 32]), anchors[0].surveyed, Recalled::default());
         let mut scene = Self {
             now,
             anchors,
             memory: HashMap::default(),
-            fence,
+            check,
             links: Links::new(&Settings::default()).unwrap(),
             steady: false,
         };
@@ -87,7 +87,7 @@ impl Scene {
     fn restart(&mut self) {
         self.anchors[0].run += 1;
         let Other { run, surveyed, .. } = self.anchors[0];
-        self.fence = Fence::new(self.now, peer(0).key, CircuitKey([run; 32]), surveyed, self.recalled());
+        self.check = PlaceCheck::new(self.now, peer(0).key, CircuitKey([run; 32]), surveyed, self.recalled());
     }
 
     fn view(&self) -> View {
@@ -110,10 +110,10 @@ impl Scene {
     /// Returns for how many tenths of a second the place was confirmed. `added_us` is given the count of answers.
     fn run(&mut self, seconds: u32, added_us: impl Fn(u64) -> u64) -> usize {
         let (view, mut answers) = (self.view(), 0);
-        self.fence.follow(&view);
+        self.check.follow(&view);
         let step = |_: &u32| {
             self.now = self.now + RETRY;
-            let challenges = if self.fence.deadline() <= self.now { self.fence.poll(self.now) } else { Vec::new() };
+            let challenges = if self.check.deadline() <= self.now { self.check.poll(self.now) } else { Vec::new() };
             for (_, Challenge { node, nonce }) in challenges {
                 let other = &self.anchors[usize::from(node.0[0])];
                 if other.alive {
@@ -126,19 +126,19 @@ impl Scene {
                         circuit_key: [other.run; 32],
                         load: Load { rise_us: other.said_us, ..Load::default() },
                     };
-                    self.fence.answered(
+                    self.check.answered(
                         self.now + Duration::from_micros(rtt_us + other.added_us + added_us(answers)),
                         &answer,
                     );
                 }
             }
-            let learned = self.fence.learned().rtts_us;
+            let learned = self.check.learned().rtts_us;
             if !learned.is_empty() {
                 self.memory.extend(learned);
-                self.fence.recall(self.recalled());
-                self.fence.follow(&view);
+                self.check.recall(self.recalled());
+                self.check.follow(&view);
             }
-            self.now < self.fence.confirmed_until()
+            self.now < self.check.confirmed_until()
         };
         (0..seconds * 10).filter(step).count()
     }
@@ -248,7 +248,7 @@ fn an_anchor_owns_only_to_a_rise_that_all_of_several_sites_show() {
         let mut scene = Scene::new(places);
         scene.anchors[1..].iter_mut().take(slow).for_each(|anchor| anchor.added_us = 3_000);
         scene.run(5, |_| 0);
-        scene.fence.rise_us(scene.now)
+        scene.check.rise_us(scene.now)
     };
     assert_eq!([rise_us(&WORLD, 15), rise_us(&WORLD, 4), rise_us(&WORLD[..4], 3)], [3_000, 0, 0]);
 }
