@@ -141,7 +141,7 @@ fn dead_replicas_are_replaced() {
     network.send("reporter", "harbour", "second").ok();
     assert_eq!(audited(&network, "harbour"), 2);
 
-    // The backup is older than both replacements, and its roster is mended by making the log's again.
+    // The backup is older than both replacements.
     let nodes = network.names().into_iter().filter(|name| !name.starts_with("volunteer"));
     let (replicas, others): (Vec<_>, Vec<_>) =
         nodes.partition(|name| name.starts_with("log") || name.starts_with("directory"));
@@ -149,9 +149,7 @@ fn dead_replicas_are_replaced() {
     let told = network.run(&["admin", "restore", "backup"]).ok();
     network.start_listed(&told);
     others.iter().for_each(|name| network.start_node(name));
-    let (old, new) = (network.address(7101), network.address(7103));
-    network.run(&["admin", "replace-replica", &old, "--new", &new]).ok();
-    assert!(network.await_status("receipts: 1 Proved").contains(&new));
+    assert!(network.await_status("receipts: 1 Proved").contains(&network.address(7103)));
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! Fetching one shard's pages, with the contexts and snapshots that they name.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alibi_log::calls::{self, Cursor, Page, Read};
 use alibi_log::{Filter, Shards};
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Checkpoint, Circuit, Context, Flaw, Verifier};
-use alibi_records::snapshot::SnapshotError;
+use alibi_records::snapshot::{SignedHead, SnapshotError, SnapshotId};
 use anyhow::{Context as _, ensure};
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -32,8 +31,6 @@ pub struct Pages {
     cursor: Cursor,
     /// The present segment's contexts, by number.
     circuits: HashMap<u32, Arc<Circuit>>,
-    /// Those of the last page, most of which the next needs too.
-    snapshots: Arc<Snapshots>,
 }
 
 /// Fetches and checks a shard's pages in the background, some way ahead of its reader.
@@ -70,8 +67,8 @@ impl Ahead {
 
 impl Pages {
     pub fn new(shards: Shards, verifier: Arc<Verifier>, pinned: Pinned, filter: Arc<Filter>) -> Self {
-        let (cursor, circuits, snapshots) = Default::default();
-        Self { shards, verifier, pinned, filter, cursor, circuits, snapshots }
+        let (cursor, circuits) = Default::default();
+        Self { shards, verifier, pinned, filter, cursor, circuits }
     }
 
     async fn next(&mut self) -> anyhow::Result<Option<Unchecked>> {
@@ -80,7 +77,7 @@ impl Pages {
             return Ok(None);
         }
         let read = Read { filter: self.filter.clone(), size: tree.size, cursor: self.cursor };
-        let Page { day, contexts, records, proof, pruned, next } = self.shards.read(shard, &read).await?;
+        let Page { day, contexts, records, snapshots, proof, pruned, next } = self.shards.read(shard, &read).await?;
         ensure!(next.leaf > self.cursor.leaf, "log shard {shard} sent a page that does not move on");
         let is_signed = pruned.as_ref().is_none_or(|record| record.is_signed(self.verifier.network()));
         ensure!(is_signed, "log shard {shard} says that it was pruned, but has not signed that");
@@ -91,12 +88,12 @@ impl Pages {
             Some(Entry { index, record: stored.into_record(day, circuit.hash()), circuit })
         };
         let entries: Vec<Entry> = records.into_iter().map(entry).collect::<Option<_>>().ok_or(Flaw::Malformed)?;
-        self.fetch_snapshots(&entries).await?;
+        let snapshots = self.verify(&snapshots)?;
         self.cursor = next;
         if next.contexts_from == 0 {
             self.circuits.clear();
         }
-        Ok(Some(Unchecked { checkpoint, tree, entries, proof, snapshots: self.snapshots.clone(), pruned }))
+        Ok(Some(Unchecked { checkpoint, tree, entries, proof, snapshots, pruned }))
     }
 
     async fn learn(&mut self, contexts: Vec<(u32, Context)>) -> anyhow::Result<()> {
@@ -109,23 +106,11 @@ impl Pages {
         Ok(())
     }
 
-    async fn fetch_snapshots(&mut self, entries: &[Entry]) -> anyhow::Result<()> {
-        let (mut snapshots, mut missing) = (Snapshots::default(), BTreeSet::new());
-        for number in entries.iter().flat_map(|entry| entry.record.run.claims()).map(|claim| claim.snapshot) {
-            match self.snapshots.get(&number) {
-                Some(known) => drop(snapshots.entry(number).or_insert_with(|| known.clone())),
-                None => drop(missing.insert(number)),
-            }
-        }
-        for numbers in Vec::from_iter(missing).chunks(calls::Snapshots::MOST) {
-            let listed = self.shards.read(self.pinned.shard, &calls::Snapshots(numbers.to_vec())).await?;
-            for head in &listed.heads {
-                let head = self.verifier.head(head)?;
-                let anchors = listed.anchors.iter().find(|anchors| anchors.root() == head.anchors_root);
-                snapshots.insert(head.number, (head, anchors.ok_or(SnapshotError::NotListed(head.number))?.clone()));
-            }
-        }
-        self.snapshots = Arc::new(snapshots);
-        Ok(())
+    fn verify(&self, sent: &alibi_log::Snapshots) -> Result<Snapshots, SnapshotError> {
+        let verify = |(id, signed): &(SnapshotId, SignedHead)| {
+            let anchors = sent.anchors_of(signed).filter(|_| id.names(&signed.head));
+            Ok((*id, (self.verifier.head(signed)?, anchors.ok_or(SnapshotError::NotListed(id.number))?.clone())))
+        };
+        sent.heads.par_iter().map(verify).collect()
     }
 }

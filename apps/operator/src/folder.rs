@@ -9,7 +9,7 @@ use alibi_base::{BadInput, Home, Identity, PublicKey, files};
 use alibi_records::Network;
 use serde::Serialize;
 
-/// Laid out as `identity.key`, `network.toml`, `keys/PUBLIC.key` and `hosts/IP/ROLE-PORT/`.
+/// Laid out as `identity.key`, `network.toml`, `orders`, `keys/PUBLIC.key` and `hosts/IP/ROLE-PORT/`.
 pub struct Folder {
     home: Home,
     pub network: Network,

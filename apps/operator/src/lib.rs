@@ -3,11 +3,14 @@
 //! The operator's folder holds every key. Nothing here reaches into another host: it writes a home folder for each
 //! node, for the operator to copy there, and makes calls under the operator's key.
 
+mod backups;
 mod folder;
 mod layout;
 mod nodes;
+mod orders;
 mod people;
 mod replicas;
+mod retention;
 mod session;
 mod status;
 

@@ -119,7 +119,7 @@ impl Session {
         layout.addresses().try_for_each(|address| self.folder.check_free(address))?;
         let shards = self.view().await?.roster.log_shards();
         let Made { members, homes } = make(&self.folder, layout, shards)?;
-        self.directory.enrol(members).await?;
+        self.enrol(members).await?;
         Ok(homes)
     }
 
@@ -146,7 +146,7 @@ impl Session {
             }
             _ => return Err(BadInput(format!("{who:?} is neither a landmark nor an endpoint")).into()),
         };
-        self.directory.enrol(vec![Member { role, ..member }]).await?;
+        self.enrol(vec![Member { role, ..member }]).await?;
         Ok(home)
     }
 }

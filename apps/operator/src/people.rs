@@ -39,7 +39,7 @@ impl Session {
             "an invitation needs a volunteer's relay and an endpoint in service; there are {volunteers} and {endpoints}"
         );
         let key = Identity::generate();
-        self.directory.enrol(vec![Member { key: key.public(), name: name.to_owned(), role: Role::Invitation }]).await?;
+        self.enrol(vec![Member { key: key.public(), name: name.to_owned(), role: Role::Invitation }]).await?;
         Ok(Invitation::new(&key, self.folder.network.clone(), contacts))
     }
 
@@ -52,7 +52,7 @@ impl Session {
         identity.write(&home.identity_path())?;
         files::write_toml(&home.network_path(), &self.folder.network)?;
         let member = Member { key: identity.public(), name: name.to_owned(), role: Role::Editor { stories } };
-        Ok(self.directory.enrol(vec![member]).await?)
+        self.enrol(vec![member]).await
     }
 
     /// Replaces the stories that an editor may read.
@@ -62,7 +62,7 @@ impl Session {
         editors.retain(|member| matches!(member.role, Role::Editor { .. }));
         ensure!(!editors.is_empty(), BadInput(format!("{who:?} is not an editor")));
         editors.iter_mut().for_each(|editor| editor.role = Role::Editor { stories: stories.clone() });
-        Ok(self.directory.enrol(editors).await?)
+        self.enrol(editors).await
     }
 
     /// Takes every member of that name out of the roster. Their circuits end, and their receipts stay.
@@ -75,7 +75,7 @@ impl Session {
         let kinds: HashSet<_> =
             members.iter().filter(|member| member.role.is_node()).map(|node| discriminant(&node.role)).collect();
         ensure!(kinds.len() < 2, BadInput(format!("both a landmark and an endpoint are called {who:?}: give a key")));
-        self.directory.remove(members.iter().map(|member| member.key).collect()).await?;
+        self.remove(members.iter().map(|member| member.key).collect()).await?;
         members.iter().try_for_each(|member| self.folder.retire(&member.key))?;
         Ok(members)
     }
@@ -93,7 +93,7 @@ impl Session {
         };
         let enrolled = view.roster.role(&key).is_some_and(|role| *role != Role::Banned);
         ensure!(!enrolled, BadInput::new("that key is one of the cooperative's own: use `revoke`"));
-        self.directory.enrol(vec![Member { key, name: "banned".to_owned(), role: Role::Banned }]).await?;
+        self.enrol(vec![Member { key, name: "banned".to_owned(), role: Role::Banned }]).await?;
         Ok(key)
     }
 

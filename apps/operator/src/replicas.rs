@@ -1,15 +1,14 @@
-//! Changing a group's replicas, and backing groups up.
+//! Changing a group's replicas.
 
+use std::collections::BTreeMap;
 use std::fmt;
-use std::fs;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
+use alibi_base::{BadInput, Home, Identity, Peer, files};
 use alibi_replica::Admin;
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Program;
@@ -17,11 +16,9 @@ use crate::layout::{check_address, registry_of};
 use crate::nodes::{directory_replica, log_member};
 use crate::{Folder, Session};
 
-/// Names a backup's groups. It is written last, so a first backup that broke off has none.
-const CONTENTS: &str = "backup.toml";
 /// In a log replica's home: what a restore needs to know of it while the directory is down.
 const SEAT: &str = "shard.toml";
-const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 1;
 
 /// The directory or a log shard.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -34,22 +31,13 @@ pub struct Group {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Contents {
-    format: u32,
-    /// Whose it is. Another network's replicas would take it, and lose their own data.
-    operator: PublicKey,
-    groups: Vec<Group>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 struct Seat {
     format: u32,
     shard: u16,
     replica: Peer,
 }
 
-fn check_format(path: &Path, format: u32) -> Result<(), BadInput> {
+pub(crate) fn check_format(path: &Path, format: u32) -> Result<(), BadInput> {
     if format == FORMAT { Ok(()) } else { Err(files::blame(path, format!("is in format {format}, not {FORMAT}"))) }
 }
 
@@ -106,7 +94,7 @@ impl Session {
         self.folder.retire(&old.key)?;
         group.members.retain(|peer| *peer != old);
         match group.shard {
-            Some(_) => self.directory.remove(vec![old.key]).await?,
+            Some(_) => self.remove(vec![old.key]).await?,
             None => {
                 self.folder.network.directory.retain(|replica| replica.key != old.key);
                 self.folder.publish()?;
@@ -118,7 +106,7 @@ impl Session {
     /// Writes the home of a new replica for the group of the one at `beside`, unless an earlier try did.
     pub async fn prepare_replica(&mut self, beside: SocketAddr, address: SocketAddr) -> anyhow::Result<Home> {
         let (group, _) = self.find_replica(beside).await?;
-        if self.recall(&group, address).await? {
+        if group.member_at(address).is_some() {
             return Ok(self.folder.node_home(group.program(), address));
         }
         self.check_room(&group, address)?;
@@ -126,7 +114,7 @@ impl Session {
         let new = Peer { key: identity.public(), address };
         match group.shard {
             Some(shard) => {
-                self.directory.enrol(vec![log_member(shard, new)]).await?;
+                self.enrol(vec![log_member(shard, new)]).await?;
                 self.folder.add_log_replica(shard, address, &identity)
             }
             None => {
@@ -144,23 +132,11 @@ impl Session {
         if group.shard.is_none() { self.folder.check_free(registry_of(address)) } else { Ok(()) }
     }
 
-    /// Whether the group already has a replica at this address. One that a restored directory forgot is enrolled again.
-    async fn recall(&self, group: &Group, address: SocketAddr) -> anyhow::Result<bool> {
-        let enrolled = group.member_at(address).is_some();
-        if let Some(shard) = group.shard.filter(|_| !enrolled)
-            && let Some(known) = self.folder.log_replicas(shard)?.into_iter().find(|peer| peer.address == address)
-        {
-            self.directory.enrol(vec![log_member(shard, known)]).await?;
-            return Ok(true);
-        }
-        Ok(enrolled)
-    }
-
     /// Refuses a replacement that would fail only once the old replica was gone.
     pub async fn begin_replacement(&self, old: SocketAddr, new: SocketAddr) -> anyhow::Result<()> {
         let (group, _) = self.find_replica(old).await?;
         ensure!(group.members.len() > 1, BadInput(format!("{old} is the only replica of {group}: add another first")));
-        if !self.recall(&group, new).await? {
+        if group.member_at(new).is_none() {
             self.check_room(&group, new)?;
         }
         Ok(())
@@ -170,21 +146,6 @@ impl Session {
     pub async fn admit_replica(&self, address: SocketAddr, patience: Duration) -> anyhow::Result<()> {
         let (group, new) = self.find_replica(address).await?;
         Ok(Admin::new(&self.node, &group.members).add(new, patience).await?)
-    }
-
-    /// Copies every group into a folder, fetching only what an earlier backup there lacks.
-    pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(out).map_err(|why| files::blame(out, why))?;
-        // The directory goes last, so that it holds every snapshot that the copied receipts name.
-        let mut groups = self.log_groups().await?;
-        groups.push(self.directory_group());
-        for group in &groups {
-            let copied = Admin::new(&self.node, &group.members).backup(&out.join(group.to_string())).await;
-            copied.with_context(|| format!("cannot back up {group}"))?;
-        }
-        let operator = self.folder.home().identity()?.public();
-        files::write_toml(&out.join(CONTENTS), &Contents { format: FORMAT, operator, groups: groups.clone() })?;
-        Ok(groups)
     }
 }
 
@@ -196,53 +157,22 @@ impl Folder {
         Ok(home)
     }
 
-    /// The replicas of a shard that have homes here.
-    fn log_replicas(&self, of_shard: u16) -> anyhow::Result<Vec<Peer>> {
-        let mut replicas = Vec::new();
+    /// Every group whose replicas have homes here.
+    pub(crate) fn groups(&self) -> anyhow::Result<Vec<Group>> {
+        let mut groups = BTreeMap::from([(None, self.network.directory_peers())]);
         for path in self.node_homes()?.iter().map(|home| home.path().join(SEAT)).filter(|path| path.exists()) {
             let Seat { format, shard, replica } = files::read_toml(&path)?;
             check_format(&path, format)?;
-            replicas.extend((shard == of_shard).then_some(replica));
+            groups.entry(Some(shard)).or_default().push(replica);
         }
-        Ok(replicas)
+        Ok(groups.into_iter().map(|(shard, members)| Group { shard, members }).collect())
     }
 
-    /// Fills the homes of a group's present replicas, or of every group's, from a backup. Returns those homes.
-    ///
-    /// A `data` folder that was there is moved aside, not deleted.
-    pub async fn restore(&self, backup: &Path, only: Option<&str>) -> anyhow::Result<Vec<Home>> {
-        let Contents { format, operator, mut groups } = files::read_toml(&backup.join(CONTENTS))?;
-        check_format(backup, format)?;
-        ensure!(self.network.operator_keys.contains(&operator), files::blame(backup, "is of another network"));
-        groups.retain(|group| only.is_none_or(|name| name == group.to_string()));
-        ensure!(!groups.is_empty(), files::blame(backup, "holds no such group"));
-        for group in &mut groups {
-            group.members = match group.shard {
-                Some(shard) => self.log_replicas(shard)?,
-                None => self.network.directory_peers(),
-            };
-            ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
-        }
-        let mut restores = Vec::new();
-        for group in &groups {
-            for peer in &group.members {
-                let gone =
-                    || BadInput(format!("the operator's folder has no home for the replica at {}", peer.address));
-                restores.push((group, self.find_home(&peer.key)?.ok_or_else(gone)?));
-            }
-        }
-        for (group, home) in &restores {
-            let fresh = home.path().join("data.restoring");
-            if fresh.exists() {
-                fs::remove_dir_all(&fresh)?;
-            }
-            alibi_replica::restore(&backup.join(group.to_string()), &fresh, &group.members).await?;
-            if home.data().exists() {
-                let mut aside = (1..).map(|n| home.path().join(format!("data.old-{n}")));
-                fs::rename(home.data(), aside.find(|path| !path.exists()).context("no free name")?)?;
-            }
-            fs::rename(fresh, home.data())?;
-        }
-        Ok(restores.into_iter().map(|(_, home)| home).collect())
+    pub(crate) fn group(&self, shard: Option<u16>) -> anyhow::Result<Group> {
+        Ok(self
+            .groups()?
+            .into_iter()
+            .find(|group| group.shard == shard)
+            .unwrap_or(Group { shard, members: Vec::new() }))
     }
 }

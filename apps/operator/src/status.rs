@@ -14,6 +14,7 @@ use futures_util::future::join_all;
 
 use crate::Session;
 use crate::replicas::Group;
+use crate::session::GoneBack;
 
 const RELAYS_IN_A_CIRCUIT: usize = 3;
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -51,6 +52,7 @@ impl Session {
         let (mut status, rest) = tokio::join!(self.group_status(&directory), self.beyond_directory());
         match rest {
             Ok(rest) => status.add(rest),
+            Err(why) if why.is::<GoneBack>() => status.problems.push(why.to_string()),
             Err(_) => status.problems.push("the directory cannot be read, so nothing else can be found".to_owned()),
         }
         status

@@ -252,7 +252,12 @@ mod tests {
         let audit = |stages: [u32; 2]| {
             let rtt_us = stages.iter().sum();
             let timings = Timings { rtt_us, entry_rtt_us: None, exit_rtt_us: None, stages: StageTimes::Two(stages) };
-            let claim = Claim { seq: 0, snapshot: 1, lease_age_ms: 0, measured: Ok(timings) };
+            let claim = Claim {
+                seq: 0,
+                snapshot: alibi_records::snapshot::SnapshotId { number: 1, hash: None },
+                lease_age_ms: 0,
+                measured: Ok(timings),
+            };
             let mut tally = Tally::new(Question { policy: Some(never("BY")), ..Question::default() });
             tally.receipt(&circuit, Day(1), &claim, Verdict::Proved);
             tally.opening_or_closing(&circuit, &Body::Close { count: 1 });

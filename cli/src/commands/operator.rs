@@ -115,10 +115,10 @@ pub enum Action {
         /// The folder to copy into
         out: PathBuf,
     },
-    /// Fill the replicas' home folders from a backup; all that was saved since is lost
+    /// Fill the replicas' home folders from a copy; receipts saved since are lost, but your orders are not
     Restore {
-        /// A folder that `backup` wrote
-        backup: PathBuf,
+        /// A folder that `backup` wrote, or that of a surviving replica, which must be stopped
+        source: PathBuf,
         /// Only this group: directory, log-0, log-1, ...
         #[arg(long)]
         group: Option<String>,
@@ -223,14 +223,9 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Backup { out } => {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
         }
-        Action::Restore { backup, group } => {
-            let homes = folder.restore(&backup, group.as_deref()).await?;
+        Action::Restore { source, group } => {
+            let homes = folder.restore(&source, group.as_deref()).await?;
             println!("Stop all the old replicas of these groups before you start any.");
-            if group.is_none_or(|group| group == "directory") {
-                println!(
-                    "The roster is as it was at the backup: repeat each revoke, ban and change of a log replica since."
-                );
-            }
             to_start(&homes);
         }
         Action::ChangeKeys => {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use alibi_base::{Home, Peer, files};
-use alibi_log::calls::{Consistency, Cursor, Latest, Read, Refusal, Snapshots};
+use alibi_log::calls::{Consistency, Cursor, Latest, Read, Refusal};
 use alibi_logbench::REPLICAS;
 use alibi_records::roster::Member;
 use alibi_rpc::{Error, Node};
@@ -99,15 +99,14 @@ impl Reader {
     }
 
     /// Makes every call that a reader has, and returns the error that each one ended in.
-    async fn errors(&self, replica: Peer) -> [Option<Error>; 4] {
-        let (consistency, snapshots) = (Consistency { old: 1, new: 2 }, Snapshots(vec![1]));
-        let (page, latest, consistency, snapshots) = tokio::join!(
+    async fn errors(&self, replica: Peer) -> [Option<Error>; 3] {
+        let consistency = Consistency { old: 1, new: 2 };
+        let (page, latest, consistency) = tokio::join!(
             self.records(replica, "secret"),
             self.0.call(replica, &Latest, PATIENCE),
             self.0.call(replica, &consistency, PATIENCE),
-            self.0.call(replica, &snapshots, PATIENCE),
         );
-        [page.err(), latest.err(), consistency.err(), snapshots.err()]
+        [page.err(), latest.err(), consistency.err()]
     }
 }
 
@@ -138,7 +137,7 @@ async fn a_replica_that_is_cut_off_from_the_directory_saves_receipts_and_shows_t
     let newcomer = room.rig.enrol("newcomer", Role::Editor { stories: None }).await.unwrap();
     let (revoked, narrowed, newcomer) = (reader(&revoked), reader(&narrowed), reader(&newcomer));
     let errors = tokio::join!(revoked.errors(replicas[0]), narrowed.errors(replicas[1]));
-    assert_eq!([errors.0, errors.1].concat(), vec![Some(Error::CutOff); 8]);
+    assert_eq!([errors.0, errors.1].concat(), vec![Some(Error::CutOff); 6]);
     room.save_session(session(), 2).await;
     let not_denied = async || newcomer.records(replicas[0], "secret").await.err().filter(|why| *why != Error::Denied);
     assert_eq!(eventually("a replica to doubt its roster", not_denied).await.unwrap(), Error::NotReady);
@@ -151,7 +150,7 @@ async fn a_replica_that_is_cut_off_from_the_directory_saves_receipts_and_shows_t
     for replica in replicas {
         let served = async || newcomer.records(replica, "secret").await.ok();
         assert_eq!(eventually("a replica to recover", served).await.unwrap(), Ok(2));
-        assert_eq!(revoked.errors(replica).await.to_vec(), vec![Some(Error::Denied); 4]);
+        assert_eq!(revoked.errors(replica).await.to_vec(), vec![Some(Error::Denied); 3]);
         assert_eq!(narrowed.records(replica, "secret").await, Ok(Err(Refusal::NotYourStory("secret".into()))));
     }
 }

@@ -82,22 +82,22 @@ async fn a_snapshot_that_the_log_lacks_is_fetched_from_a_directory_with_no_major
     let mut room = Newsroom::with_directories(REPLICAS).await;
     let mut reporter = room.reporter("story", never(&["RU"])).await;
     room.rig.register(&Identity::generate(), point(BERLIN)).await.unwrap();
-    let newer = async || (room.rig.directory.view().number() > room.snapshot).then_some(());
+    let newer = async || (room.rig.directory.view().number() > room.snapshot.number).then_some(());
     eventually("a snapshot", newer).await.unwrap();
     // Replicas that restart hold only the newest snapshot.
     room.rig.logs.clear();
     (0..REPLICAS).for_each(|number| room.rig.start_log(0, number).unwrap());
     room.rig.leader(0).await.unwrap();
     let (node, survivor) = endpoints_line(&room);
-    let holds_it = async || node.call(survivor, &GetSnapshot(room.snapshot), PATIENCE).await.ok()?.ok()?;
+    let holds_it = async || node.call(survivor, &GetSnapshot(room.snapshot.number), PATIENCE).await.ok()?.ok()?;
     eventually("the survivor to catch up", holds_it).await.unwrap();
 
     room.rig.directories.retain(|number, _| *number == 0);
     room.save(&reporter.run(room.snapshot, [true, false])).await;
-    let unpublished = node.call(survivor, &GetSnapshot(room.snapshot + 100), PATIENCE).await.unwrap();
+    let unpublished = node.call(survivor, &GetSnapshot(room.snapshot.number + 100), PATIENCE).await.unwrap();
     assert!(unpublished.is_err(), "only a majority can say that there is no such snapshot");
     let editor = Node::caller(&room.editor, survivor.address).unwrap();
-    let shown = editor.call(survivor, &GetSnapshot(room.snapshot), PATIENCE).await.unwrap();
+    let shown = editor.call(survivor, &GetSnapshot(room.snapshot.number), PATIENCE).await.unwrap();
     assert!(shown.is_err(), "only a majority can say that she is still an editor");
 }
 

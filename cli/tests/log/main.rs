@@ -4,6 +4,7 @@ mod auditing;
 mod cut_off;
 mod faults;
 mod operating;
+mod rewinding;
 mod tampering;
 mod writing;
 
@@ -17,7 +18,7 @@ use alibi_logbench::{Reporter, Rig, Signed, eventually};
 use alibi_proof::{Disc, Point, Policy, Verdict};
 use alibi_records::receipts::{ClaimId, Hop, NotSaved, Saved, Session};
 use alibi_records::roster::Role;
-use alibi_records::snapshot::Entry;
+use alibi_records::snapshot::{Entry, SnapshotId};
 
 const BERLIN: &str = "52.52,13.40";
 const PARIS: &str = "48.8566,2.3522";
@@ -30,7 +31,7 @@ struct Newsroom {
     landmark: Entry,
     editor: Identity,
     submitter: Submitter,
-    snapshot: u64,
+    snapshot: SnapshotId,
 }
 
 fn point(text: &str) -> Point {
@@ -53,7 +54,7 @@ impl Newsroom {
         let anchors = rig.add_anchors(&[(Some("paris"), point(PARIS)), (None, point(FRANKFURT))]).await.unwrap();
         let [endpoint, (_, landmark)] = anchors.try_into().unwrap();
         let submitter = rig.submitter(&endpoint.0).await.unwrap();
-        let snapshot = rig.directory.view().number();
+        let snapshot = rig.directory.view().snapshot().unwrap();
         Self { rig, endpoint, landmark, editor, submitter, snapshot }
     }
 

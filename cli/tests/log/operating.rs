@@ -1,8 +1,8 @@
 //! What an operator does to a log that is in use.
 
 use alibi_base::files;
-use alibi_log::Shards;
 use alibi_logbench::REPLICAS;
+use alibi_operator::Folder;
 use alibi_records::receipts::Day;
 
 use super::*;
@@ -22,8 +22,9 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     room.alibi("retention prune --home editor --keep-days 30", 2);
     room.alibi("retention hold case-7 --home operator --story other", 2);
     assert!(!room.alibi("retention prune --home operator --keep-days 30", 0).contains("pruned"));
-    let (shards, mut pruned) = (Shards::find(&room.rig.network, &room.rig.operator).await.unwrap(), Vec::new());
-    shards.prune(tomorrow, |record| pruned.push((record.pruned.shard, record.pruned.receipts))).await.unwrap();
+    let operator = alibi_operator::Session::open(Folder::open(&room.rig.path().join("operator")).unwrap()).unwrap();
+    let mut pruned = Vec::new();
+    operator.prune(tomorrow, |gone| pruned.push((gone.shard, gone.receipts))).await.unwrap();
     assert_eq!(pruned, [(0, 2)]);
 
     room.save_session(room.session(reporter.identity, 0, "new", never(&["RU"])), 1).await;
@@ -35,7 +36,7 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
 
     assert!(!room.alibi("retention release case-7 --home operator", 0).contains("case-7"));
     room.alibi("retention release case-7 --home operator", 2);
-    shards.prune(tomorrow, |_| ()).await.unwrap();
+    operator.prune(tomorrow, |_| ()).await.unwrap();
     assert_says(&room.alibi("retention show --home operator", 0), "shard 1: 0.0 MB, no receipts");
 }
 

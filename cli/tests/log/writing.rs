@@ -39,11 +39,12 @@ async fn only_a_fast_fresh_round_trip_between_listed_anchors_is_proved() {
 
     // Once the endpoint has restarted, its old circuit key proves under the old snapshot only.
     room.rig.register(&room.endpoint.0, point(PARIS)).await.unwrap();
-    let newer = async || Some(room.rig.directory.view().number()).filter(|number| *number > room.snapshot);
+    let newer = async || room.rig.directory.view().snapshot().filter(|newest| *newest > room.snapshot);
     let newer = eventually("a snapshot", newer).await.unwrap();
     let claims = [honest.claim(room.snapshot, true), (honest.claim(newer, true).0, unlisted)];
     room.save(&honest.sign(claims)).await;
-    assert_eq!(room.submit(&honest.run(newer + 1, [true])).await, Err(NotSaved::Lagging));
+    let unpublished = SnapshotId { number: newer.number + 1, ..newer };
+    assert_eq!(room.submit(&honest.run(unpublished, [true])).await, Err(NotSaved::Lagging));
 
     room.save(&limits).await;
     let receipts = room.read(&room.editor, &Filter::default()).await.unwrap();
@@ -74,9 +75,15 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
         (changed(|it| it.session.story = Some("x".repeat(65))), Err(NotSaved::Malformed)),
         (changed(|it| it.session.shard = 1), Err(NotSaved::WrongShard)),
         (changed(|it| it.borders.0[0] ^= 1), Err(NotSaved::UnknownBorders)),
-        (room.session(Identity::generate(), 0, "story", never(&["RU"])).run(1, [true]), Err(NotSaved::NotEnrolled)),
-        (room.session(room.editor.clone(), 0, "story", never(&["RU"])).run(1, [true]), Err(NotSaved::NotEnrolled)),
-        (reporter.run(0, [true]), Err(NotSaved::Malformed)),
+        (
+            room.session(Identity::generate(), 0, "story", never(&["RU"])).run(room.snapshot, [true]),
+            Err(NotSaved::NotEnrolled),
+        ),
+        (
+            room.session(room.editor.clone(), 0, "story", never(&["RU"])).run(room.snapshot, [true]),
+            Err(NotSaved::NotEnrolled),
+        ),
+        (reporter.run(SnapshotId { number: 0, ..room.snapshot }, [true]), Err(NotSaved::Malformed)),
         (reporter.run(room.snapshot, [true]), Ok(())),
         (good, Ok(())),
     ];

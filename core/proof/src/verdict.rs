@@ -107,4 +107,5 @@ reasons! {
     Suspended "suspended" "the client was suspended while it was on its way",
     WrongStages "wrong_stages" "the stage times do not match the circuit's steady landmarks",
     OldBorders "old_borders" "it names a superseded border set, and the newest would not prove it",
+    SnapshotLost "snapshot_lost" "the directory no longer has the snapshot, having gone back to an older copy",
 }

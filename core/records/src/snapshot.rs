@@ -98,7 +98,7 @@ impl Entry {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Head {
-    /// Counts from 1.
+    /// Counts from 1, and leaps when the directory is restored.
     pub number: u64,
     pub previous: Hash,
     pub anchors_root: Hash,
@@ -111,8 +111,27 @@ impl Head {
         Hash::of(HEAD_PURPOSE, self)
     }
 
+    pub fn id(&self) -> SnapshotId {
+        SnapshotId { number: self.number, hash: self.hash().0.first_chunk().copied() }
+    }
+
     pub fn sign(self, key: &Identity) -> SignedHead {
         SignedHead { head: self, signature: key.sign(HEAD_PURPOSE, &codec::encode(&self)) }
+    }
+}
+
+/// How a claim names a snapshot. A number is not enough, since a directory that is put on old disks uses it again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SnapshotId {
+    pub number: u64,
+    /// The start of its head's hash, which need only tell apart signed heads of one number. Claims of releases
+    /// before 0.4 have none.
+    pub hash: Option<[u8; 8]>,
+}
+
+impl SnapshotId {
+    pub fn names(&self, head: &Head) -> bool {
+        self.number == head.number && (self.hash.is_none() || *self == head.id())
     }
 }
 

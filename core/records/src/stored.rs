@@ -6,8 +6,10 @@
 use std::net::SocketAddr;
 
 use alibi_proof::{Disc, Point, Reason, StageTimes, Timings};
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::snapshot::SnapshotId;
 use crate::{roster, snapshot};
 
 #[derive(Serialize, Deserialize)]
@@ -123,5 +125,42 @@ impl Measured {
             Self::ThreeStages(rtt_us, entry, exit, times) => (rtt_us, entry, exit, StageTimes::Three(times)),
         };
         Ok(Ok(Timings { rtt_us, entry_rtt_us, exit_rtt_us, stages }))
+    }
+}
+
+/// A bare number, or else 0, which no snapshot has, and then the number and the hash.
+impl Serialize for SnapshotId {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match *self {
+            Self { number: number @ 1.., hash: None } => (number,).serialize(to),
+            Self { number, hash } => (0_u64, number, hash.unwrap_or_default()).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for SnapshotId {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Fields;
+
+        impl<'de> Visitor<'de> for Fields {
+            type Value = SnapshotId;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                f.write_str("a snapshot's number, or 0, its number and its hash")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<SnapshotId, A::Error> {
+                let short = || A::Error::invalid_length(0, &self);
+                Ok(match fields.next_element()?.ok_or_else(short)? {
+                    0_u64 => SnapshotId {
+                        number: fields.next_element()?.ok_or_else(short)?,
+                        hash: Some(fields.next_element()?.ok_or_else(short)?),
+                    },
+                    number => SnapshotId { number, hash: None },
+                })
+            }
+        }
+
+        from.deserialize_tuple(3, Fields)
     }
 }

@@ -5,8 +5,9 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use alibi_base::Peer;
-use openraft::{EntryPayload, Membership};
+use alibi_base::{Peer, codec};
+use openraft::{EntryPayload, LogIdOptionExt, Membership};
+use serde::Serialize;
 
 use crate::raft::{self, Entry, LogId, Members};
 use crate::store::blocks;
@@ -28,12 +29,13 @@ pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
 
 /// Formats one replica of a group that goes on from a backup, or from the folder of a stopped replica.
 ///
-/// Every member must be restored from the same source with the same list. What the source lacks is lost.
-pub async fn restore(source: &Path, data: &Path, members: &[Peer]) -> io::Result<()> {
+/// The group applies the commands `then` before it answers anyone. Every member must be restored from the same source,
+/// with the same list and commands. What the source lacks is lost.
+pub async fn restore(source: &Path, data: &Path, members: &[Peer], then: &[impl Serialize]) -> io::Result<()> {
     let (source, data, members) = (source.to_owned(), data.to_owned(), members.to_vec());
+    let then: Vec<_> = then.iter().map(|command| raft::Command(codec::encode(command).into())).collect();
     let (disk, save, wal, records) = blocking(move || {
-        let unsound = || io::Error::other(format!("{} holds no sound backup", source.display()));
-        let mut save = Manifest::read(&Disk::manifest_in(&source))?.ok_or_else(unsound)?;
+        let mut save = last_save(&source)?;
         save.members = founders(save.applied, &members)?;
         let source = Arc::new(Disk::open(&source)?);
         verify(source.clone(), &save)?;
@@ -50,14 +52,29 @@ pub async fn restore(source: &Path, data: &Path, members: &[Peer]) -> io::Result
             EntryPayload::Membership(_) => Entry { payload: EntryPayload::Blank, ..*entry },
             _ => entry.clone(),
         };
-        let vote = Record::Vote(raft::spent_vote(tail.term() + TERM_GAP));
-        let records = tail.range(..).map(without_members).map(Record::Entry).chain([vote]).collect();
+        let term = tail.term() + TERM_GAP;
+        let added = (tail.last().next_index()..).zip(then).map(|(index, command)| Entry {
+            log_id: raft::log_id(term, index),
+            payload: EntryPayload::Normal(command),
+        });
+        let entries = tail.range(..).map(without_members).chain(added);
+        let records = entries.map(Record::Entry).chain([Record::Vote(raft::spent_vote(term))]).collect();
         let wal = Wal::open(disk.clone(), save.applied)?;
         Ok((disk, save, wal, records))
     })
     .await?;
     wal.write(records).await?;
     blocking(move || save.write(&disk)).await
+}
+
+/// The members of the group that a backup, or a stopped replica's folder, is of.
+pub fn members_in(source: &Path) -> io::Result<Vec<Peer>> {
+    Ok(raft::nodes(&last_save(source)?.members).collect())
+}
+
+fn last_save(source: &Path) -> io::Result<Manifest> {
+    let unsound = || io::Error::other(format!("{} holds no sound backup or replica", source.display()));
+    Manifest::read(&Disk::manifest_in(source))?.ok_or_else(unsound)
 }
 
 /// Every member starts from this one copy, so none could repair another.

@@ -42,7 +42,7 @@ pub enum Feed {
     Whole(Box<View>),
 }
 
-/// An old snapshot's head and anchors; `None` if there is none of that number yet.
+/// An old snapshot's head and anchors; `None` if there is none of that number.
 #[derive(Serialize, Deserialize)]
 pub struct GetSnapshot(pub u64);
 call!(GetSnapshot, "directory.snapshot", Option<(SignedHead, Arc<Anchors>)>, 64);

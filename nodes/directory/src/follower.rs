@@ -1,6 +1,6 @@
 //! A node's or editor's copy of the directory, kept fresh in the background.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use alibi_base::{PublicKey, Stamp};
 use alibi_net::clock;
 use alibi_records::Network;
 use alibi_records::roster::{Role, Roster};
-use alibi_records::snapshot::{Anchors, Delta, SignedHead};
+use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_replica::{Group, Unavailable};
 use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -20,7 +20,7 @@ use crate::{Error, Finding, Learned, Recalled, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
-/// Several minutes' worth. Older ones are fetched again.
+/// Several minutes' worth.
 const REMEMBERED_SNAPSHOTS: usize = 512;
 const WAITING_UPDATES: usize = 1024;
 
@@ -46,10 +46,11 @@ struct Shared {
     group: Group,
     view: RwLock<View>,
     read: watch::Sender<Option<Read>>,
-    /// While the directory is behind this view, as after a restore: the last read of it, and the roster that it had.
+    /// While the directory is behind this view, as on old disks: the last read of it, and the roster that it had.
     behind: Mutex<Option<(Read, Arc<Roster>)>>,
     updates: broadcast::Sender<Update>,
-    snapshots: Mutex<BTreeMap<u64, (SignedHead, Arc<Anchors>)>>,
+    /// The last that the view had, the newest last.
+    snapshots: Mutex<VecDeque<(SignedHead, Arc<Anchors>)>>,
     /// Lets callers of `refresh` share a read.
     refreshing: tokio::sync::Mutex<()>,
 }
@@ -115,18 +116,14 @@ impl Follower {
         if self.0.behind.lock().as_ref().is_some_and(agrees) { Ok(role) } else { refreshed.map(|()| role) }
     }
 
-    /// Any snapshot's head and anchors, or `None` if the directory has published none of that number.
+    /// Asks the directory for a snapshot's head and anchors. `None` is its word that it has none of that number.
     pub async fn snapshot(&self, number: u64) -> Result<Option<(SignedHead, Arc<Anchors>)>, Error> {
-        if let Some(known) = self.known_snapshot(number) {
-            return Ok(Some(known));
-        }
-        let fetched = self.0.group.call_soonest(&GetSnapshot(number), TIMEOUT).await?;
-        Ok(fetched.map(|(head, anchors)| self.0.remember(head, anchors)))
+        self.0.group.call_soonest(&GetSnapshot(number), TIMEOUT).await
     }
 
-    /// The same, if it needs no call.
-    pub fn known_snapshot(&self, number: u64) -> Option<(SignedHead, Arc<Anchors>)> {
-        self.0.snapshots.lock().get(&number).cloned()
+    /// One that the view has had lately.
+    pub fn known_snapshot(&self, id: SnapshotId) -> Option<(SignedHead, Arc<Anchors>)> {
+        self.0.snapshots.lock().iter().rfind(|(signed, _)| id.names(&signed.head)).cloned()
     }
 
     /// Some consecutive deltas from this number on; none past the newest.
@@ -168,67 +165,69 @@ async fn follow(shared: Weak<Shared>) {
 
 impl Shared {
     async fn catch_up(&self, wait: bool) -> Result<(), Error> {
-        let (read, after) = (Read { begun: clock::now() }, self.view.read().position);
+        let read = Read { begun: clock::now() };
+        let (seen, newest) = {
+            let view = self.view.read();
+            (view.position, view.number())
+        };
+        // The events of a directory that has gone back do not follow on from this view, whatever their positions.
+        let after = if self.behind.lock().is_some() { 0 } else { seen };
         let feed = self.group.call_any(&Follow { after, wait }, TIMEOUT).await?;
-        if let Feed::Whole(whole) = &feed
-            && whole.position < after
-        {
-            tracing::error!(offered = whole.position, seen = after, "the directory went backwards; refusing it");
-            let mut behind = self.behind.lock();
+        let refused = match feed {
+            Feed::Whole(whole) if whole.position < seen || whole.number() < newest => Some(whole.roster),
+            Feed::Whole(whole) => {
+                self.take_whole(*whole);
+                None
+            }
+            Feed::Events(events) => (!self.take_events(after, events)).then(Arc::default),
+        };
+        let mut behind = self.behind.lock();
+        if let Some(roster) = refused {
+            if behind.is_none() {
+                tracing::error!(snapshot = newest, "the directory has gone back behind this node; refusing it");
+            }
             if behind.as_ref().is_none_or(|(last, _)| *last < read) {
-                *behind = Some((read, whole.roster.clone()));
+                *behind = Some((read, roster));
             }
             return Err(Unavailable::CatchingUp.into());
         }
-        self.take(after, feed);
-        self.behind.lock().take();
+        behind.take_if(|(last, _)| *last < read);
         self.read.send_modify(|newest| *newest = Some(read).max(*newest));
         Ok(())
     }
 
-    /// Another call may have brought some of the feed already.
-    fn take(&self, after: u64, feed: Feed) {
+    /// Another call may have brought something newer meanwhile.
+    fn take_whole(&self, whole: View) {
         let mut view = self.view.write();
-        match feed {
-            Feed::Whole(whole) if whole.position <= view.position => {}
-            Feed::Whole(whole) => {
-                *view = *whole;
-                self.announce(&view, Update::Reset);
-            }
-            Feed::Events(events) => {
-                for event in events.into_iter().skip((view.position - after) as usize) {
-                    view.apply(&event);
-                    match event {
-                        Event::Roster { .. } => self.announce(&view, Update::Roster),
-                        Event::Snapshot(delta) => self.announce(&view, Update::Snapshot(delta)),
-                    }
-                }
-            }
+        if whole.position > view.position || (whole.position == view.position && whole.head != view.head) {
+            *view = whole;
+            self.announce(&view, Update::Reset);
         }
+    }
+
+    /// Another call may have brought some of them already. Returns whether they follow on from the view.
+    fn take_events(&self, after: u64, events: Vec<Event>) -> bool {
+        let mut view = self.view.write();
+        for event in events.into_iter().skip((view.position - after) as usize) {
+            let update = match &event {
+                Event::Roster { .. } => Update::Roster,
+                Event::Snapshot(delta) if view.is_followed_by(delta) => Update::Snapshot(delta.clone()),
+                Event::Snapshot(_) => return false,
+            };
+            view.apply(&event);
+            self.announce(&view, update);
+        }
+        true
     }
 
     fn announce(&self, view: &View, update: Update) {
-        if let Some(head) = view.head {
-            self.remember(head, view.anchors.clone());
+        let mut snapshots = self.snapshots.lock();
+        if let Some(head) = view.head.filter(|head| snapshots.back().is_none_or(|(last, _)| last != head)) {
+            if snapshots.len() == REMEMBERED_SNAPSHOTS {
+                snapshots.pop_front();
+            }
+            snapshots.push_back((head, view.anchors.clone()));
         }
         drop(self.updates.send(update));
-    }
-
-    fn remember(&self, head: SignedHead, anchors: Arc<Anchors>) -> (SignedHead, Arc<Anchors>) {
-        let mut snapshots = self.snapshots.lock();
-        if snapshots.len() >= REMEMBERED_SNAPSHOTS {
-            // The farthest from this one goes, so that a reader of old snapshots keeps its own too.
-            let below = snapshots.range(..head.head.number).take(REMEMBERED_SNAPSHOTS / 2 + 1).count();
-            if below > REMEMBERED_SNAPSHOTS / 2 {
-                snapshots.pop_first()
-            } else {
-                snapshots.pop_last()
-            };
-        }
-        // Neighbours nearly always have the same anchors, and can share one copy.
-        let before = snapshots.range(..head.head.number).next_back().map(|(_, (_, anchors))| anchors);
-        let anchors = before.filter(|before| before.root() == anchors.root()).cloned().unwrap_or(anchors);
-        snapshots.insert(head.head.number, (head, anchors.clone()));
-        (head, anchors)
     }
 }

@@ -34,7 +34,7 @@ struct Span {
 impl History {
     /// Adds the next snapshot, whose anchors these are.
     pub fn append(&self, delta: &Delta, anchors: &Anchors) -> io::Result<()> {
-        let previous = (delta.head.head.number > 1).then(|| self.row(delta.head.head.number - 1)).transpose()?;
+        let previous = self.rows().checked_sub(1).map(|last| self.row(last)).transpose()?;
         let anchors = match previous {
             Some(row) if row.head.head.anchors_root == anchors.root() => row.anchors,
             _ => self.write(ANCHORS, anchors),
@@ -45,18 +45,32 @@ impl History {
         Ok(())
     }
 
-    /// `number` must be from 1 to the newest.
-    pub fn snapshot(&self, number: u64) -> io::Result<(SignedHead, Anchors)> {
-        let row = self.row(number)?;
-        Ok((row.head, self.read(ANCHORS, row.anchors)?))
+    pub fn snapshot(&self, number: u64) -> io::Result<Option<(SignedHead, Anchors)>> {
+        let row = self.rows_from(number)?.next().transpose()?.filter(|row| row.head.head.number == number);
+        row.map(|row| Ok((row.head, self.read(ANCHORS, row.anchors)?))).transpose()
     }
 
-    pub fn delta(&self, number: u64) -> io::Result<Delta> {
-        self.read(DELTAS, self.row(number)?.delta)
+    /// Those from this number on.
+    pub fn deltas(&self, first: u64) -> io::Result<impl Iterator<Item = io::Result<Delta>>> {
+        Ok(self.rows_from(first)?.map(|row| self.read(DELTAS, row?.delta)))
     }
 
-    fn row(&self, number: u64) -> io::Result<Row> {
-        self.read(ROWS, Span { offset: (number - 1) * ROW_BYTES as u64, len: ROW_BYTES })
+    /// Numbers rise, but leap at each restore.
+    fn rows_from(&self, number: u64) -> io::Result<impl Iterator<Item = io::Result<Row>>> {
+        let (mut low, mut high) = (0, self.rows());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.row(middle)?.head.head.number < number { low = middle + 1 } else { high = middle }
+        }
+        Ok((low..self.rows()).map(|place| self.row(place)))
+    }
+
+    fn rows(&self) -> u64 {
+        self.0.len(ROWS) / ROW_BYTES as u64
+    }
+
+    fn row(&self, place: u64) -> io::Result<Row> {
+        self.read(ROWS, Span { offset: place * ROW_BYTES as u64, len: ROW_BYTES })
     }
 
     fn write(&self, file: &str, value: &impl Serialize) -> Span {

@@ -12,6 +12,7 @@ mod memory;
 mod node;
 mod reads;
 mod registry;
+mod restoring;
 mod state;
 mod view;
 
@@ -21,4 +22,5 @@ pub use follower::{Follower, Read, Update};
 pub use listing::{Application, Fault, Finding, Listing};
 pub use memory::{Learned, Recalled};
 pub use node::{Config, FOLLOW_WAIT, PUBLISH_INTERVAL, VOLUNTEERS_INTERVAL, create, run};
+pub use restoring::restore;
 pub use view::{Event, View};

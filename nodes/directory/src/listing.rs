@@ -168,8 +168,8 @@ impl Listing {
         !wanted.iter().eq(view.anchors.entries())
     }
 
-    /// The snapshot that should follow the view's, unless it would list the same.
-    pub fn next_snapshot(&self, view: &View, signing_key: &Identity) -> Option<Delta> {
+    /// The snapshot that should follow the view's, unless it would list the same and have the next number.
+    pub fn next_snapshot(&self, view: &View, number: u64, signing_key: &Identity) -> Option<Delta> {
         let wanted: BTreeMap<PublicKey, Entry> = self
             .records
             .iter()
@@ -177,7 +177,7 @@ impl Listing {
             .collect();
         let listed: Vec<Entry> = wanted.values().filter(|e| view.entries.get(&e.key) != Some(e)).cloned().collect();
         let dropped: Vec<PublicKey> = view.entries.keys().filter(|key| !wanted.contains_key(key)).copied().collect();
-        if listed.is_empty() && dropped.is_empty() {
+        if listed.is_empty() && dropped.is_empty() && number == view.number() + 1 {
             return None;
         }
         let leaves = |anchor: bool| -> Vec<Hash> {
@@ -185,8 +185,8 @@ impl Listing {
         };
         let anchors = leaves(true);
         let head = Head {
-            number: view.number() + 1,
-            previous: view.head.map_or(Hash::ZERO, |signed| signed.head.hash()),
+            number,
+            previous: view.head_hash(),
             anchors_root: merkle::root(&anchors),
             anchor_count: anchors.len() as u32,
             relays_root: merkle::root(&leaves(false)),

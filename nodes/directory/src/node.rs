@@ -28,7 +28,7 @@ pub const VOLUNTEERS_INTERVAL: Duration = Duration::from_secs(1);
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
 /// Followers are many, and each makes few calls at once.
 const CALLS_PER_CALLER: u32 = 32;
-const DELTAS_A_CALL: u64 = 256;
+const DELTAS_A_CALL: usize = 256;
 /// Only saves and whole views are larger, and those are rare.
 const REUSED_BYTES: i32 = 128 << 10;
 
@@ -90,7 +90,7 @@ async fn publish(replica: &Replica<State>, signing_key: &Identity) -> ! {
             let now = Some((term, state.listing.position(), state.view.position));
             let due = now != published_for
                 && (volunteers_due <= Instant::now() || state.listing.changes_anchors(&state.view));
-            due.then(|| (now, state.listing.next_snapshot(&state.view, signing_key)))
+            due.then(|| (now, state.listing.next_snapshot(&state.view, state.next_number(), signing_key)))
         });
         match next {
             // If the proposal fails, a later turn makes it again.
@@ -184,19 +184,11 @@ impl Server {
     fn serve_all(&self) {
         self.serve(Callers::NodesAndEditors, Self::follow);
         self.serve(Callers::NodesAndEditors, |server, _, GetSnapshot(number)| async move {
-            server
-                .read_history(number, move |history, newest| {
-                    let snapshot = (1..=newest).contains(&number).then(|| history.snapshot(number)).transpose()?;
-                    Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))
-                })
-                .await
+            let snapshot = server.read_history(number, move |history| history.snapshot(number)).await?;
+            Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))
         });
         self.serve(Callers::NodesAndEditors, |server, _, GetDeltas(first)| async move {
-            server
-                .read_history(first, move |history, newest| {
-                    (first.max(1)..=newest).take(DELTAS_A_CALL as usize).map(|number| history.delta(number)).collect()
-                })
-                .await
+            server.read_history(first, move |history| history.deltas(first)?.take(DELTAS_A_CALL).collect()).await
         });
         self.serve(Callers::Readers, |server, _, GetLogShards| async move {
             let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
@@ -236,24 +228,24 @@ impl Server {
         self.reads.confirm(&self.replica, arrived).await?;
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
-        self.replica.local(|state| state.feed(after, with_people))
+        let feed = self.replica.local(|state| (!state.is_stale()).then(|| state.feed(after, with_people)))?;
+        feed.ok_or(Unavailable::CatchingUp)
     }
 
-    /// Gives `read` the files and the newest snapshot's number.
+    /// Gives `read` the files.
     ///
     /// A snapshot never changes, so a replica that has the `wanted` one answers alone, even during an election. Only
     /// saying that there is none needs the quorum.
     async fn read_history<T: Send + 'static>(
         &self,
         wanted: u64,
-        read: impl FnOnce(&History, u64) -> io::Result<T> + Send + 'static,
+        read: impl FnOnce(&History) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Unavailable> {
         if self.replica.local(|state| state.view.number())? < wanted.max(1) {
             self.reads.confirm(&self.replica, Instant::now()).await?;
         }
-        let (history, newest) = self.replica.local(|state| (state.history.clone(), state.view.number()))?;
-        let read =
-            tokio::task::spawn_blocking(move || read(&history, newest)).await.map_err(io::Error::other).flatten();
+        let history = self.replica.local(|state| state.history.clone())?;
+        let read = tokio::task::spawn_blocking(move || read(&history)).await.map_err(io::Error::other).flatten();
         read.inspect_err(|error| tracing::warn!(%error, "cannot read old snapshots")).or(Err(Unavailable::CatchingUp))
     }
 }

@@ -1,10 +1,10 @@
 //! The state that the replicas agree on, and the commands that change it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use alibi_base::{Hash, Peer, PublicKey, codec};
+use alibi_base::{Peer, PublicKey, codec};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::Delta;
@@ -15,12 +15,12 @@ use crate::calls::Feed;
 use crate::history::History;
 use crate::listing::{Application, Listing};
 use crate::memory::Memory;
+use crate::restoring::RosterPart;
 use crate::view::Event;
 use crate::{Finding, Learned, Recalled, View};
 
-const FORMAT: u8 = 2;
-/// The same without the memory of anchors' timings.
-const FIRST_FORMAT: u8 = 1;
+/// Format 2 lacks the last field, and format 1 the memory of anchors' timings too.
+const FORMAT: u8 = 3;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
 
@@ -31,6 +31,8 @@ pub struct State {
     pub history: History,
     /// Whether the founding members were enrolled.
     pub founded: bool,
+    /// Where the last restore had snapshots count on from.
+    leapt_to: u64,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
@@ -55,6 +57,12 @@ pub enum Command {
         anchor: PublicKey,
         learned: Learned,
     },
+    /// Written by a restore. It counts only if the directory is older than it.
+    Recall(RosterPart),
+    /// Ends a restore: positions and snapshots count on from here.
+    Leap {
+        start: u64,
+    },
 }
 
 impl Machine for State {
@@ -64,13 +72,15 @@ impl Machine for State {
     type Outcome = Vec<Option<Standing>>;
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let ((view, listing, founded), memory) = match saved {
-            None => Default::default(),
-            Some([FORMAT, state @ ..]) => codec::decode(state).map_err(io::Error::other)?,
-            Some([FIRST_FORMAT, state @ ..]) => (codec::decode(state).map_err(io::Error::other)?, Memory::default()),
+        let decoded = match saved {
+            None => Ok(Default::default()),
+            Some([FORMAT, state @ ..]) => codec::decode(state),
+            Some([2, state @ ..]) => codec::decode(state).map(|(first, memory)| (first, memory, 0)),
+            Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Memory::default(), 0)),
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        Ok(Self { view, listing, memory, founded, history: History(files), recent: VecDeque::new() })
+        let ((view, listing, founded), memory, leapt_to) = decoded.map_err(io::Error::other)?;
+        Ok(Self { view, listing, memory, founded, leapt_to, history: History(files), recent: VecDeque::new() })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -80,12 +90,7 @@ impl Machine for State {
                 self.record(Event::Roster { enrolled, removed: Vec::new() });
             }
             Command::Found(_) => {}
-            Command::Roster { enrolled, removed } => {
-                self.forget_timings(&enrolled, &removed);
-                removed.iter().filter(|key| self.view.roster.is_node(key)).for_each(|key| self.listing.forget(*key));
-                enrolled.iter().for_each(|member| self.listing.enrolled(member));
-                self.record(Event::Roster { enrolled, removed });
-            }
+            Command::Roster { enrolled, removed } => self.change_roster(enrolled, removed),
             Command::Redeem { invitation, client } => self.redeem(invitation, client),
             Command::Register(applications) => {
                 return Ok(applications.into_iter().map(|one| self.listing.register(one, &self.view.roster)).collect());
@@ -97,16 +102,54 @@ impl Machine for State {
                 self.memory.learn(anchor, learned);
             }
             Command::Remember { .. } => {}
+            Command::Recall(part) => self.recall_roster(part),
+            Command::Leap { start } => {
+                self.leapt_to = start.max(self.view.position + 1);
+                self.view.position = self.leapt_to;
+                self.recent.clear();
+            }
         }
         Ok(Vec::new())
     }
 
     fn save(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, &self.view, &self.listing, self.founded, &self.memory))
+        codec::encode(&(FORMAT, &self.view, &self.listing, self.founded, &self.memory, self.leapt_to))
     }
 }
 
 impl State {
+    /// The number of the next snapshot.
+    pub fn next_number(&self) -> u64 {
+        self.leapt_to.max(self.view.number() + 1)
+    }
+
+    /// Whether it was restored, and has published nothing since. Its newest snapshot is then older than clients have used.
+    pub fn is_stale(&self) -> bool {
+        self.view.number() < self.leapt_to
+    }
+
+    fn change_roster(&mut self, enrolled: Vec<Member>, removed: Vec<PublicKey>) {
+        self.forget_timings(&enrolled, &removed);
+        removed.iter().filter(|key| self.view.roster.is_node(key)).for_each(|key| self.listing.forget(*key));
+        enrolled.iter().for_each(|member| self.listing.enrolled(member));
+        self.record(Event::Roster { enrolled, removed });
+    }
+
+    fn recall_roster(&mut self, part: RosterPart) {
+        let (position, roster) = (self.view.position, &self.view.roster);
+        if position >= part.position {
+            return;
+        }
+        let kept: BTreeSet<_> = part.members.iter().map(|member| member.key).collect();
+        let removed = roster.members().map(|member| member.key).filter(|key| part.covers(key) && !kept.contains(key));
+        // The roster has no order of its own, and every replica must do the same.
+        let removed = BTreeSet::from_iter(removed).into_iter().collect();
+        let enrolled = part.members.into_iter().filter(|member| roster.get(&member.key) != Some(member)).collect();
+        self.change_roster(enrolled, removed);
+        // The other parts are compared with the same position.
+        (self.view.position, self.founded) = (position, true);
+    }
+
     /// A survey starts an anchor's timings afresh. If it only confirms the old place, anchors that are unlisted keep
     /// their times to it, which may be all that shows that they have moved.
     fn forget_timings(&mut self, enrolled: &[Member], removed: &[PublicKey]) {
@@ -139,7 +182,7 @@ impl State {
     }
 
     fn publish(&mut self, delta: Arc<Delta>) -> io::Result<()> {
-        if delta.head.head.previous != self.view.head.map_or(Hash::ZERO, |signed| signed.head.hash()) {
+        if !self.view.is_followed_by(&delta) {
             return Ok(());
         }
         self.record(Event::Snapshot(delta.clone()));

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use alibi_base::PublicKey;
+use alibi_base::{Hash, PublicKey};
 use alibi_records::roster::{Member, Roster};
-use alibi_records::snapshot::{Anchors, Delta, Entry, SignedHead};
+use alibi_records::snapshot::{Anchors, Delta, Entry, SignedHead, SnapshotId};
 use serde::{Deserialize, Serialize};
 
 /// The roster and the newest snapshot.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct View {
-    /// How many events led here.
+    /// Counts the events that led here, and leaps when the directory is restored.
     pub position: u64,
     /// Reporters and editors are in it only for endpoints, logs and the operator.
     pub roster: Arc<Roster>,
@@ -32,6 +32,19 @@ impl View {
     /// The newest snapshot's number, or 0.
     pub fn number(&self) -> u64 {
         self.head.map_or(0, |signed| signed.head.number)
+    }
+
+    pub fn snapshot(&self) -> Option<SnapshotId> {
+        self.head.map(|signed| signed.head.id())
+    }
+
+    /// What the next snapshot names as the one before it.
+    pub(crate) fn head_hash(&self) -> Hash {
+        self.head.map_or(Hash::ZERO, |signed| signed.head.hash())
+    }
+
+    pub(crate) fn is_followed_by(&self, delta: &Delta) -> bool {
+        delta.head.head.previous == self.head_hash()
     }
 
     pub fn apply(&mut self, event: &Event) {

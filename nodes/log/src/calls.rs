@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use alibi_base::{Hash, Signature};
 use alibi_records::receipts::{Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, Verdicts};
-use alibi_records::snapshot::{Anchors, SignedHead};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::{Filter, SignedPruned, Status};
+use crate::{Filter, SignedPruned, Snapshots, Status};
 
 const MIB: usize = 1 << 20;
 
@@ -32,7 +31,7 @@ impl Submit {
 impl Call for Submit {
     const NAME: &'static str = "log.submit";
     /// Enough for the longest context and the longest run, [`Self::MOST`] times.
-    const MAX_REQUEST: usize = 5 * MIB;
+    const MAX_REQUEST: usize = 6 * MIB;
     type Reply = Result<Vec<Result<Saved, NotSaved>>, Unavailable>;
 }
 
@@ -105,7 +104,7 @@ impl Call for Read {
     const NAME: &'static str = "log.read";
     /// Enough for a filter of 100,000 clients.
     const MAX_REQUEST: usize = 4 * MIB;
-    const MAX_REPLY: usize = 32 * MIB;
+    const MAX_REPLY: usize = 64 * MIB;
     type Reply = Reply<Page>;
 }
 
@@ -125,6 +124,8 @@ pub struct Page {
     pub contexts: Vec<(u32, Context)>,
     /// Each with its position in the tree.
     pub records: Vec<(u64, Stored)>,
+    /// Those that the records' claims name.
+    pub snapshots: Snapshots,
     /// Proves all the records at once.
     pub proof: Vec<Hash>,
     /// Set instead of the above if the segment is gone.
@@ -149,27 +150,6 @@ impl Stored {
     pub fn into_record(self, day: Day, context: Hash) -> Record {
         Record { day, run: Run { context, body: self.body, signature: self.signature }, verdicts: self.verdicts }
     }
-}
-
-/// Asks for directory snapshots by number, so that a reader needs no line to the directory.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Snapshots(pub Vec<u64>);
-
-impl Snapshots {
-    pub const MOST: usize = 256;
-}
-
-/// A head for each number asked, in order, and each distinct set of anchors among them.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Listed {
-    pub heads: Vec<SignedHead>,
-    pub anchors: Vec<Arc<Anchors>>,
-}
-
-impl Call for Snapshots {
-    const NAME: &'static str = "log.snapshots";
-    const MAX_REPLY: usize = 32 * MIB;
-    type Reply = Reply<Listed>;
 }
 
 /// From the operator to one replica.

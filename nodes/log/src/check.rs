@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use alibi_base::Hash;
 use alibi_directory::Follower;
-use alibi_records::receipts::{Circuit, Circuits, Context, NotSaved, Run, Verdicts, check_signatures};
-use alibi_records::snapshot::Anchors;
+use alibi_records::receipts::{Circuit, Circuits, Context, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
+use alibi_records::snapshot::SnapshotId;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+
+use crate::store::Snapshot;
 
 /// The most snapshots that are being fetched from the directory at once.
 const MOST_FETCHES: usize = 256;
@@ -22,6 +24,21 @@ pub struct Judged {
     pub verdicts: Verdicts,
 }
 
+/// Each run of a batch, and the snapshots under which they were judged.
+pub struct Checked {
+    pub runs: Vec<Result<Judged, NotSaved>>,
+    pub snapshots: HashMap<SnapshotId, Known>,
+}
+
+/// What the leader knows of a snapshot that a claim names.
+#[derive(Clone)]
+pub enum Known {
+    Found(Snapshot),
+    /// The directory has gone past its number without it: it was restored from an older copy, or the claim is made up.
+    Lost,
+    NotYet,
+}
+
 pub struct Checker {
     shard: u16,
     directory: Follower,
@@ -31,8 +48,8 @@ pub struct Checker {
 
 /// The follower keeps the newest snapshots. These are for claims that waited long in an outbox.
 struct OldSnapshots {
-    fetching: Mutex<HashSet<u64>>,
-    fetched: Cache<u64, Arc<Anchors>>,
+    fetching: Mutex<HashSet<SnapshotId>>,
+    fetched: Cache<SnapshotId, Known>,
 }
 
 impl Checker {
@@ -46,7 +63,7 @@ impl Checker {
     }
 
     /// Checks and judges each run, the cheap refusals first. It waits for nothing, but is heavy on the CPU.
-    pub fn check(&self, contexts: &[Arc<Context>], runs: Vec<Run>) -> Vec<Result<Judged, NotSaved>> {
+    pub fn check(&self, contexts: &[Arc<Context>], runs: Vec<Run>) -> Checked {
         let admit = |context: &Arc<Context>| {
             let admitted = self.admits(context, &self.directory.view().roster);
             (context.hash(), admitted.and_then(|()| self.circuits.add(context)))
@@ -70,7 +87,7 @@ impl Checker {
         let passed = judged.iter().flatten().map(|judged| judged.circuit.signature(&judged.run));
         let mut signed = check_signatures(passed).into_iter();
         let mut if_signed = |judged| if signed.next() == Some(true) { Ok(judged) } else { Err(NotSaved::BadSignature) };
-        judged.into_iter().map(|judged| judged.and_then(&mut if_signed)).collect()
+        Checked { runs: judged.into_iter().map(|judged| judged.and_then(&mut if_signed)).collect(), snapshots }
     }
 
     fn admits(&self, context: &Context, roster: &alibi_records::roster::Roster) -> Result<(), NotSaved> {
@@ -84,15 +101,18 @@ impl Checker {
         &self,
         circuit: Arc<Circuit>,
         run: Run,
-        snapshots: &mut HashMap<u64, Option<Arc<Anchors>>>,
+        snapshots: &mut HashMap<SnapshotId, Known>,
     ) -> Result<Judged, NotSaved> {
-        if !run.is_well_formed() || run.claims().iter().any(|claim| claim.snapshot == 0) {
+        if !run.is_well_formed() || run.claims().iter().any(|claim| claim.snapshot.number == 0) {
             return Err(NotSaved::Malformed);
         }
         // Every claim is tried, so that all the snapshots that are missing get fetched together.
         let verdicts = run.claims().iter().filter_map(|claim| {
-            let anchors = snapshots.entry(claim.snapshot).or_insert_with(|| self.anchors(claim.snapshot));
-            anchors.as_ref().map(|anchors| circuit.judge(claim, |key| anchors.get(key)))
+            match snapshots.entry(claim.snapshot).or_insert_with(|| self.snapshot(claim.snapshot)) {
+                Known::Found((_, anchors)) => Some(circuit.judge(claim, |key| anchors.get(key))),
+                Known::Lost => Some(SNAPSHOT_LOST),
+                Known::NotYet => None,
+            }
         });
         let verdicts: Verdicts = verdicts.collect();
         if verdicts.len() < run.claims().len() {
@@ -104,21 +124,23 @@ impl Checker {
     /// A snapshot that is not at hand gives no verdict. It is fetched in the background, to be there for the retry,
     /// so one client's old claims never hold up a batch. A newer one is fetched too, since the follower may be waiting
     /// for an election or a dead replica.
-    fn anchors(&self, number: u64) -> Option<Arc<Anchors>> {
-        let known = self.directory.known_snapshot(number).map(|(_, anchors)| anchors);
-        let known = known.or_else(|| self.old.fetched.get(&number));
-        if known.is_none() && number <= self.directory.view().number() + MOST_AHEAD {
-            let mut fetching = self.old.fetching.lock();
-            if fetching.len() < MOST_FETCHES && fetching.insert(number) {
-                let (directory, old) = (self.directory.clone(), self.old.clone());
-                tokio::spawn(async move {
-                    if let Ok(Some((_, anchors))) = directory.snapshot(number).await {
-                        old.fetched.insert(number, anchors);
-                    }
-                    old.fetching.lock().remove(&number);
-                });
-            }
+    fn snapshot(&self, id: SnapshotId) -> Known {
+        if let Some(known) = self.directory.known_snapshot(id).map(Known::Found).or_else(|| self.old.fetched.get(&id)) {
+            return known;
         }
-        known
+        let newest = self.directory.view().number();
+        let mut fetching = self.old.fetching.lock();
+        if id.number <= newest + MOST_AHEAD && fetching.len() < MOST_FETCHES && fetching.insert(id) {
+            let (directory, old) = (self.directory.clone(), self.old.clone());
+            tokio::spawn(async move {
+                match directory.snapshot(id.number).await {
+                    Ok(Some(found)) if id.names(&found.0.head) => old.fetched.insert(id, Known::Found(found)),
+                    Ok(other) if other.is_some() || id.number <= newest => old.fetched.insert(id, Known::Lost),
+                    _ => {}
+                }
+                old.fetching.lock().remove(&id);
+            });
+        }
+        Known::NotYet
     }
 }

@@ -13,15 +13,20 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::batch::{Batcher, Pace};
 use crate::calls::Submit;
-use crate::check::{Checker, Judged};
+use crate::check::{Checked, Checker, Judged, Known};
 use crate::machine::{Append, Command, Log, Outcome};
+use crate::store::{Snapshots, needed_snapshots};
 
 /// The most runs between arrival and answer: about a second of one core's signature checks.
 const MOST_WAITING: usize = 65_536;
-/// With the call that overfills it, a batch of the largest runs still leaves room in one command for its contexts.
+/// With the call that overfills it, a batch still leaves room in one command for its contexts and snapshots.
 const FULL: usize = 8 * Submit::MOST;
+/// So many claims weigh as much in a batch as one run.
+const CLAIMS_A_RUN: usize = 16;
 /// Usual contexts for a whole batch. Past this, a run is told to come again with its context.
 const CONTEXTS_BYTES: usize = 2 << 20;
+/// The same for snapshots.
+const SNAPSHOTS_BYTES: usize = 2 << 20;
 const PACE: Pace = Pace { gather: Duration::from_millis(50), step: Duration::from_millis(2), full: FULL };
 /// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
 const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
@@ -66,7 +71,8 @@ impl Intake {
         let answers = match self.room.clone().try_acquire_many_owned(weight as u32) {
             Ok(room) => {
                 let (answer, answered) = oneshot::channel();
-                self.calls.push(Waiting { call, answer, room }, weight, urgent);
+                let claims: usize = call.runs.iter().map(|run| run.claims().len()).sum();
+                self.calls.push(Waiting { call, answer, room }, weight.max(claims.div_ceil(CLAIMS_A_RUN)), urgent);
                 answered.await.unwrap_or(Err(Unavailable::NoQuorum))?
             }
             Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],
@@ -108,11 +114,11 @@ impl Worker {
     async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
         let (core, worker) = (self.cores.acquire().await, self.clone());
         let prepare = move || worker.prepare(worker.checker.check(&call.contexts, call.runs));
-        let (checks, append) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
+        let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
         drop(core);
         let mut committed = Vec::new().into_iter();
-        if !append.runs.is_empty()
-            && let Outcome::Appended(answers) = self.replica.propose(&Command::Append(append)).await?
+        if checks.iter().any(Result::is_ok)
+            && let Outcome::Appended(answers) = self.replica.propose(&command).await?
         {
             committed = answers.into_iter();
         }
@@ -120,11 +126,9 @@ impl Worker {
         Ok(checks.into_iter().map(|check| check.and_then(&mut answer)).collect())
     }
 
-    /// Puts the runs that passed into a command, with the contexts that the open segment lacks.
-    fn prepare(
-        &self,
-        judged: Vec<Result<Judged, NotSaved>>,
-    ) -> Result<(Vec<Result<(), NotSaved>>, Append), Unavailable> {
+    /// Puts the runs that passed into a command, with the contexts and snapshots that the open segment lacks.
+    fn prepare(&self, checked: Checked) -> Result<(Vec<Result<(), NotSaved>>, Command), Unavailable> {
+        let Checked { runs: judged, snapshots: mut known } = checked;
         let day = crate::node::today();
         let (mut attached, mut bytes) = (HashSet::default(), 0);
         let fits = |context: &&Context| {
@@ -136,9 +140,17 @@ impl Worker {
             let lacking = circuits.filter(|it| !log.has_context(day, &it.hash()) && attached.insert(it.hash()));
             lacking.map(|circuit| circuit.context()).take_while(fits).cloned().collect()
         })?;
+        let (mut snapshots, mut bytes) = (Snapshots::default(), 0);
+        self.replica.local(|log| known.retain(|id, _| !log.has_snapshot(day, id)))?;
+        for id in judged.iter().flatten().flat_map(|judged| needed_snapshots(&judged.run.body, &judged.verdicts)) {
+            if let Some(Known::Found(snapshot)) = known.remove(&id).filter(|_| bytes < SNAPSHOTS_BYTES) {
+                bytes += snapshots.push(id, snapshot);
+            }
+        }
         let mut append = Append { day, contexts, runs: Vec::with_capacity(judged.len()) };
         let mut push = |judged: Judged| append.runs.push((judged.run, judged.verdicts));
-        Ok((judged.into_iter().map(|judged| judged.map(&mut push)).collect(), append))
+        let checks = judged.into_iter().map(|judged| judged.map(&mut push)).collect();
+        Ok((checks, Command::Append(append, snapshots)))
     }
 }
 
@@ -147,6 +159,7 @@ mod tests {
     use alibi_base::{Hash, Signature, codec};
     use alibi_proof::{Reason, Timings, Verdict};
     use alibi_records::receipts::{Body, Claim, Day, MAX_CLAIMS, Run};
+    use alibi_records::snapshot::SnapshotId;
 
     use super::*;
 
@@ -158,14 +171,16 @@ mod tests {
             exit_rtt_us: Some(u32::MAX),
             stages: Default::default(),
         });
-        let claim = Claim { seq: u64::MAX, snapshot: u64::MAX, lease_age_ms: u32::MAX, measured };
+        let snapshot = SnapshotId { number: u64::MAX, hash: Some([0; 8]) };
+        let claim = Claim { seq: u64::MAX, snapshot, lease_age_ms: u32::MAX, measured };
         let run = Run {
             context: Hash::ZERO,
             body: Body::Claims(vec![claim; MAX_CLAIMS].into()),
             signature: Signature([0; 64]),
         };
-        let runs = vec![(run, vec![Verdict::Unproved(Reason::TooSlow); MAX_CLAIMS].into()); FULL + Submit::MOST];
-        let command = Command::Append(Append { day: Day(u16::MAX), contexts: Vec::new(), runs });
-        assert!(codec::encode(&command).len() + CONTEXTS_BYTES < alibi_replica::MAX_COMMAND);
+        let count = FULL * CLAIMS_A_RUN / MAX_CLAIMS + Submit::MOST;
+        let runs = vec![(run, vec![Verdict::Unproved(Reason::TooSlow); MAX_CLAIMS].into()); count];
+        let bytes = codec::encode(&Append { day: Day(u16::MAX), contexts: Vec::new(), runs }).len();
+        assert!(bytes + CONTEXTS_BYTES + 2 * SNAPSHOTS_BYTES < alibi_replica::MAX_COMMAND);
     }
 }

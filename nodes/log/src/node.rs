@@ -12,15 +12,16 @@ use alibi_replica::{Options, Replica, Unavailable, runtime};
 use alibi_rpc::{Call, Node};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
 
-use crate::Status;
-use crate::calls::{AskScope, Consistency, GetStatus, Latest, Read, Reply, Retain, Retained, Snapshots, Submit};
+use crate::calls::{AskScope, Consistency, GetStatus, Latest, Read, Reply, Retain, Retained, Submit};
 use crate::check::Checker;
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
 use crate::machine::{Command, Log, Outcome};
 use crate::reading::Reading;
 use crate::store::Limits;
+use crate::{Status, upkeep};
 
 /// How long `--create` waits to find itself in the roster.
 const CREATE_TIME: Duration = Duration::from_secs(30);
@@ -56,7 +57,8 @@ pub(crate) fn today() -> Day {
 /// A running replica, for a program that has a runtime of its own.
 pub struct Server {
     node: Node,
-    metrics: tokio::task::JoinHandle<()>,
+    /// They end when it is dropped.
+    _tasks: JoinSet<()>,
 }
 
 /// What the roster says of this replica.
@@ -104,19 +106,20 @@ impl Server {
         let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
         let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
         let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica));
-        let metrics = tokio::spawn(publish_metrics(log.clone(), intake.clone()));
+        tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
         tracing::info!(shard, address = %own.address, "serving");
-        Ok(Self { node, metrics })
+        Ok(Self { node, _tasks: tasks })
     }
 }
 
 impl Drop for Server {
     fn drop(&mut self) {
         self.node.close();
-        self.metrics.abort();
     }
 }
 
@@ -129,7 +132,6 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(endpoint, move |_, call: Submit| it.clone().submit(call));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
-    serve_readers(node, &log, |log, _, _, call: Snapshots| log.snapshots(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
     serve_readers::<Read, _>(node, &log, Reading::read);
     let it = log.clone();
@@ -177,7 +179,7 @@ async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<
         let segment = match log.replica.propose_to_free(&Command::Retain { order, operator, today: today() }).await? {
             Outcome::Retained(segment) => segment,
             Outcome::Refused(why) => return Ok(Err(why)),
-            Outcome::Appended(_) => unreachable!("nothing was appended"),
+            Outcome::Appended(_) | Outcome::Done => unreachable!("an order has an outcome of its own"),
         };
         pruned = segment.and_then(|segment| segment.pruning(log.shard)).map(|record| record.sign(&log.signing_key));
     }

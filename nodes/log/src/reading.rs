@@ -1,6 +1,5 @@
 //! Serving editors, and clients their own receipts. Any replica that has caught up does this.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alibi_base::{Hash, Identity, PublicKey};
@@ -13,7 +12,7 @@ use alibi_replica::{Replica, Unavailable};
 use tokio::sync::Semaphore;
 
 use crate::Filter;
-use crate::calls::{AskScope, Consistency, Cursor, Listed, Page, Read, Refusal, Reply, Snapshots};
+use crate::calls::{AskScope, Consistency, Cursor, Page, Read, Refusal, Reply};
 use crate::machine::Log;
 use crate::store::{Dictionaries, ReadError, View};
 
@@ -86,31 +85,6 @@ impl Reading {
         })
     }
 
-    pub async fn snapshots(self: Arc<Self>, Snapshots(numbers): Snapshots) -> Reply<Listed> {
-        if numbers.len() > Snapshots::MOST {
-            return Ok(Err(Refusal::OutOfRange));
-        }
-        let _turn = self.turns.acquire().await;
-        let (mut listed, mut roots, mut fetched) = (Listed::default(), BTreeSet::new(), BTreeMap::new());
-        for number in numbers {
-            let known = self.directory.known_snapshot(number).map(|(head, _)| head);
-            if known.is_none() && !fetched.contains_key(&number) {
-                // Deltas bring many consecutive heads at once, without each one's anchors.
-                let deltas = self.directory.deltas(number).await.map_err(|_| Unavailable::CatchingUp)?;
-                fetched = deltas.into_iter().map(|delta| (delta.head.head.number, delta.head)).collect();
-            }
-            let Some(head) = known.or_else(|| fetched.get(&number).copied()) else {
-                return Ok(Err(Refusal::OutOfRange));
-            };
-            listed.heads.push(head);
-            if roots.insert(head.head.anchors_root) {
-                let snapshot = self.directory.snapshot(number).await.ok().flatten();
-                listed.anchors.push(snapshot.ok_or(Unavailable::CatchingUp)?.1);
-            }
-        }
-        Ok(Ok(listed))
-    }
-
     /// Works, off the async threads, on a view that has at least `size` leaves.
     async fn with_view<T: Send + 'static>(
         &self,
@@ -132,6 +106,7 @@ impl Reading {
                 let record = segment.pruning(self.shard).ok_or(Unavailable::CatchingUp)?;
                 Ok(Err(Refusal::Pruned(record.sign(&self.signing_key).into())))
             }
+            Err(ReadError::LacksSnapshots) => Err(Unavailable::CatchingUp),
             Err(ReadError::Io(why)) => {
                 tracing::warn!(%why, "could not read the log; the reader will try another replica");
                 Err(Unavailable::CatchingUp)

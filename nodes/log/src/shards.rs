@@ -1,17 +1,15 @@
 //! A reader's or the operator's line to every shard.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alibi_base::{BadInput, Identity, Peer};
 use alibi_records::Network;
-use alibi_records::receipts::Day;
 use alibi_replica::{Group, GroupError};
 use alibi_rpc::{Call, Node};
 use anyhow::Context;
 
+use crate::Status;
 use crate::calls::{GetStatus, Reply, Retain, Retained};
-use crate::{Filter, SignedPruned, Status};
 
 /// Long enough for a page of receipts over a slow line.
 const CALL_TIME: Duration = Duration::from_secs(120);
@@ -68,26 +66,8 @@ impl Shards {
         Ok(states)
     }
 
-    /// For the operator: the holds that any shard has.
-    pub async fn holds(&self) -> anyhow::Result<BTreeMap<String, Filter>> {
-        Ok(self.retain(&Retain::Look).await?.into_iter().flat_map(|state| state.holds).collect())
-    }
-
-    /// For the operator: deletes every segment from before that day which no hold covers.
-    pub async fn prune(&self, before: Day, mut done: impl FnMut(&SignedPruned)) -> anyhow::Result<()> {
-        // A shard that was added after a hold was placed has not heard of it.
-        for (name, filter) in self.holds().await? {
-            self.retain(&Retain::Hold { name, filter }).await?;
-        }
-        for shard in self.numbers() {
-            while let Some(record) = self.order(shard, &Retain::PruneOne { before }).await?.pruned {
-                done(&record);
-            }
-        }
-        Ok(())
-    }
-
-    async fn order(&self, shard: u16, order: &Retain) -> anyhow::Result<Retained> {
+    /// For the operator: gives one shard an order.
+    pub async fn order(&self, shard: u16, order: &Retain) -> anyhow::Result<Retained> {
         let reply = self.shards[usize::from(shard)].1.call(order, CALL_TIME).await;
         Ok(reply.with_context(|| format!("log shard {shard} did not take the order"))??)
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::{Stamp, codec};
 use alibi_client::chooser::{Chooser, Memory};
 use alibi_directory::View;
-use alibi_log::calls::{Listed, Page, Read, Retain, Retained, Submit};
+use alibi_log::calls::{Page, Read, Retain, Retained, Submit};
 use alibi_planner::Planning;
 use alibi_protocol::Vouched;
 use alibi_protocol::advice;
@@ -101,7 +101,6 @@ pub enum Call {
     Checkpoint(String),
     Read(Read),
     Page(Page),
-    Listed(Listed),
     Retain(Retain),
     Retained(Retained),
     LogStatus(alibi_log::Status),

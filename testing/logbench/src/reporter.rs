@@ -5,7 +5,7 @@ use std::sync::Arc;
 use alibi_base::{Hash, Identity};
 use alibi_proof::{Borders, Disc, Policy, Reason, Terms, Timings, Verdict};
 use alibi_records::receipts::{Anchor, Claim, Context, Hop, Run, Session};
-use alibi_records::snapshot::Entry;
+use alibi_records::snapshot::{Entry, SnapshotId};
 
 /// Within the lease, and as long in bytes as most real ages.
 const LEASE_AGE_MS: u32 = 17_000;
@@ -65,7 +65,7 @@ impl Reporter {
     }
 
     /// The next claim: at the very limit of its proof, or else a microsecond past it.
-    pub fn claim(&mut self, snapshot: u64, proves: bool) -> (Claim, Verdict) {
+    pub fn claim(&mut self, snapshot: SnapshotId, proves: bool) -> (Claim, Verdict) {
         let (measured, verdict) = match (proves, self.context.policy.never_once()) {
             (true, _) => (Ok(self.best), Verdict::Proved),
             (false, true) => {
@@ -83,7 +83,7 @@ impl Reporter {
     }
 
     /// A run of the next claims, one for each of `proves`.
-    pub fn run(&mut self, snapshot: u64, proves: impl IntoIterator<Item = bool>) -> Signed {
+    pub fn run(&mut self, snapshot: SnapshotId, proves: impl IntoIterator<Item = bool>) -> Signed {
         let claims: Vec<_> = proves.into_iter().map(|proves| self.claim(snapshot, proves)).collect();
         self.sign(claims)
     }

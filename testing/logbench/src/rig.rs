@@ -122,6 +122,11 @@ impl Rig {
         self.folder.path()
     }
 
+    /// One that has seen nothing yet.
+    pub fn follower(&self) -> Follower {
+        Follower::start(&self.node, &self.network)
+    }
+
     pub fn admin(&self) -> Admin {
         Admin::new(&self.node, &self.network)
     }

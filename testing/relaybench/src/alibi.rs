@@ -128,7 +128,8 @@ fn survey(relay: Peer) -> Option<Hop> {
 fn receipt_messages() -> (Vec<u8>, Vec<u8>) {
     let measured =
         Ok(Timings { rtt_us: 50_000, entry_rtt_us: Some(5000), exit_rtt_us: Some(5000), stages: Default::default() });
-    let claim = Claim { seq: 100_000, snapshot: 100_000, lease_age_ms: 20_000, measured };
+    let snapshot = alibi_records::snapshot::SnapshotId { number: 100_000, hash: Some([0; 8]) };
+    let claim = Claim { seq: 100_000, snapshot, lease_age_ms: 20_000, measured };
     let run = Run::sign(&Identity::generate(), Hash::ZERO, vec![claim]);
     let saved = Down::Saved(Saved::committed(run.id(), vec![Verdict::Proved].into()));
     (codec::encode(&Up::Claims(Claims { context: None, run })), codec::encode(&saved))

@@ -88,7 +88,9 @@ impl Directory {
             return;
         }
         self.published_for = self.listing.position();
-        if let Some(delta) = self.listing.next_snapshot(&self.view, &self.signing_key).map(Arc::new) {
+        if let Some(delta) =
+            self.listing.next_snapshot(&self.view, self.view.number() + 1, &self.signing_key).map(Arc::new)
+        {
             self.volunteers_due_ns = now_ns + nanos(VOLUNTEERS_INTERVAL);
             Arc::make_mut(&mut self.view).apply(&Event::Snapshot(delta.clone()));
             self.snapshots.push((delta.head, self.view.anchors.clone()));

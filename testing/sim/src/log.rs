@@ -52,7 +52,7 @@ impl Log {
     pub fn save(&mut self, context: &Context, run: Run, directory: &Directory) -> Result<Saved, NotSaved> {
         let circuit = self.circuits.get(&run.context).map_or_else(|| self.circuits.add(context), Ok)?;
         let verdicts = run.claims().iter().map(|claim| {
-            let (_, anchors) = directory.snapshot(claim.snapshot).ok_or(NotSaved::Lagging)?;
+            let (_, anchors) = directory.snapshot(claim.snapshot.number).ok_or(NotSaved::Lagging)?;
             Ok(circuit.judge(claim, |key| anchors.get(key)))
         });
         let record = Record { day: DAY, verdicts: verdicts.collect::<Result<_, _>>()?, run };
@@ -89,9 +89,13 @@ impl Log {
             for (index, ((circuit, record), path)) in (0..).zip(records.into_iter().zip(paths)) {
                 let logged = Logged { record, index, path, checkpoint: checkpoint.clone() };
                 for (claim, verdict) in logged.record.receipts() {
-                    let (head, anchors) = directory.snapshot(claim.snapshot).expect("the claim was judged by it");
+                    let (head, anchors) =
+                        directory.snapshot(claim.snapshot.number).expect("the claim was judged by it");
                     let listing = Listing::new(circuit.context(), claim, verdict, *head, anchors);
-                    serde_json::to_writer(&mut export, &Receipt::new(&circuit, &logged, claim, verdict, &listing))?;
+                    serde_json::to_writer(
+                        &mut export,
+                        &Receipt::new(&circuit, &logged, claim, verdict, Some(&listing)),
+                    )?;
                     export.write_all(b"\n")?;
                 }
             }

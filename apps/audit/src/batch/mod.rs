@@ -7,9 +7,9 @@ use alibi_log::SignedPruned;
 use alibi_proof::Verdict;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{
-    Checkpoint, Circuit, Claim, Flaw, Line, Listing, Logged, Receipt, Record, check_signatures,
+    Checkpoint, Circuit, Claim, Flaw, Line, Listing, Logged, Receipt, Record, SNAPSHOT_LOST, check_signatures,
 };
-use alibi_records::snapshot::{Anchors, SnapshotError, VerifiedHead};
+use alibi_records::snapshot::{Anchors, SnapshotId, VerifiedHead};
 use anyhow::Context;
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -17,8 +17,8 @@ use rayon::prelude::*;
 /// A core takes this many signatures at a time.
 const SIGNATURES: usize = 4096;
 
-/// Snapshots by number, each with the anchors that its head commits to.
-pub type Snapshots = HashMap<u64, (VerifiedHead, Arc<Anchors>)>;
+/// Snapshots as claims name them, each with the anchors that its head commits to.
+pub type Snapshots = HashMap<SnapshotId, (VerifiedHead, Arc<Anchors>)>;
 
 /// One record, at its place in a shard.
 pub struct Entry {
@@ -33,7 +33,7 @@ pub struct Unchecked {
     pub tree: TreeHead,
     pub entries: Vec<Entry>,
     pub proof: Vec<Hash>,
-    pub snapshots: Arc<Snapshots>,
+    pub snapshots: Snapshots,
     pub pruned: Option<SignedPruned>,
 }
 
@@ -72,8 +72,8 @@ impl Unchecked {
         if !record.is_well_formed() {
             return Err(Flaw::Malformed);
         }
-        record.receipts().try_for_each(|(claim, logged)| {
-            let (_, anchors) = self.snapshots.get(&claim.snapshot).ok_or(SnapshotError::Signature(claim.snapshot))?;
+        record.receipts().filter(|(_, logged)| *logged != SNAPSHOT_LOST).try_for_each(|(claim, logged)| {
+            let (_, anchors) = self.snapshots.get(&claim.snapshot).ok_or(Flaw::NoSnapshot(claim.snapshot.number))?;
             circuit.recheck(claim, logged, |key| anchors.get(key))
         })
     }
@@ -99,9 +99,9 @@ impl Batch {
         let Some((claim, verdict)) = receipt else {
             return Line::of_session(circuit, &logged).expect("a record with no receipt opens or closes");
         };
-        let (head, anchors) = &snapshots[&claim.snapshot];
-        let listing = Listing::new(circuit.context(), claim, verdict, *head.signed(), anchors);
-        Line::Receipt(Receipt::new(circuit, &logged, claim, verdict, &listing).into())
+        let snapshot = snapshots.get(&claim.snapshot).filter(|_| verdict != SNAPSHOT_LOST);
+        let listing = snapshot.map(|(head, all)| Listing::new(circuit.context(), claim, verdict, *head.signed(), all));
+        Line::Receipt(Receipt::new(circuit, &logged, claim, verdict, listing.as_ref()).into())
     }
 }
 

@@ -12,6 +12,7 @@ use super::*;
 
 const FAST: Timings =
     Timings { rtt_us: 10_000, entry_rtt_us: None, exit_rtt_us: None, stages: alibi_proof::StageTimes::None };
+const FIRST: SnapshotId = SnapshotId { number: 1, hash: None };
 const SLOW: Timings = Timings { rtt_us: 500_000, ..FAST };
 
 /// Logs a claim as Proved, with the times that `timed` gives for its context, after `lie` has had its way with the
@@ -38,7 +39,7 @@ fn logged(
         endpoint: Anchor::of(&endpoint).unwrap(),
         hops: [7, 8, 9].map(|key| Hop::Volunteer(PublicKey([key; 32]))),
     };
-    let claim = Claim { seq: 0, snapshot: 1, lease_age_ms: 0, measured: Ok(timed(&mut context)) };
+    let claim = Claim { seq: 0, snapshot: FIRST, lease_age_ms: 0, measured: Ok(timed(&mut context)) };
     let run = Run::sign(&client, context.hash(), vec![claim]);
     let (mut record, mut anchors) =
         (Record { day: Day(1), run, verdicts: vec![Verdict::Proved].into() }, vec![endpoint]);
@@ -47,9 +48,10 @@ fn logged(
     let anchors = Arc::new(Anchors::from(anchors));
     let (anchors_root, anchor_count) = (anchors.root(), anchors.count());
     let head = Head { number: 1, previous: Hash::ZERO, anchors_root, anchor_count, relays_root: Hash::ZERO };
+    let named = record.run.claims()[0].snapshot;
     let tree = TreeHead { size: 1, root: record.leaf() };
     let (checkpoint, verifier) = (Checkpoint::sign(&network, 0, &tree, &log), Verifier::new(network));
-    let snapshots = Arc::new(Snapshots::from_iter([(1, (verifier.head(&head.sign(&directory)).unwrap(), anchors))]));
+    let snapshots = Snapshots::from_iter([(named, (verifier.head(&head.sign(&directory)).unwrap(), anchors))]);
     let entries = vec![Entry { index: 0, circuit: verifier.circuit(&context).unwrap(), record: record.clone() }];
     let page = Unchecked { checkpoint, tree, entries, proof: Vec::new(), snapshots, pruned: None };
 
@@ -76,6 +78,12 @@ fn the_logs_word_alone_proves_nothing() {
     };
     assert_eq!(verdicts(SLOW, hurry), [Some(Flaw::Signature), Some(Flaw::Signature)]);
 
+    let name_another = |record: &mut Record, _: &mut _| {
+        let claim = Claim { snapshot: SnapshotId { hash: Some([0; 8]), ..FIRST }, ..record.run.claims()[0] };
+        record.run = Run::sign(&Identity::from_seed([1; 32]), record.run.context, vec![claim]);
+    };
+    assert_eq!(verdicts(FAST, name_another)[1], Some(snapshot::SnapshotError::NotListed(1).into()));
+
     assert!(verdicts(FAST, |_, anchors| anchors.clear()).iter().all(Option::is_some));
     assert!(verdicts(FAST, |_, anchors| anchors[0].circuit_key.0[0] ^= 1).iter().all(Option::is_some));
     assert!(verdicts(FAST, |record, _| record.verdicts.clear()).iter().all(Option::is_some));
@@ -95,7 +103,7 @@ fn superseded_borders_prove_only_what_the_newest_would() {
         };
         let (page, line, verifier) = logged(timed, |_, _| ());
         let batch = page.check().expect("what an earlier log proved can still be read");
-        let (Entry { circuit, record, .. }, anchors) = (&batch.entries()[0], &batch.page.snapshots[&1].1);
+        let (Entry { circuit, record, .. }, anchors) = (&batch.entries()[0], &batch.page.snapshots[&FIRST].1);
         let (claim, listed) = (&record.run.claims()[0], |key: &PublicKey| anchors.get(key));
 
         let today = circuit.judge(claim, listed);

@@ -57,7 +57,8 @@ impl Page {
         let (circuit, day) = (self.number(&item.entry().circuit), item.entry().record.day.to_string());
         let times = claim.measured.map(times).unwrap_or_default();
         let stages = claim.measured.map(|timings| timings.stages.to_vec()).unwrap_or_default();
-        let row = Row(circuit, claim.seq, day, verdict.reason(), times, stages, claim.snapshot, claim.lease_age_ms);
+        let row =
+            Row(circuit, claim.seq, day, verdict.reason(), times, stages, claim.snapshot.number, claim.lease_age_ms);
         self.receipts.entry(outcome).or_default().push((if outcome.holds() { 0 } else { late_us }, row));
     }
 

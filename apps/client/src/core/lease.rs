@@ -10,7 +10,7 @@ use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_proof::LEASE_MS;
 use alibi_protocol::{Lease, LeaseRequest};
-use alibi_records::snapshot::{Entry, VerifiedHead};
+use alibi_records::snapshot::{Entry, SnapshotId, VerifiedHead};
 use rand::Rng;
 
 use super::turn::{Action, Turn, short_ms};
@@ -36,7 +36,7 @@ const ANCHORS_REMEMBERED: usize = 16;
 /// A snapshot, and a moment no later than the start of a quorum-confirmed read that found it newest.
 #[derive(Debug, Clone, Copy)]
 pub struct Freshness {
-    pub snapshot: u64,
+    pub snapshot: SnapshotId,
     asked: Stamp,
     read_age: Duration,
 }
@@ -279,7 +279,7 @@ impl Leases {
             }
         }
         let read_age = Duration::from_millis(lease.read_age_ms.into());
-        let freshness = Freshness { snapshot: head.number, asked: ask.at, read_age };
+        let freshness = Freshness { snapshot: head.id(), asked: ask.at, read_age };
         Some(Grant { freshness, log_shards: lease.log_shards, head, anchors })
     }
 

@@ -33,7 +33,7 @@ impl Core {
         let id = self.session.as_mut().expect("a lane has a session").number(&lane.context);
         let under = self.leases.current().expect("payload was cleared under a lease").freshness;
         flight.left = Some(Left { id, under, first_payload: at, last_payload: at, replied: None, counted: None });
-        turn.act(Action::Tell(at, Event::Sent { tag, id, relays, snapshot: under.snapshot }));
+        turn.act(Action::Tell(at, Event::Sent { tag, id, relays, snapshot: under.snapshot.number }));
     }
 
     pub(super) fn spoiled(&mut self, index: usize, trip: Trip, flaw: Flaw, turn: &mut Turn) {

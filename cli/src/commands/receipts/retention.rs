@@ -4,10 +4,8 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use alibi_base::{BadInput, Home};
-use alibi_log::Shards;
-use alibi_log::calls::Retain;
-use alibi_records::Network;
+use alibi_base::BadInput;
+use alibi_operator::{Folder, Session};
 use alibi_records::receipts::Day;
 
 use super::Scope;
@@ -51,41 +49,30 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Operator {
-    /// The operator's folder, with identity.key and network.toml
+    /// The operator's folder
     #[arg(long, env = "ALIBI_OPERATOR", default_value = "alibi-network")]
     home: PathBuf,
 }
 
 impl Operator {
-    async fn connect(self) -> anyhow::Result<Shards> {
-        let home = Home::new(self.home);
-        let (network, identity) = (Network::of(&home)?, home.identity()?);
-        if !network.operator_keys.contains(&identity.public()) {
-            return Err(BadInput::new("this folder's identity.key is not one of network.toml's operator_keys").into());
-        }
-        Shards::find(&network, &identity).await
+    fn connect(self) -> anyhow::Result<Session> {
+        Session::open(Folder::open(&self.home)?)
     }
 }
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
-        let shards = match self {
-            Self::Show { operator } => operator.connect().await?,
+        let session = match self {
+            Self::Show { operator } => operator.connect()?,
             Self::Hold { name, operator, scope } => {
-                let (filter, shards) = (scope.filter()?, operator.connect().await?);
-                if let Some(held) = shards.holds().await?.get(&name).filter(|held| **held != filter) {
-                    return Err(BadInput(format!("the hold {name:?} is already on {held}; choose another name")).into());
-                }
-                shards.retain(&Retain::Hold { name, filter }).await?;
-                shards
+                let (filter, session) = (scope.filter()?, operator.connect()?);
+                session.hold(name, filter).await?;
+                session
             }
             Self::Release { name, operator } => {
-                let shards = operator.connect().await?;
-                if !shards.holds().await?.contains_key(&name) {
-                    return Err(BadInput(format!("there is no hold called {name:?}")).into());
-                }
-                shards.retain(&Retain::Release { name }).await?;
-                shards
+                let session = operator.connect()?;
+                session.release_hold(name).await?;
+                session
             }
             Self::Prune { before, keep_days, operator } => {
                 let today = Day::of(SystemTime::now());
@@ -95,17 +82,17 @@ impl Command {
                 if before > today {
                     return Err(BadInput(format!("--before {before} is in the future; today is {today}")).into());
                 }
-                let shards = operator.connect().await?;
-                shards.prune(before, |record| drop(writeln!(io::stdout(), "{}", record.pruned))).await?;
-                shards
+                let session = operator.connect()?;
+                session.prune(before, |pruned| drop(writeln!(io::stdout(), "{pruned}"))).await?;
+                session
             }
         };
-        show(&shards).await
+        show(&session).await
     }
 }
 
-async fn show(shards: &Shards) -> anyhow::Result<()> {
-    let (states, holds) = (shards.retain(&Retain::Look).await?, shards.holds().await?);
+async fn show(session: &Session) -> anyhow::Result<()> {
+    let (states, holds) = session.retained().await?;
     let out = &mut io::stdout().lock();
     for (shard, state) in states.iter().enumerate() {
         let oldest = state.oldest.map_or("no receipts".into(), |day| format!("receipts since {day}"));

@@ -240,8 +240,8 @@ impl Line {
 }
 
 impl Receipt {
-    /// The receipt of one of the logged record's claims.
-    pub fn new(circuit: &Circuit, logged: &Logged, claim: &Claim, verdict: Verdict, listing: &Listing) -> Self {
+    /// The receipt of one of the logged record's claims. It has a listing unless its snapshot was lost.
+    pub fn new(circuit: &Circuit, logged: &Logged, claim: &Claim, verdict: Verdict, listing: Option<&Listing>) -> Self {
         let Context { session, policy, borders, client, endpoint_name, endpoint, hops } = circuit.context();
         let Place { lat, lon, radius_m } = endpoint.disc.into();
         let timings = claim.measured.ok();
@@ -272,8 +272,8 @@ impl Receipt {
                 borders: borders.to_string(),
             },
             snapshot: Snapshot {
-                number: claim.snapshot,
-                hash: listing.head.head.hash().to_string(),
+                number: claim.snapshot.number,
+                hash: listing.map(|listing| listing.head.head.hash().to_string()).unwrap_or_default(),
                 age_ms: claim.lease_age_ms,
             },
             rtt_us: timings.map(|timings| timings.rtt_us),
@@ -289,7 +289,7 @@ impl Receipt {
             reporter: session.client.to_string(),
             story: session.story.clone(),
             date: logged.record.day.to_string(),
-            evidence: Evidence::new(circuit.context(), logged, Some(listing)),
+            evidence: Evidence::new(circuit.context(), logged, listing),
         }
     }
 }

@@ -28,7 +28,7 @@ pub use export::{Closing, Evidence, Line, Listing, Logged, Opening, Place, Recei
 pub use filter::Filter;
 pub use judge::{Circuit, Circuits};
 pub use permit::Permit;
-pub use record::{Record, Verdicts};
+pub use record::{Record, SNAPSHOT_LOST, Verdicts};
 pub use run::{Body, Claim, ClaimId, Claims, MAX_CLAIMS, OPENING_LASTS, Run, RunId, UNKNOWN_COUNT};
 pub use signatures::{ClientKey, Unconfirmed, check_signatures};
 pub use story::{check_story, same_story, story_key};

@@ -2,7 +2,7 @@
 
 use crate::merkle;
 use alibi_base::Hash;
-use alibi_proof::Verdict;
+use alibi_proof::{Reason, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -12,6 +12,9 @@ const FORMAT: u8 = 1;
 
 /// One for each claim of a run. This many take no more room than a pointer to them would.
 pub type Verdicts = SmallVec<[Verdict; 16]>;
+
+/// The log's verdict on a claim whose snapshot nobody has. It is the only one that rests on no snapshot.
+pub const SNAPSHOT_LOST: Verdict = Verdict::Unproved(Reason::SnapshotLost);
 
 /// A run, with what the log added to it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

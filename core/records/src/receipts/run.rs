@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::receipts::{SessionId, with_encoding};
+use crate::snapshot::SnapshotId;
 
 /// The most claims under one signature.
 pub const MAX_CLAIMS: usize = 64;
@@ -45,7 +46,7 @@ pub enum Body {
 pub struct Claim {
     pub seq: u64,
     /// The snapshot in use when the payload left.
-    pub snapshot: u64,
+    pub snapshot: SnapshotId,
     /// The age of the lease on that snapshot when the round trip ended.
     pub lease_age_ms: u32,
     /// The times, or why the client has none that it can vouch for.
@@ -125,6 +126,13 @@ impl Body {
         match self {
             Self::Claims(claims) => claims,
             Self::Close { .. } | Self::Open { .. } => &[],
+        }
+    }
+
+    pub fn claims_mut(&mut self) -> &mut [Claim] {
+        match self {
+            Self::Claims(claims) => claims,
+            Self::Close { .. } | Self::Open { .. } => &mut [],
         }
     }
 }

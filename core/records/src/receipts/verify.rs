@@ -11,7 +11,8 @@ use serde_json::Value;
 
 use crate::receipts::tree::TreeHead;
 use crate::receipts::{
-    Checkpoint, Circuit, Circuits, Claim, Context, Line, Listing, Logged, NotSaved, Receipt, Record, check_signatures,
+    Checkpoint, Circuit, Circuits, Claim, Context, Line, Listing, Logged, NotSaved, Receipt, Record, SNAPSHOT_LOST,
+    check_signatures,
 };
 
 /// How many checked checkpoints and snapshot heads are remembered.
@@ -32,6 +33,8 @@ pub enum Flaw {
     Checkpoint,
     #[error("it is not in the log that its checkpoint describes")]
     NotIncluded,
+    #[error("the log lacks snapshot {0}, which it names: was the directory restored by a release before 0.4?")]
+    NoSnapshot(u64),
     #[error(transparent)]
     Snapshot(#[from] SnapshotError),
     #[error("the log says {logged:?}, but the recheck gives {rechecked:?}")]
@@ -96,10 +99,15 @@ impl Verifier {
             Line::Receipt(receipt) => {
                 let found = logged.record.receipts().find(|(claim, _)| claim.seq == receipt.seq);
                 let (claim, verdict) = found.ok_or_else(|| Flaw::Field("seq".into()))?;
-                let listing = listing.ok_or(Flaw::Malformed)?;
-                self.check_verdict(&circuit, claim, verdict, &listing)?;
+                match &listing {
+                    None if verdict == SNAPSHOT_LOST => {}
+                    Some(listing) if verdict != SNAPSHOT_LOST => {
+                        self.check_verdict(&circuit, claim, verdict, listing)?
+                    }
+                    _ => return Err(Flaw::Malformed),
+                }
                 (
-                    Line::Receipt(Receipt::new(&circuit, &logged, claim, verdict, &listing).into()),
+                    Line::Receipt(Receipt::new(&circuit, &logged, claim, verdict, listing.as_ref()).into()),
                     Some((*claim, verdict)),
                 )
             }
@@ -128,8 +136,8 @@ impl Verifier {
         let head = self.head(&listing.head)?;
         let entries = listing.anchors.iter().map(|anchor| head.check(anchor)).collect::<Result<Vec<_>, _>>()?;
         let needed = Listing::needed(circuit.context(), claim, logged);
-        if head.number != claim.snapshot || !entries.iter().map(|entry| &entry.key).eq(needed) {
-            return Err(SnapshotError::NotListed(claim.snapshot).into());
+        if !claim.snapshot.names(&head) || !entries.iter().map(|entry| &entry.key).eq(needed) {
+            return Err(SnapshotError::NotListed(claim.snapshot.number).into());
         }
         circuit.recheck(claim, logged, |key| entries.iter().copied().find(|entry| entry.key == *key))
     }

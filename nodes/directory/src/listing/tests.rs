@@ -44,7 +44,7 @@ impl Directory {
 
     /// Publishes what is due, and counts the entries and the anchors among them.
     fn publish(&mut self) -> (usize, u32) {
-        if let Some(delta) = self.listing.next_snapshot(&self.view, &node(255)) {
+        if let Some(delta) = self.listing.next_snapshot(&self.view, self.view.number() + 1, &node(255)) {
             let previous = self.view.head.map_or(Hash::ZERO, |signed| signed.head.hash());
             let head = delta.head.verify(&[node(255).public()]).unwrap();
             assert_eq!((head.number, head.previous), (self.view.number() + 1, previous));

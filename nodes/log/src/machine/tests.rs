@@ -3,20 +3,21 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc;
 
-use alibi_base::{Identity, Signature};
+use alibi_base::{Hash, Identity, Signature, codec};
 use alibi_proof::{Borders, Disc, Policy, Timings, Verdict};
 use alibi_records::receipts::tree::Nodes;
-use alibi_records::receipts::{Anchor, Body, Circuits, Claim, Hop, Session, check_signatures};
-use alibi_records::snapshot::CircuitKey;
+use alibi_records::receipts::{Anchor, Body, Circuits, Claim, Context, Hop, Record, Run, Session, check_signatures};
+use alibi_records::snapshot::{Anchors, CircuitKey, Head, SnapshotId};
 use alibi_replica::{Options, Replica};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use super::state::FORMAT;
 use super::*;
 use crate::TILE_LEAVES;
 use crate::calls::{Cursor, Page, Read, Submit};
-use crate::store::ReadError;
+use crate::store::{ReadError, Snapshot};
 
 const SMALL: Limits = Limits { runs_bytes: 30_000, parts_bytes: 4_000, recent_leaves: 150 };
 
@@ -68,18 +69,25 @@ fn context(client: u8, exit: u8) -> Context {
 fn run(context: &Context, rng: &mut StdRng) -> Run {
     let leg = context.policy.never_twice.then_some(2_000);
     let measured = Ok(Timings { rtt_us: 60_000, entry_rtt_us: leg, exit_rtt_us: leg, stages: Default::default() });
-    let claim = Claim { seq: rng.random_range(0..100_000), snapshot: 1_000_000, lease_age_ms: 20_000, measured };
+    let snapshot = SnapshotId { number: rng.random_range(1_000_000..1_000_005), hash: Some([1; 8]) };
+    let claim = Claim { seq: rng.random_range(0..100_000), snapshot, lease_age_ms: 20_000, measured };
     Run { context: context.hash(), body: Body::Claims(vec![claim].into()), signature: Signature(rng.random()) }
 }
 
 fn append(log: &Log, day: Day, runs: &[(Context, Run)]) -> Command {
     let lacking = runs.iter().filter(|(_, run)| !log.has_context(day, &run.context));
     let contexts = lacking.map(|(context, _)| context.clone()).collect();
-    Command::Append(Append {
-        day,
-        contexts,
-        runs: runs.iter().map(|(_, run)| (run.clone(), [Verdict::Proved][..].into())).collect(),
-    })
+    let mut snapshots = Snapshots::default();
+    let named: BTreeSet<_> = runs.iter().map(|(_, run)| run.claims()[0].snapshot).collect();
+    named.into_iter().filter(|id| !log.has_snapshot(day, id)).for_each(|id| _ = snapshots.push(id, snapshot(id)));
+    let runs = runs.iter().map(|(_, run)| (run.clone(), [Verdict::Proved][..].into())).collect();
+    Command::Append(Append { day, contexts, runs }, snapshots)
+}
+
+fn snapshot(SnapshotId { number, .. }: SnapshotId) -> Snapshot {
+    let (anchors, none) = (Anchors::default(), Hash::ZERO);
+    let head = Head { number, previous: none, anchors_root: anchors.root(), anchor_count: 0, relays_root: none };
+    (alibi_records::snapshot::SignedHead { head, signature: Signature([0; 64]) }, anchors.into())
 }
 
 /// Reads as an editor does, checking each page's proof, and stepping over pruned segments.
@@ -98,6 +106,8 @@ fn read(log: &Log, filter: &Filter, tree: TreeHead) -> Vec<(u64, Context, Record
         for (leaf, stored) in page.records {
             let context: &Context = &contexts[&stored.context];
             let record = stored.into_record(page.day, context.hash());
+            let head = page.snapshots.heads.iter().find(|(id, _)| *id == record.run.claims()[0].snapshot);
+            assert!(page.snapshots.anchors_of(&head.unwrap().1).is_some());
             leaves.push((leaf, record.leaf()));
             found.push((leaf, context.clone(), record));
         }
@@ -143,7 +153,7 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
                     sent.extend(batch);
                 }
                 Outcome::Retained(segment) => pruned_days.extend(segment.map(|segment| segment.day)),
-                Outcome::Refused(why) => panic!("{why}"),
+                other => panic!("{other:?}"),
             }
             if rng.random_bool(0.3) {
                 restarting = Log::open(&SMALL, Some(&restarting.save()), restarting.files.clone()).unwrap();

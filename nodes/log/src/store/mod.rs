@@ -3,18 +3,28 @@
 //! The log is cut into segments of one day at most, each of which can be read or deleted alone. The tree's hashes
 //! are kept apart, for ever, and only from the level of a *tile* up: lower ones are worked out from the records.
 
+mod cached;
 mod parts;
 mod recent;
+mod records;
 mod segment;
+mod snapshots;
 mod tree;
 mod view;
 mod writer;
 
 use std::io;
 
+use alibi_base::codec;
+use serde::de::DeserializeOwned;
+
+use cached::Cached;
 pub use parts::Dictionaries;
 pub use recent::Recent;
-pub use segment::{Limits, Segment};
+pub use records::Records;
+pub use segment::{Limits, Naming, Segment};
+use snapshots::Heads;
+pub use snapshots::{Rows, Snapshot, Snapshots, needed_snapshots};
 pub use tree::StoredTree;
 pub use view::{ReadError, View};
 pub use writer::Writer;
@@ -26,4 +36,15 @@ pub const TILE_LEAVES: u64 = 1 << TILE_LEVEL;
 /// Bytes that passed their checksum and still make no sense.
 fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the log's stored {what} cannot be decoded"))
+}
+
+/// Values that lie one after another.
+fn decode_all<T: DeserializeOwned>(mut bytes: &[u8], what: &str) -> io::Result<Vec<T>> {
+    let mut values = Vec::new();
+    while !bytes.is_empty() {
+        let (value, rest) = codec::decode_prefix(bytes).map_err(|_| invalid(what))?;
+        values.push(value);
+        bytes = rest;
+    }
+    Ok(values)
 }

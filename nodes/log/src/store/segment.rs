@@ -3,25 +3,20 @@
 //! `N.runs` has its records one after another, `N.tiles` the offset at which each tile of them ends, and `N.parts`
 //! their contexts. `N` is the position of its first leaf.
 
-use std::io;
 use std::ops::Range;
 
-use alibi_base::{PublicKey, codec};
+use alibi_base::PublicKey;
 use alibi_records::receipts::Day;
-use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
 
-use super::{TILE_LEAVES, invalid};
+use super::TILE_LEAVES;
 use crate::Pruned;
-use crate::calls::Stored;
-
-const OFFSET_BYTES: usize = size_of::<u32>();
 
 /// When a segment is cut short of its day, and how far back a retry is recognised.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     pub runs_bytes: u64,
-    /// It bounds the memory that a segment's contexts take.
+    /// It bounds the memory that a segment's contexts take, and likewise its snapshots.
     pub parts_bytes: u64,
     /// A retry is recognised within one to two times this many leaves.
     pub recent_leaves: u64,
@@ -31,7 +26,7 @@ impl Limits {
     pub const FORMAT_1: Self = Self { runs_bytes: 256 << 20, parts_bytes: 12 << 20, recent_leaves: 400_000 };
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
     /// The leaves that are records. Padding follows them, up to the next segment.
     pub leaves: Range<u64>,
@@ -39,13 +34,28 @@ pub struct Segment {
     pub receipts: u64,
     pub runs_bytes: u64,
     pub parts_bytes: u64,
+    pub heads_bytes: u64,
+    pub anchors_bytes: u64,
+    pub naming: Naming,
     /// Who had it deleted, and when.
     pub pruned: Option<Box<(PublicKey, Day)>>,
 }
 
+/// How a segment's claims name their snapshots.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Naming {
+    /// By their row among its heads, counted from 1, which saves a tenth of a record. A lost snapshot has no row.
+    #[default]
+    ByRow,
+    /// A release before 0.4 wrote it. Its heads were added later, in the order of their numbers.
+    ByNumber,
+    /// The same, and they have yet to be copied from the directory.
+    Lacking,
+}
+
 impl Segment {
     pub fn new(start: u64, day: Day) -> Self {
-        Self { leaves: start..start, day, receipts: 0, runs_bytes: 0, parts_bytes: 0, pruned: None }
+        Self { leaves: start..start, day, ..Self::default() }
     }
 
     pub fn runs_file(&self) -> String {
@@ -60,6 +70,18 @@ impl Segment {
         format!("{}.parts", self.leaves.start)
     }
 
+    pub fn heads_file(&self) -> String {
+        format!("{}.heads", self.leaves.start)
+    }
+
+    pub fn anchors_file(&self) -> String {
+        format!("{}.anchors", self.leaves.start)
+    }
+
+    pub fn files(&self) -> [String; 5] {
+        [self.runs_file(), self.tiles_file(), self.parts_file(), self.heads_file(), self.anchors_file()]
+    }
+
     /// Where the next segment starts.
     pub fn end(&self) -> u64 {
         self.leaves.end.next_multiple_of(TILE_LEAVES)
@@ -69,11 +91,15 @@ impl Segment {
         if self.pruned.is_some() {
             0
         } else {
-            self.runs_bytes + self.parts_bytes + self.whole_tiles() * OFFSET_BYTES as u64
+            self.runs_bytes + self.tiles_bytes() + self.parts_bytes + self.heads_bytes + self.anchors_bytes
         }
     }
 
-    fn whole_tiles(&self) -> u64 {
+    pub fn tiles_bytes(&self) -> u64 {
+        self.whole_tiles() * size_of::<u32>() as u64
+    }
+
+    pub fn whole_tiles(&self) -> u64 {
         (self.leaves.end - self.leaves.start) / TILE_LEAVES
     }
 
@@ -81,31 +107,5 @@ impl Segment {
         let (ordered_by, ordered_on) = **self.pruned.as_ref()?;
         let (leaves, day, receipts) = (self.leaves.start..self.end(), self.day, self.receipts);
         Some(Pruned { shard, leaves, day, receipts, ordered_by, ordered_on })
-    }
-
-    /// The records of `count` tiles from the one that starts at leaf `from`, or of as many as there are.
-    pub fn read(&self, files: &Files, from: u64, count: u64) -> io::Result<Vec<Stored>> {
-        let first = (from - self.leaves.start) / TILE_LEAVES;
-        let (start, end) = (self.offset(files, first)?, self.offset(files, first + count)?);
-        let bytes = files.read(&self.runs_file(), start, (end - start) as usize)?;
-        let (mut rest, mut records) = (bytes.as_slice(), Vec::new());
-        while !rest.is_empty() {
-            let (record, after) = codec::decode_prefix(rest).map_err(|_| invalid("records"))?;
-            records.push(record);
-            rest = after;
-        }
-        Ok(records)
-    }
-
-    /// Where a tile starts in the runs file.
-    fn offset(&self, files: &Files, tile: u64) -> io::Result<u64> {
-        if tile == 0 {
-            return Ok(0);
-        }
-        if tile > self.whole_tiles() {
-            return Ok(self.runs_bytes);
-        }
-        let bytes = files.read(&self.tiles_file(), (tile - 1) * OFFSET_BYTES as u64, OFFSET_BYTES)?;
-        Ok(u32::from_le_bytes(bytes.try_into().map_err(|_| invalid("offsets"))?).into())
     }
 }

@@ -6,18 +6,18 @@ use std::sync::Arc;
 use alibi_base::Hash;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
+use alibi_records::receipts::with_encoding;
 use alibi_replica::Files;
 
-use super::{Dictionaries, Segment, TILE_LEAVES, TILE_LEVEL, tree};
+use super::snapshots::Gathered;
+use super::{Dictionaries, Naming, Records, Segment, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
 use crate::Filter;
 use crate::calls::{Cursor, Page};
 
 /// A page ends after the tile with which it may take this many bytes; usually it then takes half. Pages are large
 /// because an auditor checks one client's signatures together, and busy logs have tens of thousands of clients.
 const PAGE_BYTES: usize = 28 << 20;
-/// The most that a record takes on the wire: so much, and so much more for each claim.
-const RECORD_BYTES: usize = 96;
-const CLAIM_BYTES: usize = 46;
+const LEAF_NUMBER_BYTES: usize = 10;
 const HASH_BYTES: usize = 33;
 /// The most tiles that one call reads, and the most segments whose contexts it searches.
 const PAGE_TILES: u64 = 16_384;
@@ -30,6 +30,8 @@ pub enum ReadError {
     Io(#[from] io::Error),
     #[error("the records were pruned")]
     Pruned(Segment),
+    #[error("the records' snapshots are still being copied from the directory")]
+    LacksSnapshots,
     #[error("no such leaf")]
     OutOfRange,
 }
@@ -85,13 +87,17 @@ impl View {
         if !taken.contains(&true) {
             return Ok(None);
         }
+        if segment.naming == Naming::Lacking {
+            return Err(ReadError::LacksSnapshots);
+        }
+        let (records, mut gathered) = (Records::new(&self.files, segment), Gathered::default());
         let mut page = Page { day: segment.day, next: from, ..Page::default() };
         let (mut bytes, mut last) = (0, from.leaf);
         let end = segment.leaves.end.min(size).min(from.leaf + PAGE_TILES * TILE_LEAVES);
         'tiles: while page.next.leaf < end {
             let start = page.next.leaf;
             page.next.leaf = (start + TILES_A_READ * TILE_LEAVES).min(end.next_multiple_of(TILE_LEAVES));
-            for (leaf, stored) in (start..end).zip(segment.read(&self.files, start, TILES_A_READ)?) {
+            for (leaf, mut stored) in (start..end).zip(records.read_as_stored(start, TILES_A_READ)?) {
                 if bytes >= PAGE_BYTES && leaf.is_multiple_of(TILE_LEAVES) {
                     page.next.leaf = leaf;
                     break 'tiles;
@@ -107,7 +113,11 @@ impl View {
                 }
                 // A gap between two records takes at most two hashes for each doubling of its length.
                 bytes += 2 * HASH_BYTES * (leaf - last).max(1).ilog2() as usize;
-                bytes += RECORD_BYTES + CLAIM_BYTES * stored.verdicts.len();
+                for named in needed_snapshots(&stored.body, &stored.verdicts) {
+                    bytes += records.heads.gather(named, &mut gathered)?;
+                }
+                records.name_snapshots(&mut stored)?;
+                bytes += LEAF_NUMBER_BYTES + with_encoding(&stored, <[u8]>::len);
                 last = leaf;
                 page.records.push((leaf, stored));
             }
@@ -115,7 +125,7 @@ impl View {
         if page.next.leaf >= segment.end() {
             page.next.contexts_from = 0;
         }
-        Ok(Some(page))
+        Ok(Some(Page { snapshots: gathered.snapshots, ..page }))
     }
 
     fn leaf_hashes(&self, tile: u64) -> Result<Vec<Hash>, ReadError> {
@@ -125,7 +135,7 @@ impl View {
         }
         let dictionary = self.dictionaries.get(&self.files, segment)?;
         let mut hashes = Vec::with_capacity(TILE_LEAVES as usize);
-        for stored in segment.read(&self.files, tile, 1)? {
+        for stored in Records::new(&self.files, segment).read(tile, 1)? {
             let context = dictionary.hash(stored.context)?;
             hashes.push(stored.into_record(segment.day, context).leaf());
         }

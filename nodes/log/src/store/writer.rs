@@ -3,17 +3,19 @@
 use std::io;
 
 use alibi_base::Hash;
-use alibi_records::receipts::{Context, with_encoding};
+use alibi_records::receipts::{Context, SNAPSHOT_LOST, with_encoding};
+use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Files;
 
 use super::parts::Numbering;
-use super::{Dictionaries, Segment, TILE_LEAVES};
+use super::{Dictionaries, Naming, Rows, Segment, TILE_LEAVES};
 use crate::calls::Stored;
 
 /// What appending needs in memory. All of it can be rebuilt from the segment's files.
 #[derive(Default)]
 pub struct Writer {
     numbering: Numbering,
+    pub rows: Rows,
     parts: Vec<u8>,
     runs: Vec<u8>,
     tiles: Vec<u8>,
@@ -22,7 +24,7 @@ pub struct Writer {
 impl Writer {
     pub fn resume(files: &Files, segment: &Segment) -> io::Result<Self> {
         let numbering = Numbering::of(&*Dictionaries::default().get(files, segment)?)?;
-        Ok(Self { numbering, ..Self::default() })
+        Ok(Self { numbering, rows: Rows::read(files, segment)?, ..Self::default() })
     }
 
     pub fn number(&self, context: &Hash) -> Option<u32> {
@@ -34,7 +36,14 @@ impl Writer {
         self.numbering.add(context, hash, &mut self.parts)
     }
 
-    pub fn push(&mut self, segment: &mut Segment, record: &Stored) {
+    /// The segment must hold the record's snapshots, if it holds any.
+    pub fn push(&mut self, segment: &mut Segment, record: &mut Stored) {
+        for (claim, verdict) in record.body.claims_mut().iter_mut().zip(&record.verdicts) {
+            if segment.naming == Naming::ByRow && *verdict != SNAPSHOT_LOST {
+                let row = self.rows.get(&claim.snapshot).expect("its snapshots were added");
+                claim.snapshot = SnapshotId { number: row, hash: None };
+            }
+        }
         segment.receipts += record.verdicts.len() as u64;
         segment.leaves.end += 1;
         with_encoding(record, |bytes| self.runs.extend_from_slice(bytes));

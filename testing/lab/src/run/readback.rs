@@ -58,7 +58,7 @@ impl Reader {
             id: trip_id(ClaimId { session: circuit.session(), seq: claim.seq }),
             proved: verdict.is_proved(),
             terms: self.0.entry(circuit.hash()).or_insert_with(|| terms(circuit.context())),
-            snapshot: claim.snapshot,
+            snapshot: claim.snapshot.number,
             age_ms: claim.lease_age_ms,
             rtt_us: timings.map(|timings| timings.rtt_us),
             entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),

@@ -16,7 +16,7 @@ use crate::workload::{self, Listed, Mix, point};
 /// Runs under way in a flat-out load.
 pub const WRITERS: usize = 24_000;
 const LEADERS_LIFE: Duration = Duration::from_secs(4);
-const SNAPSHOTS: u64 = 8;
+const SNAPSHOTS: usize = 8;
 
 pub struct Kept {
     /// Records, contexts, tree and checksums on one replica.
@@ -39,13 +39,15 @@ pub async fn measure(
     let places: Vec<_> = named.chain(world.landmarks().map(|landmark| (None, point(landmark.place)))).collect();
     let (keys, anchors): (Vec<_>, Vec<_>) = rig.add_anchors(&places).await?.into_iter().unzip();
     let (endpoints, landmarks) = anchors.split_at(world.endpoints.len());
-    let first = rig.directory.view().number();
-    while rig.directory.view().number() < first + SNAPSHOTS {
+    let mut snapshots = Vec::new();
+    while snapshots.len() < SNAPSHOTS {
+        snapshots.extend(rig.directory.view().snapshot());
+        snapshots.dedup();
         rig.register(&Identity::generate(), places[0].1).await?;
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 
-    let listed = Listed { endpoints, landmarks, snapshots: first..=first + SNAPSHOTS };
+    let listed = Listed { endpoints, landmarks, snapshots: &snapshots };
     let runs = tokio::task::block_in_place(|| workload::runs(&world, &listed, mix, receipts));
     let clients: BTreeSet<_> = runs.iter().map(|(_, signed)| signed.context.session.client).collect();
     let members = clients.into_iter().map(|key| Member { key, name: String::new(), role: Role::Client });

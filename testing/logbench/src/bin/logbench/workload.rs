@@ -7,7 +7,7 @@ use alibi_base::{Identity, PublicKey};
 use alibi_logbench::{Reporter, Signed};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_records::receipts::{Hop, MAX_CLAIMS, Session};
-use alibi_records::snapshot::Entry;
+use alibi_records::snapshot::{Entry, SnapshotId};
 use alibi_world::{Client, Place, World};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -57,7 +57,7 @@ pub fn point(place: Place) -> Point {
 pub struct Listed<'a> {
     pub endpoints: &'a [Entry],
     pub landmarks: &'a [Entry],
-    pub snapshots: std::ops::RangeInclusive<u64>,
+    pub snapshots: &'a [SnapshotId],
 }
 
 /// About that many receipts, as runs in the order of their times, each with its endpoint's number.
@@ -70,7 +70,6 @@ pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(u
     };
     let reporters: Vec<_> = world.clients.par_iter().enumerate().filter_map(start).collect();
     let seconds = receipts as f64 / reporters.iter().map(|(_, client, _)| client.per_minute / 60.0).sum::<f64>();
-    let (first, last) = listed.snapshots.clone().into_inner();
 
     let sign = |(mut reporter, client, mut rng): (Reporter, &Client, StdRng)| {
         let (rate, mut at, mut runs) = (client.per_minute / 60.0, 0.0, Vec::new());
@@ -87,7 +86,7 @@ pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(u
             if rng.random_bool(length as f64 / CLAIMS_A_CIRCUIT) {
                 reporter.change(|context| context.hops[2] = *volunteers.choose(&mut rng).expect("there are relays"));
             }
-            let snapshot = first + ((last - first + 1) as f64 * at / seconds) as u64;
+            let snapshot = listed.snapshots[(listed.snapshots.len() as f64 * at / seconds) as usize];
             let proves = (0..length).map(|_| !rng.random_bool(UNPROVED_SHARE));
             runs.push((at, client.endpoint.unwrap_or(0), reporter.run(snapshot, proves)));
         }

@@ -1,0 +1,73 @@
+//! The operator's own record of what she has ordered, which no restore of a group can take back.
+
+use std::fs::{self, File};
+use std::io;
+use std::time::SystemTime;
+
+use alibi_base::{codec, files};
+use alibi_directory::View;
+use alibi_records::roster::Member;
+use alibi_records::snapshot::SnapshotId;
+use serde::{Deserialize, Serialize};
+
+use crate::Folder;
+
+const FILE: &str = "orders";
+const FORMAT: u8 = 1;
+/// More snapshots than the directory can publish in a month.
+const LEAP: u64 = 1 << 24;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    /// The directory as she last saw it, which was after her last change to it.
+    pub position: u64,
+    pub snapshot: Option<SnapshotId>,
+    pub roster: Vec<Member>,
+    /// Where the last restore had the directory count on from.
+    leapt_to: u64,
+    pub log: alibi_log::Orders,
+}
+
+impl Orders {
+    /// Another command may have seen something newer meanwhile.
+    pub fn see(&mut self, view: &View) {
+        if view.position > self.position {
+            (self.position, self.snapshot) = (view.position, view.snapshot());
+            self.roster = view.roster.members().cloned().collect();
+        }
+    }
+
+    /// Where a restored directory counts on from: above any snapshot or position that was ever used.
+    ///
+    /// Either of two things is enough. This record is less than a month old; or the clock is right, since the directory
+    /// counts more slowly than its milliseconds.
+    pub fn leap(&mut self, now: SystemTime) -> u64 {
+        let clock = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        self.leapt_to = clock.max(self.position.max(self.leapt_to) + LEAP);
+        self.leapt_to
+    }
+}
+
+impl Folder {
+    pub(crate) fn orders(&self) -> anyhow::Result<Orders> {
+        let path = self.home().path().join(FILE);
+        let orders = match fs::read(&path).as_deref() {
+            Ok([FORMAT, orders @ ..]) => codec::decode(orders).map_err(|why| files::blame(&path, why)),
+            Ok(_) => Err(files::blame(&path, format!("is not in format {FORMAT}"))),
+            // The folder is new, or from a release before 0.4.
+            Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(Orders::default()),
+            Err(why) => Err(files::blame(&path, why)),
+        };
+        Ok(orders?)
+    }
+
+    /// Changes the record durably. Commands that run at once take turns.
+    pub(crate) fn record<T>(&self, change: impl FnOnce(&mut Orders) -> T) -> anyhow::Result<T> {
+        let turn = File::open(self.home().path())?;
+        turn.lock()?;
+        let mut orders = self.orders()?;
+        let result = change(&mut orders);
+        files::write_durably(&self.home().path().join(FILE), &codec::encode(&(FORMAT, orders)))?;
+        Ok(result)
+    }
+}

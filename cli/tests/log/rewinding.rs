@@ -1,0 +1,56 @@
+//! Saved receipts need nothing from the directory, and a snapshot's number may have been used twice.
+
+use alibi_base::Home;
+use alibi_logbench::REPLICAS;
+use alibi_records::receipts::SNAPSHOT_LOST;
+
+use super::*;
+
+impl Newsroom {
+    /// Restarts the endpoint, and waits for the snapshot that lists it with another circuit key than at `first`.
+    async fn restart_endpoint(&mut self, first: &Entry) {
+        self.rig.register(&self.endpoint.0, point(PARIS)).await.unwrap();
+        let follower = self.rig.follower();
+        let listed = async || {
+            let view = follower.view();
+            let entry = view.anchors.get(&self.endpoint.1.key).filter(|entry| *entry != first)?;
+            Some((view.snapshot()?, entry.clone()))
+        };
+        (self.snapshot, self.endpoint.1) = eventually("a snapshot", listed).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn receipts_of_both_histories_recheck_after_the_directory_goes_back() {
+    let mut room = Newsroom::start().await;
+    let (client, first) = (room.rig.enrol("reporter", Role::Client).await.unwrap(), room.endpoint.1.clone());
+    let (data, old) = (Home::new(room.rig.path().join("directory-0")).data(), room.rig.path().join("old-disk"));
+    room.rig.directories.clear();
+    assert!(std::process::Command::new("cp").arg("-r").args([&data, &old]).status().unwrap().success());
+    room.rig.start_directory(0).unwrap();
+
+    room.restart_endpoint(&first).await;
+    let (mut early, forgotten) = (room.session(client.clone(), 0, "early", never(&["RU"])), room.snapshot);
+    let saved = early.run(forgotten, [true, true]);
+    room.save(&saved).await;
+
+    room.rig.directories.clear();
+    room.rig.logs.clear();
+    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(old, data)).unwrap();
+    room.rig.start_directory(0).unwrap();
+    (0..REPLICAS).for_each(|number| room.rig.start_log(0, number).unwrap());
+    assert_says(&room.alibi("audit --home editor", 1), "2 Proved");
+
+    room.restart_endpoint(&first).await;
+    assert!(room.snapshot.number == forgotten.number && room.snapshot != forgotten);
+    room.save_session(room.session(client, 0, "late", never(&["RU"])), 3).await;
+
+    // A retry is told what was saved. A claim that was still in an outbox can no longer be checked.
+    room.save(&saved).await;
+    let waiting = (early.claim(forgotten, true).0, SNAPSHOT_LOST);
+    room.save(&early.sign([waiting])).await;
+    room.save(&early.close()).await;
+    room.alibi("audit --home editor --story late", 0);
+    room.alibi("audit --home editor --export all.jsonl", 1);
+    assert_says(&room.alibi("verify all.jsonl --network editor/network.toml", 0), "5 Proved, 1 Unproved");
+}

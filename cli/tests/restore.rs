@@ -1,0 +1,159 @@
+//! Whatever is restored, the operator's orders stand, reporters carry on, and saved receipts can be rechecked.
+
+mod common;
+
+use std::fs;
+use std::process::Command;
+use std::time::SystemTime;
+
+use alibi_log::Shards;
+use alibi_log::calls::Retain;
+use alibi_operator::{Folder, Session};
+use alibi_records::receipts::Day;
+use common::{FAR, Network};
+
+impl Network {
+    /// Stops a group's replicas, which are named as in `log-710`, and returns their names.
+    fn stop(&mut self, group: &str) -> Vec<String> {
+        let replicas: Vec<_> = self.names().into_iter().filter(|name| name.starts_with(group)).collect();
+        replicas.iter().for_each(|name| self.kill(name));
+        replicas
+    }
+
+    fn restore(&mut self, arguments: &[&str]) {
+        let told = self.run(&[&["admin", "restore"], arguments].concat()).ok();
+        self.start_listed(&told);
+    }
+
+    /// How many receipts of a story an editor, new to the log, finds and can recheck.
+    fn audited(&self, story: &str) -> usize {
+        let editor = format!("editor-{}", rand::random::<u32>());
+        self.add_editor(&editor);
+        self.run(&["audit", "--home", &editor, "--story", story, "--never", FAR, "--export", "all.jsonl"]).ok();
+        self.run(&["verify", "all.jsonl", "--network", "alibi-network/network.toml"]).ok();
+        fs::read_to_string(self.path("all.jsonl")).unwrap().lines().count()
+    }
+
+    fn snapshot(&self) -> u64 {
+        let status = self.await_status("snapshot ");
+        let digits = status.split("snapshot ").nth(1).unwrap().split(|c: char| !c.is_ascii_digit()).next();
+        digits.unwrap().parse().unwrap()
+    }
+
+    fn copy(&self, from: &std::path::Path, to: &str) {
+        assert!(Command::new("cp").arg("-r").args([from, &self.path(to)]).status().unwrap().success());
+    }
+}
+
+#[test]
+fn a_restored_directory_keeps_every_order_and_uses_no_number_twice() {
+    let mut network = Network::start();
+    let spent = network.invite("gone");
+    network.join("ana");
+    ["sacked", "narrowed"].iter().for_each(|name| network.add_editor(name));
+    network.run(&["admin", "backup", "backup"]).ok();
+
+    network.run(&["join", &spent, "--home", "gone"]).ok();
+    ["gone", "sacked"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
+    network.run(&["admin", "stories", "narrowed", "--story", "other"]).ok();
+    let relays = network.run(&["admin", "relays"]).ok();
+    let key = relays.lines().find(|line| line.contains("volunteer")).unwrap().split(' ').next().unwrap();
+    network.run(&["admin", "ban", key]).ok();
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7110))).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("log-1");
+    // A reporter's key picks her shard.
+    let mut sent = 0;
+    while !network.run(&["retention", "show"]).ok().contains("shard 1: 0.0 MB, receipts since") {
+        network.join(&format!("reporter-{sent}"));
+        network.send(&format!("reporter-{sent}"), "harbour", "hello").ok();
+        sent += 1;
+    }
+    network.send("ana", "harbour", "hello").ok();
+    let members = network.run(&["admin", "members"]).ok();
+
+    let mut newest = network.snapshot();
+    for round in 1..=2 {
+        network.stop("directory");
+        network.restore(&["backup", "--group", "directory"]);
+        assert!(network.await_status("1 banned").contains("log-1"));
+        assert!(round > 1 || network.run(&["admin", "members"]).ok() == members);
+        assert!(network.snapshot() > std::mem::replace(&mut newest, network.snapshot()));
+        assert_eq!(network.audited("harbour"), sent + round);
+        // No other node was restarted, and she has used a snapshot that the backup lacks.
+        network.send("ana", "harbour", "again").ok();
+    }
+    network.run(&["join", &spent, "--home", "back"]).fails(1, "invitation");
+    assert_ne!(network.run(&["audit", "--home", "sacked", "--story", "harbour"]).code, Some(0));
+    assert_ne!(network.run(&["audit", "--home", "narrowed", "--story", "harbour"]).code, Some(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_shard_keeps_holds_and_deletes_again_what_was_pruned() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "sued", "hello").ok();
+    network.run(&["retention", "hold", "settled", "--story", "sued"]).ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.run(&["retention", "release", "settled"]).ok();
+    network.run(&["retention", "hold", "case-17", "--story", "sued"]).ok();
+
+    let folder = Folder::open(&network.path("alibi-network")).unwrap();
+    let key = alibi_base::Home::new(network.path("alibi-network")).identity().unwrap();
+    let (shards, tomorrow) =
+        (Shards::find(&folder.network, &key).await.unwrap(), Day(Day::of(SystemTime::now()).0 + 1));
+    network.stop("log");
+    network.restore(&["backup", "--group", "log-0"]);
+    // This passes the folder by, so the shard itself must know.
+    let state = shards.order(0, &Retain::PruneOne { before: tomorrow }).await.unwrap();
+    assert_eq!((Vec::from_iter(state.holds.keys().map(String::as_str)), state.pruned), (vec!["case-17"], None));
+
+    network.run(&["retention", "release", "case-17"]).ok();
+    Session::open(folder).unwrap().prune(tomorrow, |_| ()).await.unwrap();
+    network.stop("log");
+    network.restore(&["backup", "--group", "log-0"]);
+    assert_eq!(shards.order(0, &Retain::Look).await.unwrap().oldest, None);
+}
+
+#[test]
+fn a_group_is_restored_from_its_last_survivor() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "harbour", "first").ok();
+    for (group, survivor, folder) in [("log", "log-7101", ""), ("directory", "directory-7002", "data")] {
+        network.await_status("receipts: 1 Proved");
+        for lost in network.stop(group).iter().filter(|name| *name != survivor) {
+            fs::remove_dir_all(network.home_of(lost).join("data")).unwrap();
+        }
+        network.restore(&[network.home_of(survivor).join(folder).to_str().unwrap()]);
+        network.await_status("receipts: 1 Proved");
+    }
+    network.send("ana", "harbour", "second").ok();
+    assert_eq!(network.audited("harbour"), 2);
+    network.run(&["admin", "restore", "ana"]).fails(2, "no sound backup");
+}
+
+#[test]
+fn a_directory_on_old_disks_takes_no_order_until_it_is_restored() {
+    let mut network = Network::start();
+    network.add_editor("sacked");
+    let replicas = network.stop("directory");
+    for name in &replicas {
+        network.copy(&network.home_of(name).join("data"), name);
+        network.start_node(name);
+    }
+    network.run(&["admin", "revoke", "sacked"]).ok();
+    for name in network.stop("directory") {
+        fs::remove_dir_all(network.home_of(&name).join("data")).unwrap();
+        fs::rename(network.path(&name), network.home_of(&name).join("data")).unwrap();
+        network.start_node(&name);
+    }
+    network.run(&["admin", "members"]).fails(1, "may have forgotten orders");
+    network.run(&["status"]).fails(1, "may have forgotten orders");
+
+    network.stop("directory");
+    network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
+    network.await_status("6 volunteer relays");
+    assert!(!network.run(&["admin", "members"]).ok().contains("sacked"));
+}

@@ -1,0 +1,149 @@
+//! Adding runs to the log.
+
+use std::io;
+
+use alibi_base::Hash;
+use alibi_records::receipts::{Context, Day, NotSaved, Record, Run, RunId, Saved, Verdicts};
+use alibi_records::snapshot::SnapshotId;
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+
+use super::{Log, State};
+use crate::calls::Stored;
+use crate::store::{Naming, Records, Segment, Snapshots, TILE_LEAVES, Writer, needed_snapshots};
+
+/// Runs that the leader has checked and judged.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Append {
+    pub day: Day,
+    /// Those that the open segment lacked when the leader looked.
+    pub contexts: Vec<Context>,
+    pub runs: Vec<(Run, Verdicts)>,
+}
+
+/// What becomes of a run that is appended.
+enum Place {
+    /// The next leaf, under the context of this number.
+    New { context: u32 },
+    /// It was saved before, at this leaf.
+    Retry { leaf: u64 },
+}
+
+impl Log {
+    /// `snapshots` are those that the open segment lacked when the leader looked. Releases before 0.4 kept none.
+    pub(super) fn append(
+        &mut self,
+        Append { day, contexts, runs }: Append,
+        snapshots: Option<Snapshots>,
+    ) -> io::Result<Vec<Result<Saved, NotSaved>>> {
+        let naming = if snapshots.is_some() { Naming::ByRow } else { Naming::Lacking };
+        if !self.takes(day, naming) {
+            self.seal();
+        }
+        let ids: Vec<RunId> = runs.iter().map(|(run, _)| run.id()).collect();
+        let places = self.place(&runs, &ids, contexts, snapshots.as_ref());
+        if places.iter().any(|place| matches!(place, Ok(Place::New { .. }))) {
+            let State { tree, segments, open, .. } = &mut self.state;
+            if !std::mem::replace(open, true) {
+                segments.push(Segment { naming, ..Segment::new(tree.size(), day) });
+            }
+            let segment = segments.last_mut().expect("a segment is open");
+            self.writer.rows.add(&self.files, segment, &snapshots.unwrap_or_default());
+        }
+        let (mut answers, mut retries) = (Vec::with_capacity(runs.len()), Vec::new());
+        for (((run, verdicts), id), place) in runs.into_iter().zip(ids).zip(places) {
+            let verdicts = place.map(|place| match place {
+                Place::New { context } => self.store(Record { day, run, verdicts }, context),
+                Place::Retry { leaf } => {
+                    retries.push((leaf, answers.len(), id));
+                    verdicts
+                }
+            });
+            answers.push(verdicts.map(|verdicts| Saved::committed(id, verdicts)));
+        }
+        if let Some(segment) = self.state.segments.last_mut() {
+            self.writer.flush(&self.files, segment);
+        }
+        // Another leader may judge otherwise, if the directory has lost a snapshot. What was saved is what counts.
+        retries.sort_unstable();
+        for same_tile in retries.chunk_by(|(one, ..), (other, ..)| one / TILE_LEAVES == other / TILE_LEAVES) {
+            let (first, segments) = (same_tile[0].0 / TILE_LEAVES * TILE_LEAVES, &self.state.segments);
+            let segment = &segments[segments.partition_point(|it| it.end() <= first)];
+            let tile = Records::new(&self.files, segment).read_as_stored(first, 1)?;
+            for &(leaf, answer, id) in same_tile {
+                answers[answer] = Ok(Saved::committed(id, tile[(leaf - first) as usize].verdicts.clone()));
+            }
+        }
+        Ok(answers)
+    }
+
+    /// Nearly every look-up here misses the processor's caches. In loops with no hashing between them, they overlap.
+    fn place(
+        &mut self,
+        runs: &[(Run, Verdicts)],
+        ids: &[RunId],
+        contexts: Vec<Context>,
+        snapshots: Option<&Snapshots>,
+    ) -> Vec<Result<Place, NotSaved>> {
+        let mut offered: HashMap<Hash, Context> = contexts.into_iter().map(|it| (it.hash(), it)).collect();
+        let brought: Option<HashSet<_>> = snapshots.map(|it| it.heads.iter().map(|(id, _)| *id).collect());
+        let numbers: Vec<_> = runs.iter().map(|(run, _)| self.writer.number(&run.context)).collect();
+        let mut leaf = self.state.tree.size();
+        let place = |(((run, verdicts), number), id): ((&(Run, Verdicts), Option<u32>), &RunId)| {
+            if let Some(leaf) = self.recent.find(id) {
+                self.state.totals.retries += 1;
+                return Ok(Place::Retry { leaf });
+            }
+            // Either is missing only if a segment began after the leader looked, or the command had no room for it.
+            let is_held =
+                |id| brought.as_ref().is_none_or(|it| self.writer.rows.get(&id).is_some() || it.contains(&id));
+            if !needed_snapshots(&run.body, verdicts).all(is_held) {
+                return Err(NotSaved::NeedContext);
+            }
+            let context = match number.or_else(|| self.writer.number(&run.context)) {
+                Some(number) => number,
+                None => {
+                    self.writer.add_context(offered.remove(&run.context).ok_or(NotSaved::NeedContext)?, run.context)
+                }
+            };
+            self.recent.insert(leaf, *id);
+            leaf += 1;
+            Ok(Place::New { context })
+        };
+        runs.iter().zip(numbers).zip(ids).map(place).collect()
+    }
+
+    fn store(&mut self, record: Record, context: u32) -> Verdicts {
+        let State { tree, segments, totals, .. } = &mut self.state;
+        tree.push(&self.files, record.leaf());
+        totals.count(&record);
+        let mut stored = Stored::new(record, context);
+        self.writer.push(segments.last_mut().expect("a segment is open"), &mut stored);
+        stored.verdicts
+    }
+
+    /// Whether there is an open segment with room for records of this day and kind.
+    fn takes(&self, day: Day, naming: Naming) -> bool {
+        self.state.segments.last().filter(|_| self.state.open).is_some_and(|open| {
+            (open.day, open.naming) == (day, naming)
+                && open.runs_bytes < self.limits.runs_bytes
+                && open.parts_bytes.max(open.heads_bytes) < self.limits.parts_bytes
+        })
+    }
+
+    pub(super) fn seal(&mut self) {
+        self.state.tree.pad(&self.files);
+        self.state.open = false;
+        self.writer = Writer::default();
+    }
+
+    /// Whether a record of this day could refer to this context without bringing it.
+    pub fn has_context(&self, day: Day, context: &Hash) -> bool {
+        self.takes(day, Naming::ByRow) && self.writer.number(context).is_some()
+    }
+
+    /// The same for a snapshot.
+    pub fn has_snapshot(&self, day: Day, id: &SnapshotId) -> bool {
+        self.takes(day, Naming::ByRow) && self.writer.rows.get(id).is_some()
+    }
+}

@@ -1,0 +1,61 @@
+//! What a shard keeps outside its files, in each format that a release has saved.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use alibi_base::{PublicKey, codec};
+use alibi_records::receipts::Day;
+use serde::{Deserialize, Serialize};
+
+use crate::store::{Naming, Segment, StoredTree};
+use crate::{Filter, Totals};
+
+pub const FORMAT: u32 = 2;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State<S = Segment> {
+    pub tree: StoredTree,
+    pub segments: Vec<S>,
+    /// Whether the last segment still takes records.
+    pub open: bool,
+    pub totals: Totals,
+    pub holds: BTreeMap<String, Filter>,
+}
+
+/// A segment in format 1.
+#[derive(Deserialize)]
+struct FirstSegment {
+    leaves: Range<u64>,
+    day: Day,
+    receipts: u64,
+    runs_bytes: u64,
+    parts_bytes: u64,
+    pruned: Option<Box<(PublicKey, Day)>>,
+}
+
+impl From<FirstSegment> for Segment {
+    fn from(FirstSegment { leaves, day, receipts, runs_bytes, parts_bytes, pruned }: FirstSegment) -> Self {
+        Self { leaves, day, receipts, runs_bytes, parts_bytes, pruned, naming: Naming::Lacking, ..Self::default() }
+    }
+}
+
+impl State {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT, self))
+    }
+
+    pub fn decode(saved: &[u8]) -> io::Result<Self> {
+        match codec::decode_prefix(saved).map_err(io::Error::other)? {
+            (FORMAT, state) => codec::decode(state).map_err(io::Error::other),
+            (1, state) => {
+                let State::<FirstSegment> { tree, segments, open, totals, holds } =
+                    codec::decode(state).map_err(io::Error::other)?;
+                Ok(Self { tree, segments: segments.into_iter().map(Segment::from).collect(), open, totals, holds })
+            }
+            (other, _) => {
+                Err(io::Error::other(format!("the log is stored in format {other}; this program reads {FORMAT}")))
+            }
+        }
+    }
+}

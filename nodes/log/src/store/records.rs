@@ -1,0 +1,69 @@
+//! Reading one segment's records.
+
+use std::io;
+
+use alibi_records::receipts::SNAPSHOT_LOST;
+use alibi_replica::Files;
+
+use super::{Cached, Heads, Naming, Segment, TILE_LEAVES, decode_all};
+use crate::calls::Stored;
+
+const TILES_A_READ: u64 = 64;
+
+/// Threads may share it.
+pub struct Records<'a> {
+    pub files: &'a Files,
+    pub segment: &'a Segment,
+    pub heads: Heads,
+    tile_ends: Cached,
+}
+
+impl<'a> Records<'a> {
+    pub fn new(files: &'a Files, segment: &'a Segment) -> Self {
+        let tile_ends = Cached::new(files, segment.tiles_file(), segment.tiles_bytes());
+        Self { files, segment, heads: Heads::new(files, segment), tile_ends }
+    }
+
+    /// The records of `count` tiles from the one that starts at leaf `from`, or of as many as there are.
+    pub fn read(&self, from: u64, count: u64) -> io::Result<Vec<Stored>> {
+        let mut records = self.read_as_stored(from, count)?;
+        records.iter_mut().try_for_each(|stored| self.name_snapshots(stored))?;
+        Ok(records)
+    }
+
+    /// The same, with claims that may name their snapshots by row.
+    pub fn read_as_stored(&self, from: u64, count: u64) -> io::Result<Vec<Stored>> {
+        let first = (from - self.segment.leaves.start) / TILE_LEAVES;
+        let (start, end) = (self.offset(first)?, self.offset(first + count)?);
+        decode_all(&self.files.read(&self.segment.runs_file(), start, (end - start) as usize)?, "records")
+    }
+
+    /// Turns a record as it is stored back into what its client signed.
+    pub fn name_snapshots(&self, stored: &mut Stored) -> io::Result<()> {
+        if self.segment.naming == Naming::ByRow {
+            for (claim, verdict) in stored.body.claims_mut().iter_mut().zip(&stored.verdicts) {
+                if *verdict != SNAPSHOT_LOST {
+                    claim.snapshot = self.heads.id(claim.snapshot.number)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands over every record from the tile that starts at leaf `from`, with its leaf.
+    pub fn scan(&self, from: u64, mut take: impl FnMut(u64, Stored) -> io::Result<()>) -> io::Result<()> {
+        for from in (from..self.segment.leaves.end).step_by((TILES_A_READ * TILE_LEAVES) as usize) {
+            (from..).zip(self.read(from, TILES_A_READ)?).try_for_each(|(leaf, stored)| take(leaf, stored))?;
+        }
+        Ok(())
+    }
+
+    /// Where a tile starts in the runs file.
+    fn offset(&self, tile: u64) -> io::Result<u64> {
+        match tile {
+            0 => Ok(0),
+            _ if tile > self.segment.whole_tiles() => Ok(self.segment.runs_bytes),
+            _ => self.tile_ends.number(0, tile - 1),
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The snapshots that a segment's claims name, so that its receipts need nothing from the directory.
+//!
+//! `N.heads` has a row for each, and `N.anchors` each distinct set of anchors among them.
+
+use std::cmp::Ordering;
+use std::io;
+use std::sync::Arc;
+
+use alibi_base::{Hash, codec};
+use alibi_records::receipts::{Body, SNAPSHOT_LOST, Verdicts};
+use alibi_records::snapshot::{Anchors, SignedHead, SnapshotId};
+use alibi_replica::Files;
+use foldhash::{HashMap, HashSet};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Cached, Naming, Segment, invalid};
+
+/// The longest row takes 218.
+const ROW_BYTES: usize = 224;
+/// The most that one anchor's entry takes.
+const ANCHOR_BYTES: usize = 230;
+
+/// A head, and the anchors that it commits to.
+pub type Snapshot = (SignedHead, Arc<Anchors>);
+
+/// Some snapshots, each under the id by which claims name it. Those with the same anchors share them.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Snapshots {
+    pub heads: Vec<(SnapshotId, SignedHead)>,
+    pub anchors: Vec<Arc<Anchors>>,
+}
+
+impl Snapshots {
+    /// Adds one, and returns at most how many bytes that takes.
+    pub(crate) fn push(&mut self, id: SnapshotId, (head, anchors): Snapshot) -> usize {
+        self.heads.push((id, head));
+        if self.anchors_of(&head).is_some() {
+            return ROW_BYTES;
+        }
+        self.anchors.push(anchors);
+        ROW_BYTES + ANCHOR_BYTES * head.head.anchor_count as usize
+    }
+
+    pub fn anchors_of(&self, signed: &SignedHead) -> Option<&Arc<Anchors>> {
+        self.anchors.iter().rfind(|anchors| anchors.root() == signed.head.anchors_root)
+    }
+}
+
+/// Those without which a run's verdicts cannot be rechecked.
+pub fn needed_snapshots<'a>(body: &'a Body, verdicts: &'a Verdicts) -> impl Iterator<Item = SnapshotId> + 'a {
+    let judged = body.claims().iter().zip(verdicts);
+    judged.filter(|(_, verdict)| **verdict != SNAPSHOT_LOST).map(|(claim, _)| claim.snapshot)
+}
+
+/// Padded to [`ROW_BYTES`].
+#[derive(Serialize, Deserialize)]
+struct Row {
+    id: SnapshotId,
+    head: SignedHead,
+    /// An offset and a length.
+    anchors: (u64, usize),
+}
+
+/// The reading side.
+pub struct Heads {
+    rows: Cached,
+    anchors: Cached,
+    count: u64,
+    naming: Naming,
+}
+
+/// The snapshots that one page needs.
+#[derive(Default)]
+pub struct Gathered {
+    pub snapshots: Snapshots,
+    named: HashSet<SnapshotId>,
+    roots: HashSet<Hash>,
+}
+
+impl Heads {
+    pub fn new(files: &Files, segment: &Segment) -> Self {
+        Self {
+            rows: Cached::new(files, segment.heads_file(), segment.heads_bytes),
+            anchors: Cached::new(files, segment.anchors_file(), segment.anchors_bytes),
+            count: segment.heads_bytes / ROW_BYTES as u64,
+            naming: segment.naming,
+        }
+    }
+
+    pub fn id(&self, row: u64) -> io::Result<SnapshotId> {
+        self.start_of(row)
+    }
+
+    fn start_of<T: DeserializeOwned>(&self, row: u64) -> io::Result<T> {
+        let bytes = self.rows.read(row.wrapping_sub(1).wrapping_mul(ROW_BYTES as u64), ROW_BYTES)?;
+        codec::decode_prefix(&bytes).map(|(start, _)| start).map_err(|_| invalid("snapshots"))
+    }
+
+    /// Adds the snapshot that a stored claim names, if it is new, and returns at most how many bytes that takes.
+    pub fn gather(&self, named: SnapshotId, to: &mut Gathered) -> io::Result<usize> {
+        let Some(row) = to.named.insert(named).then(|| self.find(named)).transpose()?.flatten() else { return Ok(0) };
+        let Row { id, head, anchors: (offset, len) } = self.start_of(row)?;
+        to.snapshots.heads.push((id, head));
+        if !to.roots.insert(head.head.anchors_root) {
+            return Ok(ROW_BYTES);
+        }
+        to.snapshots.anchors.push(codec::decode(&self.anchors.read(offset, len)?).map_err(|_| invalid("anchors"))?);
+        Ok(ROW_BYTES + len)
+    }
+
+    fn find(&self, named: SnapshotId) -> io::Result<Option<u64>> {
+        if self.naming == Naming::ByRow {
+            return Ok(Some(named.number));
+        }
+        let (mut low, mut high) = (1, self.count + 1);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.id(middle)?.cmp(&named) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return Ok(Some(middle)),
+                Ordering::Greater => high = middle,
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The writing side.
+#[derive(Default)]
+pub struct Rows {
+    rows: HashMap<SnapshotId, u64>,
+    anchors: HashMap<Hash, (u64, usize)>,
+    last: Option<SnapshotId>,
+}
+
+impl Rows {
+    pub fn read(files: &Files, segment: &Segment) -> io::Result<Self> {
+        let (heads, mut rows) = (Heads::new(files, segment), Self::default());
+        (1..=heads.count).try_for_each(|row| heads.start_of(row).map(|row| rows.note(row)))?;
+        Ok(rows)
+    }
+
+    fn note(&mut self, Row { id, head, anchors }: Row) {
+        self.rows.insert(id, self.rows.len() as u64 + 1);
+        self.anchors.insert(head.head.anchors_root, anchors);
+        self.last = Some(id);
+    }
+
+    pub fn get(&self, id: &SnapshotId) -> Option<u64> {
+        self.rows.get(id).copied()
+    }
+
+    /// Writes those of the snapshots that the segment lacks.
+    pub fn add(&mut self, files: &Files, segment: &mut Segment, snapshots: &Snapshots) {
+        for &(id, head) in &snapshots.heads {
+            let is_new = if segment.naming == Naming::ByRow { self.get(&id).is_none() } else { self.last < Some(id) };
+            let Some(anchors) = snapshots.anchors_of(&head).filter(|_| is_new) else { continue };
+            let anchors = self.anchors.get(&anchors.root()).copied().unwrap_or_else(|| {
+                let bytes = codec::encode(anchors);
+                segment.anchors_bytes += bytes.len() as u64;
+                (files.append(&segment.anchors_file(), &bytes), bytes.len())
+            });
+            let row = Row { id, head, anchors };
+            let mut bytes = codec::encode(&row);
+            bytes.resize(ROW_BYTES, 0);
+            segment.heads_bytes += ROW_BYTES as u64;
+            files.append(&segment.heads_file(), &bytes);
+            self.note(row);
+        }
+    }
+}
