@@ -33,4 +33,4 @@ have changed is read again sixteen times, and the least counts. That adds one cl
 
 Letting every other name of every town compete made `São Paulo` ambiguous with a village. With a short form counting down to a
 hundredth of the city's size, and other names down to a tenth, 14 of the 400 largest cities were newly refused, among them
-Minsk and Milan. The limits are now a twentieth and a fifth.
+Minsk and Milan. The limits are now a twentieth and a fifth, which leaves 8, such as Salvador (San Salvador) and Philadelphia.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use alibi_base::BadInput;
 use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip};
-use alibi_proof::Verdict;
+use alibi_proof::{Reason, Verdict};
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 
@@ -48,7 +48,7 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request) -> anyhow
     let trip = client.round_trip(request);
     client.finish();
     tokio::select! {
-        outcome = follow(&client, trip) => outcome.map(|()| ExitCode::SUCCESS),
+        outcome = follow(reporter, &client, trip) => outcome.map(|()| ExitCode::SUCCESS),
         () = stop => {
             client.close(INTERRUPTED_PATIENCE).await.unwrap_or_else(|unfinished| eprintln!("alibi: {unfinished}"));
             bail!("interrupted; the message may have been sent")
@@ -68,7 +68,7 @@ fn read_message(typed: Option<String>) -> Result<Vec<u8>, BadInput> {
     }
 }
 
-async fn follow(client: &Client, trip: Trip) -> anyhow::Result<()> {
+async fn follow(reporter: &Reporter, client: &Client, trip: Trip) -> anyhow::Result<()> {
     let delivered = match trip.reply.await {
         Ok(Ok(Reply::Body(body))) => {
             let mut out = std::io::stdout();
@@ -95,9 +95,18 @@ async fn follow(client: &Client, trip: Trip) -> anyhow::Result<()> {
     delivered?;
     match saved.map(|(_, verdict)| verdict).ok_or(verdict.and_then(Verdict::reason)) {
         Ok(Verdict::Proved) => Ok(()),
-        Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => bail!("delivered, but Unproved: {reason}"),
+        Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => {
+            bail!("delivered, but Unproved: {reason}{}", advice(reporter, reason).unwrap_or_default())
+        }
         Err(None) => bail!("delivered, but its receipt is not saved yet"),
     }
+}
+
+/// What would give her next message more time, if her disc has grown.
+fn advice(reporter: &Reporter, reason: Reason) -> Option<String> {
+    let km =
+        reporter.position().ok()?.0.grown_km().filter(|_| matches!(reason, Reason::TooSlow | Reason::LegTooSlow))?;
+    Some(format!("; your disc has grown to {km} km, so `alibi confirm` would help if you have not moved"))
 }
 
 /// `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
