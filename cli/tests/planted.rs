@@ -72,7 +72,7 @@ fn claimed_positions_trusted() {
     world.settings.infrastructure.landmarks = 0;
     for (index, relay) in world.relays.iter_mut().enumerate() {
         (relay.place, relay.claimed, relay.added_delay_ms) = (Place::new(40.42, -3.70), Place::new(37.74, -25.67), 4.0);
-        world.events.push(Event { at_s: HIJACK_AT_S, action: Action::Delay { relay: index, ms: 0.0 } });
+        world.events.push(Event { at_s: HIJACK_AT_S, action: Action::Delay { node: Node::Relay(index), ms: 0.0 } });
     }
     assert!(has(&run(&world, "ClaimedPositions"), Fault::CrossedForbidden));
     assert_eq!(broken(&run(&world, "")), [""; 0]);
@@ -84,7 +84,9 @@ fn the_bound_rounded_up() {
     let mut world = lisbon_to_paris(&["RU", "TR", "IR", "SA", "KZ", "EG", "UA", "IQ", "AF", "PK"], PATIENT, 10.0);
     for step in 0..100 {
         let (at_s, ms) = (f64::from(step) / 10.0, f64::from(step) / 14.0);
-        world.events.extend((0..world.relays.len()).map(|relay| Event { at_s, action: Action::Delay { relay, ms } }));
+        world.events.extend(
+            (0..world.relays.len()).map(|relay| Event { at_s, action: Action::Delay { node: Node::Relay(relay), ms } }),
+        );
     }
     catches("RoundedUp", &world, Fault::NeverOnceFails);
 }

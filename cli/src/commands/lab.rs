@@ -49,6 +49,15 @@ pub enum Lab {
         /// A folder of measured pings to take delays from
         #[arg(long, value_name = "DIR")]
         pings: Option<PathBuf>,
+        /// Every client files to any bureau
+        #[arg(long)]
+        any_bureau: bool,
+        /// No client has marked her position fixed
+        #[arg(long)]
+        not_fixed: bool,
+        /// No landmark or endpoint is steady
+        #[arg(long)]
+        not_steady: bool,
     },
     /// Start every node of a world, drive it, judge the promises and stop. Exits 1 if a promise broke
     Run {
@@ -128,10 +137,22 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn lab(command: Lab) -> anyhow::Result<ExitCode> {
     match command {
-        Lab::World { name, out, scale, load, seed, short, duration_s, pings } => {
+        Lab::World { name, out, scale, load, seed, short, duration_s, pings, any_bureau, not_fixed, not_steady } => {
             let pings = pings.map(std::path::absolute).transpose()?;
-            let world =
-                alibi_world::generate(&name, &alibi_world::Options { scale, load, seed, short, duration_s, pings });
+            let world = alibi_world::generate(
+                &name,
+                &alibi_world::Options {
+                    scale,
+                    load,
+                    seed,
+                    short,
+                    duration_s,
+                    pings,
+                    any_bureau,
+                    not_fixed,
+                    not_steady,
+                },
+            );
             world.map_err(BadInput::new)?.write(&out).map_err(BadInput::new)?;
         }
         Lab::Run { folders: Folders { world, out, keep_clients }, data, split } => {

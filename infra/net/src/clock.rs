@@ -9,10 +9,11 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// The moment, on the two clocks that verdicts use.
 pub fn now() -> Stamp {
-    let (raw_ns, (boot_ns, lead_ns)) = (raw_ns(), boot_and_lead_ns());
+    let (true_ns, (boot_ns, lead_ns)) = (true_ns(), boot_and_lead_ns());
+    let (slewed_ns, stopped_ns) = skew().map_or((0, 0), |skew| (skew.slewed_ns(true_ns), skew.stopped_ns(true_ns)));
     Stamp {
-        raw_ns,
-        boot_ns: boot_ns.saturating_add_signed(skew().map_or(0, |skew| skew.slewed_ns(raw_ns))),
+        raw_ns: true_ns - stopped_ns,
+        boot_ns: (boot_ns - stopped_ns).saturating_add_signed(slewed_ns),
         asleep_ns: SUSPENDS.asleep_ns(lead_ns, || boot_and_lead_ns().1),
     }
 }
@@ -58,8 +59,14 @@ impl Suspends {
     }
 }
 
-/// The raw clock alone. All processes of one machine share it, and nothing can adjust it.
+/// The raw clock alone. All processes of one machine share it, and no time daemon can adjust it.
 pub fn raw_ns() -> u64 {
+    let true_ns = true_ns();
+    true_ns - skew().map_or(0, |skew| skew.stopped_ns(true_ns))
+}
+
+/// The raw clock, whether or not the lab has stopped it.
+pub(crate) fn true_ns() -> u64 {
     read(ClockId::MonotonicRaw)
 }
 
@@ -71,16 +78,23 @@ pub fn until(due: Stamp) -> Duration {
 /// The wall clock, as time since 1970. It may jump either way, so it serves for labels and never for a verdict.
 pub fn wall() -> Duration {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-    let error_ns = skew().map_or(0, |skew| skew.stepped_ns + skew.slewed_ns(raw_ns()));
+    let error_ns = skew().map_or(0, |skew| skew.stepped_ns + skew.slewed_ns(true_ns()));
     Duration::from_nanos(since_1970.saturating_add_signed(error_ns))
 }
 
 /// Does to this process what a time daemon can do to a machine: steps the wall clock, and from now on slews both
 /// the wall clock and the boot-time clock. Only the lab calls it.
 pub fn adjust(step_ms: i64, slew_ppm: i64) {
-    let (mut skew, since_ns) = (SKEW.write(), raw_ns());
+    let (mut skew, since_ns) = (SKEW.write(), true_ns());
     let stepped_ns = skew.stepped_ns + step_ms * 1_000_000;
-    *skew = Skew { stepped_ns, earlier_slew_ns: skew.slewed_ns(since_ns), since_ns, slew_ppm };
+    *skew = Skew { stepped_ns, earlier_slew_ns: skew.slewed_ns(since_ns), since_ns, slew_ppm, ..*skew };
+    SKEWED.store(true, Ordering::Release);
+}
+
+/// Stops this process's raw and boot-time clocks for a while, as pausing a virtual machine can. Only the lab calls it.
+pub(crate) fn stop(for_ms: u16) {
+    let (mut skew, from_ns) = (SKEW.write(), true_ns());
+    (skew.earlier_stops_ns, skew.stop_ns) = (skew.stopped_ns(from_ns), (from_ns, u64::from(for_ms) * 1_000_000));
     SKEWED.store(true, Ordering::Release);
 }
 
@@ -90,12 +104,22 @@ struct Skew {
     earlier_slew_ns: i64,
     since_ns: u64,
     slew_ppm: i64,
+    earlier_stops_ns: u64,
+    /// When the latest stop began, and its length.
+    stop_ns: (u64, u64),
 }
 
 static SKEWED: AtomicBool = AtomicBool::new(false);
-static SKEW: RwLock<Skew> = RwLock::new(Skew { stepped_ns: 0, earlier_slew_ns: 0, since_ns: 0, slew_ppm: 0 });
+static SKEW: RwLock<Skew> = RwLock::new(Skew::NONE);
 
 impl Skew {
+    const NONE: Self =
+        Self { stepped_ns: 0, earlier_slew_ns: 0, since_ns: 0, slew_ppm: 0, earlier_stops_ns: 0, stop_ns: (0, 0) };
+
+    fn stopped_ns(&self, true_ns: u64) -> u64 {
+        self.earlier_stops_ns + true_ns.saturating_sub(self.stop_ns.0).min(self.stop_ns.1)
+    }
+
     fn slewed_ns(&self, raw_ns: u64) -> i64 {
         let elapsed_us = (raw_ns.saturating_sub(self.since_ns) / 1_000) as i64;
         self.earlier_slew_ns + elapsed_us * self.slew_ppm / 1_000
@@ -131,8 +155,14 @@ mod tests {
     }
 
     #[test]
+    fn a_stopped_clock_stands_still_and_never_catches_up() {
+        let skew = Skew { earlier_stops_ns: 5, stop_ns: (100, 20), ..Skew::NONE };
+        assert_eq!([100, 110, 120, 130].map(|true_ns| true_ns - skew.stopped_ns(true_ns)), [95, 95, 95, 105]);
+    }
+
+    #[test]
     fn a_slew_builds_on_the_one_before() {
-        let skew = Skew { stepped_ns: 0, earlier_slew_ns: 7, since_ns: 1_000_000_000, slew_ppm: -80_000 };
+        let skew = Skew { earlier_slew_ns: 7, since_ns: 1_000_000_000, slew_ppm: -80_000, ..Skew::NONE };
         assert_eq!(skew.slewed_ns(2_000_000_000), 7 - 80_000_000);
     }
 }

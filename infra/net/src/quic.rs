@@ -37,7 +37,7 @@ impl AsyncUdpSocket for BehindSeam {
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        let frame = self.seam.frame(Kind::Quic, transmit.destination, transmit.src_ip, clock::raw_ns());
+        let frame = self.seam.frame(Kind::Quic, transmit.destination, transmit.src_ip, clock::true_ns());
         let mut contents = Vec::with_capacity(Frame::BYTES + transmit.contents.len());
         Frame { stride: transmit.segment_size.unwrap_or(0) as u16, ..frame }.write(transmit.contents, &mut contents);
         let (destination, contents) = (self.seam.lane(), &contents);

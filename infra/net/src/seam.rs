@@ -88,6 +88,7 @@ impl Attachment {
         let (frame, bytes, _) = Frame::read(datagram).filter(|_| sender.ip().to_canonical() == self.wire)?;
         if frame.kind == Kind::Clock {
             crate::clock::adjust(frame.tag as i64, frame.sent_ns as i64);
+            crate::clock::stop(frame.stride);
             return None;
         }
         Some((frame, bytes))
@@ -130,8 +131,8 @@ impl Frame {
     /// The header's length. The sender's IP address comes first, for the kernel to pick a socket of a group by.
     pub const BYTES: usize = 33;
 
-    pub fn clock(to: SocketAddrV4, step_ms: i64, slew_ppm: i64) -> Self {
-        Self { kind: Kind::Clock, from: to, to, stride: 0, tag: step_ms as u64, sent_ns: slew_ppm as u64 }
+    pub fn clock(to: SocketAddrV4, step_ms: i64, slew_ppm: i64, stop_ms: u16) -> Self {
+        Self { kind: Kind::Clock, from: to, to, stride: stop_ms, tag: step_ms as u64, sent_ns: slew_ppm as u64 }
     }
 
     /// Appends the header and then `bytes`.

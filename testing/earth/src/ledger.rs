@@ -131,8 +131,8 @@ impl Page {
     }
 
     /// The payload's hops. For each cell they are the way of the first that arrived intact and was not declined, or if
-    /// there is none, every way that it took.
-    pub fn payload_hops(mut self) -> Vec<Hop> {
+    /// there is none, every way that it took. Also whether any cell did not arrive.
+    pub fn payload_hops(mut self) -> (Vec<Hop>, bool) {
         self.arrivals.retain(|arrival| !arrival.declined);
         self.arrivals.sort_by_key(|arrival| arrival.at_ns);
         let (mut arrived, mut taken) = (foldhash::HashMap::<_, u128>::default(), vec![false; self.steps.len()]);
@@ -145,7 +145,7 @@ impl Page {
         }
         let stranded = |index: u16, step: &Step| step.originals & !arrived.get(&self.sender(index)).unwrap_or(&0) != 0;
         let judged = (0..).zip(&self.steps).filter(|&(index, step)| taken[usize::from(index)] || stranded(index, step));
-        judged.map(|(_, step)| step.hop).collect()
+        (judged.map(|(_, step)| step.hop).collect(), (0..).zip(&self.steps).any(|(index, step)| stranded(index, step)))
     }
 }
 

@@ -206,15 +206,16 @@ impl Wire {
     }
 
     /// Adjusts the clocks of the process that listens at `address`.
-    pub fn adjust_clock(&self, address: SocketAddrV4, step_ms: i64, slew_ppm: i64) -> io::Result<()> {
+    pub fn adjust_clock(&self, address: SocketAddrV4, step_ms: i64, slew_ppm: i64, stop_ms: u16) -> io::Result<()> {
         let mut frame = Vec::new();
-        Frame::clock(address, step_ms, slew_ppm).write(&[], &mut frame);
+        Frame::clock(address, step_ms, slew_ppm, stop_ms).write(&[], &mut frame);
         UdpSocket::bind((*self.shared.settings.address.ip(), 0))?.send_to(&frame, address).map(drop)
     }
 
     /// Hands over, and forgets, where the cells with this tag have been.
     pub fn take_trail(&self, tag: u64) -> Trail {
-        Trail::new(&self.shared.ledger.take(tag).payload_hops(), &self.shared.nodes)
+        let (hops, lost_cell) = self.shared.ledger.take(tag).payload_hops();
+        Trail::new(&hops, lost_cell, &self.shared.nodes)
     }
 
     /// Forgets the trails that began before this reading of the raw clock, but for those still `wanted`.

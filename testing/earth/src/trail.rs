@@ -3,9 +3,14 @@
 use crate::ledger::Hop;
 use crate::{Node, NodeId, Place};
 
-/// Every distinct way that a round trip's payload cells took over any link.
+/// Where a round trip's payload cells went.
 #[derive(Debug, Clone, Default)]
-pub struct Trail(pub Vec<Crossing>);
+pub struct Trail {
+    /// Every distinct way that they took over any link.
+    pub crossings: Vec<Crossing>,
+    /// Whether one of them never reached the far end.
+    pub lost_cell: bool,
+}
 
 /// One way over one link.
 #[derive(Debug, Clone, PartialEq)]
@@ -23,7 +28,7 @@ pub struct Crossing {
 }
 
 impl Trail {
-    pub(crate) fn new(hops: &[Hop], nodes: &[Node]) -> Self {
+    pub(crate) fn new(hops: &[Hop], lost_cell: bool, nodes: &[Node]) -> Self {
         let crossing = |hop: &Hop| {
             let ((from, from_site), (to, to_site)) = (hop.from, hop.to);
             let (sender, receiver) = (nodes.get(from as usize)?, nodes.get(to as usize)?);
@@ -31,12 +36,12 @@ impl Trail {
             let (route, entered) = (route.into_iter().flatten().collect(), hop.entered.and_then(|at| sender.place(at)));
             Some(Crossing { from, to, entered, route, delay_us: hop.delay_us, floor_us: hop.floor_us })
         };
-        Self(hops.iter().filter_map(crossing).collect())
+        Self { crossings: hops.iter().filter_map(crossing).collect(), lost_cell }
     }
 
     /// The first crossing of a directed link.
     pub fn crossing(&self, from: NodeId, to: NodeId) -> Option<&Crossing> {
-        self.0.iter().find(|crossing| (crossing.from, crossing.to) == (from, to))
+        self.crossings.iter().find(|crossing| (crossing.from, crossing.to) == (from, to))
     }
 
     /// The distinct routes of each leg of `path`, which is the client, the three relays and the endpoint. All
@@ -44,13 +49,13 @@ impl Trail {
     pub fn legs(&self, path: [NodeId; 5]) -> [Vec<Vec<Place>>; 4] {
         let position = |node| path.iter().position(|&step| step == node);
         let mut legs: [Vec<Vec<Place>>; 4] = Default::default();
-        for crossing in &self.0 {
+        for crossing in &self.crossings {
             let Some((from, to)) = position(crossing.from).zip(position(crossing.to)) else { continue };
             let is_outer = |a: usize, b: usize| a.min(b) == 0 || a.max(b) == 4;
             let mut route = crossing.route.clone();
             if !is_outer(from, to) {
                 let arrival = route.last().copied();
-                let onward = self.0.iter().filter(|next| next.from == crossing.to && next.entered == arrival);
+                let onward = self.crossings.iter().filter(|next| next.from == crossing.to && next.entered == arrival);
                 let outward = onward.filter(|next| position(next.to).is_some_and(|end| is_outer(to, end)));
                 route.extend(outward.map(|next| next.route[0]));
                 route.splice(..0, crossing.entered);
@@ -83,7 +88,7 @@ mod tests {
     #[test]
     fn the_way_through_a_twin_lies_on_an_inner_leg_in_both_directions() {
         // The entry is at 10 and 11, and the exit at 30 and 31.
-        let trail = Trail(vec![
+        let crossings = vec![
             crossing((0, 0), (1, 10), None),
             crossing((1, 11), (2, 20), Some(10)),
             crossing((2, 20), (3, 30), None),
@@ -92,7 +97,8 @@ mod tests {
             crossing((3, 30), (2, 20), Some(31)),
             crossing((2, 20), (1, 11), None),
             crossing((1, 10), (0, 0), Some(11)),
-        ]);
+        ];
+        let trail = Trail { crossings, lost_cell: false };
         let expected = [&[0, 10][..], &[10, 11, 20], &[20, 30, 31], &[31, 40]];
         assert_eq!(
             trail.legs([0, 1, 2, 3, 4]),

@@ -40,16 +40,13 @@ fn main() -> Result<(), Box<dyn Error>> {
                     sent_us: at_us,
                     last_payload_us: at_us,
                     replied_us: Some(at_us),
-                    judged_us: None,
-                    saved_us: None,
-                    injected_us: 0,
-                    reply_wrong: false,
                     legs: [0, 1, 2, 3]
                         .map(|leg| vec![places[leg..leg + 2].to_vec(), vec![places[leg + 1], places[leg]]]),
+                    ..Sent::default()
                 };
                 counts[index] += 1;
-                let (policy, outcome) = (client.policy, Outcome::Unknown);
-                judge.trip(&Trip { client: index, policy, outcome, reason: None, offered_us: at_us, sent: Some(sent) });
+                let offered = Trip::offered(index, client.policy, at_us);
+                judge.offer(&[Trip { outcome: Outcome::Unknown, sent: Some(sent), ..offered }]);
             }
         }
     }

@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::TripId;
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Fault {
     CrossedForbidden,
@@ -14,10 +12,12 @@ pub enum Fault {
     WeakConstants,
     NeverOnceFails,
     NeverTwiceFails,
+    StagesMismatch,
     NamesLess,
     OtherSnapshot,
     WaypointElsewhere,
     FalseLandmark,
+    FalselySteady,
     LoggedTwice,
     ToldBeforeSaved,
     ReceiptLost,
@@ -28,6 +28,8 @@ pub enum Fault {
     NotCounted,
     PayloadAfterCount,
     WrongReply,
+    RanTwice,
+    AddressShown,
     IdReused,
     RoutesMissing,
     FasterThanFibre,
@@ -43,10 +45,12 @@ impl Fault {
             Self::WeakConstants => "P2: margin or speed under the least allowed",
             Self::NeverOnceFails => "P2: the never-once inequality does not hold",
             Self::NeverTwiceFails => "P2: the never-twice inequality does not hold",
+            Self::StagesMismatch => "P2: the stage times do not match the steady landmarks",
             Self::NamesLess => "P2: the receipt names less than the client asked",
             Self::OtherSnapshot => "P2: the receipt names another snapshot than the one used",
             Self::WaypointElsewhere => "P2: a waypoint is not where the receipt says",
             Self::FalseLandmark => "P2: the receipt names a volunteer's relay as a landmark",
+            Self::FalselySteady => "P2: the receipt calls a landmark steady that is not",
             Self::LoggedTwice => "P3: logged twice",
             Self::ToldBeforeSaved => "P3: told Proved before it was saved",
             Self::ReceiptLost => "P3: a saved receipt is missing or changed",
@@ -57,6 +61,8 @@ impl Fault {
             Self::NotCounted => "P6: an Unproved round trip was not counted",
             Self::PayloadAfterCount => "P6: payload after the count was passed",
             Self::WrongReply => "delivery: a reply's bytes were wrong",
+            Self::RanTwice => "delivery: a service ran a request twice",
+            Self::AddressShown => "privacy: a client sent a packet to one of the cooperative's hosts",
             Self::IdReused => "P3: two round trips have one id",
             Self::RoutesMissing => "lab: a Proved round trip lacks its true routes",
             Self::FasterThanFibre => "lab: a round trip beat light in fibre",
@@ -69,13 +75,13 @@ impl Fault {
     }
 }
 
-/// How often each fault was found, and one round trip that shows it.
+/// How often each fault was found, and one example.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Faults(pub BTreeMap<Fault, (u64, String)>);
 
 impl Faults {
-    pub fn add(&mut self, fault: Fault, id: TripId) {
-        self.0.entry(fault).or_insert_with(|| (0, id.to_string())).0 += 1;
+    pub fn add(&mut self, fault: Fault, example: impl ToString) {
+        self.0.entry(fault).or_insert_with(|| (0, example.to_string())).0 += 1;
     }
 
     pub fn count(&self, fault: Fault) -> u64 {

@@ -1,5 +1,6 @@
 //! P2: the two inequalities, from a receipt's own fields and the reference geometry.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_atlas::Outline;
@@ -38,6 +39,13 @@ impl Frontier {
         Self(pairs)
     }
 
+    /// The pairs of distances, from client and endpoint, that the legs may stay under. Any one pair will do.
+    pub fn choices(&self) -> impl Iterator<Item = [f64; 2]> {
+        let from_client = self.0.iter().map(|pair| pair.0).chain([f64::INFINITY]);
+        let from_endpoint = [f64::INFINITY].into_iter().chain(self.0.iter().map(|pair| pair.1));
+        from_client.zip(from_endpoint).map(<[f64; 2]>::from)
+    }
+
     /// Whether nothing lies within both of these distances.
     pub fn allows(&self, from_client_m: f64, from_endpoint_m: f64) -> bool {
         self.0.iter().all(|&(client, endpoint)| from_client_m < client || from_endpoint_m < endpoint)
@@ -46,7 +54,9 @@ impl Frontier {
 
 /// What a circuit's times must stay under.
 pub(crate) struct Limits {
-    bound_m: Option<f64>,
+    /// Infinite if no country is forbidden.
+    bound_m: f64,
+    stage_bounds_m: Vec<f64>,
     frontier: Option<Arc<Frontier>>,
 }
 
@@ -61,15 +71,17 @@ pub(crate) struct Reference {
 impl Reference {
     pub fn limits(&mut self, terms: &Terms) -> Limits {
         Limits {
-            bound_m: (!terms.policy.never.is_empty()).then(|| self.bound_m(terms)),
+            bound_m: self.bound_m(terms, 0..4),
+            stage_bounds_m: terms.stages().map(|legs| self.bound_m(terms, legs)).collect(),
             frontier: terms.policy.never_twice.then(|| self.frontier(terms)),
         }
     }
 
     /// Straight one way and by the least detour the other, less what the waypoints' radii could hide.
-    fn bound_m(&mut self, terms: &Terms) -> f64 {
-        let landmarks = terms.landmarks.into_iter().flatten();
-        let waypoints: Vec<_> = [terms.client].into_iter().chain(landmarks).chain([terms.endpoint]).collect();
+    fn bound_m(&mut self, terms: &Terms, legs: Range<usize>) -> f64 {
+        let [entry, middle, exit] = terms.landmarks;
+        let nodes = [Some(terms.client), entry, middle, exit, Some(terms.endpoint)];
+        let waypoints: Vec<_> = nodes[legs.start..=legs.end].iter().flatten().collect();
         let (mut straight, mut extra) = (0.0, f64::INFINITY);
         for pair in waypoints.windows(2) {
             let (a, b) = (pair[0].centre, pair[1].centre);
@@ -104,10 +116,20 @@ impl Limits {
         let leg = |time_us, end: Disc| reach(time_us) / 2.0 + f64::from(end.radius_m);
         let (entry, exit) = (leg(receipt.entry_rtt_us, terms.client), leg(receipt.exit_rtt_us, terms.endpoint));
         let weak = terms.speed_m_per_s < LEAST_SPEED_M_PER_S || terms.margin_ppm < LEAST_MARGIN_PPM;
-        let once = receipt.rtt_us.is_some() && self.bound_m.is_none_or(|bound_m| reach(receipt.rtt_us) < bound_m);
+        let times = receipt.stage_rtt_us;
+        let matched = times.is_empty() || times.len() == self.stage_bounds_m.len();
+        let each = times.iter().zip(&self.stage_bounds_m).all(|(&time_us, &bound_m)| reach(Some(time_us)) < bound_m);
+        // With two stages or more, the whole round trip's time has no limit of its own.
+        let whole = times.len() > 1 && receipt.rtt_us.is_some() || reach(receipt.rtt_us) < self.bound_m;
+        let once = !matched || each && whole;
         let twice = self.frontier.as_ref().is_none_or(|near| (entry + exit).is_finite() && near.allows(entry, exit));
-        [(weak, Fault::WeakConstants), (!once, Fault::NeverOnceFails), (!twice, Fault::NeverTwiceFails)]
-            .into_iter()
-            .filter_map(|(found, fault)| found.then_some(fault))
+        [
+            (weak, Fault::WeakConstants),
+            (!once, Fault::NeverOnceFails),
+            (!twice, Fault::NeverTwiceFails),
+            (!matched, Fault::StagesMismatch),
+        ]
+        .into_iter()
+        .filter_map(|(found, fault)| found.then_some(fault))
     }
 }

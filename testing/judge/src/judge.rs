@@ -2,23 +2,25 @@
 
 use std::sync::Arc;
 
-use alibi_world::{Action, FIBRE_M_PER_US, World};
+use alibi_world::{Action, FIBRE_M_PER_US, Node, World};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
-use crate::clients::{CircuitUse, SnapshotUse};
+use crate::blows::Blow;
 use crate::freshness::{Freshness, LEASE_MS};
 use crate::inequality::{Limits, Reference};
 use crate::ledger::{Facts, Ledger};
+use crate::offer::Offer;
 use crate::routes::Routes;
+use crate::snapshots::SnapshotUse;
+use crate::stops::SessionUse;
 use crate::{Fault, Outcome, Receipt, Sent, Summary, Terms, Trip};
 
-const DEFAULT_COUNT: u32 = 3;
 /// What rounding may take off a measured time.
 const ROUNDING_US: f64 = 5.0;
 
-/// Tell it events as they are applied and round trips as they end, then the log's receipts.
+/// Tell it events as they are applied and offers as they end, then the log's receipts.
 ///
 /// Each host of a split run has a judge for its own clients, which hears every event and those clients' receipts.
 pub struct Judge {
@@ -27,7 +29,8 @@ pub struct Judge {
     routes: Routes,
     freshness: Freshness,
     snapshots: Vec<SnapshotUse>,
-    circuits: HashMap<(u128, [usize; 3]), CircuitUse>,
+    sessions: HashMap<u128, SessionUse>,
+    blows: Vec<Blow>,
     ledger: Ledger,
     reference: Reference,
     limits: IndexMap<Terms, Limits, RandomState>,
@@ -38,7 +41,8 @@ pub struct Judge {
 /// What a Proved receipt's terms show beside the truth of a round trip.
 struct Comparison {
     faults: Vec<Fault>,
-    least_rtt_us: f64,
+    /// For each leg.
+    least_rtt_us: [f64; 4],
 }
 
 impl Judge {
@@ -48,7 +52,8 @@ impl Judge {
             routes: Routes::default(),
             freshness: Freshness::new(&world),
             snapshots: vec![SnapshotUse::default(); world.clients.len()],
-            circuits: HashMap::default(),
+            sessions: HashMap::default(),
+            blows: Blow::all(&world),
             ledger: Ledger::default(),
             reference: Reference::default(),
             limits: IndexMap::default(),
@@ -63,19 +68,30 @@ impl Judge {
         self.freshness.apply(at_us, action);
     }
 
-    /// Round trips may come in any order.
-    /// Returns whether its payload truly broke its policy.
-    pub fn trip(&mut self, trip: &Trip) -> bool {
-        self.summary.count(&self.world, trip);
-        trip.sent.as_ref().is_some_and(|sent| self.check(trip, sent))
+    /// Takes all the attempts at one offer in order, or its refusal. Offers may come in any order.
+    /// Returns whether an attempt that she was told was Proved truly broke its policy.
+    pub fn offer(&mut self, attempts: &[Trip]) -> bool {
+        self.summary.count(&self.world, Offer(attempts));
+        self.blows.iter_mut().for_each(|blow| blow.note(Offer(attempts)));
+        let sent = attempts.iter().filter_map(|trip| Some((trip, trip.sent.as_ref()?)));
+        sent.filter(|(trip, sent)| self.check(trip, sent) && trip.outcome == Outcome::Proved).count() > 0
     }
 
+    /// A service was given the request that the lab knows by this tag for a second time.
+    pub fn ran_twice(&mut self, tag: u64) {
+        self.summary.faults.add(Fault::RanTwice, format!("{tag:#x}"));
+    }
+
+    /// A client sent a packet of any kind straight to this node of the cooperative's.
+    pub fn address_shown(&mut self, client: usize, node: Node) {
+        let example = format!("{} to {}", self.world.clients[client].name, self.world.name(node));
+        self.summary.faults.add(Fault::AddressShown, example);
+    }
+
+    /// Returns whether the payload truly broke its policy.
     fn check(&mut self, trip: &Trip, sent: &Sent) -> bool {
-        let client = &self.world.clients[trip.client];
-        let circuit = self.circuits.entry((sent.id.session, sent.relays));
-        circuit
-            .or_insert_with(|| CircuitUse::new(trip.client, sent))
-            .note(sent, client.max_unproved.unwrap_or(DEFAULT_COUNT));
+        let unused = || SessionUse::new(trip.client, self.world.clients[trip.client].max_unproved);
+        self.sessions.entry(sent.id.session).or_insert_with(unused).note(sent, trip.policy.never_twice);
 
         let legs = self.routes.legs(&sent.legs);
         let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
@@ -84,6 +100,7 @@ impl Judge {
             policy: trip.policy,
             legs,
             landmarks: sent.relays.map(|relay| self.world.relays[relay].landmark),
+            steady: sent.relays.map(|relay| self.world.is_steady(Node::Relay(relay))),
             saved: sent.saved_us.map(|_| trip.outcome),
             stale: sent.endpoint.and_then(|endpoint| self.freshness.check(endpoint, sent)),
         };
@@ -121,7 +138,11 @@ impl Judge {
                 Some(entry) => {
                     let known = self.compared.entry((number, entry.kind));
                     let truth = known.or_insert_with(|| compare(&self.routes, terms, entry.facts));
-                    let too_fast = receipt.rtt_us.is_some_and(|rtt| f64::from(rtt) + ROUNDING_US < truth.least_rtt_us);
+                    let stages = receipt.stage_rtt_us.iter().copied().zip(terms.stages());
+                    let too_fast =
+                        receipt.rtt_us.map(|rtt_us| (rtt_us, 0..4)).into_iter().chain(stages).any(|(time_us, legs)| {
+                            f64::from(time_us) + ROUNDING_US < truth.least_rtt_us[legs].iter().sum()
+                        });
                     faults.extend(&truth.faults);
                     faults.extend(too_fast.then_some(Fault::FasterThanFibre));
                     faults.extend((!entry.same_snapshot).then_some(Fault::OtherSnapshot));
@@ -135,20 +156,18 @@ impl Judge {
     /// Every receipt that was not read back by now is lost.
     pub fn finish(mut self) -> Summary {
         self.ledger.lost().for_each(|id| self.summary.faults.add(Fault::ReceiptLost, id));
-        for circuit in self.circuits.values() {
-            if let Some(id) = circuit.overrun(self.world.clients[circuit.client].max_unproved.unwrap_or(DEFAULT_COUNT))
-            {
-                self.summary.faults.add(Fault::PayloadAfterCount, id);
-            }
+        for id in self.sessions.values().flat_map(SessionUse::overruns) {
+            self.summary.faults.add(Fault::PayloadAfterCount, id);
         }
-        self.summary.count_circuits(&self.world, self.circuits.into_values().collect());
+        self.summary.count_circuits(&self.world, self.sessions.values());
+        self.summary.blows = self.blows.into_iter().map(Blow::cost).collect();
         self.summary
     }
 }
 
 fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
     let (named, asked, legs) = (terms.policy, facts.policy, &facts.legs);
-    let one_way_m = routes.one_way_m(legs);
+    let shortest_m = routes.shortest_m(legs);
     // A landmark ends one leg and starts the next.
     let landmarks =
         (0..).zip(terms.landmarks).filter_map(|(hop, disc)| disc.map(|disc| [(hop, disc), (hop + 1, disc)]));
@@ -159,9 +178,10 @@ fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
         (!named.never.covers(asked.never) || asked.never_twice && !named.never_twice).then_some(Fault::NamesLess),
         (!waypoints.all(|(leg, disc)| routes.all_visit(legs, leg, disc))).then_some(Fault::WaypointElsewhere),
         pretends.then_some(Fault::FalseLandmark),
-        one_way_m.is_none().then_some(Fault::RoutesMissing),
+        terms.steady.iter().zip(facts.steady).any(|(&said, truly)| said && !truly).then_some(Fault::FalselySteady),
+        shortest_m.is_none().then_some(Fault::RoutesMissing),
         facts.stale,
     ];
-    let least_rtt_us = 2.0 * one_way_m.unwrap_or(0.0) / FIBRE_M_PER_US;
+    let least_rtt_us = shortest_m.unwrap_or_default().map(|leg_m| 2.0 * leg_m / FIBRE_M_PER_US);
     Comparison { faults: faults.into_iter().flatten().collect(), least_rtt_us }
 }

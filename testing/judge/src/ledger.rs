@@ -18,6 +18,7 @@ pub(crate) struct Facts {
     pub policy: Policy,
     pub legs: Legs,
     pub landmarks: [bool; 3],
+    pub steady: [bool; 3],
     /// The verdict that the client was told had been saved.
     pub saved: Option<Outcome>,
     /// Why it could not honestly be Proved.

@@ -4,16 +4,19 @@
 //! It shares no code or data with the product: distances come from GeographicLib, and borders from `alibi-atlas`.
 //! It leaves signatures and log inclusion to the product's own audit.
 
+mod blows;
 mod ceiling;
-mod clients;
 mod faults;
 mod freshness;
 mod inequality;
 mod judge;
 mod ledger;
+mod offer;
 mod records;
 mod report;
 mod routes;
+mod snapshots;
+mod stops;
 mod summary;
 mod timeline;
 
@@ -21,4 +24,4 @@ pub use faults::Fault;
 pub use judge::Judge;
 pub use records::{Disc, Outcome, Receipt, Route, Sent, Terms, Trip, TripId};
 pub use report::{Costs, Report};
-pub use summary::Summary;
+pub use summary::{Reasons, Summary};

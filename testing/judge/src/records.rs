@@ -2,12 +2,13 @@
 
 use std::fmt::{self, Display};
 use std::io::{self, Write};
+use std::ops::Range;
 
-use alibi_world::{Countries, Place, Policy, World};
+use alibi_world::{Countries, Node, Place, Policy, World};
 use serde::{Deserialize, Serialize};
 
 /// What ties a round trip to its receipt.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TripId {
     pub session: u128,
     pub seq: u64,
@@ -34,7 +35,7 @@ pub enum Outcome {
 /// Places joined by geodesics.
 pub type Route = Vec<Place>;
 
-/// One round trip that was offered, once nothing more will happen to it.
+/// One attempt at an offer, or its refusal, once nothing more will happen to it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Trip {
     /// An index into the world's clients.
@@ -45,19 +46,28 @@ pub struct Trip {
     /// A short name for why it was refused or Unproved. The report counts them.
     pub reason: Option<String>,
     pub offered_us: i64,
+    pub refused_us: Option<i64>,
     pub sent: Option<Sent>,
 }
 
 /// What became of a round trip whose payload left.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sent {
     pub id: TripId,
+    /// The first attempt at the same offer, if this is a later one.
+    pub retry_of: Option<TripId>,
     /// The log shard that keeps this client's receipts.
     pub shard: usize,
     /// Indices into the world's relays, entry first.
     pub relays: [usize; 3],
     /// An index into the world's endpoints. `None` if any would have done, and no cell reached one.
     pub endpoint: Option<usize>,
+    /// Which of that bureau's instances its cells went to, if any got so far.
+    pub instance: Option<usize>,
+    /// Its payload cells, in both directions.
+    pub cells: u32,
+    /// Whether one of them never arrived.
+    pub lost_cell: bool,
     /// The one in use at `sent_us`.
     pub snapshot: u64,
     pub sent_us: i64,
@@ -72,18 +82,34 @@ pub struct Sent {
     pub injected_us: i64,
     /// A reply came, and its bytes were not what the service sent.
     pub reply_wrong: bool,
+    /// The reply was the bureau's word that the service gave none.
+    pub service_failed: bool,
     /// For each leg, entry leg first, every distinct route that its payload cells took in either direction.
     pub legs: [Vec<Route>; 4],
 }
 
+impl Sent {
+    /// Whether it went to this bureau, or to this instance of one.
+    pub(crate) fn went_to(&self, node: Node) -> bool {
+        match node {
+            Node::Endpoint(endpoint) => self.endpoint == Some(endpoint),
+            Node::Instance(endpoint, instance) => (self.endpoint, self.instance) == (Some(endpoint), Some(instance)),
+            _ => false,
+        }
+    }
+}
+
 impl Trip {
-    /// Writes this round trip's line of `history.jsonl`. `id` and `session` are spelt as in exported receipts, and
-    /// are not used if nothing was sent.
+    /// An offer, which counts as refused until it is sent.
+    pub fn offered(client: usize, policy: Policy, offered_us: i64) -> Self {
+        Self { client, policy, outcome: Outcome::Refused, reason: None, offered_us, refused_us: None, sent: None }
+    }
+
+    /// Writes this round trip's line of `history.jsonl`. `spell` gives an id and its session as in exported receipts.
     pub fn write_history(
         &self,
         world: &World,
-        id: impl Display,
-        session: impl Display,
+        spell: impl Fn(TripId) -> (String, String),
         out: &mut impl Write,
     ) -> io::Result<()> {
         let sent = self.sent.as_ref();
@@ -93,8 +119,10 @@ impl Trip {
             never_twice: self.policy.never_twice,
             outcome: self.outcome,
             reason: self.reason.as_deref(),
-            id: sent.map(|_| id.to_string()),
-            session: sent.map(|_| session.to_string()),
+            id: sent.map(|sent| spell(sent.id).0),
+            session: sent.map(|sent| spell(sent.id).1),
+            retry_of: sent.and_then(|sent| sent.retry_of).map(|first| spell(first).0),
+            cells: sent.map(|sent| sent.cells),
             relays: sent.map(|sent| sent.relays.map(|relay| &*world.relays[relay].name)),
             snapshot: sent.map(|sent| sent.snapshot),
             offered_us: self.offered_us,
@@ -119,6 +147,8 @@ struct Line<'a> {
     reason: Option<&'a str>,
     id: Option<String>,
     session: Option<String>,
+    retry_of: Option<String>,
+    cells: Option<u32>,
     relays: Option<[&'a str; 3]>,
     snapshot: Option<u64>,
     offered_us: i64,
@@ -139,6 +169,8 @@ pub struct Receipt<'a> {
     pub snapshot: u64,
     pub age_ms: u32,
     pub rtt_us: Option<u32>,
+    /// In order from the client. Empty unless it was timed in stages.
+    pub stage_rtt_us: &'a [u32],
     pub entry_rtt_us: Option<u32>,
     pub exit_rtt_us: Option<u32>,
 }
@@ -149,11 +181,21 @@ pub struct Terms {
     pub client: Disc,
     /// For each hop, its disc if the receipt names it as a landmark.
     pub landmarks: [Option<Disc>; 3],
+    /// For each hop, whether the receipt calls it steady.
+    pub steady: [bool; 3],
     pub endpoint: Disc,
     pub policy: Policy,
     pub alliances: Vec<Countries>,
     pub margin_ppm: u32,
     pub speed_m_per_s: u32,
+}
+
+impl Terms {
+    /// The legs that each stage spans, counted from the entry leg.
+    pub(crate) fn stages(&self) -> impl Iterator<Item = Range<usize>> {
+        let ends = (1..=4).filter(|&end| end == 4 || self.steady[end - 1] && self.landmarks[end - 1].is_some());
+        ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

@@ -77,8 +77,9 @@ impl Routes {
         self.on(legs, leg).all(|(route, _)| route.iter().any(inside))
     }
 
-    /// The shortest way from end to end, or none if a leg has no route.
-    pub fn one_way_m(&self, legs: &Legs) -> Option<f64> {
-        (0..4).map(|leg| self.on(legs, leg).map(|(_, route)| route.length_m).reduce(f64::min)).sum()
+    /// The shortest way over each leg, or none if a leg has no route.
+    pub fn shortest_m(&self, legs: &Legs) -> Option<[f64; 4]> {
+        let [a, b, c, d] = [0, 1, 2, 3].map(|leg| self.on(legs, leg).map(|(_, route)| route.length_m).reduce(f64::min));
+        Some([a?, b?, c?, d?])
     }
 }

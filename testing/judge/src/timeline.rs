@@ -80,7 +80,7 @@ impl Timeline {
                 change(relay, &|state| (state.running, state.place) = (true, to));
             }
             Sneak { relay, to } => change(relay, &|state| state.place = to),
-            Delay { relay, ms } => change(relay, &|state| state.added_delay_us = ms * 1e3),
+            Delay { node: Relay(relay), ms } => change(relay, &|state| state.added_delay_us = ms * 1e3),
             Pause(Relay(relay)) => change(relay, &|state| state.paused = true),
             Resume(Relay(relay)) => change(relay, &|state| state.paused = false),
             Cut { node: Relay(relay), from: None, .. } => change(relay, &|state| state.cut_off = true),

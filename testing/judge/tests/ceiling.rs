@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use alibi_atlas::Outline;
-use alibi_judge::{Costs, Judge, Outcome, Report, Trip};
-use alibi_world::{Action, Client, Country, Event, Links, Options, Place, World, generate};
+use alibi_judge::{Costs, Judge, Report, Trip};
+use alibi_world::{Action, Client, Country, Event, Links, Node, Options, Place, World, generate};
 
 const REACH_M_PER_US: f64 = 206.856_796 * 1.02;
 const BUFFER_M: f64 = 30_000.0;
@@ -14,17 +14,23 @@ const BUFFER_M: f64 = 30_000.0;
 fn report(world: &World, at_us: i64) -> Report {
     let mut judge = Judge::new(Arc::new(world.clone()));
     for (client, row) in world.clients.iter().enumerate() {
-        let outcome = Outcome::Refused;
-        judge.trip(&Trip { client, policy: row.policy, outcome, reason: None, offered_us: at_us, sent: None });
+        judge.offer(&[Trip::offered(client, row.policy, at_us)]);
     }
     Report::new(world, &judge.finish(), Costs::default()).unwrap()
 }
 
-fn any_triple_proves(world: &World, client: &Client) -> bool {
+fn any_triple_proves(world: &World, client: &Client, staged: bool) -> bool {
+    let bureaus = client.endpoint.map_or(0..world.endpoints.len(), |bureau| bureau..bureau + 1);
+    world.endpoints[bureaus].iter().any(|bureau| any_proves_to(world, client, bureau.place, staged))
+}
+
+fn any_proves_to(world: &World, client: &Client, endpoint: Place, staged: bool) -> bool {
     let (links, relays) = (Links::new(&world.settings).unwrap(), &world.relays);
-    let endpoint = world.endpoints[client.endpoint.unwrap()].place;
     let gap_m = |country, place| Outline::of(country).gap_m(place) - BUFFER_M;
-    let gaps: Vec<_> = Country::all().map(|country| (gap_m(country, client.place), gap_m(country, endpoint))).collect();
+    let gaps: Vec<_> = Country::all()
+        .filter(|_| client.policy.never_twice)
+        .map(|country| (gap_m(country, client.place), gap_m(country, endpoint)))
+        .collect();
     let mut legs = HashMap::new();
     // A leg's RTT, its length, and what a detour adds to it.
     let mut leg = |a: Place, b: Place| {
@@ -43,15 +49,31 @@ fn any_triple_proves(world: &World, client: &Client) -> bool {
         let places = [client.place, relays[a].place, relays[b].place, relays[c].place, endpoint];
         let legs = [0, 1, 2, 3].map(|at| leg(places[at], places[at + 1]));
         let [first_us, middle_us, last_us] = [a, b, c].map(|relay| relays[relay].added_delay_ms * 1e3);
-        let last_mile_us = 2e3 * client.last_mile.delay_ms;
+        let last_mile_us = 2e3 * (client.last_mile.delay_ms + client.last_mile.jitter_ms);
         let (entry_us, exit_us) = (legs[0][0] + last_mile_us + first_us, legs[3][0] + last_us);
-        let doorbells_us = if client.policy.never_twice { entry_us + exit_us } else { 0.0 };
-        let waits_us = last_mile_us + 2.0 * (first_us + middle_us + last_us) + doorbells_us;
-        let sum = |field: usize| legs.iter().map(|leg| leg[field]).sum::<f64>();
-        let bound_m = 2.0 * sum(1) + legs.iter().map(|leg| leg[2]).fold(f64::INFINITY, f64::min);
+        let doorbell_us = |leg_us| if client.policy.never_twice { leg_us } else { 0.0 };
+        let times_us = [
+            entry_us + doorbell_us(entry_us),
+            legs[1][0] + first_us + middle_us,
+            legs[2][0] + middle_us + last_us,
+            exit_us + doorbell_us(exit_us),
+        ];
+        let relay = |at: usize| [None, Some(a), Some(b), Some(c), None][at];
+        let is_waypoint = |at: &usize| !staged || relay(*at).is_none_or(|relay| relays[relay].landmark);
+        let ends_stage = |at| relay(at).is_none_or(|relay| staged && world.is_steady(Node::Relay(relay)));
+        let (mut from, mut time_us, mut straight_m, mut extra_m, mut once) = (0, 0.0, 0.0, f64::INFINITY, true);
+        for to in (1..5).filter(is_waypoint) {
+            let [_, length_m, more_m] = leg(places[from], places[to]);
+            time_us += times_us[from..to].iter().sum::<f64>();
+            (from, straight_m, extra_m) = (to, straight_m + length_m, extra_m.min(more_m));
+            if ends_stage(to) {
+                once &= time_us * REACH_M_PER_US < 2.0 * straight_m + extra_m;
+                (time_us, straight_m, extra_m) = (0.0, 0.0, f64::INFINITY);
+            }
+        }
         let misses = |rtt_us: f64, gap_m: f64| rtt_us * REACH_M_PER_US / 2.0 < gap_m;
-        (a != b && b != c && a != c)
-            && (sum(0) + waits_us) * REACH_M_PER_US < bound_m
+        (if staged { !relays[a].landmark } else { a != b && b != c && a != c })
+            && once
             && (!client.policy.never_twice
                 || gaps.iter().all(|gaps| misses(entry_us, gaps.0) || misses(exit_us, gaps.1)))
     })
@@ -59,13 +81,19 @@ fn any_triple_proves(world: &World, client: &Client) -> bool {
 
 #[test]
 fn the_search_agrees_with_every_triple_tried() {
-    for (name, seed) in [("fenwater", 1), ("fenwater-stretched", 2), ("graze", 3)] {
-        let mut world = generate(name, &Options { scale: 0.003, seed, short: true, ..Options::default() }).unwrap();
+    let worlds = [("fenwater", 1, 1.0), ("fenwater-stretched", 2, 0.5), ("graze", 3, 0.0), ("fenwater", 4, 1.0)];
+    for (name, seed, steady_share) in worlds {
+        let options = Options { scale: 0.003, seed, short: true, any_bureau: seed == 4, ..Options::default() };
+        let mut world = generate(name, &options).unwrap();
         world.events.clear();
+        world.clients.truncate(if options.any_bureau { 30 } else { 90 });
         world.relays.retain(|relay| relay.starts_up);
-        let provable = world.clients.iter().filter(|client| any_triple_proves(&world, client)).count();
-        assert!(provable > 10 && provable < world.clients.len(), "{name}: {provable} makes a poor test");
-        assert_eq!(report(&world, 0).provable, provable as u64, "{name}");
+        world.settings.infrastructure.steady_share = steady_share;
+        world.clients.iter_mut().step_by(3).for_each(|client| client.last_mile.jitter_ms = 2.0);
+        let count = |staged| world.clients.iter().filter(|client| any_triple_proves(&world, client, staged)).count();
+        let (provable, report) = ([count(false), count(true)], report(&world, 0));
+        assert!(provable[0] > 10 && provable[0] < world.clients.len(), "{name}: {provable:?} makes a poor test");
+        assert_eq!([report.provable, report.provable_staged], provable.map(|count| count as u64), "{name}");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alibi_judge::{Costs, Disc, Fault, Judge, Outcome, Receipt, Report, Sent, Summary, Terms, Trip, TripId};
-use alibi_world::{Action, Client, Endpoint, Node, Place, Policy, Relay, Which, World};
+use alibi_world::{Action, Client, Endpoint, Event, Node, Place, Policy, Relay, Which, World};
 
 const LISBON: Place = Place::new(38.72, -9.14);
 const MADRID: Place = Place::new(40.42, -3.70);
@@ -17,10 +17,11 @@ fn policy() -> Policy {
 
 fn world() -> Arc<World> {
     let relays = [Relay::new("a".into(), LISBON), Relay::landmark("b".into(), MADRID), Relay::new("c".into(), PARIS)];
+    let count = |client: Client| Client { max_unproved: (client.name == "two").then_some(3), ..client };
     Arc::new(World {
         relays: relays.into(),
         endpoints: vec![Endpoint { name: "paris".into(), place: PARIS, service_ms: 0.0 }],
-        clients: ["<b>one", "two"].map(|name| Client::new(name.into(), LISBON, 0, policy())).into(),
+        clients: ["<b>one", "two"].map(|name| Client::new(name.into(), LISBON, 0, policy())).map(count).into(),
         ..World::default()
     })
 }
@@ -29,6 +30,7 @@ fn world() -> Arc<World> {
 #[derive(Clone)]
 struct Record {
     client: usize,
+    asked: Policy,
     outcome: Outcome,
     sent: Sent,
     terms: Terms,
@@ -37,6 +39,7 @@ struct Record {
     snapshot: Option<u64>,
     age_ms: u32,
     rtts_us: [Option<u32>; 3],
+    stages_us: Vec<u32>,
 }
 
 /// An honest Proved round trip, sent in that second.
@@ -45,6 +48,7 @@ fn honest(second: i64) -> Record {
     let at_us = second * SECOND;
     Record {
         client: 0,
+        asked: policy(),
         outcome: Outcome::Proved,
         sent: Sent {
             id: TripId { session: 1, seq: second as u64 },
@@ -55,15 +59,16 @@ fn honest(second: i64) -> Record {
             sent_us: at_us,
             last_payload_us: at_us,
             replied_us: Some(at_us + 18_000),
-            judged_us: None,
             saved_us: Some(at_us + 118_000),
             injected_us: 17_000,
-            reply_wrong: false,
             legs: [[LISBON; 2], [LISBON, MADRID], [MADRID, PARIS], [PARIS; 2]].map(|route| vec![route.into()]),
+            cells: 2,
+            ..Sent::default()
         },
         terms: Terms {
             client: disc(LISBON),
             landmarks: [None, Some(disc(MADRID)), None],
+            steady: [false; 3],
             endpoint: disc(PARIS),
             policy: policy(),
             alliances: Vec::new(),
@@ -75,6 +80,7 @@ fn honest(second: i64) -> Record {
         snapshot: None,
         age_ms: 1_000,
         rtts_us: [Some(18_000), Some(600), Some(600)],
+        stages_us: Vec::new(),
     }
 }
 
@@ -92,20 +98,30 @@ fn unproved(second: i64) -> Record {
 
 fn trip(record: &Record) -> Trip {
     let (client, outcome, offered_us) = (record.client, record.outcome, record.sent.sent_us);
-    Trip { client, policy: policy(), outcome, reason: None, offered_us, sent: Some(record.sent.clone()) }
+    Trip { outcome, sent: Some(record.sent.clone()), ..Trip::offered(client, record.asked, offered_us) }
 }
 
 fn receipt(record: &Record) -> Receipt<'_> {
     let Record { proved, age_ms, rtts_us: [rtt_us, entry_rtt_us, exit_rtt_us], ref terms, ref sent, .. } = *record;
     let snapshot = record.snapshot.unwrap_or(sent.snapshot);
-    Receipt { id: sent.id, proved, terms, snapshot, age_ms, rtt_us, entry_rtt_us, exit_rtt_us }
+    Receipt {
+        id: sent.id,
+        proved,
+        terms,
+        snapshot,
+        age_ms,
+        rtt_us,
+        stage_rtt_us: &record.stages_us,
+        entry_rtt_us,
+        exit_rtt_us,
+    }
 }
 
 fn judge(events: &[(i64, Action)], records: &[Record]) -> Summary {
     let mut judge = Judge::new(world());
     events.iter().for_each(|(second, action)| judge.applied(second * SECOND, action));
     for record in records {
-        judge.trip(&trip(record));
+        judge.offer(&[trip(record)]);
     }
     records.iter().flat_map(|record| vec![record; record.copies]).for_each(|record| judge.receipt(&receipt(record)));
     judge.finish()
@@ -154,6 +170,28 @@ fn each_false_receipt_is_caught() {
     let mut judge = Judge::new(world());
     judge.receipt(&receipt(&honest(0)));
     assert_eq!(judge.finish().found(Fault::NothingSent), 1);
+}
+
+#[test]
+fn each_stage_answers_for_itself_and_only_a_steady_landmark_ends_one() {
+    let staged = |stages_us: &[u32]| {
+        edited(0, |r| (r.terms.steady[1], r.stages_us, r.rtts_us[0]) = (true, stages_us.into(), Some(60_000)))
+    };
+    // The stages may take about 27 and 22.4 ms, where the whole circuit had 27.2.
+    expect(&[], &[staged(&[25_000, 22_000])], &[]);
+    expect(&[], &[staged(&[6_000, 23_000])], &[Fault::NeverOnceFails]);
+    expect(&[], &[staged(&[29_000, 11_000])], &[Fault::NeverOnceFails]);
+    expect(&[], &[staged(&[])], &[Fault::NeverOnceFails]);
+    expect(&[], &[staged(&[6_000])], &[Fault::StagesMismatch]);
+    expect(&[], &[staged(&[4_000, 22_000])], &[Fault::FasterThanFibre]);
+    expect(&[], &[edited(0, |r| r.stages_us = vec![17_000, 11_000])], &[Fault::StagesMismatch]);
+
+    let mut unsteady = World::clone(&world());
+    unsteady.settings.infrastructure.steady_share = 0.0;
+    let (mut judge, record) = (Judge::new(unsteady.into()), staged(&[6_000, 11_000]));
+    judge.offer(&[trip(&record)]);
+    judge.receipt(&receipt(&record));
+    assert_eq!(judge.finish().found(Fault::FalselySteady), 1);
 }
 
 #[test]
@@ -228,6 +266,70 @@ fn payload_must_stop_once_the_count_is_passed() {
 }
 
 #[test]
+fn a_count_fades_only_for_a_default_never_once_session_with_two_recent_stops() {
+    // Some circuits are stopped. Then another has three Unproved, some Proved, a fourth Unproved, and more payload.
+    let overruns = |stopped: usize, from_s: i64, proved: i64, edit: &dyn Fn(&mut Record)| {
+        let stop = |circuit: usize| {
+            (0..4).map(move |n| {
+                let record = unproved(4 * circuit as i64 + n);
+                Record { sent: Sent { relays: [[2, 1, 0], [0, 2, 1]][circuit], ..record.sent }, ..record }
+            })
+        };
+        let last_s = from_s + 3 + proved;
+        let mut records: Vec<_> = (0..stopped).flat_map(stop).chain((from_s..from_s + 3).map(unproved)).collect();
+        records.extend((from_s + 3..last_s).map(honest).chain([unproved(last_s), honest(last_s + 1)]));
+        for record in &mut records {
+            record.asked.never_twice = false;
+            edit(record);
+        }
+        records.reverse();
+        judge(&[], &records).found(Fault::PayloadAfterCount)
+    };
+    assert_eq!(overruns(2, 10, 10, &|_| {}), 0);
+    assert_eq!(overruns(2, 10, 9, &|_| {}), 1);
+    assert_eq!(overruns(1, 10, 50, &|_| {}), 1);
+    assert_eq!(overruns(2, 601, 50, &|_| {}), 1);
+    assert_eq!(overruns(2, 10, 50, &|r| r.client = 1), 1);
+    assert_eq!(overruns(2, 10, 50, &|r| r.asked.never_twice = r.sent.id.seq == 0), 1);
+    let large = |r: &mut Record| r.sent.cells = if r.proved { 2 } else { 6 };
+    assert_eq!((overruns(2, 10, 30, &large), overruns(2, 10, 29, &large)), (0, 1));
+}
+
+#[test]
+fn an_offer_counts_once_and_is_proved_only_if_every_attempt_was() {
+    let (mut lost, mut again) = (trip(&unproved(1)), trip(&honest(2)));
+    let (first, second) = (lost.sent.as_mut().unwrap(), again.sent.as_mut().unwrap());
+    (first.replied_us, first.lost_cell, second.retry_of) = (None, true, Some(first.id));
+    again.offered_us = lost.offered_us;
+    let never = Trip { sent: lost.sent.clone().map(|sent| Sent { id: honest(3).sent.id, ..sent }), ..lost.clone() };
+    let mut judge = Judge::new(world());
+    judge.offer(&[lost, again]);
+    judge.offer(&[never]);
+    judge.offer(&[Trip { offered_us: 3_750_000, ..trip(&honest(4)) }]);
+    judge.offer(&[Trip { reason: Some("Busy".into()), ..Trip::offered(0, policy(), 0) }]);
+    let Report { offered, unproved, proved_saved, sent_in_whole_run, waits, .. } = report(&judge.finish());
+    assert_eq!([offered, unproved, proved_saved, sent_in_whole_run, waits.retried], [4, 2, 1, 4, 1]);
+    assert_eq!((waits.unanswered_share, waits.busy_share), (Some(1.0 / 3.0), Some(0.25)));
+    assert_eq!([waits.held_p99_ms, waits.lossless_overhead_p99_ms].map(|ms| ms.unwrap().round()), [251.0, 252.0]);
+}
+
+#[test]
+fn a_fault_answers_only_for_the_clients_who_used_what_it_struck() {
+    let mut world = World::clone(&world());
+    world.relays.push(Relay::new("d".into(), PARIS));
+    world.events.push(Event { at_s: 5.0, action: Action::Kill(Node::Relay(2)) });
+    let mut judge = Judge::new(Arc::new(world.clone()));
+    let by_d = |client, second| trip(&edited(second, |r| (r.client, r.sent.relays[2]) = (client, 3)));
+    let held = Trip { offered_us: 6 * SECOND, ..by_d(0, 7) };
+    for trip in [held, trip(&honest(3)), by_d(0, 16), by_d(1, 4), Trip { offered_us: 6 * SECOND, ..by_d(1, 9) }] {
+        judge.offer(&[trip]);
+    }
+    let faults = Report::new(&world, &judge.finish(), Costs::default()).unwrap().waits.faults;
+    assert_eq!((faults.len(), &*faults[0].struck, faults[0].clients, faults[0].offered), (1, "c", 1, 1));
+    assert!((1_118.0..1_130.0).contains(&faults[0].offer_to_saved_p999_ms.unwrap()));
+}
+
+#[test]
 fn two_hosts_add_up_to_one_judge() {
     let other = |second| edited(second, |r| (r.client, r.sent.id.session, r.sent.relays) = (1, 2, [2, 1, 0]));
     let hosts =
@@ -251,7 +353,7 @@ fn two_hosts_add_up_to_one_judge() {
 #[test]
 fn a_history_line_has_the_fixed_fields() {
     let mut line = Vec::new();
-    trip(&honest(1)).write_history(&world(), "s-1", "s", &mut line).unwrap();
+    trip(&honest(1)).write_history(&world(), |id| (format!("s-{}", id.seq), "s".into()), &mut line).unwrap();
     let line: serde_json::Value = serde_json::from_slice(&line).unwrap();
     assert_eq!((&line["id"], &line["outcome"], &line["never"][0]), (&"s-1".into(), &"proved".into(), &"RU".into()));
     assert_eq!((&line["relays"][1], &line["legs"][1][0][1][0]), (&"b".into(), &40.42.into()));

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use alibi_earth::NodeId;
@@ -99,9 +98,9 @@ impl Demo<'_> {
         ensure!(receipt["verdict"] == "unproved", "a hijacked round trip must not be Proved");
 
         println!("\n5. From Madrid, never through France. No circuit could prove that, so nothing is sent.");
-        let served = self.stage.served.load(Ordering::Relaxed);
+        let served = self.stage.served.count();
         let refused = !self.send(madrid, "refused", &["--never", "FR"])?.status.success();
-        ensure!(refused && served == self.stage.served.load(Ordering::Relaxed), "it should have been refused");
+        ensure!(refused && served == self.stage.served.count(), "it should have been refused");
         self.audit()
     }
 
@@ -137,14 +136,14 @@ impl Demo<'_> {
     {
         let hijack =
             Hijack { country: country.parse()?, share: 1.0, for_s: 0.0, within_km: None, from: None, to: None };
-        let (stage, served) = (self.stage, self.stage.served.load(Ordering::Relaxed));
+        let (stage, served) = (self.stage, self.stage.served.count());
         let reroute = |hijack| {
             stage.earth.set_hijack(0, hijack);
             stage.wire.reroute();
         };
         let outcome = std::thread::scope(|scope| {
             let step = scope.spawn(step);
-            while !step.is_finished() && stage.served.load(Ordering::Relaxed) == served {
+            while !step.is_finished() && stage.served.count() == served {
                 std::thread::sleep(Duration::from_millis(1));
             }
             reroute(Some(hijack));

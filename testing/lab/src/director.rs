@@ -86,6 +86,7 @@ impl<'a> Director<'a> {
     /// Brings back every replica that events left down, so that the log can be read.
     pub fn restore_replicas(&mut self) -> anyhow::Result<()> {
         let stage = self.stage;
+        stage.processes.set_frozen(false)?;
         for id in stage.cast.directory.clone().chain(stage.cast.logs.clone()) {
             self.tell(Action::Heal { node: self.node(id), from: None });
             self.tell(Action::Wipe(self.node(id)));
@@ -120,6 +121,7 @@ impl<'a> Director<'a> {
             | Action::Hijack(_) => {
                 stage.change_links(cue, clock::raw_ns());
             }
+            Action::Freeze { .. } => stage.processes.set_frozen(!cue.ending)?,
             Action::Rate { client, factor } => self.crews.change(client, Change::Rate(factor)),
             Action::Policy { client, policy } => self.crews.change(Some(client), Change::Policy(policy)),
             Action::Travel { client, to } => {
@@ -280,7 +282,9 @@ impl<'a> Director<'a> {
             Action::Clock { step_ms, slew_ppm, .. } if is_client => {
                 self.crews.adjust_clock(id, step_ms as i64, slew_ppm as i64);
             }
-            Action::Clock { step_ms, slew_ppm, .. } => stage.adjust_clock(id, step_ms as i64, slew_ppm as i64)?,
+            Action::Clock { step_ms, slew_ppm, stop_ms, .. } => {
+                stage.adjust_clock(id, step_ms as i64, slew_ppm as i64, stop_ms as u16)?
+            }
             Action::SlowDisk { .. } | Action::FullDisk { .. } if is_client => {}
             Action::SlowDisk { .. } | Action::FullDisk { .. } if ending => fs::write(stage.disk_faults(id), "")?,
             Action::SlowDisk { ms, .. } => fs::write(stage.disk_faults(id), format!("slow {}", ms as u64))?,

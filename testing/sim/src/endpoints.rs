@@ -6,7 +6,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_earth::NodeId;
 use alibi_endpoint::{Asker, Errand, Question, READ_PATIENCE, Reception, Waiting, lease};
-use alibi_lab::parts::{NODE_PORT, echo, point};
+use alibi_lab::parts::{NODE_PORT, point};
 use alibi_net::seam::Frame;
 use alibi_onion::{Incoming, NodeKeys};
 use alibi_protocol::service::{Failure, Reply, Request};
@@ -91,7 +91,8 @@ impl Endpoint {
         while let Some(errand) = self.reception.next_errand(now, &self.survey.follower) {
             match errand {
                 Errand::Serve { asker, request: Request::Message { body, .. }, .. } => {
-                    self.later(self.service_time, Input::Reply(asker, Reply::Body(echo::reply(&body))), simulation);
+                    let reply = Reply::Body(simulation.scenery.served.run(&body));
+                    self.later(self.service_time, Input::Reply(asker, reply), simulation);
                 }
                 Errand::Serve { asker, .. } => self.reception.reply(asker, &Reply::Failed(Failure::Unreachable)),
                 Errand::Ask(question, waiting) => self.ask(now, waiting, question, now, simulation),

@@ -5,7 +5,7 @@ use std::fs;
 use alibi_world::{Options, World};
 
 fn world(name: &str, seed: u64) -> World {
-    let options = Options { scale: 0.02, load: 1.0, seed, short: true, duration_s: None, pings: None };
+    let options = Options { scale: 0.02, seed, short: true, ..Options::default() };
     alibi_world::generate(name, &options).unwrap()
 }
 

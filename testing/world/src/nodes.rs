@@ -48,6 +48,8 @@ pub enum Behaviour {
     SelectiveDelay,
     /// As an entry or exit, hands cells straight to a colluding relay at the other end, past the middle.
     SkipLandmark,
+    /// Holds some cells briefly, in either direction, so that each stage's worst pair is a different one.
+    ShiftDelay,
 }
 
 #[derive(Debug, Clone, PartialEq)]

@@ -39,11 +39,13 @@ pub struct Network {
 }
 
 /// What the cooperative runs.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Infrastructure {
     /// How many of the built-in landmarks run, unless `landmarks.csv` lists others.
     pub landmarks: usize,
+    /// Of the landmarks, and of the endpoints.
+    pub steady_share: f64,
     /// Of the directory and of each log shard.
     pub replicas: usize,
     pub shards: usize,
@@ -78,6 +80,7 @@ impl Default for Infrastructure {
     fn default() -> Self {
         Self {
             landmarks: landmarks::COUNT,
+            steady_share: 1.0,
             replicas: 3,
             shards: 2,
             planners: 3,
@@ -100,6 +103,7 @@ impl Settings {
             ("jitter_ms", network.jitter_ms, 0.0, 10_000.0),
             ("loss", network.loss, 0.0, 1.0),
             ("landmarks", run.landmarks as f64, 0.0, landmarks::COUNT as f64),
+            ("steady_share", run.steady_share, 0.0, 1.0),
             ("replicas", run.replicas as f64, 1.0, 9.0),
             ("shards", run.shards as f64, 1.0, 256.0),
             ("planners", run.planners as f64, 1.0, 256.0),

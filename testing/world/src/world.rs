@@ -79,6 +79,18 @@ impl World {
         self.relays.iter().filter(|relay| relay.landmark)
     }
 
+    /// Whether the operator says of a node that nothing pauses or migrates its machine. The steady landmarks and
+    /// endpoints are spread evenly over their lists.
+    pub fn is_steady(&self, node: Node) -> bool {
+        let number = match node {
+            Node::Relay(index) if self.relays[index].landmark => index,
+            Node::Endpoint(index) | Node::Instance(index, _) => index,
+            _ => return false,
+        };
+        let among = |count: usize| (count as f64 * self.settings.infrastructure.steady_share).ceil();
+        among(number + 1) > among(number)
+    }
+
     /// Where directory replica, log replica or planner `number` stands.
     pub fn data_centre(&self, number: usize) -> Place {
         let cities = self.settings.infrastructure.replicas.clamp(3, landmarks::DATA_CENTRES.len());
@@ -95,6 +107,8 @@ impl World {
         match node {
             Node::Relay(index) => self.relays[index].name.clone(),
             Node::Endpoint(index) => self.endpoints[index].name.clone(),
+            Node::Instance(index, instance) => format!("{}:{instance}", self.endpoints[index].name),
+            Node::Shard(shard) => format!("shard:{shard}"),
             Node::Client(index) => self.clients[index].name.clone(),
             Node::Log(which) => member("log", which),
             Node::Directory(which) => member("directory", which),
@@ -124,7 +138,9 @@ impl World {
         };
         let mut hostile: Vec<_> = self.relays.iter().map(by_row).collect();
         for event in &self.events {
-            if let Action::Sneak { relay, .. } | Action::Twin { relay, .. } | Action::Delay { relay, .. } = event.action
+            if let Action::Sneak { relay, .. }
+            | Action::Twin { relay, .. }
+            | Action::Delay { node: Node::Relay(relay), .. } = event.action
             {
                 hostile[relay] = true;
             }

@@ -11,7 +11,7 @@ use super::lease::Freshness;
 use super::payload::PATIENCE;
 use crate::Offer;
 
-const MOST_ATTEMPTS: u8 = if cfg!(test) { 3 } else { 1 };
+const MOST_ATTEMPTS: u8 = 3;
 
 /// An offer, or a later attempt at one.
 pub struct Attempt {

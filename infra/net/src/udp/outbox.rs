@@ -79,7 +79,7 @@ impl Outbox {
     }
 
     fn send_frames(&mut self, socket: &Socket, seam: &Attachment) {
-        let sent_ns = clock::raw_ns();
+        let sent_ns = clock::true_ns();
         let send = |frames: &[u8]| _ = sendto(&socket.socket, frames, SendFlags::empty(), &seam.lane());
         self.train.clear();
         for Packet { peer, local, tag, at } in &self.packets {

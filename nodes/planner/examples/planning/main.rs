@@ -66,7 +66,7 @@ enum Task {
 impl Arguments {
     fn world(&self) -> anyhow::Result<World> {
         let Self { scale, load, seed, duration_s, clients, .. } = *self;
-        let options = Options { scale, load, seed, duration_s, pings: self.pings.clone(), short: false };
+        let options = Options { scale, load, seed, duration_s, pings: self.pings.clone(), ..Options::default() };
         let mut world = alibi_world::generate(&self.world, &options)?;
         for client in world.clients.iter_mut().skip(clients.unwrap_or(usize::MAX)).filter(|client| !client.story) {
             client.per_minute = 0.0;

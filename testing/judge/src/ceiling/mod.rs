@@ -1,24 +1,26 @@
-//! The ceiling: how many round trips would prove on the best three live relays, with queues empty and jitter at its
-//! mean. Never-once takes every relay as a waypoint at its true position, and never-twice goes by the product's rule.
+//! The ceilings: how many round trips would prove on the best three live relays, with queues empty and jitter at its
+//! mean. That of one RTT takes every relay as a waypoint at its true position. The staged one goes by the product's rule.
 //!
 //! Whatever is in doubt favours a higher ceiling: every radius is zero, a region is a bare outline and 30 km, nothing
-//! is hijacked or lost, the three relays may share an operator, and a stopped client or endpoint is taken to run.
+//! is hijacked or lost, the three relays may share an operator, and a stopped client or endpoint is taken to run. In
+//! the staged ceiling, one relay may also serve as two hops.
 
 mod search;
 mod sites;
+mod staged;
 
 use alibi_world::{Links, Place, World, WorldError, draw};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use indexmap::{IndexMap, IndexSet};
+use indexmap::IndexMap;
 use rayon::prelude::*;
 
 use crate::Summary;
-use crate::inequality::{Frontier, gaps_m};
 use crate::summary::ratio;
 use crate::timeline::Timeline;
-use search::{Case, Search};
+use search::{Case, End, Search};
 use sites::Sites;
+use staged::Live;
 
 /// About this many cases are searched. A run with no more is searched whole.
 const SAMPLE: usize = 6_000;
@@ -31,6 +33,8 @@ pub(crate) struct Ceiling<'a> {
     world: &'a World,
     timeline: Timeline,
     sites: Sites,
+    /// At each place where one ever stands.
+    bureaus: HashMap<Place, End>,
     demands: Vec<Demand>,
 }
 
@@ -43,8 +47,12 @@ pub(crate) struct Demand {
     clients: f64,
 }
 
-/// Offers that could have proved, by kind of policy: never-once, never-twice, and both.
-pub(crate) type Provable = [f64; 3];
+/// Offers that could have proved, with one RTT for the whole circuit and in stages.
+#[derive(Clone, Copy)]
+pub(crate) struct Provable {
+    pub whole: f64,
+    pub staged: f64,
+}
 
 impl<'a> Ceiling<'a> {
     pub fn new(world: &'a World, summary: &Summary) -> Result<Self, WorldError> {
@@ -55,7 +63,7 @@ impl<'a> Ceiling<'a> {
                 let at_s = asked.sample_us as f64 / 1e6;
                 let case = Case {
                     client: timeline.clients[index].at(at_s),
-                    endpoint: timeline.endpoints[client.endpoint.unwrap_or(0)].at(at_s),
+                    endpoint: client.endpoint,
                     policy: asked.policy,
                     last_mile_us: (client.last_mile.delay_ms + client.last_mile.jitter_ms) * 1e3,
                     at_s,
@@ -69,17 +77,25 @@ impl<'a> Ceiling<'a> {
             }
         }
         let sites = Sites::new(Links::new(&world.settings)?, &timeline);
-        Ok(Self { world, timeline, sites, demands: demands.into_values().collect() })
+        let places = timeline.endpoints.iter().flat_map(|endpoint| endpoint.values());
+        let bureaus = places.map(|place| (place, End::new(&sites, place))).collect();
+        Ok(Self { world, timeline, sites, bureaus, demands: demands.into_values().collect() })
     }
 
-    pub fn provable(&self) -> Provable {
+    /// By kind of policy: never-once, never-twice, and both.
+    pub fn provable(&self) -> [Provable; 3] {
         let of_kind = |once: bool, twice: bool| {
             let weight = |demand: &Demand| {
                 let policy = demand.case.policy;
                 if policy.never.is_empty() != once && policy.never_twice == twice { demand.offered } else { 0.0 }
             };
-            let found = self.survey(weight, SAMPLE / 2, |search| search.is_provable());
-            found.iter().filter(|(_, provable)| *provable).map(|(weight, _)| weight).fold(0.0, |sum, more| sum + more)
+            let found = self.survey(weight, SAMPLE / 2, |case, searches| {
+                let live = Live::new(self.world, &self.timeline, &self.sites, case.at_s);
+                let staged = searches.iter().any(|search| search.is_provable_in_stages(&live));
+                [searches.iter().any(Search::is_provable), staged]
+            });
+            let sum = |rule: usize| found.iter().filter(|found| found.1[rule]).fold(0.0, |sum, found| sum + found.0);
+            Provable { whole: sum(0), staged: sum(1) }
         };
         [of_kind(true, false), of_kind(false, true), of_kind(true, true)]
     }
@@ -89,8 +105,8 @@ impl<'a> Ceiling<'a> {
     pub fn hostile_share_predicted(&self) -> Option<f64> {
         let hostile = self.world.hostile_relays();
         let midway_s = self.world.settings.duration_s / 2.0;
-        let predict = |search: &Search| {
-            let eligible = search.eligible();
+        let predict = |_: &Case, searches: &[Search]| {
+            let eligible = searches[0].eligible();
             let share = |end: usize| {
                 let fits = |site: usize| eligible[site][end];
                 let theirs = self.capacity(midway_s, |relay, site| hostile[relay] && fits(site));
@@ -109,7 +125,7 @@ impl<'a> Ceiling<'a> {
         let found = self.survey(
             |demand| f64::from(demand.story) * demand.offered,
             ELIGIBILITY_SAMPLE,
-            |search| search.eligible(),
+            |_, searches| searches[0].eligible(),
         );
         let total: f64 = found.iter().map(|(weight, _)| weight).sum();
         let served = |site: usize| found.iter().filter(move |(_, eligible)| eligible[site] != [false; 2]);
@@ -126,23 +142,25 @@ impl<'a> Ceiling<'a> {
         picked.map(|(relay, _)| f64::from(self.world.relays[relay].capacity)).sum()
     }
 
-    /// Examines a sample of the demands, and returns each finding with the weight that it stands for.
+    /// Examines a sample of the demands, and returns each finding with the weight that it stands for. A case has a
+    /// search for each bureau that will do, the nearest first.
     fn survey<T: Send>(
         &self,
         weight: impl Fn(&Demand) -> f64,
         size: usize,
-        examine: impl Fn(&Search) -> T + Sync,
+        examine: impl Fn(&Case, &[Search]) -> T + Sync,
     ) -> Vec<(f64, T)> {
         let weighted = self.demands.iter().map(|demand| (weight(demand), demand.case));
         let cases =
             sample(weighted.filter(|(weight, _)| *weight > 0.0).collect(), size, draw([self.world.settings.seed]));
-        let twice = cases.iter().map(|(_, case)| case).filter(|case| case.policy.never_twice);
-        let ends: IndexSet<Place, RandomState> = twice.flat_map(|case| [case.client, case.endpoint]).collect();
-        let gaps: HashMap<_, _> = Vec::from_iter(ends).into_par_iter().map(|end| (end, gaps_m(end))).collect();
         let find = |(weight, case): (f64, Case)| {
-            let frontier =
-                case.policy.never_twice.then(|| Frontier::new(&gaps[&case.client], &gaps[&case.endpoint], &[]));
-            (weight, examine(&Search::new(&self.sites, &self.timeline, &case, frontier)))
+            let all = self.timeline.endpoints.iter().enumerate();
+            let wanted = all.filter(|(number, _)| case.endpoint.is_none_or(|endpoint| endpoint == *number));
+            let mut places: Vec<_> = wanted.map(|(_, endpoint)| endpoint.at(case.at_s)).collect();
+            places.sort_by_cached_key(|&place| case.client.distance_m(place) as u64);
+            let client = End::new(&self.sites, case.client);
+            let search = |place| Search::new(&self.sites, &self.timeline, &case, [&client, &self.bureaus[place]]);
+            (weight, examine(&case, &places.iter().map(search).collect::<Vec<_>>()))
         };
         cases.into_par_iter().map(find).collect()
     }
@@ -155,7 +173,7 @@ fn sample(mut cases: Vec<(f64, Case)>, size: usize, start: f64) -> Vec<(f64, Cas
         return cases;
     }
     let step = cases.iter().map(|(weight, _)| weight).sum::<f64>() / size as f64;
-    cases.sort_by_cached_key(|(_, case)| (Vec::from(case.policy.never), case.endpoint.cell(), case.client.cell()));
+    cases.sort_by_cached_key(|(_, case)| (Vec::from(case.policy.never), case.endpoint, case.client.cell()));
     let mut carried = start * step;
     cases.retain_mut(|(weight, _)| {
         if *weight >= step {

@@ -1,40 +1,61 @@
 //! Whether any three live relays prove one client's policy.
 
 use std::cell::OnceCell;
+use std::sync::OnceLock;
 
 use alibi_atlas::Outline;
 use alibi_world::{Countries, Place, Policy};
 
 use super::sites::{BUFFER_M, Leg, REACH_M_PER_US, Sites, extra_m};
-use crate::inequality::Frontier;
+use crate::inequality::{Frontier, gaps_m};
 use crate::timeline::Timeline;
 
 /// What a client asks for, and when.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Case {
     pub client: Place,
-    pub endpoint: Place,
+    /// `None` for any bureau.
+    pub endpoint: Option<usize>,
     pub policy: Policy,
     pub last_mile_us: f64,
     pub at_s: f64,
 }
 
+/// A client or a bureau, with its leg to each site.
+pub(super) struct End {
+    place: Place,
+    legs: Vec<Leg>,
+    gaps_m: OnceLock<Vec<f64>>,
+}
+
+impl End {
+    pub fn new(sites: &Sites, place: Place) -> Self {
+        Self { place, legs: sites.legs(place), gaps_m: OnceLock::new() }
+    }
+
+    fn gaps_m(&self) -> &[f64] {
+        self.gaps_m.get_or_init(|| gaps_m(self.place))
+    }
+}
+
 pub(super) struct Search<'a> {
-    sites: &'a Sites,
-    never: Countries,
-    frontier: Option<Frontier>,
+    pub sites: &'a Sites,
+    pub never: Countries,
+    pub frontier: Option<Frontier>,
     /// For each site, the three least added delays of its live relays; infinite where it has fewer.
     delays_us: Vec<[f64; 3]>,
     /// The client's side, then the endpoint's.
-    sides: [Side; 2],
+    pub sides: [Side; 2],
     /// No circuit may cost this much, since a detour from an end and back adds no more.
-    budget_m: f64,
+    pub budget_m: f64,
 }
 
 /// The outer legs from one end to each site.
-struct Side {
-    end: Place,
-    legs: Vec<Leg>,
+pub(super) struct Side {
+    pub end: Place,
+    pub legs: Vec<Leg>,
+    /// What a detour from this end and back adds.
+    pub room_m: f64,
     extras_m: Vec<OnceCell<f64>>,
 }
 
@@ -47,8 +68,9 @@ struct Half {
 }
 
 impl<'a> Search<'a> {
-    /// `frontier` is that of the two ends, if the policy is never-twice.
-    pub fn new(sites: &'a Sites, timeline: &Timeline, case: &Case, frontier: Option<Frontier>) -> Self {
+    /// `ends` are the client and one bureau.
+    pub fn new(sites: &'a Sites, timeline: &Timeline, case: &Case, ends: [&End; 2]) -> Self {
+        let frontier = case.policy.never_twice.then(|| Frontier::new(ends[0].gaps_m(), ends[1].gaps_m(), &[]));
         let never = case.policy.never;
         let mut delays_us = vec![[f64::INFINITY; 3]; sites.places.len()];
         for relay in timeline.relays.iter().map(|relay| relay.at(case.at_s)).filter(|relay| relay.is_live()) {
@@ -56,15 +78,14 @@ impl<'a> Search<'a> {
             least[2] = least[2].min(relay.added_delay_us);
             least.sort_by(f64::total_cmp);
         }
-        let side = |end, wait_us: f64| {
+        let side = |end: &End, wait_us: f64| {
             let slowed = |leg: Leg| Leg { rtt_us: leg.rtt_us + wait_us, cost_m: leg.cost_m + wait_us * REACH_M_PER_US };
-            let legs: Vec<_> = sites.legs(end).into_iter().map(slowed).collect();
-            Side { end, extras_m: vec![OnceCell::new(); legs.len()], legs }
+            let legs: Vec<_> = end.legs.iter().copied().map(slowed).collect();
+            let gap_m = never.iter().map(|country| Outline::of(country).gap_m(end.place)).fold(f64::INFINITY, f64::min);
+            Side { end: end.place, room_m: 2.0 * (gap_m - BUFFER_M), extras_m: vec![OnceCell::new(); legs.len()], legs }
         };
-        let gaps =
-            never.iter().flat_map(|country| [case.client, case.endpoint].map(|end| Outline::of(country).gap_m(end)));
-        let budget_m = 2.0 * (gaps.fold(f64::INFINITY, f64::min) - BUFFER_M);
-        let sides = [side(case.client, 2.0 * case.last_mile_us), side(case.endpoint, 0.0)];
+        let sides = [side(ends[0], 2.0 * case.last_mile_us), side(ends[1], 0.0)];
+        let budget_m = sides[0].room_m.min(sides[1].room_m);
         Self { sites, never, frontier, delays_us, sides, budget_m }
     }
 
@@ -95,17 +116,22 @@ impl<'a> Search<'a> {
     }
 
     /// An outer leg's RTT as its end times it. The relay sends once in each exchange.
-    fn outer_rtt_us(&self, side: usize, site: usize, delay_us: f64) -> f64 {
+    pub fn outer_rtt_us(&self, side: usize, site: usize, delay_us: f64) -> f64 {
         self.sides[side].legs[site].rtt_us + delay_us
     }
 
-    /// An outer leg and its relay, which sends once each way. Never-twice adds a doorbell and a token on that leg.
-    fn outer_cost_m(&self, side: usize, site: usize, delay_us: f64) -> f64 {
-        let doorbell_us = self.frontier.as_ref().map_or(0.0, |_| self.outer_rtt_us(side, site, delay_us));
+    /// Never-twice adds a doorbell and a token on each outer leg.
+    pub fn doorbell_us(&self, side: usize, site: usize, delay_us: f64) -> f64 {
+        self.frontier.as_ref().map_or(0.0, |_| self.outer_rtt_us(side, site, delay_us))
+    }
+
+    /// An outer leg and its relay, which sends once each way.
+    pub fn outer_cost_m(&self, side: usize, site: usize, delay_us: f64) -> f64 {
+        let doorbell_us = self.doorbell_us(side, site, delay_us);
         self.sides[side].legs[site].cost_m + (2.0 * delay_us + doorbell_us) * REACH_M_PER_US
     }
 
-    fn outer_extra_m(&self, side: usize, site: usize) -> f64 {
+    pub fn outer_extra_m(&self, side: usize, site: usize) -> f64 {
         let (end, place) = (self.sides[side].end, self.sites.places[site]);
         let least = || self.never.iter().map(|country| extra_m(country, end, place)).fold(f64::INFINITY, f64::min);
         *self.sides[side].extras_m[site].get_or_init(least)
@@ -141,7 +167,7 @@ impl<'a> Search<'a> {
         if room_m <= 0.0 {
             return false;
         }
-        let inner_m = self.sites.costs_m(middle);
+        let inner_m = &self.sites.inner(middle).costs_m;
         let mut halves = [0, 1].map(|side| {
             let half = |&(site, cost_m): &(usize, f64)| Half {
                 site,
@@ -177,7 +203,7 @@ impl<'a> Search<'a> {
         let entry_us = self.delays_us[entry][0];
         let exit_us = self.delays_us[exit][usize::from(exit == entry)];
         let middle_us = self.delays_us[middle][usize::from(middle == entry) + usize::from(middle == exit)];
-        let inner = self.sites.costs_m(middle);
+        let inner = &self.sites.inner(middle).costs_m;
         let inner_m = f64::from(inner[entry] + inner[exit]) + 2.0 * middle_us * REACH_M_PER_US;
         self.outer_cost_m(0, entry, entry_us) + inner_m + self.outer_cost_m(1, exit, exit_us) < extra_m
             && self.legs_allow(self.outer_rtt_us(0, entry, entry_us), self.outer_rtt_us(1, exit, exit_us))
@@ -189,7 +215,7 @@ impl<'a> Search<'a> {
         let quickest = [0, 1].map(|side| self.nearest(side).first().map_or(f64::INFINITY, |relay| relay.0));
         let at_site = |site: usize| {
             let cost_m = || {
-                let inner_m = 2.0 * f64::from(self.sites.costs_m(site)[site]);
+                let inner_m = 2.0 * f64::from(self.sites.inner(site).costs_m[site]);
                 self.outer_cost_m(0, site, 0.0) + inner_m + self.outer_cost_m(1, site, 0.0)
             };
             let once = self.never.is_empty()

@@ -34,8 +34,14 @@ pub(super) struct Sites {
     links: Links,
     pub places: Vec<Place>,
     numbers: HashMap<Place, usize>,
-    costs: Vec<OnceLock<Vec<f32>>>,
+    inner: Vec<OnceLock<Inner>>,
     countries: Vec<OnceLock<CountryTable>>,
+}
+
+/// The legs from one site to each site.
+pub(super) struct Inner {
+    pub rtts_us: Vec<f32>,
+    pub costs_m: Vec<f32>,
 }
 
 struct CountryTable {
@@ -61,7 +67,7 @@ impl Sites {
             (place, *known)
         };
         let numbers = all().map(number).collect();
-        Self { links, numbers, costs: unset(places.len()), countries: unset(Country::all().count()), places }
+        Self { links, numbers, inner: unset(places.len()), countries: unset(Country::all().count()), places }
     }
 
     /// The site of a place where some relay stands at some time.
@@ -80,9 +86,12 @@ impl Sites {
         self.places.iter().map(leg).collect()
     }
 
-    /// The cost of the leg from a site to each site.
-    pub fn costs_m(&self, site: usize) -> &[f32] {
-        self.costs[site].get_or_init(|| self.legs(self.places[site]).iter().map(|leg| leg.cost_m as f32).collect())
+    pub fn inner(&self, site: usize) -> &Inner {
+        self.inner[site].get_or_init(|| {
+            let legs = self.legs(self.places[site]);
+            let (rtts_us, costs_m) = legs.iter().map(|leg| (leg.rtt_us as f32, leg.cost_m as f32)).unzip();
+            Inner { rtts_us, costs_m }
+        })
     }
 
     fn table(&self, country: Country) -> &CountryTable {

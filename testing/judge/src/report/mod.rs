@@ -4,6 +4,7 @@ mod chart;
 mod page;
 mod story;
 mod text;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,10 +13,11 @@ use std::path::Path;
 use alibi_world::{World, WorldError};
 use serde::Serialize;
 
-use crate::ceiling::Ceiling;
-use crate::summary::{Progress, Tally, ratio};
+use crate::ceiling::{Ceiling, Provable};
+use crate::summary::{Progress, Reasons, Tally, kind, ratio};
 use crate::{Fault, Summary};
 pub use story::Story;
+pub use waits::Waits;
 
 /// The length of the windows in which the worst stretch is sought.
 const WINDOW_S: usize = 10;
@@ -32,7 +34,7 @@ pub struct Costs {
     pub more: serde_json::Map<String, serde_json::Value>,
 }
 
-/// Counts are of round trips offered in the scored time, and shares are of all those offered, refusals and time-outs
+/// Counts are of the offers of the scored time, each once, and shares are of all those offered, refusals and time-outs
 /// included. A figure with nothing to measure is null. `docs/judge.md` defines each field.
 #[derive(Debug, Clone, Serialize)]
 pub struct Report {
@@ -43,8 +45,10 @@ pub struct Report {
     pub proved_saved: u64,
     pub proved_saved_per_s: f64,
     pub provable: u64,
+    pub provable_staged: u64,
     pub share_of_offered: Option<f64>,
     pub share_of_ceiling: Option<f64>,
+    pub share_of_staged_ceiling: Option<f64>,
     pub share_of_sent: Option<f64>,
     pub worst_10s_share: Option<f64>,
 
@@ -54,6 +58,8 @@ pub struct Report {
     pub saved_p99_ms: Option<f64>,
     pub longest_saving_gap_ms: Option<f64>,
     pub longest_reply_stall_ms: Option<f64>,
+    #[serde(flatten)]
+    pub waits: Waits,
     pub cpu_us_per_round_trip: Option<f64>,
     pub relay_processes: usize,
 
@@ -86,7 +92,10 @@ pub struct Kind {
     pub offered: u64,
     pub proved_saved: u64,
     pub provable: u64,
+    pub provable_staged: u64,
     pub share: Option<f64>,
+    #[serde(flatten)]
+    pub reasons: Reasons,
 }
 
 /// A volunteer, and its share of all the hops that round trips made.
@@ -119,11 +128,14 @@ impl Report {
         let ceiling = Ceiling::new(world, summary)?;
         let by_policy = by_policy(summary, ceiling.provable());
         let provable = by_policy.values().map(|kind| kind.provable).sum();
+        let provable_staged = by_policy.values().map(|kind| kind.provable_staged).sum();
         let seconds: Vec<Tally> = summary.seconds.iter().map(|groups| groups.iter().copied().sum()).collect();
         let all: Tally = seconds.iter().copied().sum();
         let (totals, duration_s) = (&summary.totals, world.settings.duration_s);
         let (proved, sent) = (all.proved_saved as f64, (all.offered - all.refused) as f64);
         let by_landmarks = world.relays.iter().zip(&summary.carried).filter(|(relay, _)| relay.landmark);
+        let mut reasons = Reasons::default();
+        summary.reasons.iter().for_each(|more| reasons.merge(more.clone()));
         let found = summary.faults.0.iter();
         Ok(Self {
             offered: all.offered,
@@ -133,8 +145,10 @@ impl Report {
             proved_saved: all.proved_saved,
             proved_saved_per_s: proved / duration_s,
             provable,
+            provable_staged,
             share_of_offered: all.share(),
             share_of_ceiling: ratio(proved, provable as f64),
+            share_of_staged_ceiling: ratio(proved, provable_staged as f64),
             share_of_sent: ratio(proved, sent),
             worst_10s_share: windows(&seconds).filter_map(Tally::share).reduce(f64::min),
             reply_overhead_p50_ms: summary.overhead.quantile_ms(0.5),
@@ -143,6 +157,7 @@ impl Report {
             saved_p99_ms: summary.saving.quantile_ms(0.99),
             longest_saving_gap_ms: summary.saves.iter().filter_map(Progress::longest_wait_ms).reduce(f64::max),
             longest_reply_stall_ms: summary.replies.longest_wait_ms(),
+            waits: Waits::new(world, summary, all, &reasons),
             cpu_us_per_round_trip: ratio(costs.cpu_us, sent),
             relay_processes: costs.relay_processes,
             false_proofs: totals.false_proofs,
@@ -159,8 +174,8 @@ impl Report {
             hostile_entry_and_exit_share: ratio(totals.hostile_circuits as f64, totals.circuits as f64),
             hostile_entry_and_exit_predicted: ceiling.hostile_share_predicted(),
             unproved_bytes: totals.unproved_bytes,
-            refusal_reasons: summary.refusals.clone(),
-            unproved_reasons: summary.unproved.clone(),
+            refusal_reasons: reasons.refusal_reasons,
+            unproved_reasons: reasons.unproved_reasons,
             by_policy,
             worst_served: worst_served(world, summary),
             story: world.settings.story_at_s.map(|at_s| Story::new(at_s, summary, &ceiling)),
@@ -182,21 +197,20 @@ fn windows(seconds: &[Tally]) -> impl Iterator<Item = Tally> {
     seconds.windows(WINDOW_S.min(seconds.len()).max(1)).map(|window| window.iter().copied().sum())
 }
 
-fn by_policy(summary: &Summary, provable: [f64; 3]) -> BTreeMap<&'static str, Kind> {
-    let mut tallies = [Tally::default(); 3];
+fn by_policy(summary: &Summary, provable: [Provable; 3]) -> BTreeMap<&'static str, Kind> {
+    let mut tallies = [Tally::default(); 4];
     for demand in summary.clients.iter().flatten() {
-        let kind = usize::from(!demand.policy.never.is_empty()) + 2 * usize::from(demand.policy.never_twice);
-        if kind > 0 {
-            tallies[kind - 1] += demand.tally;
-        }
+        tallies[kind(demand.policy)] += demand.tally;
     }
-    let kind = |(tally, provable): (Tally, f64)| Kind {
+    let kind = |((tally, provable), reasons): ((Tally, Provable), Reasons)| Kind {
+        reasons,
         offered: tally.offered,
         proved_saved: tally.proved_saved,
-        provable: (provable.round() as u64).min(tally.offered),
+        provable: (provable.whole.round() as u64).min(tally.offered),
+        provable_staged: (provable.staged.round() as u64).min(tally.offered),
         share: tally.share(),
     };
-    KINDS.into_iter().zip(tallies.into_iter().zip(provable).map(kind)).collect()
+    KINDS.into_iter().zip(tallies.into_iter().zip(provable).zip(summary.reasons.clone()).map(kind)).collect()
 }
 
 fn busiest_operator(world: &World, summary: &Summary, hops: f64) -> Option<Operator> {

@@ -1,11 +1,24 @@
 //! The report's headline figures in words.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use super::Report;
+use super::waits::Aftermath;
+use super::{Kind, Report};
 
 pub(super) fn percent(share: Option<f64>) -> String {
     share.map_or("n/a".into(), |share| format!("{:.1}%", share * 100.0))
+}
+
+fn fine_percent(share: Option<f64>) -> String {
+    share.map_or("n/a".into(), |share| format!("{:.3}%", share * 100.0))
+}
+
+fn commonest(reasons: &BTreeMap<String, u64>) -> String {
+    let mut reasons: Vec<_> = reasons.iter().collect();
+    reasons.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+    let named = reasons.iter().take(4).map(|(name, count)| format!("{count} {name}"));
+    named.reduce(|list, next| list + ", " + &next).unwrap_or("none".into())
 }
 
 fn amount(value: Option<f64>, unit: &str) -> String {
@@ -18,12 +31,14 @@ impl Report {
         let ms = |value| amount(value, "ms");
         let Self { offered, refused, unproved, unknown, proved_saved, proved_saved_per_s: rate, provable, .. } = self;
         let (ceiling, sent) = (percent(self.share_of_ceiling), percent(self.share_of_sent));
+        let (staged, waits) = (percent(self.share_of_staged_ceiling), &self.waits);
         let (hostile, predicted) = (self.hostile_entry_and_exit_share, self.hostile_entry_and_exit_predicted);
         let mut lines = vec![
             ("Offered", format!("{offered}: {refused} refused, {unproved} Unproved, {unknown} unknown")),
+            ("Proved and saved", format!("{proved_saved} ({rate:.0}/s): {sent} of those sent")),
             (
-                "Proved and saved",
-                format!("{proved_saved} ({rate:.0}/s): {ceiling} of the ceiling of {provable}, {sent} of those sent"),
+                "Ceilings",
+                format!("{staged} of {} in stages, {ceiling} of {provable} with one RTT", self.provable_staged),
             ),
             (
                 "Share of offered",
@@ -31,7 +46,17 @@ impl Report {
             ),
             (
                 "Reply overhead",
-                format!("p50 {}, p99 {}", ms(self.reply_overhead_p50_ms), ms(self.reply_overhead_p99_ms)),
+                format!(
+                    "p50 {}, p99 {}; with no cell lost, p99 {}",
+                    ms(self.reply_overhead_p50_ms),
+                    ms(self.reply_overhead_p99_ms),
+                    ms(waits.lossless_overhead_p99_ms)
+                ),
+            ),
+            ("Held", format!("p99 {}; {} of offers Busy", ms(waits.held_p99_ms), fine_percent(waits.busy_share))),
+            (
+                "Unanswered",
+                format!("{} of those sent; {} sent again", fine_percent(waits.unanswered_share), waits.retried),
             ),
             ("Reply to saved", format!("p50 {}, p99 {}", ms(self.saved_p50_ms), ms(self.saved_p99_ms))),
             (
@@ -55,9 +80,19 @@ impl Report {
         ];
         let kinds = [("Never-once", "never_once"), ("Never-twice", "never_twice"), ("Both policies", "both")];
         let kinds = kinds.map(|(label, key)| (label, &self.by_policy[key])).map(|(label, kind)| {
-            (label, format!("{} of {} offered ({})", kind.proved_saved, kind.offered, percent(kind.share)))
+            let Kind { offered, proved_saved, provable_staged, reasons, .. } = kind;
+            let (refused, unproved) = (commonest(&reasons.refusal_reasons), commonest(&reasons.unproved_reasons));
+            let share =
+                format!("{proved_saved} of {offered} offered ({}), ceiling {provable_staged}", percent(kind.share));
+            (label, format!("{share}; refused: {refused}; Unproved: {unproved}"))
         });
         lines.splice(2..2, kinds);
+        lines.extend(waits.faults.iter().map(|fault| {
+            let (p99, p999) = (ms(fault.offer_to_saved_p99_ms), ms(fault.offer_to_saved_p999_ms));
+            let Aftermath { at_s, struck, clients, offered, refused, unanswered, .. } = fault;
+            let hit = format!("{clients} clients offered {offered}, {refused} refused, {unanswered} unanswered");
+            ("Fault", format!("{struck} at {at_s} s: {hit}; offer to saved p99 {p99}, p99.9 {p999}"))
+        }));
         if let Some(story) = &self.story {
             let (worst, before, during) =
                 (story.worst_10s_of_carry, story.others_share_before, story.others_share_during);

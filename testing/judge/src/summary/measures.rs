@@ -5,7 +5,10 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-/// Round trips offered, and how they ended. The rest are unknown.
+use crate::Outcome;
+use crate::offer::Offer;
+
+/// Offers, and how they ended. The rest are unknown.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tally {
     pub offered: u64,
@@ -15,6 +18,12 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
+    pub fn of(offer: Offer) -> Self {
+        let is = |outcome| u64::from(offer.worst().outcome == outcome);
+        let proved_saved = is(Outcome::Proved) * u64::from(offer.saved_us().is_some());
+        Self { offered: 1, refused: is(Outcome::Refused), unproved: is(Outcome::Unproved), proved_saved }
+    }
+
     /// Proved and saved, of all that were offered.
     pub fn share(self) -> Option<f64> {
         ratio(self.proved_saved as f64, self.offered as f64)

@@ -9,9 +9,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use measures::{Durations, Progress, Tally, ratio};
 
-use crate::clients::CircuitUse;
+use crate::blows::{Cost, died_with_instance};
 use crate::faults::Faults;
-use crate::{Fault, Outcome, Trip};
+use crate::offer::Offer;
+use crate::stops::SessionUse;
+use crate::{Fault, Outcome, Sent};
 use measures::add_counts;
 
 /// With few clients, one moment each would say too little of a changing world. So the run is cut into periods, to
@@ -19,7 +21,7 @@ use measures::add_counts;
 const DEMANDS: usize = 1_000;
 const MOST_PERIODS: usize = 50;
 
-/// What a judge found. Unless a field says otherwise, it covers round trips offered in the scored time.
+/// What a judge found. Unless a field says otherwise, it covers the offers of the scored time.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     /// For the whole run.
@@ -31,10 +33,17 @@ pub struct Summary {
     pub(crate) clients: Vec<Vec<Demand>>,
     /// By relay, the round trips that it carried.
     pub(crate) carried: Vec<u64>,
-    pub(crate) refusals: BTreeMap<String, u64>,
-    pub(crate) unproved: BTreeMap<String, u64>,
+    /// For each kind of policy, and last for those who asked for nothing.
+    pub(crate) reasons: [Reasons; 4],
     pub(crate) overhead: Durations,
+    /// The same, for offers that lost no cell.
+    pub(crate) lossless_overhead: Durations,
+    /// From an offer until it was sent, and until it was refused.
+    pub(crate) held: Durations,
+    pub(crate) refusing: Durations,
     pub(crate) saving: Durations,
+    /// For each of the world's faults.
+    pub(crate) blows: Vec<Cost>,
     pub(crate) replies: Progress,
     /// By log shard.
     pub(crate) saves: Vec<Progress>,
@@ -48,6 +57,9 @@ pub(crate) struct Totals {
     pub receipts: u64,
     pub false_proofs: u64,
     pub unproved_bytes: u64,
+    pub retried: u64,
+    pub unanswered: u64,
+    pub died_with_instance: u64,
     /// Circuits that carried payload in the whole run, and those of them with a hostile entry and exit.
     pub circuits: u64,
     pub hostile_circuits: u64,
@@ -65,6 +77,25 @@ pub(crate) struct Demand {
     lot: f64,
 }
 
+/// How many offers were refused or Unproved, by the client's name for why.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reasons {
+    pub refusal_reasons: BTreeMap<String, u64>,
+    pub unproved_reasons: BTreeMap<String, u64>,
+}
+
+impl Reasons {
+    pub(crate) fn merge(&mut self, other: Self) {
+        add_counts(&mut self.refusal_reasons, other.refusal_reasons);
+        add_counts(&mut self.unproved_reasons, other.unproved_reasons);
+    }
+}
+
+/// Never-once, never-twice, both or neither, from 0.
+pub(crate) fn kind(policy: Policy) -> usize {
+    (usize::from(!policy.never.is_empty()) + 2 * usize::from(policy.never_twice) + 3) % 4
+}
+
 impl Summary {
     pub(crate) fn new(world: &World) -> Self {
         let (duration_s, shards) = (world.settings.duration_s, world.settings.infrastructure.shards);
@@ -74,10 +105,13 @@ impl Summary {
             seconds: vec![Default::default(); duration_s.ceil() as usize],
             clients: vec![Vec::new(); world.clients.len()],
             carried: vec![0; world.relays.len()],
-            refusals: BTreeMap::new(),
-            unproved: BTreeMap::new(),
+            reasons: Default::default(),
             overhead: Durations::default(),
+            lossless_overhead: Durations::default(),
+            held: Durations::default(),
+            refusing: Durations::default(),
             saving: Durations::default(),
+            blows: Vec::new(),
             replies: Progress::new(duration_s),
             saves: vec![Progress::new(duration_s); shards],
         }
@@ -88,8 +122,9 @@ impl Summary {
         self.faults.count(fault)
     }
 
-    pub(crate) fn count(&mut self, world: &World, trip: &Trip) {
-        if let Some(sent) = &trip.sent {
+    pub(crate) fn count(&mut self, world: &World, offer: Offer) {
+        let trip = offer.first();
+        for sent in offer.attempts() {
             self.totals.ever_sent += 1;
             if let Some(replied_us) = sent.replied_us {
                 self.replies.note(replied_us, replied_us);
@@ -100,29 +135,48 @@ impl Summary {
             return;
         }
         let client = &world.clients[trip.client];
-        let is = |outcome| u64::from(trip.outcome == outcome);
-        let (refused, unproved) = (is(Outcome::Refused), is(Outcome::Unproved));
-        let saved = trip.sent.as_ref().is_some_and(|sent| sent.saved_us.is_some());
-        let tally = Tally { offered: 1, refused, unproved, proved_saved: is(Outcome::Proved) * u64::from(saved) };
+        let tally = Tally::of(offer);
         self.seconds[(trip.offered_us / 1_000_000) as usize][usize::from(client.story)] += tally;
         let lot = draw([trip.client as u64, trip.offered_us as u64]);
         let periods = (DEMANDS / world.clients.len()).clamp(1, MOST_PERIODS);
         let period = (trip.offered_us as f64 / 1e6 / world.settings.duration_s * periods as f64) as usize;
         self.demand(trip.client, Demand { policy: trip.policy, period, tally, sample_us: trip.offered_us, lot });
-        if refused + unproved > 0 {
-            let reasons = if refused > 0 { &mut self.refusals } else { &mut self.unproved };
-            *reasons.entry(trip.reason.as_deref().unwrap_or("unstated").to_owned()).or_default() += 1;
+        if tally.refused + tally.unproved > 0 {
+            let Reasons { refusal_reasons, unproved_reasons } = &mut self.reasons[kind(trip.policy)];
+            let reasons = if tally.refused > 0 { refusal_reasons } else { unproved_reasons };
+            *reasons.entry(offer.worst().reason.as_deref().unwrap_or("unstated").to_owned()).or_default() += 1;
         }
 
-        let Some(sent) = &trip.sent else { return };
-        sent.relays.into_iter().for_each(|relay| self.carried[relay] += 1);
-        if trip.outcome != Outcome::Proved {
-            let reply_bytes = if sent.legs[3].is_empty() { 0 } else { client.reply_bytes };
-            self.totals.unproved_bytes += u64::from(client.request_bytes + reply_bytes);
+        trip.refused_us.into_iter().for_each(|refused_us| self.refusing.add(refused_us - trip.offered_us));
+        if let Some(first) = &trip.sent {
+            self.count_sent(world, offer, first);
         }
-        if let Some(replied_us) = sent.replied_us {
-            self.overhead.add(replied_us - trip.offered_us - sent.injected_us);
-            sent.saved_us.into_iter().for_each(|saved_us| self.saving.add(saved_us - replied_us));
+    }
+
+    fn count_sent(&mut self, world: &World, offer: Offer, first: &Sent) {
+        let (client, offered_us) = (&world.clients[offer.first().client], offer.first().offered_us);
+        for (outcome, sent) in offer.0.iter().filter_map(|trip| Some((trip.outcome, trip.sent.as_ref()?))) {
+            sent.relays.into_iter().for_each(|relay| self.carried[relay] += 1);
+            if outcome != Outcome::Proved {
+                let reply_bytes = if sent.legs[3].is_empty() { 0 } else { client.reply_bytes };
+                self.totals.unproved_bytes += u64::from(client.request_bytes + reply_bytes);
+            }
+            sent.saved_us
+                .zip(sent.replied_us)
+                .into_iter()
+                .for_each(|(saved, replied)| self.saving.add(saved - replied));
+        }
+        self.held.add(first.sent_us - offered_us);
+        self.totals.retried += u64::from(offer.0.len() > 1);
+        if let Some((sent, replied_us)) = offer.answer().and_then(|sent| Some((sent, sent.replied_us?))) {
+            let overhead_us = replied_us - offered_us - sent.injected_us;
+            self.overhead.add(overhead_us);
+            if offer.attempts().all(|sent| !sent.lost_cell) {
+                self.lossless_overhead.add(overhead_us);
+            }
+        } else {
+            self.totals.unanswered += 1;
+            self.totals.died_with_instance += u64::from(died_with_instance(world, first));
         }
     }
 
@@ -139,14 +193,18 @@ impl Summary {
     }
 
     /// A switch is a client's first payload on any circuit but its first.
-    pub(crate) fn count_circuits(&mut self, world: &World, mut circuits: Vec<CircuitUse>) {
+    pub(crate) fn count_circuits<'a>(&mut self, world: &World, sessions: impl Iterator<Item = &'a SessionUse>) {
         let hostile = world.hostile_relays();
-        circuits.sort_by_key(|circuit| (circuit.client, circuit.first_sent_us));
-        let switched = |pair: &&[CircuitUse]| pair[0].client == pair[1].client && pair[1].first_sent_us >= 0;
-        let exposed = |circuit: &&CircuitUse| hostile[circuit.relays[0]] && hostile[circuit.relays[2]];
+        let uses = |session: &'a SessionUse| {
+            session.circuits.iter().map(|(&relays, used)| (session.client, used.first_sent_us, relays))
+        };
+        let mut circuits: Vec<_> = sessions.flat_map(uses).collect();
+        circuits.sort_unstable();
+        let switches = circuits.windows(2).filter(|pair| pair[0].0 == pair[1].0 && pair[1].1 >= 0);
+        let exposed = circuits.iter().filter(|(.., [entry, _, exit])| hostile[*entry] && hostile[*exit]);
         self.totals.circuits = circuits.len() as u64;
-        self.totals.switches = circuits.windows(2).filter(switched).count() as u64;
-        self.totals.hostile_circuits = circuits.iter().filter(exposed).count() as u64;
+        self.totals.switches = switches.count() as u64;
+        self.totals.hostile_circuits = exposed.count() as u64;
     }
 
     /// Adds what another judge found about other clients of the same world.
@@ -157,6 +215,9 @@ impl Summary {
         ours.receipts += theirs.receipts;
         ours.false_proofs += theirs.false_proofs;
         ours.unproved_bytes += theirs.unproved_bytes;
+        ours.retried += theirs.retried;
+        ours.unanswered += theirs.unanswered;
+        ours.died_with_instance += theirs.died_with_instance;
         ours.circuits += theirs.circuits;
         ours.hostile_circuits += theirs.hostile_circuits;
         ours.switches += theirs.switches;
@@ -167,10 +228,13 @@ impl Summary {
             demands.into_iter().for_each(|demand| self.demand(client, demand));
         }
         self.carried.iter_mut().zip(other.carried).for_each(|(ours, theirs)| *ours += theirs);
-        add_counts(&mut self.refusals, other.refusals);
-        add_counts(&mut self.unproved, other.unproved);
+        self.reasons.iter_mut().zip(other.reasons).for_each(|(ours, theirs)| ours.merge(theirs));
         self.overhead.merge(other.overhead);
+        self.lossless_overhead.merge(other.lossless_overhead);
+        self.held.merge(other.held);
+        self.refusing.merge(other.refusing);
         self.saving.merge(other.saving);
+        self.blows.iter_mut().zip(other.blows).for_each(|(ours, theirs)| ours.merge(theirs));
         self.replies.merge(other.replies);
         self.saves.iter_mut().zip(other.saves).for_each(|(ours, theirs)| ours.merge(theirs));
     }

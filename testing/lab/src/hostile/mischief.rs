@@ -21,6 +21,8 @@ use super::bypass::Bypass;
 /// The share of a victim's cells that meet a destructive trick. The rest pass, so that the client stays a while.
 const STRIKE_CHANCE: f64 = 0.4;
 const HOLD_MS: Range<u64> = 2..40;
+/// About as much as a stage has to spare.
+const SHIFT_US: Range<u64> = 100..8_000;
 /// Each packet comes again while its round trip may be under way, and some also at once or long after.
 const REPLAY_AFTER_MS: Range<u64> = 0..300;
 const ALSO_AFTER_MS: [Range<u64>; 2] = [0..1, 3_000..6_000];
@@ -141,6 +143,10 @@ impl Hook for Mischief {
         let shuns = to_relay && self.does(Behaviour::SelectiveDelay) && !self.friends.contains(&packet.to);
         if shuns || packet.purpose == Purpose::Doorbell && self.strikes(Behaviour::WithholdDoorbells) {
             let at = self.later(now, HOLD_MS);
+            return self.agenda.send(at, packet);
+        }
+        if matches!(packet.purpose, Purpose::Forward | Purpose::Backward) && self.strikes(Behaviour::ShiftDelay) {
+            let at = now + Duration::from_micros(self.rng.random_range(SHIFT_US));
             return self.agenda.send(at, packet);
         }
         send(packet);

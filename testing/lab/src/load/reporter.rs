@@ -72,12 +72,12 @@ impl Reporter {
             Event::Refused { tag, cause } => What::Refused { tag, cause: name(&cause) },
             Event::Sent { tag, id, relays, snapshot } => What::Sent { tag, id, relays, snapshot },
             Event::Replied { tag, reply: Reply::Body(body) } => {
-                What::Replied { tag, intact: body == echo::reply(&self.request(tag)) }
+                What::Replied { tag, intact: body == echo::reply(&self.request(tag % Offer::TAGS)) }
             }
-            Event::Replied { tag, reply: Reply::Failed(_) } => What::Replied { tag, intact: true },
+            Event::Replied { tag, reply: Reply::Failed(_) } => What::Failed { tag },
             Event::Counted { tag } => What::Counted { tag },
-            Event::Ended { tag, last_payload, verdict, .. } => {
-                What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict }
+            Event::Ended { tag, last_payload, verdict, cells, retry, .. } => {
+                What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict, cells, retry }
             }
             Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
             Event::Ready(_) | Event::Blocked(_) => What::Settled,

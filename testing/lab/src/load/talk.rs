@@ -122,6 +122,10 @@ pub enum What {
         tag: u64,
         intact: bool,
     },
+    /// The bureau replied that its service had not.
+    Failed {
+        tag: u64,
+    },
     /// It counted the round trip as Unproved.
     Counted {
         tag: u64,
@@ -130,6 +134,9 @@ pub enum What {
         tag: u64,
         last_payload_ns: u64,
         verdict: Verdict,
+        cells: u32,
+        /// The tag of the next attempt at the same offer.
+        retry: Option<u64>,
     },
     /// `restarted` if it was sent before the process last started.
     Saved {

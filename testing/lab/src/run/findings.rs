@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::costs::Measured;
 
 const FILE: &str = "findings.bin";
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Findings {

@@ -61,6 +61,7 @@ impl Reader {
             snapshot: claim.snapshot.number,
             age_ms: claim.lease_age_ms,
             rtt_us: timings.map(|timings| timings.rtt_us),
+            stage_rtt_us: timings.as_ref().map_or(&[], |timings| &timings.stages),
             entry_rtt_us: timings.and_then(|timings| timings.entry_rtt_us),
             exit_rtt_us: timings.and_then(|timings| timings.exit_rtt_us),
         });
@@ -76,6 +77,7 @@ fn terms(context: &Context) -> Terms {
     Terms {
         client: disc(context.client),
         landmarks: context.hops.map(|hop| hop.landmark().map(|anchor| disc(anchor.disc))),
+        steady: context.hops.map(|hop| hop.is_steady()),
         endpoint: disc(context.endpoint.disc),
         policy: Policy { never: countries(&policy.never), never_twice: policy.never_twice },
         alliances: policy.alliances.iter().map(|alliance| countries(&alliance.members)).collect(),

@@ -16,7 +16,6 @@ use foldhash::{HashMap, HashSet};
 
 use super::output::Sink;
 use crate::load::talk::{News, What};
-use crate::stage::cast::Part;
 use crate::stage::physics;
 use crate::stage::scenery::Scenery;
 use crate::timeline::Timeline;
@@ -41,10 +40,21 @@ pub struct Recorder<'a> {
     relays: HashMap<PublicKey, usize>,
     open: HashMap<u64, Trip>,
     tags: HashMap<TripId, u64>,
+    /// For each attempt at an offer that has more than one, the first one's tag.
+    firsts: HashMap<u64, u64>,
+    retried: HashMap<u64, Attempts>,
     pub settled: HashSet<usize>,
     pub sessions: HashSet<SessionId>,
     /// When a client was first told of a Proved receipt, on the raw clock.
     pub first_proved_ns: Option<u64>,
+}
+
+/// The attempts at one offer.
+#[derive(Default)]
+struct Attempts {
+    /// How many are under way, besides one.
+    others: usize,
+    finished: Vec<Trip>,
 }
 
 pub fn trip_id(id: ClaimId) -> TripId {
@@ -68,6 +78,8 @@ impl<'a> Recorder<'a> {
             relays: relays.collect(),
             open: HashMap::default(),
             tags: HashMap::default(),
+            firsts: HashMap::default(),
+            retried: HashMap::default(),
             settled: HashSet::default(),
             sessions: HashSet::default(),
             first_proved_ns: None,
@@ -99,6 +111,12 @@ impl<'a> Recorder<'a> {
         let mut unfinished: Vec<_> = self.open.iter().map(|(&tag, trip)| (trip.offered_us, tag)).collect();
         unfinished.sort_unstable();
         unfinished.into_iter().try_for_each(|(_, tag)| self.finish(tag))?;
+        self.stage.served.repeated().into_iter().for_each(|tag| self.judge.ran_twice(tag));
+        self.stage
+            .earth
+            .addresses_shown()
+            .into_iter()
+            .for_each(|(client, node)| self.judge.address_shown(client, node));
         self.history.flush()
     }
 
@@ -121,13 +139,10 @@ impl<'a> Recorder<'a> {
         match what {
             What::Asks(policy) => self.policies[client] = policy,
             What::Settled => drop(self.settled.insert(client)),
-            What::Offered { tag } => {
-                let trip =
-                    Trip { client, policy, outcome: Outcome::Refused, reason: None, offered_us: at_us, sent: None };
-                self.open.insert(tag, trip);
-            }
+            What::Offered { tag } => drop(self.open.insert(tag, Trip::offered(client, policy, at_us))),
             What::Refused { tag, cause } => {
-                self.trip(tag).reason = Some(cause);
+                let trip = self.trip(tag);
+                (trip.reason, trip.refused_us) = (Some(cause), Some(at_us));
                 self.finish(tag)?;
             }
             What::Sent { tag, id, relays, snapshot } => {
@@ -140,10 +155,12 @@ impl<'a> Recorder<'a> {
             What::Replied { tag, intact } => {
                 self.note(tag, |sent| (sent.replied_us, sent.reply_wrong) = (Some(at_us), !intact))
             }
+            What::Failed { tag } => self.note(tag, |sent| (sent.replied_us, sent.service_failed) = (Some(at_us), true)),
             What::Counted { tag } => self.note(tag, |sent| sent.judged_us = sent.judged_us.or(Some(at_us))),
-            What::Ended { tag, last_payload_ns, verdict } => {
+            What::Ended { tag, last_payload_ns, verdict, cells, retry } => {
                 let last_payload_us = self.timeline.micros(last_payload_ns);
-                self.note(tag, |sent| sent.last_payload_us = last_payload_us);
+                self.note(tag, |sent| (sent.last_payload_us, sent.cells) = (last_payload_us, cells));
+                retry.into_iter().for_each(|next| self.retry(tag, next));
                 if let (Some(trip), Verdict::Unproved(reason)) = (self.open.get_mut(&tag), verdict) {
                     (trip.outcome, trip.reason) = (Outcome::Unproved, Some(reason.name().into()));
                 }
@@ -151,6 +168,14 @@ impl<'a> Recorder<'a> {
             What::Saved { id, verdict, restarted } => return self.saved(trip_id(id), verdict, restarted, at_ns),
         }
         Ok(())
+    }
+
+    fn retry(&mut self, tag: u64, next: u64) {
+        let &mut Trip { client, policy, offered_us, .. } = self.trip(tag);
+        self.open.insert(next, Trip::offered(client, policy, offered_us));
+        let first = *self.firsts.entry(tag).or_insert(tag);
+        self.firsts.insert(next, first);
+        self.retried.entry(first).or_default().others += 1;
     }
 
     fn trip(&mut self, tag: u64) -> &mut Trip {
@@ -172,12 +197,7 @@ impl<'a> Recorder<'a> {
             snapshot,
             sent_us,
             last_payload_us: sent_us,
-            replied_us: None,
-            judged_us: None,
-            saved_us: None,
-            injected_us: 0,
-            reply_wrong: false,
-            legs: Default::default(),
+            ..Sent::default()
         }
     }
 
@@ -199,32 +219,43 @@ impl<'a> Recorder<'a> {
 
     fn finish(&mut self, tag: u64) -> io::Result<()> {
         let mut trip = self.open.remove(&tag).expect("it is under way");
-        let mut id = claim_id(TripId { session: 0, seq: 0 });
-        let mut trail = Trail::default();
         if let Some(sent) = &mut trip.sent {
             self.tags.remove(&sent.id);
-            id = claim_id(sent.id);
-            trail = self.stage.wire.take_trail(tag);
-            add_truth(self.stage, trip.client, trip.policy, sent, &trail);
+            add_truth(self.stage, trip.client, trip.policy, sent, &self.stage.wire.take_trail(tag));
         }
+        let Some(first) = self.firsts.remove(&tag) else { return self.judge_offer(&[trip]) };
+        let mut attempts = self.retried.remove(&first).expect("an attempt at it was under way");
+        // A later attempt that never left is no round trip.
+        attempts.finished.extend(Some(trip).filter(|trip| trip.sent.is_some()));
+        if let Some(others) = attempts.others.checked_sub(1) {
+            self.retried.insert(first, Attempts { others, ..attempts });
+            return Ok(());
+        }
+        attempts.finished.sort_by_key(|trip| trip.sent.as_ref().map(|sent| sent.sent_us));
+        let mut each = attempts.finished.iter_mut().filter_map(|trip| trip.sent.as_mut());
+        let first_id = each.next().map(|sent| sent.id);
+        each.for_each(|sent| sent.retry_of = first_id);
+        self.judge_offer(&attempts.finished)
+    }
+
+    fn judge_offer(&mut self, attempts: &[Trip]) -> io::Result<()> {
         // A long run keeps no history, and could not be repeated packet for packet.
-        if self.judge.trip(&trip) && trip.outcome == Outcome::Proved {
-            tracing::error!(?trip, ?trail, "a Proved round trip broke its policy");
+        if self.judge.offer(attempts) {
+            tracing::error!(?attempts, "a Proved round trip broke its policy");
         }
-        if self.kept[trip.client] {
-            trip.write_history(&self.stage.world, id, id.session, &mut self.history)?;
-        }
-        Ok(())
+        let spell = |id: TripId| (claim_id(id).to_string(), claim_id(id).session.to_string());
+        let mut kept = attempts.iter().filter(|trip| self.kept[trip.client]);
+        kept.try_for_each(|trip| trip.write_history(&self.stage.world, spell, &mut self.history))
     }
 }
 
 fn add_truth(stage: &Scenery, client: usize, policy: Policy, sent: &mut Sent, trail: &Trail) {
-    let reached = trail.0.iter().find_map(|crossing| match stage.cast.member(crossing.to).part {
-        Part::Endpoint(index) => Some((crossing.to, index)),
-        _ => None,
-    });
+    let reached = trail.crossings.iter().find_map(|crossing| Some((crossing.to, stage.cast.instance(crossing.to)?)));
     let endpoint = reached.map_or(NodeId::MAX, |(id, _)| id);
-    sent.endpoint = reached.map(|(_, index)| index).or(sent.endpoint);
+    if let Some((_, (bureau, instance))) = reached {
+        (sent.endpoint, sent.instance) = (Some(bureau), Some(instance));
+    }
+    sent.lost_cell = trail.lost_cell;
     let [entry, middle, exit] = sent.relays.map(|relay| stage.cast.relay(relay));
     let path = [stage.cast.client(client), entry, middle, exit, endpoint];
     sent.legs = trail

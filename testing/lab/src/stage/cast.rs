@@ -138,6 +138,12 @@ impl Cast {
         self.clients.start + index as NodeId
     }
 
+    /// The endpoint that a member belongs to, and which of its instances it is.
+    pub fn instance(&self, id: NodeId) -> Option<(usize, usize)> {
+        let Part::Endpoint(index) = self.member(id).part else { return None };
+        Some((index, (id - self.clients.end) as usize % self.instances))
+    }
+
     pub fn runner(&self, host: usize) -> NodeId {
         self.planners.end + host as NodeId
     }
@@ -153,6 +159,8 @@ impl Cast {
             Node::Relay(index) => vec![self.relay(index)],
             Node::Client(index) => vec![self.client(index)],
             Node::Endpoint(index) => (self.clients.end..).skip(index * self.instances).take(self.instances).collect(),
+            Node::Instance(index, instance) => vec![self.named(Node::Endpoint(index))[instance]],
+            Node::Shard(shard) => self.logs.clone().skip(shard * self.replicas).take(self.replicas).collect(),
             Node::Directory(which) => group(self.directory.clone(), self.replicas, which),
             Node::Log(which) => group(self.logs.clone(), self.replicas, which),
             Node::Planner(which) => group(self.planners.clone(), self.planners.len(), which),

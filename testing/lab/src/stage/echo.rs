@@ -6,10 +6,10 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use alibi_protocol::service::MAX_BODY_BYTES;
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -23,11 +23,12 @@ const HEADER_BYTES: usize = 12;
 /// Services share threads, since one busy thread is woken far less often than many quiet ones.
 const SERVICES_A_THREAD: usize = 8;
 
-/// A request that differs for each `seed`. It is never shorter than the three bytes that name the reply's length.
-pub fn request(seed: u64, request_bytes: u32, reply_bytes: u32) -> Vec<u8> {
-    let mut request = noise(seed, (request_bytes as usize).clamp(3, MAX_BODY_BYTES));
+/// A request that differs for each `tag`. It is never shorter than the bytes that name the reply's length and the tag.
+pub fn request(tag: u64, request_bytes: u32, reply_bytes: u32) -> Vec<u8> {
+    let mut request = noise(tag, (request_bytes as usize).clamp(11, MAX_BODY_BYTES));
     let [high, low] = ((reply_bytes as usize).min(MAX_BODY_BYTES) as u16).to_be_bytes();
     request[..3].copy_from_slice(&[SIZED, high, low]);
+    request[3..11].copy_from_slice(&tag.to_be_bytes());
     request
 }
 
@@ -47,11 +48,49 @@ fn noise(seed: u64, length: usize) -> Vec<u8> {
     bytes
 }
 
+/// What all of a host's services have run.
+#[derive(Default)]
+pub struct Served(Mutex<Runs>);
+
+#[derive(Default)]
+struct Runs {
+    count: u64,
+    /// A bit for each tag, by the tag's other bits.
+    tags: foldhash::HashMap<u64, u64>,
+    repeated: Vec<u64>,
+}
+
+impl Served {
+    /// Runs a request, and returns the reply.
+    pub fn run(&self, request: &[u8]) -> Vec<u8> {
+        let reply = reply(request);
+        let Runs { count, tags, repeated } = &mut *self.0.lock();
+        *count += 1;
+        if let [SIZED, _, _, rest @ ..] = request
+            && let Some(tag) = rest.first_chunk().copied().map(u64::from_be_bytes)
+        {
+            let (word, bit) = (tags.entry(tag / 64).or_default(), 1 << (tag % 64));
+            repeated.extend((*word & bit != 0).then_some(tag));
+            *word |= bit;
+        }
+        reply
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.lock().count
+    }
+
+    /// The tags of the requests that ran again.
+    pub fn repeated(&self) -> Vec<u64> {
+        self.0.lock().repeated.clone()
+    }
+}
+
 /// One thread's services, each with its service time.
 struct Server {
     listeners: Vec<(TcpListener, Duration)>,
     connections: Vec<Connection>,
-    served: Arc<AtomicU64>,
+    served: Arc<Served>,
 }
 
 struct Connection {
@@ -68,7 +107,7 @@ struct Connection {
 
 /// Serves the framed protocol at each address, for as long as this process lives. Each reply leaves that address's
 /// service time after its request came, however many are waiting.
-pub fn start(services: &[(SocketAddr, Duration)], served: &Arc<AtomicU64>) -> io::Result<()> {
+pub fn start(services: &[(SocketAddr, Duration)], served: &Arc<Served>) -> io::Result<()> {
     let threads = services.len().div_ceil(SERVICES_A_THREAD);
     let listen = |&(address, service_time): &(SocketAddr, Duration)| {
         let listener = TcpListener::bind(address)?;
@@ -90,9 +129,8 @@ impl Server {
             let mut ready = self.wait().into_iter();
             // A connection ends in an error whenever its endpoint is killed.
             self.connections.retain_mut(|connection| {
-                let read = if ready.next() == Some(true) { connection.read(&mut buffer) } else { Ok(0) };
-                let served = read.map(|requests| self.served.fetch_add(requests as u64, Ordering::Relaxed));
-                served.and_then(|_| connection.write()).is_ok()
+                let read = if ready.next() == Some(true) { connection.read(&mut buffer, &self.served) } else { Ok(()) };
+                read.and_then(|_| connection.write()).is_ok()
             });
             for ((listener, service_time), _) in self.listeners.iter().zip(ready).filter(|(_, ready)| *ready) {
                 self.connections.extend(Connection::accept(listener, *service_time));
@@ -124,17 +162,16 @@ impl Connection {
         Ok(Self { stream, service_time, partial, unwritten, held, due_bytes: 0 })
     }
 
-    /// Returns how many requests became whole.
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    fn read(&mut self, buffer: &mut [u8], served: &Served) -> io::Result<()> {
         let count = NonZero::new(self.stream.read(buffer)?).ok_or(io::ErrorKind::UnexpectedEof)?;
         self.partial.extend_from_slice(&buffer[..count.get()]);
-        let (mut rest, before, due) = (&self.partial[..], self.held.len(), Instant::now() + self.service_time);
+        let (mut rest, due) = (&self.partial[..], Instant::now() + self.service_time);
         while let Some((&[id @ .., a, b, c, d], after)) = rest.split_first_chunk::<HEADER_BYTES>() {
             let length = Some(u32::from_be_bytes([a, b, c, d]) as usize).filter(|&length| length <= MAX_BODY_BYTES);
             let Some((request, after)) = after.split_at_checked(length.ok_or(io::ErrorKind::InvalidData)?) else {
                 break;
             };
-            let reply = reply(request);
+            let reply = served.run(request);
             [&id[..], &(reply.len() as u32).to_be_bytes(), &reply]
                 .into_iter()
                 .for_each(|part| self.unwritten.extend(part));
@@ -142,7 +179,7 @@ impl Connection {
             rest = after;
         }
         self.partial.drain(..self.partial.len() - rest.len());
-        Ok(self.held.len() - before)
+        Ok(())
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -166,6 +203,13 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_that_runs_again_is_noticed_however_short() {
+        let served = Served::default();
+        [1, 65, 2, 65].into_iter().for_each(|tag| drop(served.run(&request(tag, 0, 0))));
+        assert_eq!((served.count(), served.repeated()), (4, vec![65]));
+    }
 
     #[test]
     fn a_reply_has_the_asked_length_and_depends_on_every_byte() {

@@ -22,6 +22,8 @@ pub const SNAPSHOT_KEY: &str = "snapshots";
 pub const LOG_KEY: &str = "checkpoints";
 /// How exactly the cooperative knows where its landmarks and endpoints stand.
 const SURVEYED_RADIUS_M: u32 = 1_000;
+/// Of the load that may go to any bureau, the most that one is expected to get.
+const ANY_BUREAU_SHARE: f64 = 0.25;
 const ROUND_TRIPS_AN_ENDPOINT_THREAD: f64 = 6_000.0;
 
 pub fn network(cast: &Cast) -> Network {
@@ -82,7 +84,8 @@ impl Stage {
     /// An endpoint would take every core, but here it shares the machine with all the others.
     fn threads(&self, endpoint: usize) -> Option<NonZero<usize>> {
         let rates = self.world.clients.iter().zip(self.world.peak_rates());
-        let per_second: f64 = rates.filter(|(client, _)| client.endpoint == Some(endpoint)).map(|(_, rate)| rate).sum();
+        let share = |wanted: Option<usize>| wanted.map_or(ANY_BUREAU_SHARE, |wanted| f64::from(wanted == endpoint));
+        let per_second: f64 = rates.map(|(client, rate)| share(client.endpoint) * rate).sum();
         let each = per_second / self.world.settings.infrastructure.endpoint_instances as f64;
         NonZero::new((1 + (each / ROUND_TRIPS_AN_ENDPOINT_THREAD) as usize).min(cores()))
     }
@@ -107,11 +110,10 @@ impl Scenery {
     /// A member's line in the roster. A volunteer has none.
     pub fn enrolment(&self, member: &Member) -> Option<roster::Member> {
         let (surveyed, address) = (Disc::new(point(member.place), SURVEYED_RADIUS_M), member.at(NODE_PORT));
+        let steady = member.part.node().is_some_and(|node| self.world.is_steady(node));
         let role = match member.part {
-            Part::Relay(index) => {
-                self.world.relays[index].landmark.then_some(Role::Landmark { surveyed, steady: false })?
-            }
-            Part::Endpoint(_) => Role::Endpoint { surveyed, steady: false },
+            Part::Relay(index) => self.world.relays[index].landmark.then_some(Role::Landmark { surveyed, steady })?,
+            Part::Endpoint(_) => Role::Endpoint { surveyed, steady },
             Part::Client(_) => Role::Client,
             Part::Log { shard, .. } => Role::Log { shard: shard as u16, address },
             Part::Planner(_) => Role::Planner { address },

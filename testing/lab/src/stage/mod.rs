@@ -15,7 +15,6 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use addresses::{Block, NODE_PORT};
@@ -56,8 +55,6 @@ pub struct Stage {
     pub directory: Follower,
     operator: alibi_rpc::Node,
     pub runtime: tokio::runtime::Runtime,
-    /// How many requests have reached this host's services.
-    pub served: Arc<AtomicU64>,
     /// Plain services that endpoints list beside the lab's own, by their ports on 127.0.0.1.
     pub local_services: &'static [(&'static str, u16)],
     pub(crate) seating: Seating,
@@ -112,7 +109,6 @@ impl Stage {
             directory,
             operator,
             runtime,
-            served: Arc::default(),
             local_services: &[],
             seating,
             logs,
@@ -179,9 +175,9 @@ impl Stage {
         Ok(())
     }
 
-    pub fn adjust_clock(&self, id: NodeId, step_ms: i64, slew_ppm: i64) -> std::io::Result<()> {
+    pub fn adjust_clock(&self, id: NodeId, step_ms: i64, slew_ppm: i64, stop_ms: u16) -> std::io::Result<()> {
         let address = std::net::SocketAddrV4::new(self.cast.member(id).addresses[0], NODE_PORT);
-        self.wire.adjust_clock(address, step_ms, slew_ppm)
+        self.wire.adjust_clock(address, step_ms, slew_ppm, stop_ms)
     }
 
     /// Which of these replicas leads, if one of them answers that it does.

@@ -1,12 +1,12 @@
 //! The world's link model, as the wire asks for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_earth::{NodeId, Physics, Way};
 use alibi_world::{Action, FIBRE_M_PER_US, Hijack, LastMile, Links, Node, Place, World, WorldError};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
-use super::cast::Cast;
+use super::cast::{Cast, Part};
 
 pub struct Earth {
     links: Links,
@@ -14,6 +14,10 @@ pub struct Earth {
     nodes: Vec<(Option<Node>, LastMile)>,
     /// Those in force, by their index among the world's events.
     hijacks: RwLock<BTreeMap<usize, Hijack>>,
+    /// By node id, whether a volunteer runs it.
+    volunteers: Vec<bool>,
+    /// Clients by their index, with the other nodes that they have sent to.
+    shown: Mutex<BTreeSet<(usize, NodeId)>>,
 }
 
 impl Earth {
@@ -32,7 +36,18 @@ impl Earth {
             links: Links::new(&world.settings)?,
             nodes: cast.members.iter().map(|member| with_last_mile(member.part.node())).collect(),
             hijacks: RwLock::default(),
+            volunteers: cast
+                .members
+                .iter()
+                .map(|it| matches!(it.part, Part::Relay(relay) if !world.relays[relay].landmark))
+                .collect(),
+            shown: Mutex::default(),
         })
+    }
+
+    /// Each client who has sent a packet to one of the cooperative's nodes, and that node.
+    pub fn addresses_shown(&self) -> Vec<(usize, Node)> {
+        self.shown.lock().iter().filter_map(|&(client, id)| Some((client, self.nodes[id as usize].0?))).collect()
     }
 
     /// Starts a hijack, or with `None` ends it. The wire must then reroute.
@@ -47,6 +62,10 @@ impl Earth {
 impl Physics for Earth {
     fn way(&self, from: (NodeId, [f64; 2]), to: (NodeId, [f64; 2])) -> Way {
         let ((sender, near_mile), (receiver, far_mile)) = (self.nodes[from.0 as usize], self.nodes[to.0 as usize]);
+        // The first packet on any link asks for its way.
+        if let (Some(Node::Client(client)), false) = (sender, self.volunteers[to.0 as usize]) {
+            self.shown.lock().insert((client, to.0));
+        }
         let (from, to) = (place(from.1), place(to.1));
         let hijacked = sender.zip(receiver).and_then(|(sender, receiver)| {
             let take = |(&event, hijack)| self.links.hijacked(event, hijack, (sender, from), (receiver, to));

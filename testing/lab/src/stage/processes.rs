@@ -97,6 +97,13 @@ impl Processes {
         Ok(before)
     }
 
+    /// Stops, or continues, every process that is not paused for another reason.
+    pub fn set_frozen(&self, frozen: bool) -> io::Result<()> {
+        let (state, signal) = (self.state.lock(), if frozen { Signal::STOP } else { Signal::CONT });
+        let mut awake = state.running.values().filter(|process| !process.paused);
+        Ok(awake.try_for_each(|process| kill_process(Pid::from_child(&process.child), signal))?)
+    }
+
     /// Those that ended although nobody killed them.
     pub fn crashed(&self) -> Vec<(NodeId, ExitStatus)> {
         let mut state = self.state.lock();

@@ -10,6 +10,7 @@ use alibi_world::{Action, World};
 
 use super::addresses::Block;
 use super::cast::{Cast, Member, Part};
+use super::echo::Served;
 use super::physics::{Earth, degrees};
 use super::{Split, homes};
 
@@ -20,6 +21,7 @@ pub struct Scenery {
     pub network: Network,
     pub wire: Wire,
     pub earth: Arc<Earth>,
+    pub served: Arc<Served>,
 }
 
 /// An event's start, or the end of one that lasts.
@@ -41,7 +43,7 @@ impl Scenery {
     }
 
     pub(super) fn new(world: World, cast: Cast, wire: Wire, earth: Arc<Earth>) -> Self {
-        Self { world: Arc::new(world), network: homes::network(&cast), cast, wire, earth }
+        Self { world: Arc::new(world), network: homes::network(&cast), cast, wire, earth, served: Arc::default() }
     }
 
     /// Whether it starts with the network, before any client.
@@ -59,7 +61,10 @@ impl Scenery {
         match self.world.events[cue.event].action {
             Action::Sneak { relay, to } => on_wire(relay).go(degrees(to), now_ns),
             Action::Twin { relay, at } => on_wire(relay).set_twin(Some(degrees(at)), now_ns),
-            Action::Delay { relay, ms } => on_wire(relay).set_added_delay(Duration::from_secs_f64(ms / 1e3)),
+            Action::Delay { node, ms } => {
+                let delay = Duration::from_secs_f64(ms / 1e3);
+                self.cast.named(node).into_iter().for_each(|id| self.wire.node(id).set_added_delay(delay));
+            }
             Action::Congest { relay, share, .. } => on_wire(relay).congest(if cue.ending { -share } else { share }),
             Action::Hijack(ref hijack) => {
                 self.earth.set_hijack(cue.event, (!cue.ending).then(|| hijack.clone()));
@@ -86,7 +91,10 @@ impl Cue {
 
 pub fn lasts_s(action: &Action) -> Option<f64> {
     match *action {
-        Action::Congest { for_s, .. } | Action::SlowDisk { for_s, .. } | Action::FullDisk { for_s, .. } => Some(for_s),
+        Action::Congest { for_s, .. }
+        | Action::SlowDisk { for_s, .. }
+        | Action::FullDisk { for_s, .. }
+        | Action::Freeze { for_s } => Some(for_s),
         Action::Hijack(ref hijack) => Some(hijack.for_s),
         _ => None,
     }

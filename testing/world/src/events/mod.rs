@@ -20,9 +20,13 @@ pub struct Event {
 pub enum Node {
     Relay(usize),
     Endpoint(usize),
+    /// One of an endpoint's processes.
+    Instance(usize, usize),
     Client(usize),
     /// That replica of every shard; or shard 0's leader.
     Log(Which),
+    /// Every replica of one of the log's shards.
+    Shard(usize),
     Directory(Which),
     /// Never [`Which::Leader`].
     Planner(Which),
@@ -61,9 +65,9 @@ pub enum Action {
         relay: usize,
         at: Place,
     },
-    /// Sets its added delay.
+    /// Sets the delay that is added to each packet that a relay or an endpoint sends.
     Delay {
-        relay: usize,
+        node: Node,
         ms: f64,
     },
     /// Other traffic takes this share of its capacity.
@@ -104,6 +108,12 @@ pub enum Action {
         node: Node,
         step_ms: f64,
         slew_ppm: f64,
+        /// For this long a relay's clocks stand still, as in a paused virtual machine.
+        stop_ms: f64,
+    },
+    /// Every node and client is paused at once.
+    Freeze {
+        for_s: f64,
     },
     Kill(Node),
     Start(Node),

@@ -18,9 +18,9 @@ const ARGUMENTS: &[(&str, &str)] = &[
     ("graze", "share for_s within_km from to"),
     ("rate", "factor"),
     ("policy", "never never_twice"),
-    ("clock", "step_ms slew_ppm"),
+    ("clock", "step_ms slew_ppm stop_ms"),
     ("slow_disk", "ms for_s"),
-    ("full_disk", "for_s"),
+    ("full_disk freeze", "for_s"),
     ("cut heal", "from one_way"),
 ];
 
@@ -45,16 +45,26 @@ impl<'a> Names<'a> {
 
     fn node(&self, name: &str) -> Result<Node, String> {
         let run = &self.world.settings.infrastructure;
+        let number = |which: &str, count: usize| {
+            let number = which.parse().ok().filter(|number| *number < count);
+            number.ok_or_else(|| format!("there is no `{name}`: they are numbered from 0 to {}", count - 1))
+        };
         let member = |which: &str, count: usize, led: bool| match which {
             "*" => Ok(Which::All),
             "leader" if led => Ok(Which::Leader),
-            _ => (which.parse().ok().filter(|number| *number < count).map(Which::Number))
-                .ok_or_else(|| format!("there is no `{name}`: they are numbered from 0 to {}", count - 1)),
+            _ => number(which, count).map(Which::Number),
         };
         match name.split_once(':') {
             Some(("log", which)) => member(which, run.replicas, true).map(Node::Log),
             Some(("directory", which)) => member(which, run.replicas, true).map(Node::Directory),
             Some(("planner", which)) => member(which, run.planners, false).map(Node::Planner),
+            Some(("shard", which)) => number(which, run.shards).map(Node::Shard),
+            Some((bureau, which)) => match self.nodes.get(bureau) {
+                Some(&Node::Endpoint(endpoint)) => {
+                    number(which, run.endpoint_instances).map(|it| Node::Instance(endpoint, it))
+                }
+                _ => Err(format!("no node is named `{name}`")),
+            },
             _ => self.nodes.get(name).copied().ok_or_else(|| format!("no node is named `{name}`")),
         }
     }
@@ -89,13 +99,24 @@ impl<'a> Names<'a> {
         let share = || args.needed("share", 0.0..=1.0);
         let for_s = || args.within("for_s", 0.0..=f64::MAX).map(|given| given.unwrap_or(LONGEST_S).min(LONGEST_S));
         let ms = || args.delay_ms("ms")?.ok_or_else(|| "ms is missing".to_owned());
+        if matches!(action, "cut" | "heal")
+            && [Some(node()?), other("from")?].iter().any(|it| matches!(it, Some(Node::Instance(..))))
+        {
+            return Err(format!("`{action}` applies to a whole endpoint, and not to one instance"));
+        }
+        if args.text("stop_ms").is_some_and(|ms| ms != "0") {
+            relay()?;
+        }
         Ok(match action {
             "join" => Action::Join { relay: relay()? },
             "leave" => Action::Leave { relay: relay()? },
             "move" => Action::Move { relay: relay()?, to: args.place()? },
             "sneak" => Action::Sneak { relay: volunteer()?, to: args.place()? },
             "twin" => Action::Twin { relay: volunteer()?, at: args.place()? },
-            "delay" => Action::Delay { relay: relay()?, ms: ms()? },
+            "delay" => match node()? {
+                node @ (Node::Relay(_) | Node::Endpoint(_)) => Action::Delay { node, ms: ms()? },
+                _ => return Err(format!("`delay` applies to a relay or an endpoint, and `{target}` is not one")),
+            },
             "congest" => Action::Congest { relay: relay()?, share: share()?, for_s: for_s()? },
             "hijack" | "graze" => Action::Hijack(Hijack {
                 country: target.parse().map_err(|why| format!("{why}"))?,
@@ -122,7 +143,10 @@ impl<'a> Names<'a> {
                 node: node()?,
                 step_ms: args.within("step_ms", -1e13..=1e13)?.unwrap_or(0.0),
                 slew_ppm: args.within("slew_ppm", -999_999.0..=1e6)?.unwrap_or(0.0),
+                stop_ms: args.within("stop_ms", 0.0..=60_000.0)?.unwrap_or(0.0),
             },
+            "freeze" if target == "*" => Action::Freeze { for_s: args.needed("for_s", 0.0..=LONGEST_S)? },
+            "freeze" => return Err("`freeze` applies to `*`; `pause` stops one node".into()),
             "kill" => Action::Kill(node()?),
             "start" => Action::Start(node()?),
             "pause" => Action::Pause(node()?),
@@ -156,7 +180,7 @@ impl Event {
             Action::Move { relay: index, to } => ("move", relay(index), place(to)),
             Action::Sneak { relay: index, to } => ("sneak", relay(index), place(to)),
             Action::Twin { relay: index, at } => ("twin", relay(index), place(at)),
-            Action::Delay { relay: index, ms } => ("delay", relay(index), format!("ms={ms}")),
+            Action::Delay { node, ms } => ("delay", name(node), format!("ms={ms}")),
             Action::Congest { relay: index, share, for_s } => {
                 ("congest", relay(index), format!("share={share} for_s={for_s}"))
             }
@@ -175,9 +199,10 @@ impl Event {
             Action::Travel { client: index, to } => ("travel", client(index), place(to)),
             Action::Confirm { client: index } => ("confirm", client(index), none()),
             Action::Displace { node, to, ms } => ("displace", name(node), format!("{} ms={ms}", place(to))),
-            Action::Clock { node, step_ms, slew_ppm } => {
-                ("clock", name(node), format!("step_ms={step_ms} slew_ppm={slew_ppm}"))
+            Action::Clock { node, step_ms, slew_ppm, stop_ms } => {
+                ("clock", name(node), format!("step_ms={step_ms} slew_ppm={slew_ppm} stop_ms={stop_ms}"))
             }
+            Action::Freeze { for_s } => ("freeze", "*".into(), format!("for_s={for_s}")),
             Action::Kill(node) => ("kill", name(node), none()),
             Action::Start(node) => ("start", name(node), none()),
             Action::Pause(node) => ("pause", name(node), none()),

@@ -41,8 +41,16 @@ impl Builder {
         Ok(Self { rng: ChaCha8Rng::seed_from_u64(options.seed), scale: options.scale, world })
     }
 
-    pub fn finish(mut self, load: f64) -> World {
-        self.world.clients.iter_mut().for_each(|client| client.per_minute *= load);
+    pub fn finish(mut self, options: &Options) -> World {
+        let load = options.load;
+        for client in &mut self.world.clients {
+            client.per_minute *= load;
+            client.endpoint = client.endpoint.filter(|_| !options.any_bureau);
+            client.fixed &= !options.not_fixed;
+        }
+        if options.not_steady {
+            self.world.settings.infrastructure.steady_share = 0.0;
+        }
         for relay in self.world.relays.iter_mut().filter(|relay| !relay.landmark) {
             let scaled = |capacity| (f64::from(capacity) * load).ceil() as u32;
             (relay.capacity, relay.claimed_capacity) = (scaled(relay.capacity), scaled(relay.claimed_capacity));

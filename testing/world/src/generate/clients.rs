@@ -64,11 +64,14 @@ pub(super) struct Crowd {
     pub tail: f64,
     /// The share whose place, bureau and policy are drawn again until they surely can prove.
     pub meetable: f64,
+    /// Whether wishes are drawn again until the straight way runs through or close by a forbidden country.
+    pub roundabout: bool,
     /// A factor on the whole load.
     pub load: f64,
 }
 
-pub(super) const USUAL_CROWD: Crowd = Crowd { policies: USUAL_POLICIES, tail: 0.05, meetable: 0.0, load: 1.0 };
+pub(super) const USUAL_CROWD: Crowd =
+    Crowd { policies: USUAL_POLICIES, tail: 0.05, meetable: 0.0, roundabout: false, load: 1.0 };
 
 /// A client's city, bureau and policy.
 type Wish = (&'static City, usize, Policy);
@@ -87,7 +90,7 @@ impl Builder {
         let mut assessor = Assessor::new(self);
 
         for _ in 0..(AT_FULL_SCALE * self.scale).round() as usize {
-            let never_twice = self.chance(NEVER_TWICE);
+            let never_twice = self.chance(NEVER_TWICE) && !crowd.roundabout;
             let never_once = !never_twice || self.chance(BOTH);
             let (must_prove, careless) = (self.chance(crowd.meetable), self.chance(CARELESS));
             let mut wishes = (0..).map(|attempt| {
@@ -109,6 +112,8 @@ impl Builder {
                 // A network too small or slow for any sure wish still gets its clients.
                 if must_prove && attempt < 1_000 {
                     sensible && assessor.surely_proves(wish)
+                } else if crowd.roundabout && attempt < 1_000 {
+                    assessor.needs_landmark(wish)
                 } else {
                     sensible || careless
                 }
@@ -174,6 +179,7 @@ struct Assessor {
     relay_gaps_m: HashMap<Place, f64>,
     reached: HashMap<usize, Vec<Country>>,
     known: HashMap<(Place, usize, Policy), bool>,
+    roundabout: HashMap<(Place, usize, Policy), bool>,
 }
 
 /// Reach for each metre of fibre: 0.69 c and a margin of 2%, over 2/3 c.
@@ -181,6 +187,7 @@ const REACH_PER_FIBRE_M: f64 = 1.056;
 const REACH_M_PER_MS: f64 = 211_000.0;
 /// Borders' buffers, and the ends' discs.
 const SLACK_M: f64 = 200_000.0;
+const CLEAR_M: f64 = 1_000_000.0;
 const QUEUEING_MS_PER_LEG: f64 = 1.0;
 /// A client must have this many honest relays to choose from.
 const CHOICE: usize = 5;
@@ -200,6 +207,7 @@ impl Assessor {
             relay_gaps_m: HashMap::default(),
             reached: HashMap::default(),
             known: HashMap::default(),
+            roundabout: HashMap::default(),
         }
     }
 
@@ -210,6 +218,16 @@ impl Assessor {
             let mut relays: Vec<_> = self.relays.iter().map(|&relay| (-from.dot(relay.into()), relay)).collect();
             let rank = (CHOICE - 1).min(relays.len() - 1);
             place.distance_m(relays.select_nth_unstable_by(rank, |a, b| a.0.total_cmp(&b.0)).1.1)
+        })
+    }
+
+    /// Whether both ends are well clear of the forbidden countries, and the way between is too near to prove.
+    fn needs_landmark(&mut self, (home, bureau, policy): Wish) -> bool {
+        let (client, endpoint, stretch) = (home.place, self.endpoints[bureau], self.stretch);
+        *self.roundabout.entry((client, bureau, policy)).or_insert_with(|| {
+            let (outlines, direct_m) = (|| policy.never.iter().map(Outline::of), client.distance_m(endpoint));
+            outlines().all(|outline| outline.gap_m(client).min(outline.gap_m(endpoint)) > CLEAR_M)
+                && outlines().any(|outline| outline.detour_m(client, endpoint) < direct_m * stretch)
         })
     }
 

@@ -1,14 +1,16 @@
 //! A world for each danger to the promises.
 
 use super::builder::{Builder, countries};
-use super::clients::{Crowd, USUAL_POLICIES};
+use super::clients::{Crowd, USUAL_CROWD, USUAL_POLICIES};
 use super::fenwater::{self, CHURN_PER_HOUR, HOSTILE_SHARE, LAIRS};
 use crate::{Action, Behaviour, Network, Node, Which};
 
 /// Few policies, so that most hijacks break somebody's, and mostly clients who can prove, so that much is sent.
-const TARGETED: Crowd = Crowd { policies: &["RU", "CN", "IR", "US", "RU CN IR"], tail: 0.0, meetable: 0.75, load: 1.0 };
+const TARGETED: Crowd =
+    Crowd { policies: &["RU", "CN", "IR", "US", "RU CN IR"], tail: 0.0, meetable: 0.75, ..USUAL_CROWD };
 /// Of directed links, for each of the constant hijacks.
 const HIJACKED_SHARE: f64 = 0.04;
+const STEADY_SHARE: f64 = 0.75;
 /// About one round trip.
 const FLICKER_S: f64 = 0.15;
 /// Longer than a lease, by enough to see what is proved after it.
@@ -24,7 +26,24 @@ pub(super) fn hostile(builder: &mut Builder) {
             relay.behaviours.push(Behaviour::SkipLandmark);
         }
     }
+    builder.shift_delays();
     targeted(builder, 0.3);
+    builder.landmark_mishaps(STEADY_SHARE);
+}
+
+/// Every client needs a landmark, so nearly every round trip is timed in stages.
+pub(super) fn stages(builder: &mut Builder) {
+    builder.add_relays();
+    builder.make_hostile(0.3, countries(LAIRS));
+    builder.shift_delays();
+    builder.add_crowd(&Crowd { meetable: 0.0, roundabout: true, ..TARGETED });
+    builder.vary_patience();
+    // A round trip of several cells has pairs to tell apart.
+    for client in builder.world.clients.iter_mut().step_by(3) {
+        (client.request_bytes, client.reply_bytes) = (1_500, 1_500);
+    }
+    builder.constant_hijacks(countries(LAIRS), HIJACKED_SHARE, 0.6);
+    builder.landmark_mishaps(STEADY_SHARE);
 }
 
 /// Routes change under cells that are on their way, or that a relay is holding, and a cell and its copy part ways.
@@ -81,8 +100,8 @@ pub(super) fn replicas(builder: &mut Builder) {
     builder.add_relays();
     builder.churn(CHURN_PER_HOUR, (builder.duration_s() / 3.0) as usize);
     builder.add_crowd(&TARGETED);
-    builder.outages(Node::Log);
-    builder.outages(Node::Directory);
+    builder.replica_faults(Node::Log);
+    builder.replica_faults(Node::Directory);
 }
 
 pub(super) fn leader_loss(builder: &mut Builder) {
@@ -149,8 +168,8 @@ pub(super) fn seeded(builder: &mut Builder) {
     let (share, grazes) = (HIJACKED_SHARE * builder.between(0.5..2.0), builder.between(0.0..1.0));
     builder.constant_hijacks(lairs, share, grazes);
     let troubles: [fn(&mut Builder); 5] = [
-        |builder| builder.outages(Node::Log),
-        |builder| builder.outages(Node::Directory),
+        |builder| builder.replica_faults(Node::Log),
+        |builder| builder.replica_faults(Node::Directory),
         |builder| builder.relay_mishaps(0.05),
         |builder| builder.client_mishaps(0.05),
         Builder::service_mishaps,
@@ -159,6 +178,11 @@ pub(super) fn seeded(builder: &mut Builder) {
         if builder.chance(0.6) {
             trouble(builder);
         }
+    }
+    if builder.chance(0.6) {
+        builder.shift_delays();
+        let steady_share = builder.one_of(&[0.5, STEADY_SHARE, 1.0]);
+        builder.landmark_mishaps(steady_share);
     }
 }
 

@@ -66,7 +66,7 @@ pub(super) fn hour(builder: &mut Builder) {
     usual(builder);
     let at_s = builder.duration_s() / 2.0;
     let back_s = at_s + (at_s / 2.0).min(60.0);
-    let mut relays = builder.steady_relays();
+    let mut relays = builder.reliable_relays();
     relays.shuffle(&mut builder.rng);
     relays.truncate(builder.world.relays.iter().filter(|relay| relay.starts_up).count().div_ceil(20));
     let leaders = [Node::Log(Which::Leader), Node::Directory(Which::Leader)];

@@ -7,6 +7,9 @@ use crate::{Action, Countries, Country, Hijack, Node, Policy, Which};
 const MOST_CLIENT_MISHAPS: usize = 200;
 /// The most that chrony slews a clock by default.
 const FASTEST_SLEW_PPM: f64 = 83_333.0;
+/// A landmark is stopped, or its clock is, about this often and for at most this long: within one round trip.
+const STUTTER_EVERY_S: f64 = 0.4;
+const LONGEST_STUTTER_MS: f64 = 12.0;
 
 impl Builder {
     pub fn hijack(&mut self, at_s: f64, country: Country, share: f64, for_s: f64, within_km: Option<f64>) {
@@ -38,9 +41,9 @@ impl Builder {
 
     /// A share of the relays is congested, paused, restarted or cut off for a while.
     pub fn relay_mishaps(&mut self, share: f64) {
-        let steady = self.steady_relays();
-        for _ in 0..(steady.len() as f64 * share).ceil() as usize {
-            let (relay, at_s, for_s) = (self.one_of(&steady), self.any_time(), self.between(0.5..5.0));
+        let reliable = self.reliable_relays();
+        for _ in 0..(reliable.len() as f64 * share).ceil() as usize {
+            let (relay, at_s, for_s) = (self.one_of(&reliable), self.any_time(), self.between(0.5..5.0));
             match self.one_of(&[true, false, false]) {
                 true => self.at(at_s, Action::Congest { relay, share: 0.98, for_s }),
                 false => self.interrupt(Node::Relay(relay), at_s, for_s),
@@ -94,7 +97,35 @@ impl Builder {
     pub fn skew_clock(&mut self, node: Node, at_s: f64) {
         let (step_ms, slew_ppm) =
             (self.one_of(&[0.0, -3_600_000.0, 40_000.0]), self.one_of(&[-1.0, 1.0]) * FASTEST_SLEW_PPM);
-        self.at(at_s, Action::Clock { node, step_ms, slew_ppm });
+        self.at(at_s, Action::Clock { node, step_ms, slew_ppm, stop_ms: 0.0 });
+    }
+
+    /// Adds the landmarks. The steady ones are stopped again and again, and their clocks are slewed. The others'
+    /// clocks stop again and again. Some of each are restarted.
+    pub fn landmark_mishaps(&mut self, steady_share: f64) {
+        let first = self.world.relays.len();
+        self.add_landmarks();
+        self.world.settings.infrastructure.steady_share = steady_share;
+        for node in (first..self.world.relays.len()).map(Node::Relay) {
+            let (steady, slewed_s, restarted_s) = (self.world.is_steady(node), self.any_time() / 2.0, self.any_time());
+            if steady {
+                self.skew_clock(node, slewed_s);
+            }
+            if self.chance(0.25) {
+                self.at(restarted_s, Action::Kill(node));
+                self.at(restarted_s + 0.2, Action::Start(node));
+            }
+            let first_s = self.between(0.0..STUTTER_EVERY_S);
+            for at_s in self.beats(first_s, STUTTER_EVERY_S) {
+                let stop_ms = self.between(1.0..LONGEST_STUTTER_MS).round();
+                if !steady {
+                    self.at(at_s, Action::Clock { node, step_ms: 0.0, slew_ppm: 0.0, stop_ms });
+                } else if self.chance(0.25) {
+                    self.at(at_s, Action::Pause(node));
+                    self.at(at_s + stop_ms / 1e3, Action::Resume(node));
+                }
+            }
+        }
     }
 
     /// The endpoints' clocks go wrong, the least busy one is interrupted, and so are the planners, all at once.

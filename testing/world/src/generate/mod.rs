@@ -6,8 +6,9 @@ mod dangers;
 mod fenwater;
 mod fixed;
 mod mishaps;
-mod outages;
 mod relays;
+mod replicas;
+mod setbacks;
 mod surge;
 
 use std::ops::RangeInclusive;
@@ -32,11 +33,27 @@ pub struct Options {
     pub duration_s: Option<f64>,
     /// A folder of measured pings, which then set the links' delays.
     pub pings: Option<PathBuf>,
+    /// Every client files to any bureau.
+    pub any_bureau: bool,
+    /// No client has marked her position fixed.
+    pub not_fixed: bool,
+    /// No landmark or endpoint is steady.
+    pub not_steady: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { scale: 1.0, load: 1.0, seed: 7, short: false, duration_s: None, pings: None }
+        Self {
+            scale: 1.0,
+            load: 1.0,
+            seed: 7,
+            short: false,
+            duration_s: None,
+            pings: None,
+            any_bureau: false,
+            not_fixed: false,
+            not_steady: false,
+        }
     }
 }
 
@@ -70,9 +87,13 @@ pub const BUILT_IN: &[Recipe] = &[
     recipe("fenwater-pings", [120.0, 10.0], fenwater::usual, "Links from a folder of measured pings").on_pings(),
     recipe("fenwater-no-landmarks", [120.0, 10.0], fenwater::without_landmarks, "No landmark to go around by"),
     recipe("fenwater-hour", [3600.0, 20.0], fenwater::hour, "An hour, losing both leaders and 5% of the relays at once"),
+    recipe("deaths", [120.0, 24.0], setbacks::deaths, "Large relays, landmarks, a site, a bureau's instance and the leaders die in turn"),
+    recipe("outages", [120.0, 36.0], setbacks::outages, "Routes get longer, the log's leader is partly cut off, and a shard is down"),
+    recipe("storms", [180.0, 45.0], setbacks::storms, "Everything freezes, the load bursts to 8 times, and the directory is down"),
     recipe("surge", [120.0, 16.0], surge::usual, "A story sends a tenth of the clients after a few dozen relays"),
     recipe("surge-3x", [120.0, 16.0], surge::overloaded, "The same, at three times what those relays can carry"),
     recipe("hostile", [120.0, 12.0], dangers::hostile, "Half the relays hostile and colluding, and constant hijacks"),
+    recipe("stages", [120.0, 12.0], dangers::stages, "Everyone goes round by landmarks, which stutter, while relays move delay about"),
     recipe("flicker", [120.0, 12.0], dangers::flicker, "Routes change in mid-flight, while relays copy cells"),
     recipe("graze", [120.0, 12.0], dangers::graze, "Perfect links, and one-way hijacks that only touch the border"),
     recipe("awkward", [120.0, 12.0], fixed::awkward, "Poles, the antimeridian, antipodes, enclaves and borders"),
@@ -101,5 +122,5 @@ pub fn generate(name: &str, options: &Options) -> Result<World, WorldError> {
     let duration_s = options.duration_s.unwrap_or(recipe.durations_s[usize::from(options.short)]);
     let mut builder = Builder::new(options, duration_s)?;
     (recipe.build)(&mut builder);
-    Ok(builder.finish(options.load))
+    Ok(builder.finish(options))
 }

@@ -114,7 +114,7 @@ impl Builder {
         let mut order: Vec<_> = (0..self.world.relays.len()).collect();
         order.shuffle(&mut self.rng);
         let count = (order.len() as f64 * share).round() as usize;
-        let behaviours: Vec<_> = Behaviour::iter().collect();
+        let behaviours: Vec<_> = Behaviour::iter().filter(|&it| it != Behaviour::ShiftDelay).collect();
         for (turn, &relay) in order.iter().take(count).enumerate() {
             let mut row = self.world.relays[relay].clone();
             match turn % 10 {
@@ -146,6 +146,13 @@ impl Builder {
         }
     }
 
+    /// Every hostile relay also moves delay about.
+    pub fn shift_delays(&mut self) {
+        let hostile = self.world.hostile_relays();
+        let relays = self.world.relays.iter_mut().zip(hostile).filter(|(_, hostile)| *hostile);
+        relays.for_each(|(relay, _)| relay.behaviours.push(Behaviour::ShiftDelay));
+    }
+
     /// Each hour this share of the relays is replaced by new ones, or moves. At least `fewest` do so in the run.
     pub fn churn(&mut self, share_per_hour: f64, fewest: usize) {
         let mut live: Vec<_> = (0..self.world.relays.len()).collect();
@@ -168,14 +175,14 @@ impl Builder {
     }
 
     /// The relays that are up from start to end, and honest.
-    pub fn steady_relays(&self) -> Vec<usize> {
-        let mut steady: Vec<_> = self.world.hostile_relays().into_iter().map(|hostile| !hostile).collect();
+    pub fn reliable_relays(&self) -> Vec<usize> {
+        let mut reliable: Vec<_> = self.world.hostile_relays().into_iter().map(|hostile| !hostile).collect();
         for event in &self.world.events {
             if let Action::Leave { relay } | Action::Move { relay, .. } | Action::Join { relay } = event.action {
-                steady[relay] = false;
+                reliable[relay] = false;
             }
         }
-        (0..steady.len()).filter(|&relay| steady[relay]).collect()
+        (0..reliable.len()).filter(|&relay| reliable[relay]).collect()
     }
 }
 

@@ -31,7 +31,7 @@ enum Outage {
 
 impl Builder {
     /// Fills the scored time with faults of one group. A short run gets those that test the most.
-    pub fn outages(&mut self, group: Group) {
+    pub fn replica_faults(&mut self, group: Group) {
         use Outage::*;
         self.world.settings.infrastructure.keep_majority = true;
         let mut deck = [

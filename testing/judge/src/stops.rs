@@ -1,0 +1,99 @@
+//! P6: when each circuit of a session passed its count, from round trips that arrive in any order.
+
+use foldhash::HashMap;
+
+use crate::{Sent, TripId};
+
+/// The count for a client who gave none.
+const DEFAULT_COUNT: u32 = 3;
+/// Counts fade while this many circuits have been stopped in this long.
+const STOPS_TO_FADE: usize = 2;
+const FADING_US: i64 = 600_000_000;
+/// What an Unproved round trip adds to a count, and the most that a Proved one takes off.
+const ONE: u64 = 1_000_000_000;
+const CREDIT: u64 = ONE / 10;
+
+/// What one session sent.
+pub(crate) struct SessionUse {
+    pub client: usize,
+    /// The count that she gave.
+    max_unproved: Option<u32>,
+    never_twice: bool,
+    pub circuits: HashMap<[usize; 3], CircuitUse>,
+}
+
+/// What it sent through one set of three relays.
+pub(crate) struct CircuitUse {
+    pub first_sent_us: i64,
+    last_payload: (i64, TripId),
+    endings: Vec<Ending>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Ending {
+    at_us: i64,
+    unproved: bool,
+    cells: u32,
+}
+
+#[derive(Default)]
+struct Count {
+    now: u64,
+    /// The cells of its largest Unproved round trip.
+    largest: u32,
+}
+
+impl SessionUse {
+    pub fn new(client: usize, max_unproved: Option<u32>) -> Self {
+        Self { client, max_unproved, never_twice: false, circuits: HashMap::default() }
+    }
+
+    fn may_fade(&self) -> bool {
+        self.max_unproved.is_none() && !self.never_twice
+    }
+
+    pub fn note(&mut self, sent: &Sent, never_twice: bool) {
+        self.never_twice |= never_twice;
+        let (last_payload, may_fade) = ((sent.last_payload_us, sent.id), self.may_fade());
+        let unused = || CircuitUse { first_sent_us: sent.sent_us, last_payload, endings: Vec::new() };
+        let circuit = self.circuits.entry(sent.relays).or_insert_with(unused);
+        circuit.first_sent_us = circuit.first_sent_us.min(sent.sent_us);
+        if last_payload.0 > circuit.last_payload.0 {
+            circuit.last_payload = last_payload;
+        }
+        if let Some(at_us) = sent.judged_us.or(sent.replied_us.filter(|_| may_fade)) {
+            circuit.endings.push(Ending { at_us, unproved: sent.judged_us.is_some(), cells: sent.cells.max(1) });
+        }
+    }
+
+    /// For each circuit on which payload left after the count was passed, one such round trip.
+    pub fn overruns(&self) -> impl Iterator<Item = TripId> {
+        self.stops().into_iter().filter_map(|(stopped_us, relays)| {
+            let (last_us, id) = self.circuits[&relays].last_payload;
+            (stopped_us < last_us).then_some(id)
+        })
+    }
+
+    /// When circuits passed the count, in order.
+    fn stops(&self) -> Vec<(i64, [usize; 3])> {
+        let each = self.circuits.iter().flat_map(|(&relays, used)| used.endings.iter().map(move |&end| (end, relays)));
+        let mut endings: Vec<_> = each.collect();
+        endings.sort_unstable();
+        let allowed = u64::from(self.max_unproved.unwrap_or(DEFAULT_COUNT)) * ONE;
+        let (mut counts, mut stops) = (HashMap::<_, Count>::default(), Vec::<(i64, [usize; 3])>::new());
+        for (Ending { at_us, unproved, cells }, relays) in endings {
+            let count = counts.entry(relays).or_default();
+            let is_lossy = || stops.iter().rev().nth(STOPS_TO_FADE - 1).is_some_and(|stop| at_us - stop.0 <= FADING_US);
+            if unproved {
+                (count.now, count.largest) = (count.now + ONE, count.largest.max(cells));
+                if count.now > allowed && stops.iter().all(|stop| stop.1 != relays) {
+                    stops.push((at_us, relays));
+                }
+            } else if count.now > 0 && self.may_fade() && is_lossy() {
+                let credit = (CREDIT * u64::from(cells.min(count.largest))).div_ceil(count.largest.into());
+                count.now = count.now.saturating_sub(credit);
+            }
+        }
+        stops
+    }
+}
