@@ -59,6 +59,8 @@ pub struct Exchange {
     pub bytes: Vec<u8>,
     /// No bytes follow these.
     pub last: bool,
+    /// The most that its slice may hold.
+    pub room: u16,
 }
 
 /// The bytes that fell to one exchange, and how the stream stood then.

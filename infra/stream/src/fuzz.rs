@@ -16,9 +16,9 @@ pub fn hostile_client(exchanges: impl Iterator<Item = (u16, Exchange)>) {
         if state.has_room() && produced > 0 {
             state.produce(vec![0; produced.into()]);
         }
-        let number = exchange.number;
+        let Exchange { number, room, .. } = exchange;
         if state.hear(exchange).is_ok() {
-            assert!(state.answer(number).bytes.len() <= PIECE_BYTES);
+            assert!(state.answer(number, room).bytes.len() <= PIECE_BYTES);
         }
         std::hint::black_box((state.needs_bell(), state.has_news(), state.may_hold(number)));
         assert!(held.load(Relaxed) as u64 <= 3 * WINDOW_BYTES);
@@ -31,8 +31,8 @@ pub fn hostile_endpoint(slices: impl Iterator<Item = Slice>) {
     let mut state = near::state::State::default();
     for slice in slices {
         state.unsent.resize(PIECE_BYTES, 0);
-        assert!(state.wanted().is_none_or(|bytes| bytes <= 2 * PIECE_BYTES));
-        let number = state.start_exchange().number;
+        assert!(state.wanted(PIECE_BYTES).is_none_or(|bytes| bytes <= 2 * PIECE_BYTES));
+        let number = state.start_exchange(PIECE_BYTES).number;
         if !state.finish_exchange(number, slice) {
             return;
         }

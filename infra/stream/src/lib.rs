@@ -5,7 +5,7 @@
 //! trip. A lost exchange is sent again unchanged, by whatever circuit there is by then.
 //!
 //! An idle stream has no exchange in flight. When the far half has news, it rings a *bell*, which carries no payload.
-//! Pacing, retries and verdicts are left to the [`Carrier`].
+//! The size of pieces, pacing, retries and verdicts are left to the [`Carrier`].
 
 mod far;
 #[cfg(feature = "fuzzing")]
@@ -19,14 +19,16 @@ use std::time::Duration;
 pub use far::{Bell, Streams};
 pub use near::{Carrier, Stream, StreamError};
 
-/// The most that one exchange carries each way. A lost cell leaves this much Unproved.
+/// The most that a request or a reply adds to its bytes.
+pub const ENVELOPE_BYTES: usize = 48;
+/// The most that one exchange ever carries each way.
 pub const PIECE_BYTES: usize = 32_000;
 /// The bytes that the far half holds for each direction of a stream.
 const WINDOW_BYTES: u64 = 64 * PIECE_BYTES as u64;
 /// The window while the endpoint is short of memory, and so all that the near half may assume.
 const LEAST_WINDOW_BYTES: u64 = 2 * PIECE_BYTES as u64;
 /// An exchange's number is less than this far above its floor.
-const MAX_EXCHANGES: u64 = 128;
+const MAX_EXCHANGES: u64 = 2048;
 /// The far half forgets a stream of which it has heard nothing for this long.
 const EXPIRY: Duration = Duration::from_secs(600);
 

@@ -70,7 +70,7 @@ mod tests {
         assert!(pieces.front().is_empty());
         assert!(pieces.add(0, b"abc".to_vec()) && pieces.add(0, b"abc".to_vec()));
         assert_eq!(pieces.front(), b"abcdef");
-        let kept = (0..1000).filter(|gap| pieces.add(10 + 2 * gap, vec![0])).count();
+        let kept = (0..2 * MAX_EXCHANGES).filter(|gap| pieces.add(10 + 2 * gap, vec![0])).count();
         assert_eq!(kept as u64, MAX_EXCHANGES);
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use alibi_base::{Identity, PublicKey};
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, Step};
-use alibi_stream::{Bell, Carrier, Stream, Streams};
+use alibi_stream::{Bell, Carrier, PIECE_BYTES, Stream, Streams};
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -68,6 +68,10 @@ impl Lossy {
 impl Carrier for Lossy {
     type Error = ();
     type Turn = ();
+
+    fn piece_bytes(&self) -> usize {
+        PIECE_BYTES >> self.0.rng.lock().random_range(0..6)
+    }
 
     async fn turn(&self, _: usize) {}
 
@@ -180,7 +184,7 @@ async fn a_reset_at_either_end_is_never_taken_for_the_end_of_the_bytes() {
 async fn a_stream_is_its_own_client_s_until_that_client_is_revoked() {
     let (_program, mut service, path, id) = joined(0, 0.0).await;
     let (streams, stranger) = (&path.0.streams, Identity::from_seed([2; 32]).public());
-    let exchange = Exchange { number: 0, floor: 0, consumed: 0, offset: 0, bytes: vec![1], last: false };
+    let exchange = Exchange { number: 0, floor: 0, consumed: 0, offset: 0, bytes: vec![1], last: false, room: 1 };
     assert_eq!(streams.exchange(stranger, id, Arc::new(|| ()), exchange).await, Err(Failure::StreamGone));
     streams.retain(|client| *client == stranger);
     assert_eq!(timeout(PATIENCE, service.read_u8()).await.unwrap().unwrap_err().kind(), ErrorKind::ConnectionReset);

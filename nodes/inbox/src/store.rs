@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use alibi_base::{codec, files};
+use alibi_base::files;
 use anyhow::Context;
 
 use crate::files::Files;
@@ -40,15 +40,13 @@ impl Store {
         open().with_context(|| folder.display().to_string())
     }
 
-    /// The reply to one request. It blocks until what the reply says is on disk.
-    pub fn answer(&self, request: &[u8]) -> io::Result<Vec<u8>> {
-        let answer = match Ask::decode(request) {
-            None => return self.keep_message(request).map(String::into_bytes),
-            Some(Ok(Ask::Offer { secret, manifest })) => self.files.offer(manifest.id(&secret), manifest),
-            Some(Ok(Ask::Piece { id, index, bytes })) => self.files.take_piece(id, index, &bytes),
-            Some(Err(_)) => Ok(Answer::Refused("it cannot read the request, and may be of another version".into())),
+    /// It blocks until what the answer says is on disk.
+    pub fn answer(&self, ask: Ask) -> Answer {
+        let answer = match ask {
+            Ask::Offer { secret, manifest } => self.files.offer(manifest.id(&secret), manifest),
+            Ask::Piece { id, index, bytes } => self.files.take_piece(id, index, &bytes),
         };
-        Ok(codec::encode(&answer.unwrap_or_else(refusal)))
+        answer.unwrap_or_else(refusal)
     }
 
     /// Removes uploads that were abandoned long ago. It blocks.
@@ -58,7 +56,8 @@ impl Store {
         }
     }
 
-    fn keep_message(&self, body: &[u8]) -> io::Result<String> {
+    /// Returns the reply. It blocks until the message is on disk.
+    pub(crate) fn keep_message(&self, body: &[u8]) -> io::Result<String> {
         let time = jiff::Timestamp::now().strftime("%Y-%m-%dT%H%M%S%.3fZ");
         let name = format!("{MESSAGES}/{time}-{:016x}.txt", rand::random::<u64>());
         make_folder(&self.folder.join(MESSAGES))?;

@@ -1,19 +1,22 @@
-//! What a file's sender and the inbox say. Each ask is one message, and may be repeated at any time.
+//! What a file's sender and the inbox say. An upload's connection starts with [`MARK`], and then carries asks one way
+//! and their answers, in order, the other. An ask may be repeated at any time, on any connection.
 
 use std::io::{self, Read};
 use std::ops::Range;
 
-use alibi_base::Hash;
-use alibi_base::codec::{self, Malformed};
+use alibi_base::{Hash, codec};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub const MAX_FILE_BYTES: u64 = 8_000_000_000;
 pub const MAX_NAME_BYTES: usize = 255;
-/// With its envelopes, a piece fills 32 cells.
+/// What the inbox writes, and marks as held, at a time.
 pub const PIECE_BYTES: u64 = 32_640;
-/// An ask starts with these bytes, which no text does. The last is the protocol's version.
-const MARK: &[u8] = b"\0\xffalibi-upload\0\x01";
+/// No text starts with these bytes. The last is the protocol's version.
+pub const MARK: &[u8] = b"\0\xffalibi-upload\0\x02";
+const MAX_FRAME_BYTES: u32 = 1 << 16;
 
 alibi_base::byte_string!(
     /// Names one sender's upload of one file. Only she can work it out.
@@ -78,16 +81,18 @@ impl Manifest {
     }
 }
 
-impl Ask {
-    pub fn encode(&self) -> Vec<u8> {
-        [MARK, &codec::encode(self)].concat()
-    }
+/// An ask or an answer, after its length.
+pub fn frame(value: &impl Serialize) -> Vec<u8> {
+    let bytes = codec::encode(value);
+    [&(bytes.len() as u32).to_be_bytes()[..], &bytes].concat()
+}
 
-    /// `None` for an ordinary message.
-    pub(crate) fn decode(body: &[u8]) -> Option<Result<Self, Malformed>> {
-        let unversioned = &MARK[..MARK.len() - 1];
-        body.starts_with(unversioned).then(|| codec::decode(body.strip_prefix(MARK).ok_or(Malformed)?))
-    }
+/// Reads what [`frame`] made. Anything else is `InvalidData`.
+pub async fn read_frame<T: DeserializeOwned>(source: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let length = Some(source.read_u32().await?).filter(|length| *length <= MAX_FRAME_BYTES);
+    let mut bytes = vec![0; length.ok_or(io::ErrorKind::InvalidData)? as usize];
+    source.read_exact(&mut bytes).await?;
+    codec::decode(&bytes).or(Err(io::ErrorKind::InvalidData.into()))
 }
 
 /// The length and SHA-256 of all that can be read.

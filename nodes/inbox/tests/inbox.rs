@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{Hash, codec};
-use alibi_inbox::upload::{Answer, Ask, MAX_FILE_BYTES, Manifest, PIECE_BYTES, measure};
+use alibi_inbox::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, PIECE_BYTES, frame, measure};
 use alibi_inbox::{Store, serve};
 use tokio::runtime::Runtime;
 
@@ -33,7 +33,15 @@ impl Inbox {
     }
 
     fn ask(&self, ask: &Ask) -> Answer {
-        let answers = std::iter::repeat_with(|| codec::decode(&self.call(&ask.encode()).unwrap()).unwrap());
+        let mut connection = TcpStream::connect(self.address).unwrap();
+        connection.write_all(MARK).unwrap();
+        let answers = std::iter::repeat_with(|| {
+            let mut length = [0; 4];
+            connection.write_all(&frame(ask)).and_then(|()| connection.read_exact(&mut length)).unwrap();
+            let mut answer = vec![0; u32::from_be_bytes(length) as usize];
+            connection.read_exact(&mut answer).unwrap();
+            codec::decode(&answer).unwrap()
+        });
         answers.take(400).find(|answer| *answer != Answer::Checking).unwrap()
     }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::hint::black_box;
 
-use alibi_base::{Hash, Home, PublicKey, codec};
+use alibi_base::{Hash, Home, PublicKey};
 use alibi_inbox::upload::{Answer, Ask, measure};
 use alibi_places::{PolicyText, describe, locate};
 use alibi_protocol::Invitation;
@@ -32,7 +32,7 @@ pub fn inbox(input: &[u8]) -> bool {
     let folder = tempfile::tempdir().unwrap();
     let store = alibi_inbox::Store::open(folder.path()).unwrap();
     for ask in asks {
-        if let Answer::Stored(path) = codec::decode(&store.answer(&ask.encode()).unwrap()).unwrap() {
+        if let Answer::Stored(path) = store.answer(ask.clone()) {
             let Ask::Offer { manifest, .. } = ask else { panic!("only an offer is answered so") };
             let path = fs::canonicalize(folder.path().join(path)).unwrap();
             assert!(path.starts_with(folder.path().canonicalize().unwrap().join("files")));

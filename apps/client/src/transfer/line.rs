@@ -6,18 +6,18 @@ use std::time::Duration;
 use crate::{Client, NoReply, Refusal, Status, Trip, Unfinished};
 use alibi_proof::Verdict;
 use alibi_protocol::service::{Reply, Request};
+use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::transfer::pace::{CELL_BYTES, Pace};
+use crate::transfer::size::Size;
 use crate::transfer::{Count, Tally};
 
 /// Timers fire late by about this much, which a turn may make up.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// Cells leave a little faster than turns are given, so that small round trips never queue long behind bulk.
 const CELL_GAP_SHARE: f64 = 0.9;
-/// A round trip with fewer bytes shows nothing of the pace.
-const BULK_BYTES: u64 = 16 * CELL_BYTES as u64;
 
 /// Clones share one pace and one tally.
 #[derive(Clone)]
@@ -35,6 +35,7 @@ struct Shared {
 
 struct Flow {
     pace: Pace,
+    size: Size,
     cells_in_flight: usize,
 }
 
@@ -50,7 +51,11 @@ impl Line {
         let line = Self(Arc::new(Shared {
             client,
             gate: Mutex::new(Instant::now()),
-            flow: watch::Sender::new(Flow { pace: Pace::new(Instant::now()), cells_in_flight: 0 }),
+            flow: watch::Sender::new(Flow {
+                pace: Pace::new(Instant::now()),
+                size: Size::default(),
+                cells_in_flight: 0,
+            }),
             tally: watch::Sender::default(),
             followed: watch::Sender::default(),
         }));
@@ -74,12 +79,17 @@ impl Line {
         (*self.0.tally.borrow(), closed)
     }
 
-    /// Waits until a round trip that moves this many bytes fits the pace. One of a single cell never waits.
+    /// The most that a round trip should move, each way.
+    pub(crate) fn piece_bytes(&self) -> usize {
+        PIECE_BYTES.min(self.0.flow.borrow().size.cells() * CELL_BYTES - ENVELOPE_BYTES)
+    }
+
+    /// Waits until a round trip that moves this many bytes fits the pace. One that fills no cell never waits.
     pub(crate) async fn turn(&self, bytes: usize) -> Turn {
-        if bytes <= CELL_BYTES {
+        if bytes + ENVELOPE_BYTES < CELL_BYTES {
             return Turn { line: self.clone(), cells: 0 };
         }
-        let (cells, mut due) = (bytes.div_ceil(CELL_BYTES), self.0.gate.lock().await);
+        let (cells, mut due) = (cells(bytes as u64), self.0.gate.lock().await);
         let has_room = |flow: &Flow| flow.cells_in_flight < flow.pace.window();
         drop(self.0.flow.subscribe().wait_for(has_room).await);
         if Instant::now() < *due {
@@ -112,12 +122,14 @@ impl Line {
     }
 
     async fn follow(&self, trip: Trip, mut count: Count, answer: oneshot::Sender<Result<Reply, NoReply>>) {
-        let began = Instant::now();
+        let (began, piece_bytes) = (Instant::now(), self.piece_bytes() as u64);
         let reply = trip.reply.await.unwrap_or(Err(NoReply::Lost));
         count.received_bytes = reply.as_ref().map_or(0, |reply| reply.cargo().len() as u64);
         let refused = matches!(reply, Err(NoReply::Refused(_)));
         self.0.tally.send_modify(|tally| tally.pending.received_bytes += count.received_bytes);
-        if reply.is_ok() && count.bytes() >= BULK_BYTES {
+        // A smaller round trip has fewer cells to be late, so it shows nothing of the pace.
+        let (replied, is_bulk) = (reply.is_ok(), count.bytes() >= piece_bytes);
+        if replied && is_bulk {
             self.change_pace(|pace| pace.replied(began.elapsed()));
         }
         answer.send(reply).ok();
@@ -125,11 +137,15 @@ impl Line {
             return self.0.tally.send_modify(|tally| tally.pending -= count);
         }
         let Ok((mut verdict, timings)) = trip.verdict.await else { return };
-        if count.bytes() >= BULK_BYTES {
-            self.change_pace(|pace| match timings.map(|timings| Duration::from_micros(timings.rtt_us.into())) {
-                Some(rtt) if verdict.is_proved() => pace.proved(began, rtt, Instant::now()),
-                Some(_) => pace.late(began, Instant::now()),
-                None => pace.unproved(began, Instant::now()),
+        if replied {
+            self.learn_size(cells(count.sent_bytes) + cells(count.received_bytes), timings.is_none());
+        }
+        // A queue shows as delay long before it drops a cell, so a loss is the link's own, and slowing would not help.
+        if let Some(timings) = timings.filter(|_| is_bulk) {
+            let (rtt, now) = (Duration::from_micros(timings.rtt_us.into()), Instant::now());
+            self.change_pace(|pace| match verdict {
+                Verdict::Proved => pace.proved(began, rtt, cells(count.bytes()), now),
+                Verdict::Unproved(_) => pace.late(began, now),
             });
         }
         // Only the log can say Proved, but the client's own word is enough for Unproved.
@@ -156,6 +172,16 @@ impl Line {
         }
     }
 
+    fn learn_size(&self, cells: usize, lost: bool) {
+        self.0.flow.send_modify(|flow| {
+            let before = flow.size.cells();
+            flow.size.learn(cells, lost);
+            if flow.size.cells() > before {
+                flow.pace.pieces_grew(Instant::now());
+            }
+        });
+    }
+
     fn change_pace(&self, change: impl FnOnce(&mut Pace)) {
         self.0.flow.send_modify(|flow| {
             let before = flow.pace.gap();
@@ -174,6 +200,10 @@ impl Line {
     pub(crate) fn is_over(&self, why: &NoReply) -> bool {
         *why == NoReply::Refused(Refusal::Closed) || matches!(*self.0.client.status().borrow(), Status::Stopped(_))
     }
+}
+
+fn cells(bytes: u64) -> usize {
+    (bytes as usize + ENVELOPE_BYTES).div_ceil(CELL_BYTES)
 }
 
 impl Drop for Turn {

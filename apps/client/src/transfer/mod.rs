@@ -3,13 +3,15 @@
 //! Both run on a [`Line`], which paces one client's round trips and counts what became of them. Circuits, verdicts
 //! and receipts are the client's.
 
-mod ledger;
+mod account;
+mod carrying;
 mod line;
 mod pace;
 pub mod proxy;
+mod size;
 mod tally;
 pub mod upload;
 
-pub use ledger::Account;
+pub use account::Account;
 pub use line::Line;
 pub use tally::{Count, Tally};

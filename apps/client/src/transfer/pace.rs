@@ -22,8 +22,8 @@ const MARGIN_PARTS: u32 = 4;
 const LONGEST_QUEUE: Duration = Duration::from_millis(10);
 /// For never-twice alone, whose limits are on the legs.
 const USUAL_QUEUE: Duration = Duration::from_millis(1);
-/// The pace changes only on this many round trips, all begun since it last changed.
-const SAMPLES: u32 = 3;
+/// The pace changes only on round trips of this many cells in all, each begun since it last changed.
+const SAMPLE_CELLS: usize = 96;
 const EPOCHS_TO_SEE: u32 = 4;
 const RISE_LIMITS: (f64, f64) = (0.01, 0.2);
 /// Under the rate that any circuit starts at, it rises at least this fast: most falls that deep come of a stall.
@@ -38,7 +38,7 @@ const SPARE_CELLS: usize = 32;
 /// After this many round trips in a row that met no queue, a late one is taken for a stall and not for a queue.
 const CALM: u32 = 3;
 const FALL_AT_QUEUE: f64 = 0.8;
-const FALL_AT_UNPROVED: f64 = 0.6;
+const FALL_AT_LATE: f64 = 0.6;
 
 #[derive(Debug, Clone)]
 pub struct Pace {
@@ -59,14 +59,14 @@ pub struct Pace {
 #[derive(Debug, Clone)]
 struct Epoch {
     began: Instant,
-    samples: u32,
+    cells: usize,
     least: Duration,
     held_back: bool,
 }
 
 impl Epoch {
     fn new(began: Instant) -> Self {
-        Self { began, samples: 0, least: Duration::MAX, held_back: false }
+        Self { began, cells: 0, least: Duration::MAX, held_back: false }
     }
 }
 
@@ -110,20 +110,25 @@ impl Pace {
         self.wait = (self.wait * (WAITS_AVERAGED - 1) + wait) / WAITS_AVERAGED;
     }
 
+    /// Takes word that round trips have more cells now. The worst of more is slower, queue or none.
+    pub fn pieces_grew(&mut self, now: Instant) {
+        (self.unqueued, self.epoch) = (Duration::MAX, Epoch::new(now));
+    }
+
     /// Notes that the pace, and nothing else, made bulk wait. An unused pace does not rise.
     pub fn held_back(&mut self) {
         self.epoch.held_back = true;
     }
 
     /// Takes the time of a Proved bulk round trip.
-    pub fn proved(&mut self, began: Instant, rtt: Duration, now: Instant) {
+    pub fn proved(&mut self, began: Instant, rtt: Duration, cells: usize, now: Instant) {
         self.calm = if rtt.saturating_sub(self.unqueued) <= self.allowance { self.calm.saturating_add(1) } else { 0 };
         if began < self.epoch.began {
             return;
         }
         self.unqueued = self.unqueued.min(rtt);
-        (self.epoch.samples, self.epoch.least) = (self.epoch.samples + 1, self.epoch.least.min(rtt));
-        if self.epoch.samples < SAMPLES {
+        (self.epoch.cells, self.epoch.least) = (self.epoch.cells + cells, self.epoch.least.min(rtt));
+        if self.epoch.cells < SAMPLE_CELLS {
             return;
         }
         // Jitter comes and goes, so only the least of several times shows a queue that stands.
@@ -152,13 +157,9 @@ impl Pace {
         if self.calm >= CALM {
             self.set(self.rate, now);
         }
-        self.unproved(began, now);
-    }
-
-    pub fn unproved(&mut self, began: Instant, now: Instant) {
         self.calm = 0;
         if began >= self.epoch.began {
-            self.set(self.rate * FALL_AT_UNPROVED, now);
+            self.set(self.rate * FALL_AT_LATE, now);
         }
     }
 
@@ -206,7 +207,7 @@ mod tests {
             flying.push_back((began, rtt + queue, now + rtt + queue));
             pace.held_back();
             while let Some((began, took, ended)) = flying.pop_front_if(|(.., ended)| *ended <= now) {
-                pace.proved(began, took, ended);
+                pace.proved(began, took, PIECE_CELLS as usize, ended);
             }
         }
         (f64::from(cells) / f64::from(capacity) / run.as_secs_f64(), longest)
@@ -237,7 +238,7 @@ mod tests {
                 (now, _) = (now.max(ended), flying.pop_front());
                 pace.replied(ended - began);
                 if took <= limit {
-                    pace.proved(began, took, now);
+                    pace.proved(began, took, PIECE_CELLS as usize, now);
                     continue;
                 }
                 pace.late(began, now);
@@ -276,13 +277,13 @@ mod tests {
         let (mut now, ms) = (Instant::now(), Duration::from_millis);
         let (start, mut pace) = (now, Pace::new(now));
         pace.change_circuit(&Outlook { rtt: ms(15), max_rtt: Some(ms(22)), landmarks: 0, cells_per_s: 10_000 }, now);
-        pace.proved(now, ms(15), now);
-        (0..50).for_each(|_| pace.unproved(now, now));
+        pace.proved(now, ms(15), PIECE_CELLS as usize, now);
+        (0..50).for_each(|_| pace.late(now, now));
         while pace.rate < FIRST_RATE {
             let began = now;
             now += pace.gap() * PIECE_CELLS;
             pace.held_back();
-            pace.proved(began, ms(19), now);
+            pace.proved(began, ms(19), PIECE_CELLS as usize, now);
             assert!(now - start < Duration::from_secs(10), "{pace:?}");
         }
     }
@@ -291,16 +292,16 @@ mod tests {
     fn a_stall_leaves_the_pace_alone_and_a_queue_slows_it() {
         let (start, ms) = (Instant::now(), Duration::from_millis);
         let mut pace = Pace::new(start);
-        (0..CALM).for_each(|_| pace.proved(start, ms(15), start));
+        (0..CALM).for_each(|_| pace.proved(start, ms(15), PIECE_CELLS as usize, start));
         (0..5).for_each(|_| pace.late(start, start + ms(50)));
         assert_eq!(pace.rate, FIRST_RATE);
         pace.late(start + ms(60), start + ms(100));
-        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_UNPROVED);
+        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_LATE);
 
         let mut pace = Pace::new(start);
-        [15, 20, 25, 30].into_iter().for_each(|growing| pace.proved(start, ms(growing), start));
+        [15, 20, 25, 30].into_iter().for_each(|growing| pace.proved(start, ms(growing), PIECE_CELLS as usize, start));
         pace.late(start, start + ms(50));
-        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_UNPROVED);
+        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_LATE);
     }
 
     #[test]
@@ -313,10 +314,10 @@ mod tests {
     }
 
     #[test]
-    fn one_burst_of_unproved_round_trips_slows_it_once() {
+    fn one_burst_of_late_round_trips_slows_it_once() {
         let start = Instant::now();
         let mut pace = Pace::new(start);
-        (0..20).for_each(|_| pace.unproved(start, start + Duration::from_secs(1)));
-        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_UNPROVED);
+        (0..20).for_each(|_| pace.late(start, start + Duration::from_secs(1)));
+        assert_eq!(pace.rate, FIRST_RATE * FALL_AT_LATE);
     }
 }

@@ -5,10 +5,10 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use crate::{NoReply, Status};
+use crate::NoReply;
 use alibi_base::BadInput;
-use alibi_protocol::service::{Failure, Reply, Request, Step};
-use alibi_stream::{Carrier, Stream, StreamError};
+use alibi_protocol::service::Failure;
+use alibi_stream::{Stream, StreamError};
 use anyhow::Context;
 use fast_socks5::server::{Socks5ServerProtocol, SocksServerError};
 use fast_socks5::util::target_addr::TargetAddr;
@@ -16,14 +16,12 @@ use fast_socks5::{ReplyError, Socks5Command};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::transfer::Line;
-use crate::transfer::line::Turn;
+use crate::transfer::carrying::News;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long an open stream waits for a circuit, or for the reporter to confirm her position.
-const STREAM_PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_WAIT: Duration = Duration::from_millis(500);
 /// How long a stopping proxy waits for the endpoint to hear that its streams are closed.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
@@ -78,27 +76,12 @@ pub async fn serve(listener: TcpListener, line: &Line, stop: impl Future, mut te
 }
 
 async fn attend(mut connection: TcpStream, line: Line, mut stopping: watch::Receiver<()>) -> Result<(), Complaint> {
-    // These start to queue before the stream exists, so none of its news can be missed.
-    let (mut bells, mut status) = (line.client().bells(), line.client().status());
-    status.mark_unchanged();
+    let (news, nudge) = (News::of(&line), Notify::new());
     let Some((stream, target)) = open(&mut connection, &line).await? else { return Ok(()) };
-    let nudge = Notify::new();
-    let listen = async {
-        loop {
-            let due = tokio::select! {
-                // After a lag, its own bell may be among those that were dropped.
-                rung = bells.recv() => rung.map_or(true, |id| id == stream.id()),
-                Ok(()) = status.changed() => matches!(*status.borrow(), Status::Ready(_)),
-            };
-            if due {
-                nudge.notify_one();
-            }
-        }
-    };
     let ended = tokio::select! {
         ended = stream.carry(connection, &nudge) => Some(ended),
         _ = stopping.changed() => None,
-        () = listen => None,
+        never = news.pass_on(stream.id(), &nudge) => never,
     };
     // If this is lost, the stream expires.
     stream.close(matches!(ended, Some(Ok(())))).await.ok();
@@ -145,32 +128,5 @@ fn socks_code(cause: &StreamError<NoReply>) -> ReplyError {
         StreamError::Endpoint(Failure::Unreachable) => ReplyError::ConnectionRefused,
         StreamError::Carrier(_) => ReplyError::NetworkUnreachable,
         _ => ReplyError::GeneralFailure,
-    }
-}
-
-impl Carrier for Line {
-    type Error = NoReply;
-    type Turn = Turn;
-
-    async fn turn(&self, bytes: usize) -> Turn {
-        Line::turn(self, bytes).await
-    }
-
-    async fn call(&self, request: Request) -> Result<Reply, NoReply> {
-        // A program that is only connecting is better told at once that payload cannot leave.
-        let waits_out_refusals = matches!(request, Request::Stream { step: Step::Exchange(_), .. });
-        let (give_up, mut lost) = (Instant::now() + STREAM_PATIENCE, 0);
-        loop {
-            match self.attempt(request.clone()).await {
-                Ok(reply) => {
-                    self.lost_on_the_way_back(lost * reply.cargo().len() as u64);
-                    return Ok(reply);
-                }
-                Err(why) if self.is_over(&why) || Instant::now() > give_up => return Err(why),
-                Err(NoReply::Lost) => lost += 1,
-                Err(NoReply::Refused(_)) if waits_out_refusals => sleep(RETRY_WAIT).await,
-                Err(why) => return Err(why),
-            }
-        }
     }
 }

@@ -1,29 +1,36 @@
 //! Sending a file to a bureau's inbox.
 //!
-//! Each piece is a message by itself, and the inbox alone says which it lacks. So an upload needs no stream, and
-//! outlives a restart of the sender, the endpoint or the inbox.
+//! The file goes in a stream, whose round trips are as small as her link needs. The inbox alone says which pieces it
+//! lacks, so an upload outlives its stream, and a restart of the sender, the endpoint or the inbox.
 
 use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{NoReply, Outlook, Profile, Reporter};
-use alibi_base::{BadInput, Hash, codec, files};
-use alibi_inbox::upload::{Answer, Ask, MAX_FILE_BYTES, Manifest, measure};
+use alibi_base::{BadInput, Hash, files};
+use alibi_inbox::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, frame, measure, read_frame};
 use alibi_protocol::service::{Failure, Reply, Request};
-use anyhow::{Context, anyhow, bail};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
+use anyhow::{Context, anyhow};
+use parking_lot::Mutex;
+use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
-use crate::transfer::ledger::Ledger;
+use crate::transfer::account::AccountFile;
+use crate::transfer::carrying::{News, PATIENCE};
+use crate::transfer::line::Turn;
 use crate::transfer::{Account, Line, Tally, pace};
+use crate::{NoReply, Outlook, Profile, Refusal, Reporter, Status};
 
-/// How long an upload waits without progress before it leaves the rest to another attempt.
-const PATIENCE: Duration = Duration::from_secs(120);
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// How long to wait for the endpoint to hear that a stream is over. If it never does, the stream expires.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Upload {
     file: File,
@@ -31,23 +38,22 @@ pub struct Upload {
     /// Makes the upload this reporter's own, so that nobody else can add to it or learn of it.
     secret: Hash,
     service: String,
-    ledger: Ledger,
-    has_heard: bool,
+    account: Arc<Mutex<AccountFile>>,
 }
 
 /// What an upload says as it goes.
-pub enum Progress<'a> {
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Progress {
     /// The inbox has this many of the file's bytes.
     Held(u64),
     /// The inbox has them all, and is checking the hash.
     Checking,
     /// It will try again.
-    Waiting(&'a anyhow::Error),
+    Waiting(String),
 }
 
-/// Why an ask had no answer.
+/// Why a stream ended before the file was stored.
 enum Setback {
-    Lost,
     Passing(anyhow::Error),
     Final(anyhow::Error),
 }
@@ -59,8 +65,8 @@ impl Upload {
         // Bytes that were Proved under one policy or story say nothing of another, which starts a new upload.
         let terms = (&profile.endpoint, &service, &profile.policy, &profile.story);
         let secret = Hash::of("alibi upload secret", &(reporter.identity.seed(), terms, &manifest));
-        let ledger = Ledger::open(&reporter.home.path().join("uploads"), manifest.id(&secret))?;
-        Ok(Self { file, manifest, secret, service, ledger, has_heard: false })
+        let account = AccountFile::open(&reporter.home.path().join("uploads"), manifest.id(&secret))?;
+        Ok(Self { file, manifest, secret, service, account: Arc::new(account.into()) })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -73,125 +79,193 @@ impl Upload {
     }
 
     /// Sends what the inbox lacks, and returns where it stored the file. It may be cancelled at any point.
-    pub async fn send(&mut self, line: &Line, mut tell: impl FnMut(Progress<'_>)) -> anyhow::Result<String> {
-        let (mut most_held, mut give_up, mut wait) = (0, Instant::now() + PATIENCE, FIRST_WAIT);
+    pub async fn send(&self, line: &Line, mut tell: impl FnMut(Progress)) -> anyhow::Result<String> {
+        let (told, mut progress) = watch::channel(Progress::Held(0));
+        let (mut status, mut sending) = (line.client().status(), std::pin::pin!(self.keep_trying(line, &told)));
+        let (mut most_held, mut give_up) = (0, std::pin::pin!(sleep(PATIENCE)));
+        let mut trouble = "the inbox does not answer".to_owned();
         loop {
-            let offer = Ask::Offer { secret: self.secret, manifest: self.manifest.clone() };
-            let setback = match self.ask(line, &offer)?.await {
-                Ok(Answer::Stored(path)) => {
-                    self.hear(self.manifest.size);
-                    return Ok(path);
-                }
-                Ok(Answer::Checking) => {
-                    tell(Progress::Checking);
-                    give_up = Instant::now() + PATIENCE;
-                    sleep(FIRST_WAIT).await;
-                    continue;
-                }
-                Ok(Answer::Missing { pieces, mut held_bytes }) => {
-                    self.hear(held_bytes);
-                    tell(Progress::Held(held_bytes));
-                    let taken = |bytes| {
-                        held_bytes += bytes;
-                        tell(Progress::Held(held_bytes));
-                    };
-                    let outcome = self.send_pieces(line, pieces, taken).await?;
-                    if held_bytes > most_held {
-                        (most_held, give_up, wait) = (held_bytes, Instant::now() + PATIENCE, FIRST_WAIT);
-                        if outcome.is_none() {
-                            continue;
-                        }
-                    }
-                    outcome.unwrap_or(Setback::Lost)
-                }
-                Ok(Answer::Damaged) => {
-                    bail!("the inbox's copy has another hash, and was discarded; did the file change?")
-                }
-                Ok(_) => bail!(not_an_inbox()),
-                Err(setback) => setback,
+            let news = tokio::select! {
+                biased;
+                Ok(()) = progress.changed() => progress.borrow().clone(),
+                stored = &mut sending => return stored,
+                Ok(()) = status.changed() => match &*status.borrow() {
+                    Status::Blocked(cause) => Progress::Waiting(cause.to_string()),
+                    _ => continue,
+                },
+                () = &mut give_up => return Err(anyhow!("no progress for {} s: {trouble}", PATIENCE.as_secs())),
             };
-            let why = match setback {
-                Setback::Final(why) => return Err(why),
-                Setback::Passing(why) => why,
-                Setback::Lost => NoReply::Lost.into(),
-            };
-            if Instant::now() > give_up {
-                return Err(why.context(format!("no progress for {} s", PATIENCE.as_secs())));
+            match &news {
+                Progress::Waiting(why) => trouble.clone_from(why),
+                Progress::Held(bytes) if *bytes <= most_held => {}
+                Progress::Held(bytes) => (most_held, ()) = (*bytes, give_up.set(sleep(PATIENCE))),
+                Progress::Checking => give_up.set(sleep(PATIENCE)),
             }
-            tell(Progress::Waiting(&why));
-            sleep(wait).await;
-            wait = LONGEST_WAIT.min(2 * wait);
+            tell(news);
         }
     }
 
     /// Records the session's final tally, and returns the count over all attempts.
     pub fn settle(self, tally: &Tally) -> anyhow::Result<Account> {
-        self.ledger.settle(tally).context("cannot record what was sent")
+        self.account.lock().settle(tally).context("cannot record what was sent")
     }
 
-    fn hear(&mut self, held_bytes: u64) {
-        if !std::mem::replace(&mut self.has_heard, true) {
-            self.ledger.found(held_bytes);
+    async fn keep_trying(&self, line: &Line, told: &watch::Sender<Progress>) -> anyhow::Result<String> {
+        let mut wait = FIRST_WAIT;
+        loop {
+            let why = match self.try_once(line, told).await {
+                Ok(path) => return Ok(path),
+                Err(Setback::Final(why)) => return Err(why),
+                Err(Setback::Passing(_)) if line.is_over(&NoReply::Lost) => return Err(anyhow!("the client stopped")),
+                Err(Setback::Passing(why)) => why,
+            };
+            let before = told.send_replace(Progress::Waiting(why.to_string()));
+            wait = if matches!(before, Progress::Waiting(_)) { LONGEST_WAIT.min(2 * wait) } else { FIRST_WAIT };
+            sleep(wait).await;
         }
     }
 
-    /// Sends each piece once, unless a setback ends that early. Lost pieces are left to the next offer.
+    /// Goes as far as one stream lasts.
+    async fn try_once(&self, line: &Line, told: &watch::Sender<Progress>) -> Result<String, Setback> {
+        let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
+        let carrier = Recorded { line: line.clone(), account: self.account.clone() };
+        let stream = Stream::open(carrier, &self.service, 0).await?;
+        let outcome = tokio::select! {
+            // A stream that fails closes the pipe, and knows better why.
+            biased;
+            Err(why) = stream.carry_pipe(theirs, &nudge) => Err(why.into()),
+            outcome = self.converse(ours, told) => outcome,
+            never = news.pass_on(stream.id(), &nudge) => never,
+        };
+        timeout(CLOSE_PATIENCE, stream.close(false)).await.ok();
+        outcome
+    }
+
+    async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
+        let offer = frame(&Ask::Offer { secret: self.secret, manifest: self.manifest.clone() });
+        inbox.write_all(MARK).await?;
+        loop {
+            inbox.write_all(&offer).await?;
+            match read_frame(&mut inbox).await? {
+                Answer::Stored(path) => {
+                    self.account.lock().found(self.manifest.size);
+                    return Ok(path);
+                }
+                Answer::Checking => drop(told.send_replace(Progress::Checking)),
+                Answer::Missing { pieces, held_bytes } => {
+                    self.account.lock().found(held_bytes);
+                    self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
+                }
+                other => return Err(other.into()),
+            }
+        }
+    }
+
     async fn send_pieces(
-        &mut self,
-        line: &Line,
-        pieces: Vec<Range<u64>>,
-        mut taken: impl FnMut(u64),
-    ) -> anyhow::Result<Option<Setback>> {
+        &self,
+        inbox: &mut DuplexStream,
+        pieces: &[Range<u64>],
+        mut held_bytes: u64,
+        told: &watch::Sender<Progress>,
+    ) -> Result<(), Setback> {
         let (id, count) = (self.manifest.id(&self.secret), self.manifest.pieces());
-        let mut pieces = pieces.into_iter().flat_map(|range| range.start..range.end.min(count));
-        let (mut flying, mut setback, mut next) = (JoinSet::new(), None, pieces.next());
-        while next.is_some() || !flying.is_empty() {
-            let span = self.manifest.span(next.map_or(0..0, |index| index..index + 1));
-            let length = span.end - span.start;
-            tokio::select! {
-                biased;
-                Some(ended) = flying.join_next() => match ended? {
-                    (length, Ok(Answer::Taken)) => taken(length),
-                    (_, Err(Setback::Lost)) => {}
-                    (_, Ok(_)) => next = None,
-                    (_, Err(why)) => (next, setback) = (None, Some(why)),
-                },
-                turn = line.turn(length as usize), if next.is_some() => {
-                    let index = std::mem::replace(&mut next, pieces.next()).expect("there was a next piece");
-                    let mut bytes = vec![0; length as usize];
-                    self.file.read_exact_at(&mut bytes, span.start).context("cannot read the file; did it change?")?;
-                    let answer = self.ask(line, &Ask::Piece { id, index, bytes })?;
-                    flying.spawn(async move {
-                        let _turn = turn;
-                        (length, answer.await)
-                    });
-                }
+        let indices = pieces.iter().flat_map(|range| range.start..range.end.min(count));
+        let spans = indices.map(|index| (index, self.manifest.span(index..index + 1)));
+        let (mut reader, mut writer) = tokio::io::split(inbox);
+        let write = async {
+            for (index, span) in spans.clone() {
+                let mut bytes = vec![0; (span.end - span.start) as usize];
+                let read = self.file.read_exact_at(&mut bytes, span.start);
+                read.context("cannot read the file; did it change?").map_err(Setback::Final)?;
+                writer.write_all(&frame(&Ask::Piece { id, index, bytes })).await?;
             }
-        }
-        Ok(setback)
+            Ok(())
+        };
+        let read = async {
+            told.send_replace(Progress::Held(held_bytes));
+            for (_, span) in spans.clone() {
+                match read_frame(&mut reader).await? {
+                    Answer::Taken => held_bytes += span.end - span.start,
+                    other => return Err(Setback::from(other)),
+                }
+                told.send_replace(Progress::Held(held_bytes));
+            }
+            Ok(())
+        };
+        tokio::try_join!(write, read).map(drop)
+    }
+}
+
+/// The only way by which an upload's bytes leave.
+#[derive(Clone)]
+struct Recorded {
+    line: Line,
+    account: Arc<Mutex<AccountFile>>,
+}
+
+impl Carrier for Recorded {
+    type Error = Setback;
+    type Turn = Turn;
+
+    fn piece_bytes(&self) -> usize {
+        self.line.piece_bytes()
     }
 
-    /// The only way by which bytes leave.
-    fn ask(&mut self, line: &Line, ask: &Ask) -> anyhow::Result<impl Future<Output = Result<Answer, Setback>> + use<>> {
-        let (body, tally) = (ask.encode(), *line.tally().borrow());
-        self.ledger.clear(body.len() as u64, &tally).context("cannot record what is being sent")?;
-        let (reply, line) = (line.attempt(Request::Message { service: self.service.clone(), body }), line.clone());
-        Ok(async move {
-            match reply.await {
-                Ok(Reply::Body(body)) => match codec::decode(&body).map_err(|_| Setback::Final(not_an_inbox()))? {
-                    Answer::Refused(why) => Err(Setback::Final(anyhow!("the inbox refused: {why}"))),
-                    answer => Ok(answer),
-                },
-                Ok(Reply::Failed(why @ (Failure::Unreachable | Failure::NoReply | Failure::Busy))) => {
-                    Err(Setback::Passing(why.into()))
-                }
-                Ok(Reply::Failed(why)) => Err(Setback::Final(why.into())),
-                Ok(_) => Err(Setback::Final(not_an_inbox())),
-                Err(why) if line.is_over(&why) => Err(Setback::Final(anyhow!("the client stopped"))),
-                Err(NoReply::Lost) => Err(Setback::Lost),
-                Err(NoReply::Refused(why)) => Err(Setback::Passing(why.into())),
+    async fn turn(&self, bytes: usize) -> Turn {
+        self.line.turn(bytes).await
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply, Setback> {
+        let clear = |request: &Request| {
+            let tally = *self.line.tally().borrow();
+            let cleared = self.account.lock().clear(request.cargo().len() as u64, &tally);
+            cleared.context("cannot record what is being sent").map_err(Setback::Final)
+        };
+        self.line.persist(request, clear).await
+    }
+}
+
+impl From<NoReply> for Setback {
+    fn from(why: NoReply) -> Self {
+        match why {
+            NoReply::Refused(Refusal::Closed) => Self::Final(anyhow!("the client stopped")),
+            NoReply::Refused(why) => Self::Passing(why.into()),
+            why => Self::Passing(why.into()),
+        }
+    }
+}
+
+impl From<StreamError<Self>> for Setback {
+    fn from(why: StreamError<Self>) -> Self {
+        match why {
+            StreamError::Carrier(setback) => setback,
+            StreamError::Endpoint(why @ (Failure::Unlisted { .. } | Failure::Malformed)) => Self::Final(why.into()),
+            StreamError::Endpoint(why) => Self::Passing(why.into()),
+            StreamError::Garbled => Self::Final(not_an_inbox()),
+            StreamError::ServiceReset | StreamError::Program(_) => Self::Passing(anyhow!("the inbox broke off")),
+        }
+    }
+}
+
+impl From<io::Error> for Setback {
+    fn from(why: io::Error) -> Self {
+        match why.kind() {
+            ErrorKind::InvalidData => Self::Final(not_an_inbox()),
+            _ => StreamError::Program(why).into(),
+        }
+    }
+}
+
+impl From<Answer> for Setback {
+    fn from(answer: Answer) -> Self {
+        match answer {
+            Answer::Unknown => Self::Passing(anyhow!("the inbox has given up the upload")),
+            Answer::Refused(why) => Self::Final(anyhow!("the inbox refused: {why}")),
+            Answer::Damaged => {
+                Self::Final(anyhow!("the inbox's copy has another hash, and was discarded; did the file change?"))
             }
-        })
+            _ => Self::Final(not_an_inbox()),
+        }
     }
 }
 

@@ -34,7 +34,7 @@ pub struct SendFile {
 /// Writes where the file was stored to standard output, and the rest to standard error.
 pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, profile) = asked.session.profile()?;
-    let mut upload = Upload::prepare(&asked.file, &reporter, &profile, asked.service)?;
+    let upload = Upload::prepare(&asked.file, &reporter, &profile, asked.service)?;
     let (line, outlook) =
         asked.session.way_in.enter(reporter, profile, running::connect).await.context("nothing was sent")?;
     forecast(&upload, &outlook);
@@ -74,14 +74,10 @@ fn forecast(upload: &Upload, outlook: &Outlook) {
     times.dedup();
     eprintln!("File:     {}, SHA-256 {}", DecimalBytes(manifest.size), manifest.sha256);
     eprintln!("Circuit:  {}", doctor::in_words(outlook));
-    eprintln!(
-        "Forecast: {} for the whole file, in {} round trips; longer if relays are busy",
-        times.join(" to "),
-        HumanCount(manifest.pieces())
-    );
+    eprintln!("Forecast: {} for the whole file; longer if relays are busy", times.join(" to "));
     if let Some(spare) = outlook.max_rtt.map(|limit| limit.saturating_sub(outlook.rtt)) {
         eprintln!(
-            "Risk:     a delay of {:.1} ms anywhere on the way leaves some pieces Unproved",
+            "Risk:     a delay of {:.1} ms anywhere on the way leaves some of it Unproved",
             spare.as_secs_f64() * 1000.0
         );
     }
@@ -100,7 +96,7 @@ impl Meter {
         Self { bar, started: false, last_line: Instant::now(), last_trouble: String::new() }
     }
 
-    fn show(&mut self, progress: Progress<'_>, line: &Line) {
+    fn show(&mut self, progress: Progress, line: &Line) {
         match progress {
             Progress::Held(bytes) => {
                 self.bar.set_position(bytes);
@@ -115,8 +111,8 @@ impl Meter {
                 }
             }
             Progress::Checking => self.bar.set_message("the inbox is checking the hash"),
-            Progress::Waiting(why) if why.to_string() != self.last_trouble => {
-                self.last_trouble = why.to_string();
+            Progress::Waiting(why) if why != self.last_trouble => {
+                self.last_trouble.clone_from(&why);
                 self.bar.suspend(|| eprintln!("Waiting: {why}"));
             }
             Progress::Waiting(_) => {}

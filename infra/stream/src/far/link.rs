@@ -56,7 +56,7 @@ impl Link {
         if self.closed.initialized() {
             return Err(Failure::StreamGone);
         }
-        let number = exchange.number;
+        let Exchange { number, room, .. } = exchange;
         self.change(|state| state.hear(exchange))?;
         self.heard.notify_one();
         if self.state.borrow().is_newest(number) {
@@ -64,10 +64,10 @@ impl Link {
         }
         if !self.state.borrow().has_news() {
             timeout(LONGEST_HOLD, self.until(|state| state.has_news() || !state.may_hold(number))).await.ok();
-            let is_gathered = |state: &State| !(1..PIECE_BYTES as u64).contains(&state.undealt_bytes());
+            let is_gathered = |state: &State| !(1..room.into()).contains(&state.undealt_bytes());
             timeout(GATHER, self.until(is_gathered)).await.ok();
         }
-        Ok(self.change(|state| state.answer(number)))
+        Ok(self.change(|state| state.answer(number, room)))
     }
 
     /// Runs until the stream is closed or has expired.

@@ -49,7 +49,7 @@ impl State {
 
     /// Takes the client's half of an exchange.
     pub fn hear(&mut self, exchange: Exchange) -> Result<(), Failure> {
-        let Exchange { number, floor, consumed, offset, bytes, last } = exchange;
+        let Exchange { number, floor, consumed, offset, bytes, last, .. } = exchange;
         let end = offset.saturating_add(bytes.len() as u64);
         let numbered = number < u64::MAX && number.checked_sub(floor).is_some_and(|ahead| ahead < MAX_EXCHANGES);
         let past_end = self.up_end.is_some_and(|up_end| end > up_end);
@@ -89,13 +89,13 @@ impl State {
     ///
     /// A repeat gets the same bytes. One below the floor gets none: it is a straggler whose reply nobody awaits, and
     /// bytes dealt to it would be lost for good.
-    pub fn answer(&mut self, number: u64) -> Slice {
+    pub fn answer(&mut self, number: u64, room: u16) -> Slice {
         let mut range = self.consumed..self.consumed;
         if number >= self.floor {
             if !self.dealt.contains_key(&number) {
                 self.told = self.standing();
                 let from = self.dealt_to;
-                self.dealt_to = self.told.produced.min(from + PIECE);
+                self.dealt_to = self.told.produced.min(from + PIECE.min(room.into()));
                 self.dealt.insert(number, from..self.dealt_to);
             }
             range = self.dealt[&number].clone();
@@ -197,12 +197,12 @@ mod tests {
     use super::*;
 
     fn exchange(number: u64, floor: u64) -> Exchange {
-        Exchange { number, floor, consumed: 0, offset: 0, bytes: Vec::new(), last: false }
+        Exchange { number, floor, consumed: 0, offset: 0, bytes: Vec::new(), last: false, room: u16::MAX }
     }
 
     fn ask(state: &mut State, number: u64, floor: u64) -> Vec<u8> {
         state.hear(exchange(number, floor)).unwrap();
-        state.answer(number).bytes
+        state.answer(number, u16::MAX).bytes
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step};
 use state::State;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -25,6 +25,9 @@ pub trait Carrier: Clone + Send + Sync + 'static {
     type Error: Send;
     /// Held while a round trip is in flight.
     type Turn: Send;
+
+    /// The most that the next exchange should move each way, up to [`PIECE_BYTES`]. One lost cell leaves it Unproved.
+    fn piece_bytes(&self) -> usize;
 
     /// Waits until a round trip that moves this many bytes fits the pace.
     fn turn(&self, bytes: usize) -> impl Future<Output = Self::Turn> + Send;
@@ -73,7 +76,8 @@ impl<C: Carrier> Stream<C> {
     pub async fn carry(&self, connection: TcpStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
         reset_on_drop(&connection);
         let mut program = Program { connection, finished: false };
-        self.pump(&mut program.connection, nudge).await?;
+        let (reader, writer) = program.connection.split();
+        self.pump(reader, writer, end_cleanly, nudge).await?;
         program.finished = true;
         Ok(())
     }
@@ -82,8 +86,19 @@ impl<C: Carrier> Stream<C> {
         self.step(Step::Close { clean }).await.map(drop)
     }
 
-    async fn pump(&self, connection: &mut TcpStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
-        let (mut reader, mut writer) = connection.split();
+    /// The same for a program inside this process.
+    pub async fn carry_pipe(&self, pipe: DuplexStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
+        let (reader, writer) = tokio::io::split(pipe);
+        self.pump(reader, writer, async |writer| writer.shutdown().await, nudge).await
+    }
+
+    async fn pump<W: AsyncWrite + Unpin>(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        mut writer: W,
+        mut end: impl AsyncFnMut(&mut W) -> io::Result<()>,
+        nudge: &Notify,
+    ) -> Result<(), StreamError<C::Error>> {
         let (mut state, mut exchanges, mut shut) = (State::default(), JoinSet::new(), false);
         let mut keep_alive = pin!(sleep_until(Instant::now() + KEEP_ALIVE));
         // It outlives a turn of the loop, or the stream would keep losing its place in the queue.
@@ -94,13 +109,14 @@ impl<C: Carrier> Stream<C> {
                     return Err(StreamError::ServiceReset);
                 }
                 if !std::mem::replace(&mut shut, true) {
-                    end_cleanly(&mut writer).await?;
+                    end(&mut writer).await?;
                 }
                 if state.is_all_sent() {
                     return Ok(());
                 }
             }
-            awaited_turn = awaited_turn.or_else(|| state.wanted().map(|bytes| Box::pin(self.carrier.turn(bytes))));
+            let piece = self.carrier.piece_bytes();
+            awaited_turn = awaited_turn.or_else(|| state.wanted(piece).map(|bytes| Box::pin(self.carrier.turn(bytes))));
             let room = PIECE_BYTES - state.unsent.len();
             let mut input = (&mut reader).take(room as u64);
             state.unsent.reserve(room);
@@ -119,9 +135,9 @@ impl<C: Carrier> Stream<C> {
                 () = &mut keep_alive, if !state.nudged => state.nudged = true,
                 Some(turn) = async { Some(awaited_turn.as_mut()?.await) } => {
                     awaited_turn = None;
-                    if state.wanted().is_some() {
+                    if state.wanted(piece).is_some() {
                         keep_alive.as_mut().reset(Instant::now() + KEEP_ALIVE);
-                        exchanges.spawn(self.clone().exchange(state.start_exchange(), turn));
+                        exchanges.spawn(self.clone().exchange(state.start_exchange(piece), turn));
                     }
                 }
             }

@@ -1,15 +1,14 @@
 //! What the client knows of one stream, and when it starts an exchange; no I/O.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use alibi_protocol::service::{Exchange, Slice, Standing};
 
 use crate::reassembly::Reassembly;
-use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES, PIECE_BYTES};
+use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES};
 
 /// With this many exchanges in flight, small writes are gathered until one ends, since each costs a receipt.
 const EAGER_EXCHANGES: usize = 8;
-const PIECE: u64 = PIECE_BYTES as u64;
 
 #[derive(Default)]
 pub struct State {
@@ -27,50 +26,56 @@ pub struct State {
     consumed_told: u64,
     /// The latest word on each point. Replies come in any order.
     far: Standing,
-    in_flight: BTreeSet<u64>,
+    /// Each exchange that has had no reply, with the room in it, and the total of that.
+    in_flight: BTreeMap<u64, u16>,
+    room_in_flight: u64,
     next_number: u64,
 }
 
 impl State {
-    /// The bytes that the next exchange should move, both ways together, if one is called for.
-    pub fn wanted(&self) -> Option<usize> {
+    /// The bytes that the next exchange should move, both ways together, if one is called for. It moves at most a
+    /// `piece` each way.
+    pub fn wanted(&self, piece: usize) -> Option<usize> {
         if self.next_number - self.floor() >= MAX_EXCHANGES {
             return None;
         }
-        let eager = self.in_flight.len() < EAGER_EXCHANGES || self.unsent.len() == PIECE_BYTES || self.up_ended;
-        let up = if eager { self.sendable() } else { 0 };
-        let asked_to = self.received + self.in_flight.len() as u64 * PIECE;
-        let down = self.far.produced.saturating_sub(asked_to).min(PIECE) as usize;
+        let eager = self.in_flight.len() < EAGER_EXCHANGES || self.unsent.len() >= piece || self.up_ended;
+        let up = if eager { self.sendable(piece) } else { 0 };
+        let asked_to = self.received + self.room_in_flight;
+        let down = self.far.produced.saturating_sub(asked_to).min(piece as u64) as usize;
         let end_untold = self.up_ended && self.unsent.is_empty() && !self.last_sent;
         let room_untold = self.far.stalled && self.down.taken() > self.consumed_told;
         (up + down > 0 || end_untold || room_untold || self.nudged).then_some(up + down)
     }
 
-    fn sendable(&self) -> usize {
-        let fits = self.sent + self.unsent.len() as u64 <= self.far.limit.max(LEAST_WINDOW_BYTES);
-        if fits && !self.far.broken { self.unsent.len() } else { 0 }
+    fn sendable(&self, piece: usize) -> usize {
+        let count = self.unsent.len().min(piece);
+        let fits = self.sent + count as u64 <= self.far.limit.max(LEAST_WINDOW_BYTES);
+        if fits && !self.far.broken { count } else { 0 }
     }
 
     fn floor(&self) -> u64 {
-        self.in_flight.first().copied().unwrap_or(self.next_number)
+        self.in_flight.keys().next().copied().unwrap_or(self.next_number)
     }
 
-    pub fn start_exchange(&mut self) -> Exchange {
+    pub fn start_exchange(&mut self, piece: usize) -> Exchange {
         let (number, floor, offset) = (self.next_number, self.floor(), self.sent);
-        let bytes: Vec<u8> = self.unsent.drain(..self.sendable()).collect();
-        self.in_flight.insert(number);
+        let bytes: Vec<u8> = self.unsent.drain(..self.sendable(piece)).collect();
+        let room = piece as u16;
+        self.in_flight.insert(number, room);
+        self.room_in_flight += u64::from(room);
         self.next_number += 1;
         self.sent += bytes.len() as u64;
         self.last_sent = self.up_ended && self.unsent.is_empty();
         self.far.stalled &= self.down.taken() == self.consumed_told;
         (self.consumed_told, self.nudged) = (self.down.taken(), false);
-        Exchange { number, floor, consumed: self.consumed_told, offset, bytes, last: self.last_sent }
+        Exchange { number, floor, consumed: self.consumed_told, offset, bytes, last: self.last_sent, room }
     }
 
     /// False if the slice cannot belong to the stream.
     #[must_use]
     pub fn finish_exchange(&mut self, number: u64, Slice { offset, bytes, standing }: Slice) -> bool {
-        self.in_flight.remove(&number);
+        self.room_in_flight -= self.in_flight.remove(&number).map_or(0, u64::from);
         self.received += bytes.len() as u64;
         self.far = Standing {
             produced: self.far.produced.max(standing.produced),

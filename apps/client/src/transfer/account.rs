@@ -10,10 +10,11 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::files;
 use alibi_inbox::upload::UploadId;
+use alibi_stream::ENVELOPE_BYTES;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use crate::transfer::Tally;
+use crate::transfer::{Count, Tally};
 
 const FORMAT: u32 = 1;
 /// How much each write lets leave.
@@ -35,15 +36,16 @@ struct Record {
     bytes: Account,
 }
 
-pub struct Ledger {
+pub struct AccountFile {
     path: PathBuf,
     earlier: Account,
     /// What may still leave under the record on disk.
     advanced: u64,
+    has_heard: bool,
     _lock: File,
 }
 
-impl Ledger {
+impl AccountFile {
     pub fn open(folder: &Path, id: UploadId) -> anyhow::Result<Self> {
         let path = folder.join(format!("{id}.toml"));
         DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| folder.display().to_string())?;
@@ -54,17 +56,21 @@ impl Ledger {
             Some(Record { format: FORMAT, bytes }) => bytes,
             Some(_) => return Err(files::blame(&path, format!("this version reads only format {FORMAT}")).into()),
         };
-        Ok(Self { path, earlier, advanced: 0, _lock: lock })
+        Ok(Self { path, earlier, advanced: 0, has_heard: false, _lock: lock })
     }
 
-    /// Takes what the inbox holds before this attempt sends any piece. Any more than was recorded went some way unknown.
+    /// Takes what the inbox holds. If it first says more than was recorded, the rest went some way unknown.
     pub fn found(&mut self, held_bytes: u64) {
+        if std::mem::replace(&mut self.has_heard, true) {
+            return;
+        }
         let Account { proved, unproved, unknown } = self.earlier;
         self.earlier.unknown = unknown.max(held_bytes.saturating_sub(proved + unproved));
     }
 
-    /// Must succeed before these bytes leave.
-    pub fn clear(&mut self, bytes: u64, tally: &Tally) -> io::Result<()> {
+    /// Must succeed before a round trip with these bytes leaves.
+    pub fn clear(&mut self, sent_bytes: u64, tally: &Tally) -> io::Result<()> {
+        let bytes = with_envelopes(Count { trips: 1, sent_bytes, received_bytes: 0 });
         if self.advanced < bytes {
             self.write(tally, ADVANCE_BYTES.max(bytes))?;
         }
@@ -73,20 +79,25 @@ impl Ledger {
     }
 
     /// Records the final count of this attempt.
-    pub fn settle(mut self, tally: &Tally) -> io::Result<Account> {
+    pub fn settle(&mut self, tally: &Tally) -> io::Result<Account> {
         self.write(tally, 0)
     }
 
     fn write(&mut self, tally: &Tally, advance: u64) -> io::Result<Account> {
         let bytes = Account {
-            proved: self.earlier.proved + tally.proved.sent_bytes,
-            unproved: self.earlier.unproved + tally.unproved.sent_bytes,
-            unknown: self.earlier.unknown + tally.pending.sent_bytes + advance,
+            proved: self.earlier.proved + with_envelopes(tally.proved),
+            unproved: self.earlier.unproved + with_envelopes(tally.unproved),
+            unknown: self.earlier.unknown + with_envelopes(tally.pending) + advance,
         };
         files::write_toml(&self.path, &Record { format: FORMAT, bytes })?;
         self.advanced = advance;
         Ok(bytes)
     }
+}
+
+/// So a round trip that only asks for news counts too.
+fn with_envelopes(count: Count) -> u64 {
+    count.sent_bytes + count.trips * ENVELOPE_BYTES as u64
 }
 
 #[cfg(test)]
@@ -100,14 +111,14 @@ mod tests {
     fn a_kill_at_any_moment_leaves_no_unproved_byte_uncounted() {
         for pieces in 1..12 {
             let (folder, mut tally) = (tempfile::tempdir().unwrap(), Tally::default());
-            let mut ledger = Ledger::open(folder.path(), ID).unwrap();
-            assert!(Ledger::open(folder.path(), ID).is_err());
+            let mut file = AccountFile::open(folder.path(), ID).unwrap();
+            assert!(AccountFile::open(folder.path(), ID).is_err());
             for piece in 0..pieces {
-                ledger.clear(PIECE, &tally).unwrap();
+                file.clear(PIECE, &tally).unwrap();
                 [&mut tally.pending, &mut tally.unproved, &mut tally.proved][piece % 3].sent_bytes += PIECE;
             }
-            drop(ledger);
-            let account = Ledger::open(folder.path(), ID).unwrap().settle(&Tally::default()).unwrap();
+            drop(file);
+            let account = AccountFile::open(folder.path(), ID).unwrap().settle(&Tally::default()).unwrap();
             assert!(account.unproved + account.unknown >= tally.unproved.sent_bytes + tally.pending.sent_bytes);
             assert!(account.proved <= tally.proved.sent_bytes);
         }
@@ -116,8 +127,8 @@ mod tests {
     #[test]
     fn bytes_that_the_record_has_lost_are_unknown() {
         let folder = tempfile::tempdir().unwrap();
-        let mut ledger = Ledger::open(folder.path(), ID).unwrap();
-        ledger.found(500);
-        assert_eq!(ledger.settle(&Tally::default()).unwrap(), Account { proved: 0, unproved: 0, unknown: 500 });
+        let mut file = AccountFile::open(folder.path(), ID).unwrap();
+        file.found(500);
+        assert_eq!(file.settle(&Tally::default()).unwrap(), Account { proved: 0, unproved: 0, unknown: 500 });
     }
 }

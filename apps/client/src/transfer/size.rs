@@ -1,0 +1,67 @@
+//! How many cells one bulk round trip holds; no I/O.
+//!
+//! One lost cell leaves its whole round trip Unproved, and each round trip costs a receipt. So they are as large as the
+//! measured loss allows.
+
+/// The share of round trips that loss may spoil, unless even single cells fare worse.
+const SPOILED_SHARE: f64 = 0.02;
+const MOST_CELLS: usize = 32;
+/// The loss is an average over about this many cells.
+const CELLS_REMEMBERED: f64 = 8_000.0;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Size {
+    cells: f64,
+    lost: f64,
+}
+
+impl Default for Size {
+    /// Until a link has shown otherwise, it is taken for ordinary Wi-Fi.
+    fn default() -> Self {
+        Self { cells: 150.0, lost: 0.5 }
+    }
+}
+
+impl Size {
+    /// Takes a round trip that had its reply, with the cells of both directions, and whether one went missing.
+    pub fn learn(&mut self, cells: usize, lost: bool) {
+        let kept = 1.0 - cells as f64 / CELLS_REMEMBERED;
+        (self.cells, self.lost) = (self.cells * kept + cells as f64, self.lost * kept + f64::from(lost));
+    }
+
+    /// A power of two, so that it seldom changes. One more cell goes the other way.
+    pub fn cells(&self) -> usize {
+        let affordable = (SPOILED_SHARE * self.cells / self.lost - 1.0) as usize;
+        1 << affordable.clamp(1, MOST_CELLS).ilog2()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// Sends 50,000 cells, and returns the share that was in spoiled round trips, and the number of round trips.
+    fn send(loss: f64, seed: u64) -> (f64, usize) {
+        let (mut size, mut random) = (Size::default(), StdRng::seed_from_u64(seed));
+        let (mut sent, mut spoiled, mut trips) = (0, 0, 0);
+        while sent < 50_000 {
+            let cells = size.cells();
+            let lost = (0..=cells).any(|_| random.random_bool(loss));
+            size.learn(cells + 1, lost);
+            (sent, spoiled, trips) = (sent + cells, spoiled + cells * usize::from(lost), trips + 1);
+        }
+        (spoiled as f64 / sent as f64, trips)
+    }
+
+    #[test]
+    fn a_loss_spoils_little_beside_its_own_cell_and_a_clean_link_needs_few_receipts() {
+        for seed in 0..10 {
+            assert!(send(0.0, seed).1 < 1_700);
+            for (loss, most_spoiled) in [(0.001, 0.03), (0.005, 0.03), (0.02, 0.045)] {
+                assert!(send(loss, seed).0 < most_spoiled, "{loss}, seed {seed}: {:?}", send(loss, seed));
+            }
+        }
+    }
+}
