@@ -72,6 +72,12 @@ pub enum Lab {
     /// Run a world in one thread on virtual time, and judge the promises. Its seed replays exactly. Exits 1 if a
     /// promise broke
     Sim(Folders),
+    /// Start a world's nodes with no load, and write a script that is `alibi` for each of its clients
+    Serve {
+        /// A folder that `lab world` wrote, or one like it
+        #[arg(value_name = "WORLD_DIR")]
+        world: PathBuf,
+    },
     /// Make one report from the run folders of a split run's hosts. Exits 1 if a promise broke
     Merge {
         /// The world that they ran
@@ -167,6 +173,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
         Lab::Sim(Folders { world, out, keep_clients }) => {
             return alibi_sim::run(&read(&world)?, &out, keep_clients).map(verdict);
         }
+        Lab::Serve { world } => alibi_lab::serve(read(&world)?)?,
         Lab::Merge { world, runs, out } => return alibi_lab::merge(&read(&world)?, &runs, &out).map(verdict),
         Lab::Crew => alibi_lab::crew()?,
         Lab::Hostile(arguments) => alibi_lab::hostile::run(arguments)?,

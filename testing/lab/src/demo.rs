@@ -1,6 +1,6 @@
 //! `alibi demo`: a small network of real processes, used through the commands that reporters and editors use.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
@@ -34,10 +34,7 @@ struct Demo<'a> {
 
 /// Fails unless every step came out as it says. With `keep`, the network then stays up until the process is ended.
 pub fn demo(keep: bool) -> anyhow::Result<()> {
-    let (start, folder) = (Instant::now(), tempfile::Builder::new().prefix("alibi-demo-").tempdir()?.keep());
-    let folders = Folders { logs: folder.join("logs"), data: folder.join("nodes"), scratch: Some(folder.clone()) };
-    let mut stage = Stage::new(world(), &folders, None)?;
-    stage.local_services = &LOCAL_SERVICES;
+    let (start, (stage, folder)) = (Instant::now(), set_up(world())?);
     let demo = Demo { stage: &stage, folder: &folder };
     println!("Starting a network on this machine. Each packet is delayed as it would be between the real places.");
     let shown = stage.open().and_then(|()| {
@@ -54,6 +51,33 @@ pub fn demo(keep: bool) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Starts a world's nodes, with no load and no events, and has each of its clients join as a reporter. It stays up until
+/// the process is ended.
+pub fn serve(world: World) -> anyhow::Result<()> {
+    let (stage, folder) = set_up(world)?;
+    stage.open().inspect_err(|_| print_logs(stage.logs()))?;
+    let demo = Demo { stage: &stage, folder: &folder };
+    for (index, client) in stage.world.clients.iter().enumerate() {
+        let reporter = stage.cast.client(index);
+        demo.join(reporter, &format!("{},{}", client.place.lat, client.place.lon))?;
+        demo.write_script(&client.name, reporter)?;
+    }
+    demo.write_script("editor", demo.editor())?;
+    println!("The network stays up until Ctrl-C. Each script in {} is `alibi` for one person.", folder.display());
+    loop {
+        std::thread::park();
+    }
+}
+
+/// A stage in a folder of its own, which goes when the process ends.
+fn set_up(world: World) -> anyhow::Result<(Stage, PathBuf)> {
+    let folder = tempfile::Builder::new().prefix("alibi-demo-").tempdir()?.keep();
+    let folders = Folders { logs: folder.join("logs"), data: folder.join("nodes"), scratch: Some(folder.clone()) };
+    let mut stage = Stage::new(world, &folders, None)?;
+    stage.local_services = &LOCAL_SERVICES;
+    Ok((stage, folder))
 }
 
 fn world() -> World {
@@ -76,8 +100,8 @@ impl Demo<'_> {
     fn show(&self) -> anyhow::Result<()> {
         let [madrid, sydney] = [0, 1].map(|client| self.stage.cast.client(client));
         std::thread::scope(|scope| {
-            let other = scope.spawn(|| self.join(sydney));
-            self.join(madrid).and(other.join().expect("joining doesn't panic"))
+            let other = scope.spawn(|| self.join(sydney, REPORTERS[1].0));
+            self.join(madrid, REPORTERS[0].0).and(other.join().expect("joining doesn't panic"))
         })?;
         println!("Reporters in Madrid and Sydney have joined. Their bureau is in Paris.");
 
@@ -118,12 +142,12 @@ impl Demo<'_> {
     }
 
     /// Turns a client of the world into a reporter who has used an invitation.
-    fn join(&self, reporter: NodeId) -> anyhow::Result<()> {
+    fn join(&self, reporter: NodeId, place: &str) -> anyhow::Result<()> {
         let (stage, member) = (self.stage, self.stage.cast.member(reporter));
         let invited = Member { key: member.key, name: member.name.clone(), role: Role::Invitation };
         stage.runtime.block_on(stage.admin.enrol(vec![invited]))?;
         let invitation = Invitation::new(&stage.cast.identity(reporter), stage.network.clone(), stage.contacts(0));
-        let arguments = ["join", &invitation.to_string(), "--at", &member.name, "--fixed", "--bureau", BUREAU];
+        let arguments = ["join", &invitation.to_string(), "--at", place, "--fixed"];
         let joined = self.command(reporter, &arguments)?.output()?;
         ensure!(joined.status.success(), "cannot join: {}", String::from_utf8_lossy(&joined.stderr));
         Ok(())
@@ -195,19 +219,20 @@ impl Demo<'_> {
         Ok(output)
     }
 
-    /// Writes a small script for each person, which runs this program at her place.
-    fn suggest(&self) -> anyhow::Result<()> {
+    /// Writes a small script that runs this program at a person's place.
+    fn write_script(&self, name: &str, person: NodeId) -> anyhow::Result<()> {
         use std::os::unix::fs::PermissionsExt;
-        let quoted = |path: &Path| format!("'{}'", path.display().to_string().replace('\'', r"'\''"));
-        let (cast, program) = (&self.stage.cast, quoted(&std::env::current_exe()?));
+        let (seam, home) = (self.stage.wire.seam(person), quoted(self.stage.home(person).path()));
+        let (script, program) = (self.folder.join(name), quoted(&std::env::current_exe()?));
+        let text = format!("#!/bin/sh\n{}={seam} ALIBI_HOME={home} exec {program} \"$@\"\n", seam::VARIABLE);
+        std::fs::write(&script, text)?;
+        Ok(std::fs::set_permissions(&script, std::fs::Permissions::from_mode(0o700))?)
+    }
+
+    fn suggest(&self) -> anyhow::Result<()> {
+        let cast = &self.stage.cast;
         for (name, person) in [("madrid", cast.client(0)), ("sydney", cast.client(1)), ("editor", self.editor())] {
-            let (seam, home) = (self.stage.wire.seam(person), quoted(self.stage.home(person).path()));
-            let script = self.folder.join(name);
-            std::fs::write(
-                &script,
-                format!("#!/bin/sh\n{}={seam} ALIBI_HOME={home} exec {program} \"$@\"\n", seam::VARIABLE),
-            )?;
-            std::fs::set_permissions(&script, std::fs::Permissions::from_mode(0o700))?;
+            self.write_script(name, person)?;
         }
         alibi_base::files::write_toml(&self.folder.join("network.toml"), &self.stage.network)?;
         println!(
@@ -221,6 +246,10 @@ impl Demo<'_> {
         );
         Ok(())
     }
+}
+
+fn quoted(path: &Path) -> String {
+    format!("'{}'", path.display().to_string().replace('\'', r"'\''"))
 }
 
 fn landmark(receipt: &Value) -> Option<&Value> {

@@ -13,7 +13,7 @@ mod run;
 mod stage;
 mod timeline;
 
-pub use demo::demo;
+pub use demo::{demo, serve};
 pub use load::crew::run as crew;
 pub use run::{Options, merge, run};
 pub use stage::Split;
