@@ -161,6 +161,8 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
         assert_eq!(browser.map_shows(), [true, true, false], "{story}");
     }
     assert!(browser.text("facts").contains("(landmark)"));
+    let stages = browser.text("inequality");
+    assert!(stages.starts_with("Stage 1, Reporter to Landmark") && stages.contains("Stage 2, Landmark"), "{stages}");
     browser.pick("story", "twice");
     assert!(browser.text("inequality").contains("No country is within reach of both"));
 

@@ -5,7 +5,7 @@ use std::io::{BufRead, Read};
 use alibi_base::{BadInput, Hash, PublicKey};
 use alibi_proof::Verdict;
 use alibi_records::Network;
-use alibi_records::receipts::{Body, Circuit, Claim, ClaimId, Filter, Line, Permit, Verified, Verifier};
+use alibi_records::receipts::{Body, Circuit, Claim, ClaimId, Filter, Line, Permit, Run, Verified, Verifier};
 use rayon::prelude::*;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
@@ -188,6 +188,11 @@ impl<R: BufRead> Lines<R> {
     }
 }
 
+/// Whether it is of a kind that came in with permits.
+fn is_after_first_format(run: &Run) -> bool {
+    matches!(run.body, Body::Open { .. }) || run.claims().iter().any(|claim| claim.snapshot.hash.is_some())
+}
+
 /// A bundle being read.
 struct Opened {
     scope: Filter,
@@ -227,7 +232,7 @@ impl Opened {
                 return Err("it is not from the reading that the bundle's permit is for".into());
             }
             // Or else anyone could take a permit off, and seal what she liked.
-            None if matches!(record.run.body, Body::Open { .. }) => {
+            None if is_after_first_format(&record.run) => {
                 return Err("it is newer than any bundle of the first format".into());
             }
             _ => {}

@@ -119,7 +119,8 @@ impl Assessor {
             None if outdated => Outcome::OldBorders,
             None if timed.is_some_and(proves) => Outcome::Rechecked,
             None => Outcome::WeakerPolicy,
-            Some(_) if !covered && !could_prove => Outcome::WeakerPolicy,
+            Some(_) if !could_prove && !covered => Outcome::WeakerPolicy,
+            Some(_) if !could_prove => Outcome::Missed(Miss::Doubtful),
             Some(_) if late_us > NARROW_US => Outcome::Missed(Miss::Long),
             Some(Reason::TooSlow | Reason::LegTooSlow | Reason::OldBorders) if timed.is_some() => {
                 Outcome::Missed(Miss::Narrow)

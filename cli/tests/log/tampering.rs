@@ -181,7 +181,10 @@ async fn a_bundle_with_a_failing_session_left_out_is_not_the_editors_and_has_ano
     let mut lines: Vec<String> = hers.lines().map(String::from).collect();
     lines.pop();
     lines[0] = json!({"bundle": 1, "network": header["network"], "scope": header["scope"], "policy": null}).to_string();
-    assert_says(&room.verify(&resealed(&lines, &forger), 1), "newer than any bundle of the first format");
+    for _ in ["with", "without"] {
+        assert_says(&room.verify(&resealed(&lines, &forger), 1), "newer than any bundle of the first format");
+        lines.retain(|line| !line.starts_with("{\"opens\""));
+    }
 
     room.rig.home("reporter", &good.identity).unwrap();
     assert_says(&room.alibi("audit --home reporter --bundle own.bundle", 2), "only an editor");

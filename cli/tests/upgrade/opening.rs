@@ -29,7 +29,12 @@ fn all_that_a_release_stored_opens_whole() {
 fn exports_verify(network: &Network) {
     let verify = |file| network.run(&["verify", file, "--network", "edna/network.toml"]).ok();
     assert!(verify("harbour.bundle").contains("2 Proved, 0 Unproved.\nThe bundle is whole"));
-    assert!(verify("harbour.bundle").contains("NOTHING IN IT SHOWS that this key is an editor's"));
+    // The fingerprint that it was given out with names only the network's keys.
+    let header: Value = serde_json::from_str(read(network, "harbour.bundle").lines().next().unwrap()).unwrap();
+    let keys: alibi_records::Network = serde_json::from_value(header["network"].clone()).unwrap();
+    let fingerprint = alibi_base::Hash::of("alibi network keys 1", &(keys.name, keys.snapshot_keys, keys.log_keys));
+    let verified = network.run(&["verify", "harbour.bundle", "--fingerprint", &fingerprint.to_string()]).ok();
+    assert!(verified.contains("NOTHING IN IT SHOWS that this key is an editor's"), "{verified}");
     let export = read(network, "all.jsonl");
     let unproved = export.matches(r#""verdict":"unproved""#).count();
     assert!(
