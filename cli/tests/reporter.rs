@@ -95,10 +95,10 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     ana(&network, &["position", PLACE, "--fixed"]).ok();
     edit_position(&network, "boot", "\"an earlier one\"");
     network.send("ana", "harbour", "hello").ok();
-    // Release 0.3.0 stored no date, and asked less of a fixed machine.
+    // Release 0.3.0 stored no date. What she said of her machine then still stands.
     let stored = fs::read_to_string(network.path("ana/position.toml")).unwrap();
     fs::write(network.path("ana/position.toml"), stored.replace("date_s", "# date_s")).unwrap();
-    ana(&network, &["position"]).fails(1, "asleep or off");
+    assert!(ana(&network, &["position"]).ok().contains(", fixed"));
 }
 
 #[test]

@@ -120,8 +120,7 @@ impl Reporter {
             ));
         }
         let Confirmation { name, fixed, serial, date_s, disc, link, uptime } = read(&self.position_path())?;
-        // Those releases asked less of a fixed machine, so she has to say it again.
-        let (fixed, date) = (fixed && date_s.is_some(), date_s.map(Duration::from_secs));
+        let date = date_s.map(Duration::from_secs);
         let by_date = date.map_or(Duration::ZERO, |date| clock::wall().saturating_sub(date));
         let passed =
             Uptime::now().map_err(BadInput::new)?.since(&uptime).map(|(age, asleep)| (age.max(by_date), asleep));
