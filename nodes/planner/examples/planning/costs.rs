@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::stage::{Stage, key};
+use crate::network::{Network, key};
 
 const SURVEY_S: u64 = 30;
 const BATCHES: usize = 300;
@@ -26,18 +26,18 @@ fn cpu_time() -> Duration {
 }
 
 pub fn measure(world: &World, settings: Settings) -> anyhow::Result<()> {
-    let mut stage = Stage::new(world)?;
-    stage.survey_for(SURVEY_S);
-    let request = |client| Request { may_scout: true, ..Request::new(stage.goal(client)) };
+    let mut network = Network::new(world, true)?;
+    network.survey_for(SURVEY_S);
+    let request = |client| Request { may_scout: true, ..Request::new(network.goal(client)) };
     let requests: Vec<Request> = world.clients.iter().filter(|client| client.per_minute > 0.0).map(request).collect();
 
-    let rebuild = from_cold(&stage.map, settings, &requests);
-    let [few, many] = [1, 10].map(|copies| change(&stage.entries, copies));
+    let rebuild = from_cold(&network.map, settings, &requests);
+    let [few, many] = [1, 10].map(|copies| change(&network.entries, copies));
     println!("one relay change: {few:.2?}, which is 1/{:.0} of all plans", rebuild.div_duration_f64(few));
     println!("  with ten times the relays: {many:.2?}, or {:.2} times as much", many.div_duration_f64(few));
-    let [few, many] = [1, 10].map(|copies| after_batch(&stage.entries, copies, settings, &requests));
+    let [few, many] = [1, 10].map(|copies| after_batch(&network.entries, copies, settings, &requests));
     println!("the first plan after a batch of changes costs {few:.2?} more; with ten times the relays, {many:.2?}");
-    let [one, four] = [1, 4].map(|planners| throughput(&stage.map, settings, &requests, planners));
+    let [one, four] = [1, 4].map(|planners| throughput(&network.map, settings, &requests, planners));
     println!(
         "answers a second from cold, a thread each: {one:.0} by one planner, {four:.0} by four ({:.2} times)",
         four / one

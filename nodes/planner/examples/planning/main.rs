@@ -2,14 +2,11 @@
 //!
 //! `cargo run --release -p alibi-planner --example planning -- costs`
 
-#[allow(dead_code)]
 mod best;
 mod costs;
+mod network;
+mod shares;
 mod siting;
-#[allow(dead_code)]
-mod stage;
-#[allow(dead_code)]
-mod uplink;
 
 use std::path::PathBuf;
 
@@ -25,26 +22,22 @@ struct Arguments {
     /// For `sites`: how many of the first landmarks stay where they are.
     #[arg(long, default_value_t = 0)]
     keep: usize,
-    /// For `sites`: the weight of a client whom only landmarks far from every volunteer could serve. Under 1, it favours
-    /// the share of the ceiling over the number Proved, since those clients add to both.
-    #[arg(long, default_value_t = 1.0)]
-    remote_weight: f64,
     #[arg(long, default_value = "fenwater")]
     world: String,
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
-    /// Multiplies each client's rate and each relay's capacity.
-    #[arg(long, default_value_t = 1.0)]
-    load: f64,
     #[arg(long, default_value_t = 7)]
     seed: u64,
-    /// The scored time, in place of the world's own.
+    /// For `shares`: how long the surveyors have worked.
+    #[arg(long, default_value_t = 30)]
+    survey_s: u64,
+    /// For `shares`: a refused client goes on to the bureaus that the refusal names.
     #[arg(long)]
-    duration_s: Option<f64>,
-    /// How late a packet usually is, as on a busy machine. The ceiling does not allow for it.
-    #[arg(long, default_value_t = 0.0)]
-    late_us: f64,
-    /// Keep only this many clients, and those of a breaking story. For `sites`, the busiest of each world.
+    any_bureau: bool,
+    /// Let no landmark end a stage.
+    #[arg(long)]
+    unsteady: bool,
+    /// Keep only this many clients. For `sites`, the busiest of each world.
     #[arg(long)]
     clients: Option<usize>,
     /// A folder of measured pings.
@@ -59,18 +52,18 @@ struct Arguments {
 enum Task {
     /// The CPU time of plans and of changes, and the throughput of several planners.
     Costs,
+    /// The share that each client's first plan would prove, beside the most that any planner could.
+    Shares,
     /// Where the landmarks would let the most prove.
     Sites,
 }
 
 impl Arguments {
     fn world(&self) -> anyhow::Result<World> {
-        let Self { scale, load, seed, duration_s, clients, .. } = *self;
-        let options = Options { scale, load, seed, duration_s, pings: self.pings.clone(), ..Options::default() };
+        let Self { scale, seed, clients, .. } = *self;
+        let options = Options { scale, seed, pings: self.pings.clone(), ..Options::default() };
         let mut world = alibi_world::generate(&self.world, &options)?;
-        for client in world.clients.iter_mut().skip(clients.unwrap_or(usize::MAX)).filter(|client| !client.story) {
-            client.per_minute = 0.0;
-        }
+        world.clients.truncate(clients.unwrap_or(usize::MAX));
         Ok(world)
     }
 }
@@ -80,6 +73,7 @@ fn main() -> anyhow::Result<()> {
     let settings = Settings { landmarks: !arguments.no_landmarks, ..Settings::default() };
     match arguments.task {
         Task::Costs => costs::measure(&arguments.world()?, settings),
+        Task::Shares => shares::measure(&arguments.world()?, settings, &arguments),
         Task::Sites => siting::choose(&arguments),
     }
 }

@@ -6,18 +6,13 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use crate::Arguments;
-use crate::best::{Links, Way};
-use crate::stage::Stage;
+use crate::best::{Best, Way};
+use crate::network::Network;
 
-/// Slack under the first is worth nothing, and each further step of the second wins most of what is still lost.
-const USELESS_US: f32 = 200.0;
-const SLACK_STEP_US: f32 = 1_200.0;
 /// A way must be worth this much more than one with fewer landmarks to be kept.
 const NOTICEABLE: f32 = 0.02;
 /// A move must win this share of the load, or it only fits the worlds' chance links.
 const LEAST_GAIN: f64 = 1e-4;
-/// A site is remote if no volunteer is this near.
-const REMOTE_M: f64 = 300_000.0;
 
 /// One client's share of all the load, and the worth of each of its ways.
 struct Demand {
@@ -62,19 +57,15 @@ pub fn choose(arguments: &Arguments) -> anyhow::Result<()> {
 /// A world's busiest clients, with a landmark at every site.
 fn demands_of(mut world: World, sites: &[Relay], arguments: &Arguments) -> anyhow::Result<Vec<Demand>> {
     world.relays.retain(|relay| !relay.landmark);
-    let is_remote = |site: &Relay| world.relays.iter().all(|relay| relay.place.distance_m(site.place) > REMOTE_M);
-    let remote: Vec<bool> = sites.par_iter().map(is_remote).collect();
     world.relays.extend_from_slice(sites);
     world.clients.sort_by(|a, b| b.per_minute.total_cmp(&a.per_minute));
     world.clients.truncate(arguments.clients.unwrap_or(usize::MAX));
     let load: f64 = world.clients.iter().map(|client| client.per_minute).sum();
-    let stage = Stage::new(&world)?;
-    let links = Links::new(&stage);
-    let demand = |client: &Client| {
-        let ways = links.ways(client);
-        let only_remote = ways.iter().all(|way| way.landmarks.iter().flatten().any(|&site| remote[usize::from(site)]));
-        let weight = if only_remote { arguments.remote_weight } else { 1.0 };
-        Demand { share: weight * client.per_minute / load / arguments.folders.len() as f64, ways: useful(&ways) }
+    let network = Network::new(&world, !arguments.unsteady)?;
+    let best = Best::new(&network);
+    let demand = |client: &Client| Demand {
+        share: client.per_minute / load / arguments.folders.len() as f64,
+        ways: useful(&best.ways(client)),
     };
     Ok(world.clients.par_iter().map(demand).collect())
 }
@@ -82,9 +73,9 @@ fn demands_of(mut world: World, sites: &[Relay], arguments: &Arguments) -> anyho
 /// The ways that beat those through fewer of the same landmarks, each with roughly the share that it would prove.
 fn useful(ways: &[Way]) -> Vec<([Option<u16>; 2], f32)> {
     let mut worths = HashMap::<_, f32>::default();
-    for &Way { landmarks: [one, other], slack_us } in ways {
+    for &Way { landmarks: [one, other], share } in ways {
         let worth = worths.entry([one.min(other).filter(|_| one != other), one.max(other)]).or_default();
-        *worth = worth.max(1.0 - ((USELESS_US - slack_us) / SLACK_STEP_US).exp());
+        *worth = worth.max(share);
     }
     let beats_fewer = |&(landmarks @ [one, other], worth): &([Option<u16>; 2], f32)| {
         let fewer = [None, one, other].map(|only| [None, only]).into_iter().filter(|fewer| *fewer != landmarks);

@@ -35,9 +35,6 @@ const CLEAN_DELAY_US: f32 = 1_000.0;
 
 /// The suspicion that even a blameless relay starts with, when blame is shared out.
 const BASE_SUSPICION: f32 = 0.05;
-/// However many relays an operator runs, they are drawn as if they were at most this share of all, or this many.
-const OPERATOR_SHARE: f32 = 0.02;
-const OPERATOR_RELAYS: f32 = 4.0;
 const REFIT_EVERY_S: u32 = 3;
 
 /// A change costs the same however many relays there are. Requests between two changes share some work, so it pays to
@@ -47,8 +44,6 @@ pub struct Map {
     nodes: HashMap<RelayId, Node>,
     landmarks: BTreeSet<RelayId>,
     endpoints: BTreeSet<RelayId>,
-    /// How many relays each runs.
-    operators: HashMap<PublicKey, u32>,
     pub(crate) places: Places,
     pub(crate) links: Links,
     supplies: Supplies,
@@ -71,22 +66,18 @@ impl Map {
             suspicion = old.suspicion;
             self.unlist(&old.entry.key.clone());
         }
-        let seating = match entry.kind {
-            Kind::Volunteer { claimed } => self.places.join(claimed, Some(id), &self.links),
-            Kind::Landmark { surveyed, .. } => {
-                self.landmarks.insert(id);
-                self.places.join(surveyed.centre, None, &self.links)
-            }
+        match entry.kind {
+            Kind::Volunteer { .. } => {}
+            Kind::Landmark { .. } => drop(self.landmarks.insert(id)),
             Kind::Endpoint { .. } => {
                 self.endpoints.insert(id);
-                let node = Node::new(entry.clone(), entry.place().into(), (0, 0));
-                return drop(self.nodes.insert(id, node));
+                return drop(self.nodes.insert(id, Node::new(entry.clone(), entry.place().into(), 0)));
             }
-        };
-        *self.operators.entry(entry.operator).or_default() += 1;
-        let mut node = Node::new(entry.clone(), self.places.all()[seating.0].spot, seating);
+        }
+        let place = self.places.join(entry.place(), &self.links);
+        let mut node = Node::new(entry.clone(), self.places.all()[place].spot, place);
         node.suspicion = suspicion;
-        self.supplies.recount(&mut node);
+        self.supplies.add(&mut node);
         self.nodes.insert(id, node);
     }
 
@@ -94,18 +85,10 @@ impl Map {
         self.tables = Tables::default();
         let Some(id) = self.find(key).map(Node::id) else { return };
         let Some(mut node) = self.nodes.remove(&id) else { return };
-        if self.endpoints.remove(&id) {
-            return;
-        }
-        self.supplies.withdraw(&mut node);
-        let Node { entry, place, seat, .. } = node;
-        let volunteer_seat = (!self.landmarks.remove(&id)).then_some(seat);
-        if let Some(moved) = self.places.leave(place, volunteer_seat).and_then(|moved| self.nodes.get_mut(&moved)) {
-            moved.seat = seat;
-        }
-        match self.operators.get_mut(&entry.operator) {
-            Some(relays) if *relays > 1 => *relays -= 1,
-            _ => drop(self.operators.remove(&entry.operator)),
+        if !self.endpoints.remove(&id) {
+            self.landmarks.remove(&id);
+            self.supplies.withdraw(&mut node);
+            self.places.leave(node.place);
         }
     }
 
@@ -159,17 +142,24 @@ impl Map {
         // Blame goes mostly to a relay that is already suspected, which spares the honest ones beside it. A landmark
         // spoils nothing on purpose, and its surveyors see whatever else is wrong with it.
         let prior = |node: &Node| if node.entry.is_anchor() { 0.0 } else { BASE_SUSPICION + node.suspicion };
-        let priors = feedback.relays.map(|id| self.node(id).map_or(1.0, prior));
+        let mut priors = feedback.relays.map(|id| self.node(id).map_or(1.0, prior));
+        // Each stage is timed by itself, so a late one clears the relays of the others.
+        let mut stage = 0;
+        for (id, prior) in feedback.relays.iter().zip(&mut priors) {
+            *prior *= f32::from(feedback.late_stage.is_none_or(|late| late == stage));
+            stage += u8::from(self.node(*id).is_some_and(|node| node.entry.is_steady()));
+        }
         // A crowd explains a failure too. A spoiler that pleads one gives up as much of its room as it saves in blame.
         let crowded = feedback.relays.iter().filter_map(|&id| self.node(id)).filter(|node| node.is_crowded());
         let unexplained = crowded.map(|node| node.room(Traffic::Present)).fold(1.0, f32::min);
         for (id, prior) in feedback.relays.iter().zip(priors) {
-            let Some(node) = self.nodes.get_mut(id).filter(|node| !node.entry.is_anchor()) else { continue };
+            let Some(node) = self.nodes.get_mut(id).filter(|_| prior > 0.0) else { continue };
             match feedback.outcome {
                 Outcome::Good => node.blame(0.0),
                 Outcome::Spoiled => node.blame(unexplained * prior / priors.iter().sum::<f32>()),
                 Outcome::Tight => {}
             }
+            self.supplies.recount(node);
         }
     }
 
@@ -193,9 +183,9 @@ impl Map {
             if last_needed.is_some_and(|&(_, since_s)| self.now_s - since_s >= grace_s) {
                 // If the report is lost, the surveyors say so again.
                 node.missed_by.truncate(witnesses - 1);
-                self.supplies.recount(node);
                 silent.push(node.entry.clone());
             }
+            self.supplies.recount(node);
         }
         silent
     }
@@ -216,22 +206,12 @@ impl Map {
         self.endpoints.iter().map(|id| &self.nodes[id])
     }
 
-    pub(crate) fn volunteers(&self, place: usize) -> impl Iterator<Item = &Node> {
-        self.places.all()[place].volunteers.iter().map(|id| &self.nodes[id])
-    }
-
     pub(crate) fn supply(&self, traffic: Traffic) -> &Supply {
         self.supplies.under(traffic)
     }
 
     pub(crate) fn operator_count(&self) -> usize {
-        self.operators.len()
-    }
-
-    /// From 0 to 1: what caps the share of a volunteer who runs very many relays.
-    pub(crate) fn operator_weight(&self, node: &Node) -> f32 {
-        let most = (OPERATOR_SHARE * self.nodes.len() as f32).max(OPERATOR_RELAYS);
-        if node.entry.is_anchor() { 1.0 } else { (most / self.operators[&node.entry.operator] as f32).min(1.0) }
+        self.supplies.operator_count()
     }
 
     /// Two neighbouring hops' pings differ by their link, and by what each adds on its way out.

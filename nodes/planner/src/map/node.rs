@@ -6,7 +6,7 @@ use alibi_records::snapshot::Entry;
 use super::links::Spot;
 use super::places::{Ticks, ticks};
 use super::recent::Recent;
-use super::supply::Offers;
+use super::supply::Counted;
 use alibi_protocol::advice::RelayId;
 use alibi_protocol::advice::queue::{full_load, wait_us};
 
@@ -18,6 +18,11 @@ const TOLERATED_DELAY_US: f32 = 1_500.0;
 const AMPLE_SPARE: f32 = 4_000.0;
 /// A relay whose load should make packets wait this long is crowded.
 const CROWDED_US: f32 = 100.0;
+/// The packets a second that a circuit usually adds.
+const CIRCUIT_LOAD: f32 = 10.0;
+/// A relay of ten times this capacity makes one round trip in a hundred late.
+const RISKY_CAPACITY: f32 = 20.0;
+const MOST_RISK: f32 = 0.1;
 /// How much one circuit's outcome moves a relay's suspicion.
 const OUTCOME_WEIGHT: f32 = 0.4;
 /// What is left of a suspicion a second later: half after two minutes. A shunned relay gets no good reports.
@@ -42,8 +47,6 @@ pub(crate) struct Node {
     pub spot: Spot,
     /// Unused for an endpoint.
     pub place: usize,
-    /// A volunteer's position in its place's list.
-    pub seat: usize,
     /// How much longer it took to answer its nearest surveyors than its claimed place explains.
     lateness_us: Recent,
     /// The same, at the times when no crowd explained it.
@@ -58,17 +61,16 @@ pub(crate) struct Node {
     /// The surveyors that cannot reach it, and since when, if nobody has reached it since.
     pub missed_by: Vec<(RelayId, u32)>,
     /// What the supplies hold of it.
-    pub(super) counted: Offers,
+    pub(super) counted: [Counted; Traffic::ALL.len()],
 }
 
 impl Node {
-    pub fn new(entry: Entry, spot: Spot, (place, seat): (usize, usize)) -> Self {
+    pub fn new(entry: Entry, spot: Spot, place: usize) -> Self {
         let (lateness_us, idle_lateness_us, missed_by, counted) = Default::default();
         Self {
             entry,
             spot,
             place,
-            seat,
             lateness_us,
             idle_lateness_us,
             delay_us: 0.0,
@@ -114,9 +116,24 @@ impl Node {
     /// What it adds to each packet that it sends: by design, by not being where it says, or by queueing.
     pub fn delay_us(&self, traffic: Traffic) -> f32 {
         match traffic {
-            Traffic::Present => (self.delay_us + self.queue_us).max(self.expected_wait_us),
-            Traffic::Idle => self.delay_us,
+            Traffic::Present => (self.delay_us + self.queue_us).max(self.wait_us(self.load)),
+            Traffic::Idle => self.delay_us.max(self.wait_us(0.0)),
         }
+    }
+
+    /// The queue at a load, once one more circuit has joined it.
+    fn wait_us(&self, load: f32) -> f32 {
+        wait_us(load + CIRCUIT_LOAD, self.entry.capacity.max(1) as f32)
+    }
+
+    /// The share of round trips that a circuit's own bursts would make late, on a relay so small.
+    pub fn risk(&self) -> f32 {
+        (RISKY_CAPACITY / self.entry.capacity as f32).powi(2).min(MOST_RISK)
+    }
+
+    /// Its chance in a draw, beside the others'.
+    pub fn weight(&self) -> u32 {
+        self.counted[Traffic::Present as usize].weight()
     }
 
     pub fn delay(&self, traffic: Traffic) -> Ticks {

@@ -1,13 +1,12 @@
 //! The few hundred places where relays cluster, and the predicted RTT between every two of them.
 //!
-//! A relay that joins or leaves a place that has others changes one list. The first to come writes one row and
+//! A relay that joins or leaves a place that has others changes a count. The first to come writes one row and
 //! column. Nothing else in a planner depends on who the volunteers are.
 
 use alibi_proof::Point;
 use foldhash::HashMap;
 
 use super::links::{Area, Links, Outlook, Spot};
-use alibi_protocol::advice::RelayId;
 
 /// A time in units of [`TICK_US`]. Sums saturate at [`NEVER`], eight to a vector instruction.
 pub(crate) type Ticks = i16;
@@ -28,8 +27,7 @@ type Cell = (i16, i16);
 #[derive(Debug)]
 pub(crate) struct Place {
     pub spot: Spot,
-    pub volunteers: Vec<RelayId>,
-    landmarks: usize,
+    relays: usize,
     cell: Cell,
 }
 
@@ -67,26 +65,19 @@ impl Places {
         &table[place * MOST_PLACES..][..self.all.len()]
     }
 
-    /// Seats a volunteer, or a landmark if there is no id. Returns its place, and a volunteer's seat there.
-    pub fn join(&mut self, point: Point, volunteer: Option<RelayId>, links: &Links) -> (usize, usize) {
+    /// Counts a relay in, and returns its place.
+    pub fn join(&mut self, point: Point, links: &Links) -> usize {
         let cell = |degrees: f64, most: f64| (degrees.min(most - 1e-6) * CELLS_PER_DEGREE).floor() as i16;
         let cell = (cell(point.lat(), 90.0), cell(point.lon(), 180.0));
         let number = self.by_cell.get(&cell).copied().unwrap_or_else(|| self.open(cell, links));
-        let place = &mut self.all[number];
-        let seat = place.volunteers.len();
-        place.volunteers.extend(volunteer);
-        place.landmarks += usize::from(volunteer.is_none());
-        (number, seat)
+        self.all[number].relays += 1;
+        number
     }
 
-    /// Unseats a volunteer, or a landmark if there is no seat. Returns the volunteer that was moved to the seat.
-    pub fn leave(&mut self, number: usize, seat: Option<usize>) -> Option<RelayId> {
+    pub fn leave(&mut self, number: usize) {
         let place = &mut self.all[number];
-        match seat {
-            Some(seat) => drop(place.volunteers.swap_remove(seat)),
-            None => place.landmarks -= 1,
-        }
-        if place.volunteers.is_empty() && place.landmarks == 0 {
+        place.relays -= 1;
+        if place.relays == 0 {
             self.by_cell.remove(&place.cell);
             let neighbours = self.by_area.entry(place.spot.area).or_default();
             neighbours.retain(|&other| other != number);
@@ -95,7 +86,6 @@ impl Places {
             }
             self.emptied.push(number);
         }
-        place.volunteers.get(seat?).copied()
     }
 
     /// Brings the tables up to date after one link was measured.
@@ -116,7 +106,7 @@ impl Places {
     fn open(&mut self, cell: Cell, links: &Links) -> usize {
         let middle = |index: i16| (f64::from(index) + 0.5) / CELLS_PER_DEGREE;
         let spot = Spot::from(Point::from_degrees(middle(cell.0), middle(cell.1)).expect("a cell is on the map"));
-        let place = Place { spot, volunteers: Vec::new(), landmarks: 0, cell };
+        let place = Place { spot, relays: 0, cell };
         let number = match self.emptied.pop() {
             Some(number) => {
                 self.all[number] = place;

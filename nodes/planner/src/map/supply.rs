@@ -1,58 +1,105 @@
 //! The volunteers that can take circuits, by place. It is kept up to date one relay at a time, so that no change costs a
 //! pass over them all.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+
+use alibi_base::PublicKey;
+use foldhash::HashMap;
 
 use super::{NEVER, Node, Ticks, Traffic};
+use alibi_protocol::advice::RelayId;
 
-/// One for each kind of traffic.
+/// The weight of a relay with ample room and a good name. Those of all that a directory may list fit in 32 bits.
+const FULL_WEIGHT: f32 = 16_384.0;
+/// However many relays an operator runs, they are drawn as if they were at most this share of all, or this many.
+const OPERATOR_SHARE: f32 = 0.02;
+const OPERATOR_RELAYS: f32 = 4.0;
+
 #[derive(Debug, Default)]
-pub(super) struct Supplies([Supply; Traffic::ALL.len()]);
+pub(super) struct Supplies {
+    by_traffic: [Supply; Traffic::ALL.len()],
+    /// How many relays each runs.
+    operators: HashMap<PublicKey, u32>,
+    relays: u32,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Supply {
-    pub counts: Vec<u32>,
+    pub weights: Vec<u32>,
     /// [`NEVER`] where there is none.
     pub least_delays: Vec<Ticks>,
-    /// How many add each delay.
-    delays: Vec<BTreeMap<Ticks, u32>>,
+    offers: Vec<BTreeSet<Offer>>,
     crowded: u32,
+}
+
+/// A volunteer that can take a circuit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Offer {
+    pub delay: Ticks,
+    pub relay: RelayId,
+    pub weight: u32,
 }
 
 /// What one node adds to a supply. The default is nothing.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Offer {
-    /// `None` if it is no volunteer, or can take no circuit.
-    delay: Option<Ticks>,
+pub(super) struct Counted {
+    offer: Option<Offer>,
     crowded: bool,
 }
 
-pub(super) type Offers = [Offer; Traffic::ALL.len()];
+impl Counted {
+    pub fn weight(&self) -> u32 {
+        self.offer.map_or(0, |offer| offer.weight)
+    }
+}
 
 impl Supplies {
     pub fn under(&self, traffic: Traffic) -> &Supply {
-        &self.0[traffic as usize]
+        &self.by_traffic[traffic as usize]
     }
 
-    /// Call this after any change to a node.
+    pub fn operator_count(&self) -> usize {
+        self.operators.len()
+    }
+
+    /// Takes in a relay that has joined.
+    pub fn add(&mut self, node: &mut Node) {
+        *self.operators.entry(node.entry.operator).or_default() += 1;
+        self.relays += 1;
+        self.recount(node);
+    }
+
+    /// Call this after any change to a node, and now and then for all, since its operator's other relays count.
     pub fn recount(&mut self, node: &mut Node) {
-        let offer = |traffic| Offer {
-            delay: (!node.entry.is_anchor() && node.is_available(traffic)).then(|| node.delay(traffic)),
-            crowded: node.is_crowded() || node.room(traffic) <= 0.0,
-        };
-        if node.entry.endpoint_name().is_none() {
-            self.count_as(Traffic::ALL.map(offer), node);
+        if node.entry.endpoint_name().is_some() {
+            return;
         }
+        let most = (OPERATOR_SHARE * self.relays as f32).max(OPERATOR_RELAYS);
+        let full_weight = FULL_WEIGHT * (most / self.operators[&node.entry.operator] as f32).min(1.0);
+        let count = |traffic| {
+            let weight = (full_weight * node.room(traffic) * node.trust(traffic)).ceil().max(1.0) as u32;
+            let offer = Offer { delay: node.delay(traffic), relay: node.id(), weight };
+            Counted {
+                offer: (!node.entry.is_anchor() && node.is_available(traffic)).then_some(offer),
+                crowded: node.is_crowded() || node.room(traffic) <= 0.0,
+            }
+        };
+        self.count_as(Traffic::ALL.map(count), node);
     }
 
     /// Takes out a relay that has left.
     pub fn withdraw(&mut self, node: &mut Node) {
-        self.count_as(Offers::default(), node);
+        self.count_as(Default::default(), node);
+        self.relays -= 1;
+        match self.operators.get_mut(&node.entry.operator) {
+            Some(relays) if *relays > 1 => *relays -= 1,
+            _ => drop(self.operators.remove(&node.entry.operator)),
+        }
     }
 
-    fn count_as(&mut self, offers: Offers, node: &mut Node) {
-        let counted = std::mem::replace(&mut node.counted, offers);
-        for (supply, (old, new)) in self.0.iter_mut().zip(counted.into_iter().zip(offers)) {
+    fn count_as(&mut self, counted: [Counted; Traffic::ALL.len()], node: &mut Node) {
+        let before = std::mem::replace(&mut node.counted, counted);
+        for (supply, (old, new)) in self.by_traffic.iter_mut().zip(before.into_iter().zip(counted)) {
             supply.replace(node.place, old, new);
         }
     }
@@ -64,29 +111,31 @@ impl Supply {
         self.crowded > 0
     }
 
-    fn replace(&mut self, place: usize, old: Offer, new: Offer) {
-        if place >= self.counts.len() {
-            self.counts.resize(place + 1, 0);
+    /// The quickest first.
+    pub fn offers(&self, place: usize) -> impl Iterator<Item = &Offer> {
+        self.offers[place].iter()
+    }
+
+    fn replace(&mut self, place: usize, old: Counted, new: Counted) {
+        if place >= self.weights.len() {
+            self.weights.resize(place + 1, 0);
             self.least_delays.resize(place + 1, NEVER);
-            self.delays.resize_with(place + 1, BTreeMap::new);
+            self.offers.resize_with(place + 1, BTreeSet::new);
         }
         self.crowded = self.crowded + u32::from(new.crowded) - u32::from(old.crowded);
-        if old.delay == new.delay {
+        if old.offer == new.offer {
             return;
         }
-        let (delays, count) = (&mut self.delays[place], &mut self.counts[place]);
-        if let Some(delay) = new.delay {
-            *delays.entry(delay).or_default() += 1;
-            *count += 1;
+        let (offers, weight) = (&mut self.offers[place], &mut self.weights[place]);
+        if let Some(offer) = old.offer {
+            offers.remove(&offer);
+            *weight -= offer.weight;
         }
-        if let Some(delay) = old.delay {
-            match delays.get_mut(&delay) {
-                Some(alike) if *alike > 1 => *alike -= 1,
-                _ => drop(delays.remove(&delay)),
-            }
-            *count -= 1;
+        if let Some(offer) = new.offer {
+            offers.insert(offer);
+            *weight += offer.weight;
         }
-        self.least_delays[place] = delays.keys().next().copied().unwrap_or(NEVER);
+        self.least_delays[place] = offers.first().map_or(NEVER, |offer| offer.delay);
     }
 }
 
@@ -117,9 +166,17 @@ mod tests {
                 let held_back = |node: &Node| node.is_crowded() || node.room(traffic) <= 0.0;
                 assert_eq!(supply.some_crowded(), map.nodes.values().any(held_back));
                 for place in 0..map.places.all().len() {
-                    let available = || map.volunteers(place).filter(|node| node.is_available(traffic));
+                    let available = || {
+                        let there =
+                            map.nodes.values().filter(move |node| node.place == place && !node.entry.is_anchor());
+                        there.filter(|node| node.is_available(traffic))
+                    };
                     let least = available().map(|node| node.delay(traffic)).min().unwrap_or(NEVER);
-                    assert_eq!((supply.counts[place], supply.least_delays[place]), (available().count() as u32, least));
+                    assert_eq!(
+                        (supply.offers(place).count(), supply.least_delays[place]),
+                        (available().count(), least)
+                    );
+                    assert_eq!(supply.weights[place], supply.offers(place).map(|offer| offer.weight).sum::<u32>());
                 }
             }
         }

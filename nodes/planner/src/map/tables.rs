@@ -30,14 +30,14 @@ pub(crate) struct Toward {
 pub(crate) struct Onward {
     /// The RTT of the link to the endpoint.
     pub last: Vec<Ticks>,
-    /// For each hop, the least that the rest of a round trip takes, through volunteers.
-    pub after: [Vec<Ticks>; 3],
+    /// The least time from there, by way of a volunteer as the exit.
+    pub after_middle: Vec<Ticks>,
 }
 
 impl Toward {
-    /// What a relay adds to a round trip: its delay, for each packet that it sends.
-    pub fn toll(&self, delay: Ticks, hop: usize) -> Ticks {
-        delay.saturating_mul(if hop == 1 { 2 } else { 1 + self.crossings })
+    /// What an entry or an exit adds to a round trip: its outer link, and its delay for each packet that it sends.
+    pub fn end_time(&self, link: Ticks, delay: Ticks) -> Ticks {
+        link.saturating_add(delay).saturating_mul(self.crossings).saturating_add(delay)
     }
 }
 
@@ -48,16 +48,9 @@ impl Map {
             let endpoint: &Node = &self.nodes[&toward.endpoint];
             let link = |rtts_us: [f32; 3]| ticks(rtts_us[toward.outlook as usize]);
             let last: Vec<Ticks> = self.links_from(&endpoint.spot).into_iter().map(link).collect();
-            let through = |hop: usize, after: &[Ticks]| {
-                let delays = self.supply(toward.traffic).least_delays.iter();
-                self.extend(
-                    toward.outlook,
-                    delays.zip(after).map(|(&delay, after)| toward.toll(delay, hop).saturating_add(*after)),
-                )
-            };
-            let exit: Vec<Ticks> = last.iter().map(|link| link.saturating_mul(toward.crossings)).collect();
-            let middle = through(2, &exit);
-            Arc::new(Onward { last, after: [through(1, &middle), middle, exit] })
+            let exits = last.iter().zip(&self.supply(toward.traffic).least_delays);
+            let after_middle = self.extend(toward.outlook, exits.map(|(&link, &delay)| toward.end_time(link, delay)));
+            Arc::new(Onward { last, after_middle })
         };
         slot.get_or_init(make).clone()
     }

@@ -13,7 +13,7 @@ use alibi_protocol::advice::{Cause, Goal};
 pub(super) const UNLIMITED: i32 = 1 << 20;
 /// Each takes a few hundred bytes at most, however long its policy is.
 const KEPT_GOALS: usize = 100_000;
-const KEPT_LEGS: usize = 500_000;
+const KEPT_LEGS: usize = 1_000_000;
 
 /// Remembers the geometry that is most in use.
 pub(super) struct Geometry {
@@ -38,7 +38,7 @@ pub(super) struct Bounds {
 
 /// The way from one waypoint to the next, as the time that the proof allows for it, in ticks.
 ///
-/// A circuit's never-once limit is the sum of its legs' `straight` and the least of their `extra`. That is how
+/// A stage's never-once limit is the sum of its legs' `straight` and the least of their `extra`. That is how
 /// [`Terms`] works it out too, but legs can be shared among the thousands of circuits that a planner weighs.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Leg {
@@ -49,6 +49,9 @@ pub(super) struct Leg {
 }
 
 impl Leg {
+    /// It adds nothing to another, and by itself limits nothing.
+    pub const NONE: Self = Self { straight: 0.0, extra: UNLIMITED as f32 };
+
     pub fn then(self, next: Self) -> Self {
         Self { straight: self.straight + next.straight, extra: self.extra.min(next.extra) }
     }

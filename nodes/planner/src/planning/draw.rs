@@ -1,80 +1,178 @@
-//! Drawing a circuit at random from all those that fit a budget.
+//! Drawing a circuit at random from all those of a grade: first the middle, and then an entry and an exit that suit it.
 
 use rand::Rng;
-use rand::distr::Distribution;
-use rand::distr::weighted::WeightedIndex;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::field::Lane;
-use super::scene::Forecast;
-use crate::map::{Node, TICK_US};
+use super::bounds::capped;
+use super::field::{Field, Shape};
+use super::scene::{Forecast, apart};
+use crate::map::{Node, TICK_US, Ticks};
+use alibi_protocol::advice::RelayId;
 
-/// Relays looked at for each hop. One of them is then chosen by weight.
-const PROPOSALS: usize = 8;
-/// However loose the bound, a circuit takes at most twice as long as the fastest, or this much longer.
-const WANDER_US: i32 = 50_000;
+/// The middles that one draw looks at, and the entries and exits that it tries with each.
+const MIDDLES: usize = 8;
+const ENDS: usize = 4;
+/// However loose the bounds, a circuit takes at most twice as long as the fastest, or this much longer.
+const WANDER: i32 = 50_000 / TICK_US;
 
-impl<'a> Lane<'_, 'a> {
-    /// Draws a circuit with at least this much slack, by a given entry if there is one. `favour` scales a relay's
-    /// chance. It fails now and then, when a draw leads nowhere.
-    pub fn draw(
-        &self,
-        entry: Option<&'a Node>,
-        slack: i32,
-        favour: impl Fn(&Node) -> f32,
-        random: &mut impl Rng,
-    ) -> Option<Forecast<'a>> {
-        let least = self.shape.least;
-        let budget = self.shape.budget(slack).min(least + least.max(WANDER_US / TICK_US));
-        let mut chosen = Vec::from_iter(entry);
-        while chosen.len() < 3 {
-            chosen.push(self.draw_next(&chosen, budget, &favour, random)?);
-        }
-        self.scene().forecast(chosen.try_into().ok()?).filter(|forecast| forecast.slack >= slack)
+/// What a draw asks of a circuit and of each of its volunteers, beyond its shape.
+pub(super) struct Draw<'d, 'a> {
+    pub weighed_slack: i32,
+    pub takes: &'d dyn Fn(&Node) -> bool,
+    /// Circuits that are not wanted again.
+    pub drawn: &'d [Forecast<'a>],
+}
+
+/// A circuit of which only the middle has been drawn.
+struct Begun<'f, 'a> {
+    field: &'f Field<'a>,
+    shape: Shape<'a>,
+    middle: &'a Node,
+    spare: Spare,
+}
+
+/// How much longer than the least that is still possible each stage may take, and the whole round trip.
+#[derive(Clone, Copy)]
+struct Spare {
+    stages: [i32; 3],
+    whole: i32,
+}
+
+impl Spare {
+    fn of(&self, stage: usize) -> i32 {
+        self.stages[stage].min(self.whole)
     }
 
-    /// Every relay that fits is proposed equally often, wherever it is and whatever capacity it claims.
-    fn draw_next(
-        &self,
-        chosen: &[&Node],
-        budget: i32,
-        favour: impl Fn(&Node) -> f32,
-        random: &mut impl Rng,
-    ) -> Option<&'a Node> {
-        let setting = self.scene().setting;
-        let (map, traffic) = (setting.map, setting.traffic);
-        let places = self.next_places(chosen, budget);
-        let mut proposals: Vec<(i32, &Node)> = match self.shape.landmark_at(chosen.len()) {
-            Some(landmark) => vec![(places.first()?.0, landmark)],
-            None => {
-                let volunteers = |index: usize| &map.places.all()[places[index].1].volunteers;
-                let by_size = WeightedIndex::new(places.iter().map(|&(_, place)| setting.supply.counts[place])).ok()?;
-                let mut propose = || {
-                    let index = by_size.sample(random);
-                    let any = std::iter::repeat_with(|| map.node(*volunteers(index).choose(random)?));
-                    Some((places[index].0, any.take(PROPOSALS).flatten().find(|node| node.is_available(traffic))?))
-                };
-                (0..PROPOSALS).filter_map(|_| propose()).collect()
+    fn less(mut self, stage: usize, spent: i32) -> Self {
+        self.stages[stage] -= spent;
+        Self { whole: self.whole - spent, ..self }
+    }
+}
+
+impl<'a> Draw<'_, 'a> {
+    /// It fails if few circuits fit, and operators or earlier draws rule out those that it tries.
+    pub fn from(&self, shapes: &[(&Field<'a>, Shape<'a>)], random: &mut impl Rng) -> Option<Forecast<'a>> {
+        let fastest = shapes.iter().map(|(_, shape)| shape.rtt()).min()?;
+        let longest = fastest + fastest.max(WANDER);
+        let shapes = shapes.iter().filter(|(_, shape)| shape.rtt() <= longest).choose_multiple(random, MIDDLES);
+        let mut begun = Vec::new();
+        for &&(field, shape) in &shapes {
+            let spare =
+                Spare { stages: shape.stages.spares(shape.least, self.weighed_slack), whole: longest - shape.rtt() };
+            let begin = |(middle, spent)| Begun { field, shape, middle, spare: spare.less(0, spent) };
+            match shape.landmarks {
+                [Some(middle), _] => begun.push(begin((middle, 0))),
+                [None, exit] => {
+                    let mut middles = Volunteers::new(field, 1, field.by_middles(exit), shape.least[0], spare.of(0));
+                    let middles = std::iter::from_fn(|| middles.next(self.takes, random));
+                    begun.extend(middles.take(MIDDLES.div_ceil(shapes.len())).map(begin));
+                }
             }
-        };
-        proposals.retain(|&(least, node)| self.admits(chosen, node, budget - least));
-        let weight = |node: &Node| {
-            let merit = node.room(traffic) * node.trust(traffic) * map.operator_weight(node) * favour(node);
-            merit * self.prospects(chosen, node, budget)
-        };
-        let by_weight = WeightedIndex::new(proposals.iter().map(|(_, node)| weight(node))).ok()?;
-        let (_, node) = proposals[by_weight.sample(random)];
-        // Being the only relay that fits must not save a suspect, while a circuit with less slack could avoid it.
-        (random.random::<f32>() >= node.suspicion && setting.allows(node)).then_some(node)
+        }
+        // A middle that few relays can precede or follow would send those few far more than their share.
+        let mut turn = |begun: &Begun| -random.random::<f32>().ln() / begun.prospects();
+        let mut begun: Vec<(f32, Begun)> = begun.into_iter().map(|begun| (turn(&begun), begun)).collect();
+        begun.sort_by(|a, b| a.0.total_cmp(&b.0));
+        begun.iter().find_map(|(_, begun)| self.finish(begun, random))
     }
 
-    /// Roughly how many circuits go on by way of this relay. One that is already beside the endpoint can be followed only
-    /// by its neighbours, who would otherwise get far more than their share.
-    fn prospects(&self, chosen: &[&Node], next: &Node, budget: i32) -> f32 {
-        let volunteers = (chosen.len() + 1..3).take_while(|&hop| self.shape.landmark_at(hop).is_none()).count();
-        if volunteers == 0 {
-            return 1.0;
+    fn finish(&self, begun: &Begun<'_, 'a>, random: &mut impl Rng) -> Option<Forecast<'a>> {
+        let Begun { field, shape: Shape { landmarks: [_, landmark], .. }, middle, spare } = *begun;
+        let mut entries = begun.ends(0, spare);
+        for _ in 0..if field.guard.is_some() { 1 } else { ENDS } {
+            let suits = |entry: &Node| (self.takes)(entry) && apart(entry, middle);
+            let (entry, spent) = field.guard.map(|guard| (guard, 0)).or_else(|| entries.next(&suits, random))?;
+            let wanted = |exit| {
+                let is_new = |route: &Forecast<'a>| self.drawn.iter().all(|other| !other.has_relays_of(route));
+                let route = field.scene.forecast([entry, middle, exit]);
+                route.filter(|route| route.weighed_slack >= self.weighed_slack).filter(is_new)
+            };
+            let route = landmark.map(wanted).unwrap_or_else(|| {
+                let suits = |exit: &Node| (self.takes)(exit) && apart(exit, middle) && apart(exit, entry);
+                let mut exits = begun.ends(1, spare.less(0, spent));
+                std::iter::from_fn(|| exits.next(&suits, random)).take(ENDS).find_map(|(exit, _)| wanted(exit))
+            });
+            if route.is_some() {
+                return route;
+            }
         }
-        (self.followers(&[chosen, &[next]].concat(), budget) as f32).powi(volunteers as i32)
+        None
+    }
+}
+
+impl<'f, 'a> Begun<'f, 'a> {
+    /// The volunteers that could be the entry, or the exit.
+    fn ends(&self, end: usize, spare: Spare) -> Volunteers<'f, 'a> {
+        let (times, least) = (self.field.by_ends(end, self.middle), self.field.least_by_volunteer(end, self.middle));
+        Volunteers::new(self.field, 2 * end, times, least.into(), spare.of(self.shape.stages.of_part[end]))
+    }
+
+    /// Roughly how many circuits go on from here, by weight.
+    fn prospects(&self) -> f32 {
+        let weight = |end: usize| {
+            let least = i32::from(self.field.least_by_volunteer(end, self.middle));
+            let most = capped(least + self.spare.of(self.shape.stages.of_part[end]));
+            let places = self.field.by_ends(end, self.middle).zip(&self.field.scene.setting.supply.weights);
+            places.map(|(time, &weight)| u32::from(time <= most) * weight).sum::<u32>() as f32
+        };
+        weight(0) * if self.shape.landmarks[1].is_some() { 1.0 } else { weight(1) }
+    }
+}
+
+/// The volunteers that fit one hop, to be drawn by weight and none twice.
+struct Volunteers<'f, 'a> {
+    field: &'f Field<'a>,
+    /// How many times a round trip waits for a relay at that hop.
+    waits: i32,
+    spare: i32,
+    places: Vec<Place>,
+    drawn: Vec<RelayId>,
+}
+
+struct Place {
+    number: usize,
+    weight: u32,
+    /// What its quickest volunteer takes beyond the least.
+    spent: i32,
+}
+
+impl<'f, 'a> Volunteers<'f, 'a> {
+    /// Takes the time by way of each place, the least of those, and how much more it may be.
+    fn new(field: &'f Field<'a>, hop: usize, times: impl Iterator<Item = Ticks>, least: i32, spare: i32) -> Self {
+        let (weights, most) = (&field.scene.setting.supply.weights, capped(least + spare));
+        let place =
+            |(number, time): (usize, Ticks)| Place { number, weight: weights[number], spent: i32::from(time) - least };
+        let places = times.enumerate().filter(|&(_, time)| time <= most).map(place).collect();
+        let waits = if hop == 1 { 2 } else { 1 + i32::from(field.scene.toward.crossings) };
+        Self { field, waits, spare, places, drawn: Vec::new() }
+    }
+
+    /// A volunteer that suits, and what it takes beyond the least.
+    fn next(&mut self, suits: &dyn Fn(&Node) -> bool, random: &mut impl Rng) -> Option<(&'a Node, i32)> {
+        let setting = self.field.scene.setting;
+        // One operator may have hundreds of relays in a place, so the search is bounded.
+        for _ in 0..ENDS * MIDDLES {
+            let total: u32 = self.places.iter().map(|place| place.weight).sum();
+            let mut lot = random.random_range(0..total.max(1));
+            let index =
+                self.places.iter().position(|place| lot.checked_sub(place.weight).map(|left| lot = left).is_none())?;
+            let place = &mut self.places[index];
+            let least_delay = setting.supply.least_delays[place.number];
+            let spent = |delay: Ticks| place.spent + self.waits * i32::from(delay - least_delay);
+            let fitting = setting.supply.offers(place.number).take_while(|offer| spent(offer.delay) <= self.spare);
+            let offers: Vec<_> = fitting.filter(|offer| !self.drawn.contains(&offer.relay)).collect();
+            let Ok(offer) = offers.choose_weighted(random, |offer| offer.weight) else {
+                self.places.swap_remove(index);
+                continue;
+            };
+            let (node, spent) = (setting.map.node(offer.relay)?, spent(offer.delay));
+            place.weight = offers.iter().map(|offer| offer.weight).sum::<u32>() - offer.weight;
+            self.drawn.push(offer.relay);
+            // Being the only relay that fits must not save a suspect, while a circuit with less slack could avoid it.
+            if suits(node) && random.random::<f32>() >= node.suspicion && setting.allows(node) {
+                return Some((node, spent));
+            }
+        }
+        None
     }
 }

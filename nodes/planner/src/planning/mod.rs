@@ -5,15 +5,15 @@
 //! plan is ever stale, and each client gets a draw of its own.
 
 mod bounds;
+mod bureaus;
 mod diagnosis;
 mod draw;
 mod field;
-mod ladder;
 mod scene;
+mod score;
 mod scouting;
 mod search;
 mod setting;
-mod shapes;
 
 use alibi_proof::Reason;
 use foldhash::HashSet;
@@ -22,8 +22,9 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use self::bounds::Geometry;
-use self::ladder::{FAIR_SLACK, LEAST_SLACK, Ladder, ROOMY_SLACK, SAFE_SLACK};
 use self::scene::{Forecast, Scene};
+use self::score::{FAIR_SLACK, LEAST_SLACK, ROOMY_SLACK, SAFE_SLACK};
+use self::search::Search;
 use self::setting::Setting;
 use crate::map::{Map, Node, Outlook, TICK_US, Traffic};
 use alibi_protocol::advice::{Answer, Cause, Plan, Refusal, Request, Route};
@@ -62,25 +63,23 @@ impl Planning {
 
     pub fn answer(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Answer {
         self.advise(map, request, random).unwrap_or_else(|cause| {
-            let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TooFewRelays);
-            let bureaus = if elsewhere { self.other_bureaus(map, &request.goal) } else { Vec::new() };
+            let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_));
+            let bureaus = if elsewhere { self.other_bureaus(map, request, random) } else { Vec::new() };
             Answer::Refused(Refusal { cause, bureaus })
         })
     }
 
-    /// Tries what is sure, then what a few pings could make sure, then what might work.
+    /// Tries what is sure, then what a few pings could make sure, then what might work if the links between volunteers are fast.
     fn advise(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Result<Answer, Cause> {
         if !request.is_within_limits() {
             return Err(Cause::BadPolicy(Reason::PastLimits));
         }
-        let setting = &Setting::new(&self.geometry, self.settings, Traffic::Present, map, request)?;
+        let endpoint = map.find(&request.goal.endpoint).filter(|node| node.entry.endpoint_name().is_some());
+        let setting = &Setting::new(self, Traffic::Present, map, request, endpoint.ok_or(Cause::UnknownEndpoint)?)?;
         let sure = Scene::new(setting, Outlook::Sure);
-        let ladder = Ladder::new(&sure);
-        if !ladder.has_a_way() {
-            return Err(self.cause(&ladder, random));
-        }
-        let routes = ladder.descend(LEAST_SLACK, random);
-        let best = routes.iter().map(|route| route.slack).max();
+        let search = Search::new(&sure);
+        let routes = search.routes(LEAST_SLACK, random);
+        let best = routes.iter().map(|route| route.weighed_slack).max();
         if best < Some(SAFE_SLACK) && setting.request.may_scout {
             let scouts = scouting::scouts(&sure, best);
             if !scouts.is_empty() {
@@ -90,9 +89,9 @@ impl Planning {
         if !routes.is_empty() {
             return Ok(Answer::Plan(assemble(&sure, &routes)));
         }
-        let hopeful = Scene::new(setting, Outlook::Hopeful);
-        let routes = Ladder::new(&hopeful).descend(FAIR_SLACK, random);
-        if routes.is_empty() { Err(self.cause(&ladder, random)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
+        let hopeful = Scene::from(setting, Outlook::Hopeful, setting.first_links(Outlook::Sure));
+        let routes = Search::new(&hopeful).routes(FAIR_SLACK, random);
+        if routes.is_empty() { Err(self.cause(&search, random)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
     }
 }
 
@@ -104,7 +103,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
         named.len() <= MOST_RELAYS
     };
     let drawn = &drawn[..drawn.iter().take_while(has_room).count()];
-    let least_slack = drawn.iter().map(|route| route.slack).fold(ROOMY_SLACK, i32::min);
+    let least_slack = drawn.iter().map(|route| route.weighed_slack).fold(ROOMY_SLACK, i32::min);
     let mut routes = drawn.to_vec();
     let drawn = &drawn[..drawn.len().min(MOST_RELAYS / 3)];
     for shift in 1..drawn.len().pow(2) {
@@ -112,7 +111,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
             let from = [first, first + shift, first + shift + shift / drawn.len()];
             let mixed = scene.forecast(std::array::from_fn(|hop| drawn[from[hop] % drawn.len()].hops[hop]));
             let useful = |mixed: &Forecast| routes.iter().all(|route| route.ids() != mixed.ids());
-            routes.extend(mixed.filter(|mixed| mixed.slack >= least_slack).filter(useful));
+            routes.extend(mixed.filter(|mixed| mixed.weighed_slack >= least_slack).filter(useful));
         }
     }
     let mut relays: Vec<&Node> = Vec::new();

@@ -1,45 +1,86 @@
 //! A request under one outlook, and the forecast for any three relays.
 
+use std::cell::OnceCell;
+use std::rc::Rc;
 use std::sync::Arc;
 
+use super::score::Jitter;
 use super::setting::Setting;
 use crate::map::{Node, Onward, Outlook, Ticks, Toward};
-use alibi_protocol::advice::LEG_WORTH;
-use alibi_protocol::advice::RelayId;
-use alibi_protocol::advice::may_share_circuit;
+use alibi_protocol::advice::{RelayId, may_share_circuit};
 
 /// Times are in ticks.
 pub(super) struct Scene<'a> {
     pub setting: &'a Setting<'a>,
     pub toward: Toward,
-    /// The RTT from the client to each place.
-    pub first: Vec<Ticks>,
+    pub first: First,
     pub onward: Arc<Onward>,
+}
+
+/// The RTT from the client to each place. Clones share what follows from it, which is the same for every endpoint.
+#[derive(Clone)]
+pub(super) struct First {
+    links: Rc<[Ticks]>,
+    /// The least time to each place, by way of a volunteer as the entry.
+    pub before_middle: Rc<OnceCell<Vec<Ticks>>>,
+}
+
+impl First {
+    pub fn new(links: Vec<Ticks>) -> Self {
+        Self { links: links.into(), before_middle: Rc::default() }
+    }
+}
+
+impl std::ops::Deref for First {
+    type Target = [Ticks];
+
+    fn deref(&self) -> &[Ticks] {
+        &self.links
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Forecast<'a> {
     pub hops: [&'a Node; 3],
     pub rtt: i32,
+    /// The least of any stage or outer leg.
     pub slack: i32,
+    /// The same, after each is weighed by its own jitter.
+    pub weighed_slack: i32,
 }
 
 impl<'a> Scene<'a> {
     pub fn new(setting: &'a Setting<'a>, outlook: Outlook) -> Self {
-        let goal = &setting.request.goal;
-        // Never-twice adds a doorbell and its token to each outer leg.
-        let crossings = 1 + Ticks::from(goal.policy.never_twice);
-        let toward = Toward { endpoint: (&goal.endpoint).into(), traffic: setting.traffic, outlook, crossings };
-        Self { setting, toward, first: setting.first_links(outlook), onward: setting.map.onward(toward) }
+        Self::from(setting, outlook, setting.first_links(outlook))
+    }
+
+    pub fn from(setting: &'a Setting<'a>, outlook: Outlook, first: First) -> Self {
+        let endpoint = setting.endpoint.id();
+        let toward = Toward { endpoint, traffic: setting.traffic, outlook, crossings: setting.crossings() };
+        Self { setting, toward, first, onward: setting.map.onward(toward) }
     }
 
     /// The same scene, were the client's links these.
-    pub fn with_first(&self, first: Vec<Ticks>) -> Self {
+    pub fn with_first(&self, first: First) -> Self {
         Self { first, onward: self.onward.clone(), ..*self }
     }
 
     pub fn row(&self, place: usize) -> &'a [Ticks] {
         self.setting.map.places.row(place, self.toward.outlook)
+    }
+
+    /// The RTT from the client, or from the endpoint, to each place.
+    pub fn outer_links(&self, end: usize) -> &[Ticks] {
+        if end == 0 { &self.first } else { &self.onward.last }
+    }
+
+    pub fn delay(&self, node: &Node) -> i32 {
+        node.delay(self.toward.traffic).into()
+    }
+
+    /// Of the entry leg and the exit leg, which never-twice limits.
+    pub fn leg_jitters(&self) -> [Jitter; 2] {
+        [Jitter::of(1, self.setting.own_jitter_us()), Jitter::of(1, 0.0)]
     }
 
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
@@ -49,15 +90,20 @@ impl<'a> Scene<'a> {
         if stopped || entry.entry.is_anchor() || !may_share_circuit(&hops.map(|node| &node.entry)) {
             return None;
         }
-        let limit = setting.limit_by(hops.iter().filter_map(|node| node.entry.surveyed()));
-        let (first, last) = (i32::from(self.first[entry.place]), i32::from(self.onward.last[exit.place]));
-        let inner: i32 = [entry, exit].iter().map(|end| i32::from(self.row(middle.place)[end.place])).sum();
-        let delays = hops.map(|node| node.delay(self.toward.traffic));
-        let tolls: i32 = (0..3).map(|hop| i32::from(self.toward.toll(delays[hop], hop))).sum();
-        let rtt = i32::from(self.toward.crossings) * (first + last) + inner + tolls;
-        let legs = [first + i32::from(delays[0]), last + i32::from(delays[2])];
-        let leg_slack = setting.bounds.ways.iter().map(|way| (way[0] - legs[0]).min(way[1] - legs[1])).max()?;
-        Some(Forecast { hops, rtt, slack: (limit - rtt).min(LEG_WORTH * leg_slack) })
+        let (delays, crossings) = (hops.map(|node| self.delay(node)), i32::from(self.toward.crossings));
+        let legs =
+            [i32::from(self.first[entry.place]) + delays[0], i32::from(self.onward.last[exit.place]) + delays[2]];
+        let inner = |end: &Node| i32::from(self.row(middle.place)[end.place]) + self.delay(end) + delays[1];
+        let parts = [crossings * legs[0] + inner(entry), inner(exit), crossings * legs[1]];
+
+        let jitters = self.leg_jitters();
+        let by_way = |way: &[i32; 2]| [0, 1].map(|end| (way[end] - legs[end], jitters[end]));
+        let weigh = |(slack, jitter): (i32, Jitter)| jitter.weigh(slack);
+        let way = setting.bounds.ways.iter().map(by_way).max_by_key(|way| weigh(way[0]).min(weigh(way[1])))?;
+        let stages = setting.stages([middle, exit].map(|node| node.entry.is_anchor().then_some(node)));
+        let slacks = || stages.slacks(parts).chain(way);
+        let (slack, weighed_slack) = (slacks().map(|(slack, _)| slack).min()?, slacks().map(weigh).min()?);
+        Some(Forecast { hops, rtt: parts.iter().sum(), slack, weighed_slack })
     }
 }
 

@@ -1,89 +1,155 @@
-//! Finding the fastest circuits by branch and bound. Unlike a draw, this misses none.
+//! Trading risk for choice: circuits are drawn from the best grades that leave several to draw from.
 
-use foldhash::HashMap;
+use std::cell::OnceCell;
 
-use super::field::{Lane, Shape};
-use super::scene::{Forecast, apart};
-use super::setting::Setting;
-use crate::map::Node;
+use rand::Rng;
 
-/// Three operators at a place are enough for any circuit; a fourth gives the next fastest.
-const SHORTLIST: usize = 4;
-/// Bounds the work when the tables promise circuits that the operators rule out.
-const MOST_STEPS: usize = 500;
+use super::bounds::{UNLIMITED, capped};
+use super::draw::Draw;
+use super::field::{Field, Shape};
+use super::scene::{Forecast, Scene};
+use super::score::{Class, GRADES, Grade, LEAST_SLACK, ROOMY_SLACK, SAFE_SLACK};
+use crate::map::{NEVER, Node, Ticks};
 
-struct Search<'a> {
-    slack: i32,
-    wanted: usize,
-    /// Fastest first.
-    found: Vec<Forecast<'a>>,
-    shortlists: HashMap<usize, Vec<&'a Node>>,
-    steps: usize,
-}
+const WANTED_ROUTES: usize = 5;
+/// A session never returns to three relays that it has stopped, and tight circuits are stopped often.
+const WANTED_TIGHT_ROUTES: usize = 16;
+/// With this many, more are not worth this much more risk.
+const ENOUGH_ROUTES: (usize, f32) = (2, 0.002);
 
-/// The fastest circuit that has this much slack, and up to `wanted - 1` that are nearly as fast.
-pub(super) fn fastest<'a>(shapes: &[Shape<'_, 'a>], slack: i32, wanted: usize) -> Vec<Forecast<'a>> {
-    let mut search = Search { slack, wanted, found: Vec::new(), shortlists: HashMap::default(), steps: 0 };
-    let mut shapes = shapes.to_vec();
-    shapes.sort_by_key(|shape| shape.least);
-    for shape in shapes {
-        if shape.least <= search.budget(&shape) {
-            search.extend(&shape.lane(), &mut Vec::new());
-        }
-    }
-    search.found
-}
-
-/// A place's quickest usable volunteers, of different operators.
-pub(super) fn shortlist<'a>(setting: &Setting<'a>, place: usize) -> Vec<&'a Node> {
-    let mut volunteers: Vec<&Node> = setting.map.volunteers(place).collect();
-    volunteers.sort_by_key(|node| node.delay(setting.traffic));
-    let mut shortlist: Vec<&Node> = Vec::new();
-    for node in volunteers {
-        if shortlist.len() < SHORTLIST && shortlist.iter().all(|other| apart(node, other)) && setting.allows(node) {
-            shortlist.push(node);
-        }
-    }
-    shortlist
+/// The shapes of a scene, each class worked out when first wanted.
+pub(super) struct Search<'a> {
+    pub scene: &'a Scene<'a>,
+    /// With no limits on the outer legs.
+    field: Option<Field<'a>>,
+    shapes: [OnceCell<Vec<Shape<'a>>>; Class::ALL.len()],
 }
 
 impl<'a> Search<'a> {
-    fn budget(&self, shape: &Shape) -> i32 {
-        let to_beat = self.found.get(self.wanted - 1).map_or(i32::MAX, |slowest| slowest.rtt - 1);
-        shape.budget(self.slack).min(to_beat)
+    pub fn new(scene: &'a Scene<'a>) -> Self {
+        Self { scene, field: Field::new(scene, [capped(UNLIMITED); 2]), shapes: Default::default() }
     }
 
-    fn extend(&mut self, lane: &Lane<'_, 'a>, chosen: &mut Vec<&'a Node>) {
-        if let Ok(hops) = chosen.as_slice().try_into() {
-            return self.consider(lane.scene().forecast(hops));
-        }
-        self.steps += 1;
-        let setting = lane.scene().setting;
-        let mut places = lane.next_places(chosen, self.budget(&lane.shape));
-        places.sort_unstable();
-        for (least, place) in places {
-            if least > self.budget(&lane.shape) || self.steps > MOST_STEPS {
+    /// The shapes that never-once leaves, whatever never-twice asks.
+    fn shapes(&self, class: Class) -> &[Shape<'a>] {
+        self.shapes[class as usize].get_or_init(|| self.field.iter().flat_map(|field| field.shapes(class)).collect())
+    }
+
+    /// The most weighed slack that the least times promise, or [`SAFE_SLACK`] if more. It draws no relays, and takes
+    /// never-once and never-twice apart, so no circuit may keep the promise.
+    pub fn promise(&self) -> i32 {
+        let (jitters, least) = (self.scene.leg_jitters(), self.least_legs());
+        let by_way = |way: &[i32; 2]| jitters[0].weigh(way[0] - least[0]).min(jitters[1].weigh(way[1] - least[1]));
+        let most = self.scene.setting.bounds.ways.iter().map(by_way).max().unwrap_or(i32::MIN).min(SAFE_SLACK);
+        let mut best = i32::MIN;
+        for class in Class::ALL.into_iter().take_while(|_| most >= LEAST_SLACK) {
+            best = self.shapes(class).iter().map(|shape| shape.weighed_slack).fold(best, i32::max);
+            if best >= most {
                 break;
             }
-            let nodes = match lane.shape.landmark_at(chosen.len()) {
-                Some(landmark) => vec![landmark],
-                None => self.shortlists.entry(place).or_insert_with(|| shortlist(setting, place)).clone(),
-            };
-            for node in nodes {
-                if lane.admits(chosen, node, self.budget(&lane.shape) - least) {
-                    chosen.push(node);
-                    self.extend(lane, chosen);
-                    chosen.pop();
-                }
-            }
         }
+        best.min(most)
     }
 
-    fn consider(&mut self, forecast: Option<Forecast<'a>>) {
-        let Some(forecast) = forecast.filter(|forecast| forecast.slack >= self.slack) else { return };
-        if self.found.iter().all(|other| other.ids() != forecast.ids()) {
-            self.found.insert(self.found.partition_point(|other| other.rtt <= forecast.rtt), forecast);
-            self.found.truncate(self.wanted);
-        }
+    /// By about how much the best circuit misses never-once. Those with a landmark as the exit are left out.
+    pub fn shortfall(&self) -> Option<i32> {
+        let (field, middles) = (self.field.as_ref()?, self.scene.setting.landmarks.iter().copied().map(Some));
+        let shapes = middles.chain([None]).filter_map(|middle| field.shape([middle, None]));
+        shapes.filter_map(|shape| shape.stages.slacks(shape.least).map(|(slack, _)| -slack).max()).min()
     }
+
+    /// The least that the entry leg and the exit leg could take.
+    fn least_legs(&self) -> [i32; 2] {
+        let (scene, setting) = (self.scene, self.scene.setting);
+        let [entry, exit] = [0, 1].map(|end| {
+            let places = scene.outer_links(end).iter().zip(&setting.supply.least_delays);
+            i32::from(places.map(|(link, &delay)| link.saturating_add(delay)).fold(NEVER, Ticks::min))
+        });
+        [entry, setting.landmarks.iter().map(|node| scene.onward.last[node.place].into()).fold(exit, i32::min)]
+    }
+
+    /// The limits on the outer legs that leave this weighed slack, for each way to meet never-twice that some relays could.
+    fn leg_limits(&self, slack: i32) -> impl Iterator<Item = [i32; 2]> {
+        let (jitters, least) = (self.scene.leg_jitters(), self.least_legs());
+        let limits = move |way: &[i32; 2]| [0, 1].map(|end| way[end] - jitters[end].needs(slack));
+        self.scene
+            .setting
+            .bounds
+            .ways
+            .iter()
+            .map(limits)
+            .filter(move |limits| (0..2).all(|end| least[end] <= limits[end]))
+    }
+
+    /// Calls `with` on the shapes of a class that could have this weighed slack, each in its field.
+    pub fn fitting<T>(&self, class: Class, slack: i32, with: impl FnOnce(&[(&Field<'a>, Shape<'a>)]) -> T) -> T {
+        let fits = |shape: &Shape| shape.weighed_slack >= slack;
+        let shapes = || self.shapes(class).iter().copied().filter(fits);
+        if !self.scene.setting.request.goal.policy.never_twice {
+            return with(&Vec::from_iter(
+                self.field.iter().flat_map(|field| shapes().map(move |shape| (field, shape))),
+            ));
+        }
+        let limits = self.leg_limits(slack).take_while(|_| shapes().next().is_some());
+        let fields: Vec<Field> = limits.filter_map(|limits| Field::new(self.scene, limits.map(capped))).collect();
+        let limited =
+            fields.iter().flat_map(|field| shapes().filter_map(move |it| Some((field, field.shape(it.landmarks)?))));
+        with(&Vec::from_iter(limited.filter(|(_, shape)| fits(shape))))
+    }
+
+    /// Circuits from the grades with at least this weighed slack. The better come first.
+    pub fn routes(&self, least: i32, random: &mut impl Rng) -> Vec<Forecast<'a>> {
+        let setting = self.scene.setting;
+        let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
+        guards.retain(|guard| !guard.entry.is_anchor() && setting.allows(guard));
+        let (mut routes, mut best_risk) = (Vec::new(), f32::INFINITY);
+        for grade in GRADES.iter().filter(|grade| grade.slack >= least) {
+            let settled = routes.len() >= wanted(&routes) && guards.is_empty();
+            let roomy = routes.iter().filter(|route| route.weighed_slack >= SAFE_SLACK).count();
+            if settled || roomy >= ENOUGH_ROUTES.0 && grade.risk > best_risk + ENOUGH_ROUTES.1 {
+                break;
+            }
+            self.fitting(grade.class, grade.slack, |shapes| draw(shapes, grade, &mut guards, &mut routes, random));
+            if !routes.is_empty() {
+                best_risk = best_risk.min(grade.risk);
+            }
+        }
+        routes
+    }
+}
+
+fn wanted(routes: &[Forecast]) -> usize {
+    if routes.iter().any(|route| route.weighed_slack < SAFE_SLACK) { WANTED_TIGHT_ROUTES } else { WANTED_ROUTES }
+}
+
+/// Adds a route for each guard that has none yet, and then fresh ones.
+fn draw<'a>(
+    shapes: &[(&Field<'a>, Shape<'a>)],
+    grade: &Grade,
+    guards: &mut Vec<&'a Node>,
+    routes: &mut Vec<Forecast<'a>>,
+    random: &mut impl Rng,
+) {
+    // With room to spare, a plan's circuits share no operator. With less, few relays may fit at all.
+    let mut add = |shapes: &[(&Field<'a>, Shape<'a>)], routes: &mut Vec<Forecast<'a>>| {
+        let sharing: &[bool] = if grade.slack > ROOMY_SLACK { &[false] } else { &[false, true] };
+        let route = sharing.iter().find_map(|&shares| {
+            let is_planned = |node: &Node| {
+                routes.iter().flat_map(|route| route.hops).any(|it| it.entry.operator == node.entry.operator)
+            };
+            let takes = |node: &Node| node.risk() <= grade.risk && (shares || !is_planned(node));
+            Draw { weighed_slack: grade.slack, takes: &takes, drawn: routes }.from(shapes, random)
+        });
+        route.map(|route| routes.push(route)).is_some()
+    };
+    guards.retain(|&guard| {
+        let by_field = shapes.chunk_by(|a, b| std::ptr::eq(a.0, b.0));
+        !by_field.into_iter().any(|shapes| {
+            let field = shapes[0].0.by_guard(guard);
+            let shapes = shapes.iter().filter_map(|(_, shape)| field.shape(shape.landmarks));
+            let shapes = shapes.filter(|shape| shape.weighed_slack >= grade.slack).map(|shape| (&field, shape));
+            add(&Vec::from_iter(shapes), routes)
+        })
+    });
+    while routes.len() < wanted(routes) && add(shapes, routes) {}
 }

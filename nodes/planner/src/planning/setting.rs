@@ -6,13 +6,17 @@ use std::sync::Arc;
 use alibi_proof::{Borders, Disc, Regions};
 use foldhash::HashSet;
 
-use super::Settings;
-use super::bounds::{Bounds, Geometry, Leg, UNLIMITED};
-use crate::map::{Area, LEAST_PACE, Map, Node, Outlook, Spot, Supply, Ticks, Traffic, ticks};
-use alibi_protocol::advice::{Cause, RelayId, Request};
+use super::Planning;
+use super::bounds::{Bounds, Leg};
+use super::scene::First;
+use super::score::Stages;
+use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Outlook, Spot, Supply, Ticks, Traffic, ticks};
+use alibi_protocol::advice::{Cause, Request};
 
 /// A ping is the least of a few, and the mean is this much more.
 const PING_JITTER_US: f32 = 125.0;
+/// And this share of her own link's jitter more again.
+const OWN_JITTER_UNSEEN: f32 = 0.75;
 /// A relay that is later than this may be elsewhere, and nearer to the client. Taking all its delay off a ping would
 /// then promise a fast link to its honest neighbours.
 const BELIEVED_DELAY_US: f32 = 300.0;
@@ -22,89 +26,102 @@ const TELLING_AREAS: usize = 3;
 /// Times are in ticks, unless their names say otherwise.
 pub(super) struct Setting<'a> {
     pub map: &'a Map,
-    pub settings: Settings,
     pub traffic: Traffic,
     pub request: &'a Request,
+    pub endpoint: &'a Node,
     pub bounds: Arc<Bounds>,
     /// The client, then the endpoint.
     pub ends: [Spot; 2],
     pub supply: &'a Supply,
+    /// Those that can take a circuit. One in a forbidden region has no leg that could prove.
+    pub landmarks: Vec<&'a Node>,
     discs: [Disc; 2],
-    geometry: &'a Geometry,
+    planning: &'a Planning,
     forbidden: Regions<'a>,
-    approaches: OnceCell<Vec<Approach>>,
     client_links_us: OnceCell<Vec<[f32; 3]>>,
-}
-
-/// A usable landmark, with its legs from the client and to the endpoint, where straight fibre could prove them.
-pub(super) struct Approach {
-    pub landmark: RelayId,
-    pub legs: [Option<Leg>; 2],
 }
 
 impl<'a> Setting<'a> {
     /// An error is a refusal that no relay could change.
     pub fn new(
-        geometry: &'a Geometry,
-        settings: Settings,
+        planning: &'a Planning,
         traffic: Traffic,
         map: &'a Map,
         request: &'a Request,
+        endpoint: &'a Node,
     ) -> Result<Self, Cause> {
         let goal = &request.goal;
-        let endpoint = map.find(&goal.endpoint).filter(|node| node.entry.endpoint_name().is_some());
-        let discs = [goal.client, endpoint.and_then(|node| node.entry.surveyed()).ok_or(Cause::UnknownEndpoint)?];
-        let bounds = geometry.bounds(goal, discs[1]).map_err(Cause::BadPolicy)?;
+        let discs = [goal.client, disc(endpoint)];
+        let bounds = planning.geometry.bounds(goal, discs[1]).map_err(Cause::BadPolicy)?;
         bounds.hopeless.clone().map_or(Ok(()), Err)?;
         let forbidden = Borders::current().regions(&goal.policy).map_err(Cause::BadPolicy)?;
         let (ends, supply) = (discs.map(|disc| disc.centre.into()), map.supply(traffic));
-        let (approaches, client_links_us) = Default::default();
+        let usable = |node: &&Node| node.is_available(traffic) && !request.shunned.contains(&node.id());
+        let landmarks = map.landmarks().filter(|_| planning.settings.landmarks).filter(usable).collect();
+        let client_links_us = OnceCell::new();
         Ok(Self {
             map,
-            settings,
             traffic,
             request,
+            endpoint,
             bounds,
             ends,
             supply,
             discs,
-            geometry,
+            planning,
             forbidden,
-            approaches,
+            landmarks,
             client_links_us,
         })
     }
 
-    /// The limit on the RTT of a circuit through these landmarks.
-    pub fn limit_by(&self, landmarks: impl IntoIterator<Item = Disc>) -> i32 {
-        let waypoints: Vec<Disc> = [self.discs[0]].into_iter().chain(landmarks).chain([self.discs[1]]).collect();
-        match waypoints.len() {
-            2 => self.bounds.direct,
-            _ => waypoints.windows(2).map(|leg| self.leg(leg[0], leg[1])).reduce(Leg::then).map_or(0, Leg::limit),
-        }
+    /// How many times a round trip crosses each outer leg. Never-twice adds a doorbell and its token.
+    pub fn crossings(&self) -> Ticks {
+        1 + Ticks::from(self.request.goal.policy.never_twice)
     }
 
-    /// The limit with no landmark, unless even straight fibre would be over it.
-    pub fn direct_limit(&self) -> Option<i32> {
-        Some(self.bounds.direct).filter(|&limit| floor(&self.ends[0], &self.ends[1]) < limit)
+    pub fn own_jitter_us(&self) -> f32 {
+        self.request.jitter_us as f32
     }
 
-    pub fn approaches(&self) -> &[Approach] {
-        let approach = |node: &Node| {
-            let leg = |end: usize| {
-                let leg = self.leg(self.discs[end], node.entry.surveyed()?);
-                (floor(&self.ends[end], &node.spot) < leg.limit()).then_some(leg)
-            };
-            Approach { landmark: node.id(), legs: [0, 1].map(leg) }
+    /// The limits on a circuit with this middle and this exit, where those are landmarks.
+    pub fn stages(&self, landmarks: [Option<&Node>; 2]) -> Stages {
+        let mut from = self.discs[0];
+        let led_to =
+            landmarks.map(|node| node.map(|it| (it, self.leg(std::mem::replace(&mut from, disc(it)), disc(it)))));
+        let last = match landmarks {
+            [None, None] => Leg { straight: 0.0, extra: self.bounds.direct as f32 },
+            _ => self.leg(from, self.discs[1]),
         };
-        let usable = self.map.landmarks().filter(|node| self.settings.landmarks && self.allows(node));
-        self.approaches.get_or_init(|| usable.map(approach).collect())
+        Stages::new(led_to, last, self.crossings().into(), self.own_jitter_us())
+    }
+
+    /// Whether the leg between an end and a landmark could prove in this time.
+    pub fn may_join(&self, end: usize, landmark: &Node, time: Ticks) -> bool {
+        time < NEVER && i32::from(time) < self.leg(self.discs[end], disc(landmark)).limit()
+    }
+
+    pub fn between(&self, one: &Node, other: &Node) -> Leg {
+        self.leg(disc(one), disc(other))
+    }
+
+    /// Whether straight fibre would prove on any way at all.
+    pub fn has_a_way(&self) -> bool {
+        let joining = |end: usize| {
+            let joins = move |node: &&&Node| self.may_join(end, node, floor(&self.ends[end], &node.spot));
+            self.landmarks.iter().filter(joins)
+        };
+        let joined = |one: &Node, other: &Node| {
+            one.id() == other.id() || i32::from(floor(&one.spot, &other.spot)) < self.between(one, other).limit()
+        };
+        i32::from(floor(&self.ends[0], &self.ends[1])) < self.bounds.direct
+            || joining(0).any(|middle| joining(1).any(|exit| joined(middle, exit)))
     }
 
     fn leg(&self, from: Disc, to: Disc) -> Leg {
         match self.request.goal.policy.never_once() {
-            true => self.geometry.leg(&self.bounds, &self.forbidden, from, to),
-            false => Leg { straight: 0.0, extra: UNLIMITED as f32 },
+            true => self.planning.geometry.leg(&self.bounds, &self.forbidden, from, to),
+            false => Leg::NONE,
         }
     }
 
@@ -124,7 +141,7 @@ impl<'a> Setting<'a> {
     }
 
     /// What the client's own connection adds to every link. The slower its pinged links are taken to be, the less.
-    pub fn last_mile_us(&self, outlook: Outlook) -> f32 {
+    fn last_mile_us(&self, outlook: Outlook) -> f32 {
         let areas: HashSet<Area> = self.pings_us().map(|(node, _)| node.spot.area).collect();
         if outlook == Outlook::Lucky && areas.len() < TELLING_AREAS {
             return 0.0;
@@ -135,29 +152,56 @@ impl<'a> Setting<'a> {
         self.pings_us().map(excess).reduce(f32::min).unwrap_or(0.0).max(0.0)
     }
 
+    /// What the ping to her nearest relay shows her own connection to add, even if that link is slower than most.
+    pub fn evident_last_mile_us(&self) -> f32 {
+        let link_us = |to: &Spot| self.map.links.rtts_us(&self.ends[0], to)[Outlook::Sure as usize];
+        let nearest = self.pings_us().map(|(node, _)| link_us(&node.spot)).fold(f32::MAX, f32::min);
+        let near = self.pings_us().filter(|(node, _)| link_us(&node.spot) <= 2.0 * nearest);
+        near.map(|(node, rtt_us)| rtt_us - link_us(&node.spot) + self.unseen_us()).reduce(f32::min).unwrap_or(0.0)
+    }
+
+    /// The client's links, were her own connection to add nothing.
+    pub fn wired_links(&self) -> First {
+        let (pinged, adds) = (self.first_links(Outlook::Sure), ticks(self.evident_last_mile_us()));
+        let links = pinged.iter().zip(self.unpinged_links(Outlook::Sure, 0.0));
+        First::new(links.map(|(pinged, usual)| pinged.saturating_sub(adds).clamp(0, usual)).collect())
+    }
+
     /// The RTT from the client to each place, if its own connection adds this much.
-    pub fn unpinged_links(&self, outlook: Outlook, adds_us: f32) -> Vec<Ticks> {
+    fn unpinged_links(&self, outlook: Outlook, adds_us: f32) -> Vec<Ticks> {
         let links = self.client_links_us.get_or_init(|| self.map.links_from(&self.ends[0]));
         links.iter().map(|rtts_us| ticks(rtts_us[outlook as usize] + adds_us)).collect()
     }
 
+    fn unseen_us(&self) -> f32 {
+        PING_JITTER_US + OWN_JITTER_UNSEEN * self.own_jitter_us()
+    }
+
     /// The RTT from the client to each place, going by its own pings wherever it has any.
-    pub fn first_links(&self, outlook: Outlook) -> Vec<Ticks> {
-        let (places, mut first) = (&self.map.places, self.unpinged_links(outlook, self.last_mile_us(outlook)));
+    pub fn first_links(&self, outlook: Outlook) -> First {
+        let (places, mut first) = (
+            &self.map.places,
+            self.unpinged_links(outlook, self.last_mile_us(outlook) + OWN_JITTER_UNSEEN * self.own_jitter_us()),
+        );
         let usual_us = |to: &Spot| self.map.links.usual_us(&self.ends[0], to)[Outlook::Hopeful as usize];
         // A relay can only add delay, so the fastest ping into an area is written last.
         let mut pings: Vec<_> = self.pings_us().map(|(node, rtt_us)| (node, rtt_us - usual_us(&node.spot))).collect();
         pings.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
+        let unseen_us = self.unseen_us();
         for (node, unusual_us) in pings {
             for &place in places.in_area(node.spot.area) {
-                first[place] = ticks((usual_us(&places.all()[place].spot) + unusual_us).max(0.0) + PING_JITTER_US);
+                first[place] = ticks((usual_us(&places.all()[place].spot) + unusual_us).max(0.0) + unseen_us);
             }
         }
-        first
+        First::new(first)
     }
 }
 
 /// No link between two spots is faster than this.
-pub(super) fn floor(from: &Spot, to: &Spot) -> i32 {
-    ticks(LEAST_PACE * from.floor_us(to)).into()
+fn floor(from: &Spot, to: &Spot) -> Ticks {
+    ticks(LEAST_PACE * from.floor_us(to))
+}
+
+fn disc(anchor: &Node) -> Disc {
+    anchor.entry.surveyed().expect("an anchor is surveyed")
 }

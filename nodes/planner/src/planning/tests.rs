@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_proof::{Borders, Disc, Terms, Timings};
+use alibi_proof::{Borders, Landmark, Terms};
 use alibi_records::snapshot::Entry;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
+use super::score::{Class, GRADES, Grade};
 use super::*;
-use crate::tests::{ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, survey, volunteer};
+use crate::tests::{ENDPOINT, endpoint, fibre_us, goal, id, key, landmark, map_of, steady_landmark, survey, volunteer};
 use alibi_protocol::advice::{Heard, RelayId, Timing};
 
 const CITIES: [(f64, f64); 12] = [
@@ -30,6 +31,8 @@ const FORBIDDEN: [&[&str]; 7] = [&[], &["RU"], &["CH"], &["GB"], &["DE"], &["TR"
 
 /// Each circuit's RTT and slack.
 type Circuits = BTreeMap<[RelayId; 3], (i32, i32)>;
+/// The same, with the risk of its best grade.
+type Graded = BTreeMap<[RelayId; 3], ((i32, i32), f32)>;
 
 fn city(random: &mut StdRng) -> (f64, f64) {
     CITIES[random.random_range(0..CITIES.len())]
@@ -55,26 +58,34 @@ fn charted_map_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Map {
 }
 
 fn any_relay(number: u32, random: &mut StdRng) -> Entry {
-    let make = if random.random_ratio(1, 5) { landmark } else { volunteer };
+    let make = [landmark, steady_landmark, volunteer][random.random_range(0..8).min(2)];
     Entry { operator: key(random.random_range(0..9)), ..make(number, city(random)) }
 }
 
 fn any_request(random: &mut StdRng) -> Request {
     let never = FORBIDDEN[random.random_range(0..FORBIDDEN.len())];
-    Request::new(goal(city(random), never, never.is_empty() || random.random_ratio(1, 4)))
+    let goal = goal(city(random), never, never.is_empty() || random.random_ratio(1, 4));
+    Request { jitter_us: [0, 0, 1_400][random.random_range(0..3)], ..Request::new(goal) }
+}
+
+fn risk(route: &Forecast) -> f32 {
+    let [_, middle, exit] = route.hops.map(|node| usize::from(node.entry.is_anchor()));
+    let holds = |grade: &&Grade| grade.class == Class::ALL[middle + 2 * exit] && grade.slack <= route.weighed_slack;
+    GRADES.iter().find(holds).unwrap().risk
 }
 
 /// Every ordered triple that is predicted to prove and has no relay in a forbidden region.
-fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlook) -> Circuits {
+fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlook) -> Graded {
     let listed = map.entries().filter(|entry| entry.endpoint_name().is_none());
     let relays: Vec<RelayId> = listed.map(|entry| RelayId::from(&entry.key)).collect();
-    let all = Setting::new(&planning.geometry, planning.settings, Traffic::Present, map, request).map(|setting| {
-        let scene = Scene::new(&setting, outlook);
+    let all = Setting::new(planning, Traffic::Present, map, request, map.node(id(ENDPOINT)).unwrap()).map(|setting| {
+        let scene = Scene::from(&setting, outlook, setting.first_links(Outlook::Sure));
         let nodes: Vec<&Node> = relays.iter().filter_map(|&id| map.node(id)).filter(|it| setting.allows(it)).collect();
+        let least = if outlook == Outlook::Sure { LEAST_SLACK } else { FAIR_SLACK };
         let nodes = || nodes.iter().copied();
         let triples = nodes().flat_map(|a| nodes().flat_map(move |b| nodes().map(move |c| [a, b, c])));
-        let provable = triples.filter_map(|hops| scene.forecast(hops)).filter(|it| it.slack >= LEAST_SLACK);
-        provable.map(|it| (it.ids(), (it.rtt, it.slack))).collect()
+        let provable = triples.filter_map(|hops| scene.forecast(hops)).filter(|it| it.weighed_slack >= least);
+        provable.map(|it| (it.ids(), ((it.rtt, it.slack), risk(&it)))).collect()
     });
     all.unwrap_or_default()
 }
@@ -85,13 +96,14 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
     let (goal, endpoint) = (&request.goal, map.node(id(ENDPOINT)).unwrap().entry.surveyed().unwrap());
     let circuit = |route: &Route| {
         let hops = plan.hops(route).expect("three operators");
-        let landmarks: Vec<Disc> = hops.iter().filter_map(|hop| hop.surveyed()).collect();
-        let terms = Terms::new(Borders::current(), &goal.policy, goal.client, &landmarks, endpoint).unwrap();
-        let timings =
-            Timings { rtt_us: route.rtt_us, entry_rtt_us: Some(0), exit_rtt_us: Some(0), stages: Default::default() };
-        assert!(landmarks.len() <= 2 && terms.judge(&timings, 0).is_proved());
-        if !goal.policy.never_twice {
-            assert!(terms.max_rtt_us().unwrap().abs_diff(route.rtt_us + route.slack_us) <= 2 * TICK_US as u32);
+        let landmark = |hop: &&Entry| Some(Landmark { disc: hop.surveyed()?, steady: hop.is_steady() });
+        let landmarks: Vec<Landmark> = hops.iter().filter_map(landmark).collect();
+        let terms = Terms::staged(Borders::current(), &goal.policy, goal.client, &landmarks, endpoint).unwrap();
+        let setting = Setting::new(planning, Traffic::Present, map, request, map.node(id(ENDPOINT)).unwrap()).unwrap();
+        let stages = setting.stages([1, 2].map(|hop| map.find(&hops[hop].key).filter(|it| it.entry.is_anchor())));
+        assert!(terms.attainable() && stages.slacks([0; 3]).count() == terms.stages().len());
+        for ((limit, _), stage) in stages.slacks([0; 3]).zip(terms.stages()) {
+            assert!(stage.max_rtt_us().is_none_or(|us| us.abs_diff((limit * TICK_US) as u32) <= 2 * TICK_US as u32));
         }
         (hops.map(|hop| RelayId::from(&hop.key)), (route.rtt_us as i32 / TICK_US, route.slack_us as i32 / TICK_US))
     };
@@ -111,23 +123,15 @@ fn plans_match_brute_force_over_all_triples() {
         let mut all = brute_force(&planning, &map, &request, Outlook::Sure);
         if all.is_empty() {
             all = brute_force(&planning, &map, &request, Outlook::Hopeful);
-            all.retain(|_, &mut (_, slack)| slack >= FAIR_SLACK);
         }
-        // Only a roomy circuit with one landmark comes before a safe one with none.
-        let landmarks = |ids: &[RelayId; 3]| ids.iter().filter(|&&id| map.node(id).unwrap().entry.is_anchor()).count();
-        let is_direct = |ids: &[RelayId; 3]| landmarks(ids) == 0;
-        let has_room = all.iter().any(|(ids, (_, slack))| landmarks(ids) < 2 && *slack >= ROOMY_SLACK);
-        let safe = if has_room { ROOMY_SLACK } else { SAFE_SLACK };
-        let safe_and_direct = all.iter().filter(|(ids, (_, slack))| is_direct(ids) && *slack >= safe);
-        let least_safe_rtt = safe_and_direct.map(|(_, &(rtt, _))| rtt).min();
-
         let offered = planned(&planning, &map, &request, random);
         assert_eq!(offered.is_empty(), all.is_empty(), "seed {seed}");
-        assert!(offered.iter().all(|(ids, times)| all.get(ids) == Some(times)), "seed {seed}");
-        assert!(!has_room || offered.values().any(|&(_, slack)| slack >= ROOMY_SLACK), "seed {seed}");
-        assert!(least_safe_rtt.is_none() || offered.keys().any(is_direct), "seed {seed}");
+        assert!(offered.iter().all(|(ids, times)| all.get(ids).map(|it| it.0) == Some(*times)), "seed {seed}");
+        let least_risk = |ids: &mut dyn Iterator<Item = &[RelayId; 3]>| ids.map(|ids| all[ids].1).fold(1.0, f32::min);
+        assert!(least_risk(&mut offered.keys()) <= least_risk(&mut all.keys()) + 0.002, "seed {seed}");
+        let is_direct = |ids: &[RelayId; 3]| ids.iter().all(|&id| !map.node(id).unwrap().entry.is_anchor());
         refused += u32::from(all.is_empty());
-        direct += u32::from(least_safe_rtt.is_some());
+        direct += u32::from(offered.keys().any(is_direct));
         by_landmark += u32::from(!all.is_empty() && !all.keys().any(is_direct));
     }
     assert!(refused > 50 && by_landmark > 20 && direct > 50, "{refused} {by_landmark} {direct}");
@@ -142,7 +146,8 @@ fn draws_reach_every_triple_that_brute_force_finds_ample() {
     let request = Request::new(goal(CITIES[0], &["TR"], false));
     let all = brute_force(&planning, &map, &request, Outlook::Sure);
     let drawn: BTreeSet<_> = (0..3000).flat_map(|_| planned(&planning, &map, &request, random).into_keys()).collect();
-    let ample: BTreeSet<_> = all.iter().filter(|(_, (_, slack))| slack * TICK_US >= 10_000).map(|it| *it.0).collect();
+    let ample: BTreeSet<_> =
+        all.iter().filter(|(_, ((_, slack), _))| slack * TICK_US >= 10_000).map(|it| *it.0).collect();
     assert!((5..all.len()).contains(&ample.len()), "{} of {}", ample.len(), all.len());
     assert!(drawn.is_superset(&ample));
 }

@@ -61,7 +61,7 @@ fn relays_that_spoil_circuits_stop_being_drawn_and_the_others_do_not() {
         let plan = network.plan();
         let relays = plan.hops(&plan.routes[0]).unwrap().map(|hop| RelayId::from(&hop.key));
         let outcome = if relays.iter().any(|id| spoilers.contains(id)) { Outcome::Spoiled } else { Outcome::Good };
-        network.map.heard(&Feedback { relays, outcome, late_stage: None, pings_us: None });
+        network.map.heard(&Feedback { relays, outcome, pings_us: None, late_stage: None });
     }
     assert!(network.share_of(0..10) < 0.01);
     assert!((0.09..0.13).contains(&network.share_of(10..20)));
@@ -154,4 +154,40 @@ fn a_landmark_is_never_the_entry_nor_pinged_even_if_nothing_else_is_in_reach() {
     assert_eq!(refusal(network.answer(&request)).cause, Cause::NoNearRelay);
     network.map.list(&volunteer(201, almaty));
     assert!(!matches!(network.answer(&request), Answer::Refused(_)));
+}
+
+/// Only the way from Lisbon to Madrid passes near Morocco, and only that on to Paris is slow.
+#[test]
+fn a_steady_landmark_keeps_a_slow_link_from_using_up_another_legs_room() {
+    let bears_us = |make: fn(u32, (f64, f64)) -> Entry| {
+        let proves = |&extra_us: &u32| {
+            let mut network = Iberia::new(|_, entry| entry.kind = volunteer(0, MADRID).kind);
+            network.map.list(&make(200, MADRID));
+            let slow = Heard::Far { rtt_us: fibre_us(point(PARIS), point(MADRID)) + extra_us };
+            network.map.surveyed(&key(ENDPOINT), &[Timing { node: id(200), heard: slow }; 5]);
+            let pings = vec![Ping { relay: id(0), rtt_us: fibre_us(point(LISBON), point(MADRID)) - 500 }];
+            let request = Request { pings, ..Request::new(goal(LISBON, &["MA"], false)) };
+            matches!(network.answer(&request), Answer::Plan(_))
+        };
+        (0..10_000).step_by(250).take_while(proves).last()
+    };
+    let (steady, unsteady) = (bears_us(steady_landmark), bears_us(landmark));
+    assert!(steady >= Some(unsteady.unwrap_or(0) + 1_500), "{steady:?} {unsteady:?}");
+}
+
+#[test]
+fn a_late_stage_is_held_only_against_its_own_volunteers() {
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&steady_landmark(200, MADRID));
+    let relays = [id(0), id(200), id(1)];
+    network.map.heard(&Feedback { relays, outcome: Outcome::Spoiled, pings_us: None, late_stage: Some(1) });
+    assert_eq!(relays.map(|id| network.map.node(id).unwrap().suspicion > 0.0), [false, false, true]);
+}
+
+#[test]
+fn tiny_relays_are_drawn_only_when_no_others_fit() {
+    let mut network = Iberia::new(|number, entry| entry.capacity = if number < 90 { 100 } else { 4_000 });
+    assert_eq!(network.share_of(0..90), 0.0);
+    (90..100).for_each(|number| network.map.unlist(&key(number)));
+    assert!(!network.plan().routes.is_empty());
 }

@@ -42,6 +42,10 @@ pub(crate) fn landmark(number: u32, place: (f64, f64)) -> Entry {
     node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: false })
 }
 
+pub(crate) fn steady_landmark(number: u32, place: (f64, f64)) -> Entry {
+    node(number, Kind::Landmark { surveyed: Disc::new(point(place), 1000), steady: true })
+}
+
 pub(crate) fn endpoint(number: u32, name: &str, place: (f64, f64)) -> Entry {
     node(number, Kind::Endpoint { name: name.into(), surveyed: Disc::new(point(place), 1000), steady: false })
 }

@@ -7,35 +7,31 @@ use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_onion::survey::{Answer, Load};
 use alibi_planner::Map;
 use alibi_proof::{Disc, Point, Policy};
-use alibi_protocol::advice::{Feedback, Goal};
+use alibi_protocol::advice::Goal;
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use alibi_survey::Surveyor;
 use alibi_world::{Client, Links, Place, World};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::uplink::Uplink;
-
-pub const STEP: Duration = Duration::from_millis(20);
+const STEP: Duration = Duration::from_millis(20);
 const STEPS_PER_SECOND: u64 = 50;
-/// Timings and feedback reach the map in batches, as in a planner.
+/// Timings reach the map in batches, as in a planner.
 const STEPS_PER_BATCH: u64 = 25;
-/// On a busy machine this share of packets is also held for this many times the usual lateness, on average.
-const STALLED_SHARE: f64 = 0.005;
-const STALL: f64 = 40.0;
 const ANCHOR_RADIUS_M: u32 = 1000;
+/// A sum of a few exponentials passes its mean this often, and less by this exponent for each standard deviation more.
+const LATE_AT_THE_MEAN: f64 = 0.43;
+const LATE_DECAY: f64 = 1.15;
 
 /// Nodes are numbered as the world's relays, and then its endpoints.
-pub struct Stage<'a> {
+pub struct Network<'a> {
     pub world: &'a World,
     pub entries: Vec<Entry>,
-    pub uplinks: Vec<Uplink>,
+    /// Whether landmarks end stages.
+    pub steady: bool,
     pub map: Map,
     pub now: Stamp,
     pub random: StdRng,
-    pub challenges: u64,
-    pub feedback: Vec<Feedback>,
-    pub late_us: f64,
     links: Links,
     surveyors: Vec<(usize, Surveyor)>,
     steps: u64,
@@ -43,6 +39,16 @@ pub struct Stage<'a> {
 
 fn point(place: Place) -> Point {
     Point::from_degrees(place.lat, place.lon).expect("a world's places are on the map")
+}
+
+/// What jitter with a mean of one adds there and back.
+pub fn two_jitters(random: &mut impl Rng) -> f64 {
+    -((1.0 - random.random::<f64>()) * (1.0 - random.random::<f64>())).ln()
+}
+
+/// What a client's own link adds there and back, on average.
+pub fn last_mile_us(client: &Client) -> f64 {
+    2e3 * (client.last_mile.delay_ms + client.last_mile.jitter_ms)
 }
 
 pub fn key(name: &str) -> PublicKey {
@@ -53,16 +59,16 @@ pub fn key(name: &str) -> PublicKey {
 pub fn number(address: SocketAddr) -> usize {
     match address.ip() {
         IpAddr::V4(ip) => ip.to_bits() as usize,
-        IpAddr::V6(_) => unreachable!("the stage gives none"),
+        IpAddr::V6(_) => unreachable!("the network gives none"),
     }
 }
 
-impl<'a> Stage<'a> {
-    pub fn new(world: &'a World) -> anyhow::Result<Self> {
+impl<'a> Network<'a> {
+    pub fn new(world: &'a World, steady: bool) -> anyhow::Result<Self> {
         let surveyed = |place| Disc::new(point(place), ANCHOR_RADIUS_M);
         let relays = world.relays.iter().map(|relay| {
             let kind = match relay.landmark {
-                true => Kind::Landmark { surveyed: surveyed(relay.place), steady: false },
+                true => Kind::Landmark { surveyed: surveyed(relay.place), steady },
                 false => Kind::Volunteer { claimed: point(relay.claimed) },
             };
             (&relay.name, &relay.operator, relay.claimed_capacity, kind)
@@ -87,21 +93,7 @@ impl<'a> Stage<'a> {
         };
         let surveyors = entries.iter().filter(|entry| entry.is_anchor()).map(surveyor).collect();
         let (links, random) = (Links::new(&world.settings)?, StdRng::seed_from_u64(world.settings.seed));
-        let uplinks = world.relays.iter().map(Uplink::new).collect();
-        Ok(Self {
-            world,
-            entries,
-            uplinks,
-            map,
-            now,
-            random,
-            challenges: 0,
-            feedback: Vec::new(),
-            late_us: 0.0,
-            links,
-            surveyors,
-            steps: 0,
-        })
+        Ok(Self { world, entries, steady, map, now, random, links, surveyors, steps: 0 })
     }
 
     pub fn endpoint_of(&self, client: &Client) -> usize {
@@ -122,13 +114,6 @@ impl<'a> Stage<'a> {
         }
     }
 
-    /// Has a node send a packet, and returns how long it holds it.
-    pub fn send_us(&mut self, node: usize) -> f64 {
-        let Some(uplink) = self.uplinks.get_mut(node) else { return 0.0 };
-        uplink.packets += 1;
-        self.world.relays[node].added_delay_ms * 1e3 + uplink.wait_us(&mut self.random)
-    }
-
     /// There and back, without jitter.
     pub fn link_us(&self, from: Place, to: Place) -> f64 {
         self.links.plain(from, to).delay_us + self.links.plain(to, from).delay_us
@@ -139,39 +124,34 @@ impl<'a> Stage<'a> {
         places.iter().map(|&to| self.link_us(from, to) + 2e3 * self.world.settings.network.jitter_ms).collect()
     }
 
-    /// What jitter and lateness add to this many packets in a row.
-    pub fn jitter_us(&mut self, packets: usize) -> f64 {
-        let mut draw = || -(0..packets).map(|_| 1.0 - self.random.random::<f64>()).product::<f64>().ln();
-        let usual_us = draw() * self.world.settings.network.jitter_ms * 1e3 + draw() * self.late_us;
-        let stalled = self.random.random_bool(STALLED_SHARE * packets as f64);
-        usual_us - f64::from(stalled) * (1.0 - self.random.random::<f64>()).ln() * STALL * self.late_us
+    /// One exchange with a node, whose own delay and jitter count.
+    pub fn ping_us(&self, from: Place, node: usize, random: &mut impl Rng) -> f64 {
+        let added_ms = self.world.relays.get(node).map_or(0.0, |relay| relay.added_delay_ms);
+        self.link_us(from, self.place(node))
+            + 1e3 * (added_ms + two_jitters(random) * self.world.settings.network.jitter_ms)
+    }
+
+    /// Roughly the share of exchanges over so many links that are in time, if their mean leaves this much slack. It
+    /// is nothing where most are late, since a client does not use such a circuit.
+    pub fn share_in_time(&self, slack_us: f64, links: usize, from: Option<&Client>) -> f64 {
+        let last_mile_ms = from.map_or(0.0, |client| client.last_mile.jitter_ms);
+        let variance = 2.0 * (links as f64 * self.world.settings.network.jitter_ms.powi(2) + last_mile_ms.powi(2));
+        let deviations = slack_us / 1e3 / variance.sqrt();
+        if deviations > 0.0 { 1.0 - LATE_AT_THE_MEAN * (-LATE_DECAY * deviations).exp() } else { 0.0 }
     }
 
     /// Lets [`STEP`] pass, and has the surveyors do what falls due.
-    pub fn step(&mut self) {
-        self.uplinks.iter_mut().for_each(|uplink| uplink.end_step(self.now));
+    fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
 
         let mut surveyors = std::mem::take(&mut self.surveyors);
         let (mut dropped, batch) = (Vec::new(), self.steps.is_multiple_of(STEPS_PER_BATCH));
-        if batch {
-            self.feedback.drain(..).for_each(|feedback| self.map.heard(&feedback));
-        }
+        let mut random = StdRng::from_rng(&mut self.random);
         for (from, surveyor) in &mut surveyors {
             for (address, challenge) in surveyor.poll(self.now) {
-                let to = number(address);
-                let packets_per_s = match self.uplinks.get_mut(to) {
-                    Some(uplink) if !uplink.is_up => continue,
-                    uplink => uplink.map_or(0, |uplink| uplink.admission.load(self.now)),
-                };
-                let rtt_us = self.link_us(self.place(*from), self.place(to)) + self.send_us(to) + self.jitter_us(2);
-                let answer = Answer {
-                    nonce: challenge.nonce,
-                    circuit_key: [0; 32],
-                    load: Load { packets_per_s, ..Load::default() },
-                };
+                let rtt_us = self.ping_us(self.place(*from), number(address), &mut random);
+                let answer = Answer { nonce: challenge.nonce, circuit_key: [0; 32], load: Load::default() };
                 surveyor.answered(self.now + Duration::from_micros(rtt_us as u64), &answer);
-                self.challenges += 1;
             }
             if batch {
                 self.map.surveyed(&self.entries[*from].key, &surveyor.take_timings());

@@ -1,0 +1,162 @@
+//! How much planning itself loses: what each client's plan would prove over the true links, beside the best circuit.
+
+use std::collections::BTreeMap;
+
+use alibi_planner::{Planning, Settings};
+use alibi_proof::{Borders, Landmark, Terms};
+use alibi_protocol::advice::{Answer, Ping, RelayId, Request};
+use alibi_records::snapshot::Entry;
+use alibi_world::{Client, LastMile, World};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rayon::prelude::*;
+
+use crate::Arguments;
+use crate::best::Best;
+use crate::network::{Network, last_mile_us, number, two_jitters};
+
+/// As a client does: the rounds of scouting, its pings to each relay, and the plans and circuits that it tries.
+const ROUNDS: usize = 3;
+const PINGS: usize = 2;
+const PLANS: usize = 3;
+const TRIES: usize = 3;
+/// It keeps a circuit that proves this share.
+const CONTENT: f64 = 0.9;
+
+/// Sums over clients.
+#[derive(Default)]
+struct Outcome {
+    clients: f64,
+    best: f64,
+    planned: f64,
+    pings: f64,
+    circuits: f64,
+    landmarks: f64,
+    refusal: Option<String>,
+    bureaus: Vec<String>,
+}
+
+pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyhow::Result<()> {
+    let mut network = Network::new(world, !arguments.unsteady)?;
+    network.survey_for(arguments.survey_s);
+    let (best, planning) = (Best::new(&network), Planning::new(settings));
+    let play = |(seed, client): (usize, &Client)| {
+        let (random, at) =
+            (&mut StdRng::seed_from_u64(seed as u64), |endpoint| Client { endpoint: Some(endpoint), ..client.clone() });
+        let mut outcome = Outcome { best: best.share(client), ..play(&network, &planning, client, random) };
+        if arguments.any_bureau {
+            outcome.best = (0..world.endpoints.len()).map(|endpoint| best.share(&at(endpoint))).fold(0.0, f64::max);
+            let named =
+                outcome.bureaus.iter().filter_map(|name| world.endpoints.iter().position(|it| it.name == *name));
+            let shares = named.map(|endpoint| play(&network, &planning, &at(endpoint), random).planned);
+            outcome.planned = shares.fold(outcome.planned, f64::max);
+        }
+        (client.policy.never_twice, outcome)
+    };
+    let outcomes: Vec<(bool, Outcome)> = world.clients.par_iter().enumerate().map(play).collect();
+    for (name, never_twice) in [("never-once", false), ("never-twice", true)] {
+        let outcomes = || outcomes.iter().filter(|it| it.0 == never_twice).map(|it| &it.1);
+        let clients: f64 = outcomes().map(|it| it.clients).sum();
+        let mean = |part: fn(&Outcome) -> f64| outcomes().map(part).sum::<f64>() / clients;
+        println!(
+            "{name}: {:.1}% proves, of {:.1}% at best; a client pings {:.1} relays, builds {:.2} circuits and uses {:.2} landmarks",
+            100.0 * mean(|it| it.planned),
+            100.0 * mean(|it| it.best),
+            mean(|it| it.pings),
+            mean(|it| it.circuits),
+            mean(|it| it.landmarks),
+        );
+        let mut refusals = BTreeMap::<&str, (f64, f64)>::new();
+        for outcome in outcomes() {
+            for cause in outcome.refusal.iter().filter(|_| outcome.planned == 0.0) {
+                let sums = refusals.entry(cause).or_default();
+                *sums = (sums.0 + 100.0 / clients, sums.1 + 100.0 * outcome.best / clients);
+            }
+        }
+        refusals.iter().for_each(|(cause, (all, lost))| println!("  {cause}: {all:.1}%, where {lost:.1}% could prove"));
+    }
+    Ok(())
+}
+
+fn play(network: &Network, planning: &Planning, client: &Client, random: &mut StdRng) -> Outcome {
+    let (mut request, mut outcome) =
+        (Request::new(network.goal(client)), Outcome { clients: 1.0, ..Outcome::default() });
+    let (mut rounds, mut plans, LastMile { delay_ms, jitter_ms, .. }) = (0, 0, client.last_mile);
+    while plans < PLANS && outcome.planned < CONTENT {
+        request.may_scout = rounds < ROUNDS;
+        let pinged: Vec<usize> = match planning.answer(&network.map, &request, random) {
+            Answer::Scout(relays) => {
+                (rounds, outcome.pings) = (rounds + 1, outcome.pings + relays.len() as f64);
+                relays.iter().map(|relay| number(relay.address)).collect()
+            }
+            Answer::Plan(plan) => {
+                let mut entries = Vec::new();
+                for hops in plan.routes.iter().filter_map(|route| plan.hops(route)).take(TRIES) {
+                    let share = if outcome.planned < CONTENT { share(network, client, hops) } else { break };
+                    if share > outcome.planned {
+                        (outcome.planned, outcome.landmarks) =
+                            (share, hops.iter().filter(|hop| hop.is_anchor()).count() as f64);
+                    }
+                    outcome.circuits += 1.0;
+                    entries.push(number(hops[0].address));
+                }
+                plans += 1;
+                entries
+            }
+            Answer::Refused(refusal) => {
+                let cause = format!("{:?}", refusal.cause).chars().take_while(char::is_ascii_alphabetic).collect();
+                (outcome.refusal, outcome.bureaus) = (Some(cause), refusal.bureaus);
+                break;
+            }
+        };
+        for relay in pinged {
+            let mut ping_us = || {
+                network.ping_us(client.place, relay, random) + 1e3 * (2.0 * delay_ms + jitter_ms * two_jitters(random))
+            };
+            let rtt_us = (0..PINGS).map(|_| ping_us() as u32).min().unwrap_or(0);
+            request.pings.insert(0, Ping { relay: RelayId::from(&network.entries[relay].key), rtt_us });
+        }
+        request.pings.truncate(Request::MOST_PINGS);
+        request.jitter_us = (jitter_ms * 1e3 * std::f64::consts::SQRT_2) as u32;
+    }
+    outcome
+}
+
+/// The share of a client's round trips that a circuit would prove.
+fn share(network: &Network, client: &Client, hops: [&Entry; 3]) -> f64 {
+    let (goal, endpoint, relays) =
+        (network.goal(client), network.endpoint_of(client), hops.map(|hop| number(hop.address)));
+    let landmark = |hop: &&Entry| Some(Landmark { disc: hop.surveyed()?, steady: hop.is_steady() });
+    let (landmarks, far_end) = (Vec::from_iter(hops.iter().filter_map(landmark)), network.entries[endpoint].surveyed());
+    let terms = Terms::staged(Borders::current(), &goal.policy, goal.client, &landmarks, far_end.expect("an anchor"));
+    let terms = terms.expect("it was planned");
+
+    let places = [
+        client.place,
+        network.place(relays[0]),
+        network.place(relays[1]),
+        network.place(relays[2]),
+        network.place(endpoint),
+    ];
+    let added_us = |hop: usize| relays.get(hop).map_or(0.0, |&relay| 1e3 * network.world.relays[relay].added_delay_ms);
+    let link_us = |link: usize| {
+        let own_us = if link == 0 { last_mile_us(client) } else { added_us(link - 1) };
+        network.mean_links_us(places[link], &[places[link + 1]])[0] + own_us + added_us(link)
+    };
+    let (mut share, mut stages, mut links, mut time_us) = (1.0, terms.stages().iter().enumerate(), 0, 0.0);
+    for link in 0..4 {
+        let crossings = if goal.policy.never_twice && link % 3 == 0 { 2 } else { 1 };
+        (links, time_us) = (links + crossings, time_us + crossings as f64 * link_us(link));
+        if hops.get(link).is_none_or(|hop| hop.is_steady()) {
+            let (index, stage) = stages.next().expect("each steady landmark ends one");
+            let slack_us = stage.max_rtt_us().map_or(f64::MAX, f64::from) - time_us;
+            share *= network.share_in_time(slack_us, links, (index == 0).then_some(client));
+            (links, time_us) = (0, 0.0);
+        }
+    }
+    let by_way = |way: &alibi_proof::LegLimits| {
+        network.share_in_time(f64::from(way.entry_rtt_us) - link_us(0), 1, Some(client))
+            * network.share_in_time(f64::from(way.exit_rtt_us) - link_us(3), 1, None)
+    };
+    share * terms.leg_limits().map_or(1.0, |ways| ways.iter().map(by_way).fold(0.0, f64::max))
+}
