@@ -35,6 +35,11 @@ fn half_the_relays_hostile() {
 }
 
 #[test]
+fn stuttering_landmarks_and_shifted_delay() {
+    holds("stages", 7, &["/proved_saved"]);
+}
+
+#[test]
 fn routes_that_change_in_mid_flight() {
     holds("flicker", 7, &["/detoured"]);
 }
