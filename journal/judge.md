@@ -73,3 +73,17 @@ So each now has a world in which only the log fails. That one at first missed to
 
 **A wrong guess.** The first world for claimed positions had relays standing in China and claiming New York. Nothing was sent at all: a planner that goes by the two ends offers no route as slow as New York, and any claim
 that it does accept leaves too little time for a trip to China *both* ways. The lie pays only together with a one-way detour.
+
+## A ceiling for stages, and a count that fades
+
+The old ceiling takes every relay as a waypoint under one RTT. No product can use that rule, and stages can pass it, so it stopped saying how much is left to win. The staged ceiling goes by the product's own rule.
+Volunteers are then no waypoints, so the quickest way from an end to each site through one volunteer is all that matters of them, and the four shapes of circuit (no landmark, middle, exit, both) are each a minimum over
+those. Never-twice couples the two outer legs, but its allowed region is a staircase, and each step is searched by itself. A test compares the result with trying every triple, under all, half and no landmarks steady.
+Neither ceiling is always the higher. `fenwater` at scale 0.03 with 12 landmarks had 18,272 in stages and 16,822 with one RTT; `fenwater-internet` at 0.04 had 32,884 and 36,336, perhaps because a volunteer as a waypoint excuses the bend that it makes.
+
+A fading count depends on the order of all of a session's endings, and round trips reach the judge in the order of their saving. So it keeps 16 bytes for each ending of a session that may fade, and replays them at the end. Replaying behind a
+lag would bound the memory, but a long outage of the log would then make the judge wrong. Sessions with a given count keep only their Unproved endings. With 3 to 5% loss on most last miles, 30 sessions went on past a plain count of three
+in a simulated run, and neither the judge nor a second checker with exact fractions objected to any.
+
+A world with stopping clocks is of use only if it would show a landmark that is wrongly trusted. With every landmark of `stages` declared steady, though a quarter kept stopping their clocks, the judge objected to 85 of 10,319 round trips
+from real processes, each with a time that beat light in fibre. With the true statement it objected to none.
