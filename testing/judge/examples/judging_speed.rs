@@ -57,7 +57,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let report = Report::new(&world, &summary, Costs::default())?;
     println!("ceiling {:.1}% in {:.1?}", 100.0 * report.provable as f64 / trips, started.elapsed());
     for (name, kind) in &report.by_policy {
-        println!("  {name}: {} of {}", kind.provable, kind.offered);
+        println!("  {name}: {} of {}, and {} in stages", kind.provable, kind.offered, kind.provable_staged);
     }
     Ok(())
 }
