@@ -43,12 +43,15 @@ impl Memory {
         self.rtts_us.get(anchor).into_iter().flatten()
     }
 
-    /// A remembered time only ever falls.
-    pub fn learn(&mut self, anchor: PublicKey, learned: Learned) {
+    /// A remembered time only ever falls, unless the anchor is steady, and so knows that it has not moved.
+    pub fn learn(&mut self, anchor: PublicKey, steady: bool, learned: Learned) {
         if learned.epoch == self.epoch {
             let known = self.rtts_us.entry(anchor).or_default();
             for (witness, rtt_us) in learned.rtts_us {
-                known.entry(witness).and_modify(|known| *known = rtt_us.min(*known)).or_insert(rtt_us);
+                known
+                    .entry(witness)
+                    .and_modify(|known| *known = if steady { rtt_us } else { rtt_us.min(*known) })
+                    .or_insert(rtt_us);
             }
         }
     }
@@ -74,15 +77,17 @@ mod tests {
     }
 
     #[test]
-    fn only_a_survey_raises_a_time() {
+    fn only_a_survey_or_a_steady_anchor_raises_a_time() {
         let ([a, b, c], mut memory) = (KEYS, Memory::default());
         for (anchor, witness, rtt_us) in [(a, b, 20), (a, b, 10), (a, b, 30), (b, a, 11), (c, a, 12)] {
-            memory.learn(anchor, Learned { epoch: 0, rtts_us: vec![(witness, rtt_us)] });
+            memory.learn(anchor, false, Learned { epoch: 0, rtts_us: vec![(witness, rtt_us)] });
         }
         assert_eq!(times(&memory), [vec![10], vec![11], vec![12]]);
         memory.forget(&a, |other| *other == c);
-        memory.learn(a, Learned { epoch: 0, rtts_us: vec![(b, 5)] });
-        memory.learn(a, Learned { epoch: 1, rtts_us: vec![(b, 30)] });
+        memory.learn(a, false, Learned { epoch: 0, rtts_us: vec![(b, 5)] });
+        memory.learn(a, false, Learned { epoch: 1, rtts_us: vec![(b, 30)] });
         assert_eq!(times(&memory), [vec![30], vec![], vec![12]]);
+        memory.learn(c, true, Learned { epoch: 1, rtts_us: vec![(a, 15)] });
+        assert_eq!(times(&memory)[2], [15]);
     }
 }

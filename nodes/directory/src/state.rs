@@ -99,7 +99,8 @@ impl Machine for State {
             Command::Publish(delta) => self.publish(Arc::from(delta))?,
             // One that is unlisted may not be at its surveyed place.
             Command::Remember { anchor, learned } if self.listing.lists(&anchor, &self.view.roster) => {
-                self.memory.learn(anchor, learned);
+                let steady = self.view.roster.role(&anchor).is_some_and(|role| role.is_steady());
+                self.memory.learn(anchor, steady, learned);
             }
             Command::Remember { .. } => {}
             Command::Recall(part) => self.recall_roster(part),
