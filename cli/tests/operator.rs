@@ -215,7 +215,9 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
     nodes.iter().for_each(|name| network.start_node(name));
     network.await_status("receipts: 2 Proved");
     network.send("reporter", "harbour", "third").ok();
-    assert_eq!(audited(&network, "harbour"), 3);
+    let audit = network.run(&["audit", "--home", "editor", "--story", "harbour"]);
+    assert!(audit.out.contains("3 Proved") && !audit.out.contains("rewritten"), "{audit:?}");
+    audit.fails(1, "may have lost receipts");
 }
 
 #[test]

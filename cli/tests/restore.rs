@@ -10,7 +10,7 @@ use alibi_log::Shards;
 use alibi_log::calls::Retain;
 use alibi_operator::{Folder, Session};
 use alibi_records::receipts::Day;
-use common::{FAR, Network};
+use common::{FAR, Network, Ran};
 
 impl Network {
     /// Stops a group's replicas, which are named as in `log-710`, and returns their names.
@@ -25,13 +25,13 @@ impl Network {
         self.start_listed(&told);
     }
 
-    /// How many receipts of a story an editor, new to the log, finds and can recheck.
-    fn audited(&self, story: &str) -> usize {
+    /// Audits a story as an editor who is new to the log. Returns that, and how many receipts she could recheck.
+    fn audit(&self, story: &str) -> (Ran, usize) {
         let editor = format!("editor-{}", rand::random::<u32>());
         self.add_editor(&editor);
-        self.run(&["audit", "--home", &editor, "--story", story, "--never", FAR, "--export", "all.jsonl"]).ok();
+        let ran = self.run(&["audit", "--home", &editor, "--story", story, "--never", FAR, "--export", "all.jsonl"]);
         self.run(&["verify", "all.jsonl", "--network", "alibi-network/network.toml"]).ok();
-        fs::read_to_string(self.path("all.jsonl")).unwrap().lines().count()
+        (ran, fs::read_to_string(self.path("all.jsonl")).unwrap().lines().count())
     }
 
     fn snapshot(&self) -> u64 {
@@ -76,11 +76,13 @@ fn a_restored_directory_keeps_every_order_and_uses_no_number_twice() {
     let mut newest = network.snapshot();
     for round in 1..=2 {
         network.stop("directory");
-        network.restore(&["backup", "--group", "directory"]);
+        // The shards are running, and so are left alone.
+        network.restore(&["backup"]);
         assert!(network.await_status("1 banned").contains("log-1"));
         assert!(round > 1 || network.run(&["admin", "members"]).ok() == members);
         assert!(network.snapshot() > std::mem::replace(&mut newest, network.snapshot()));
-        assert_eq!(network.audited("harbour"), sent + round);
+        let (ran, receipts) = network.audit("harbour");
+        assert_eq!((ran.code, receipts), (Some(0), sent + round));
         // No other node was restarted, and she has used a snapshot that the backup lacks.
         network.send("ana", "harbour", "again").ok();
     }
@@ -130,7 +132,7 @@ fn a_group_is_restored_from_its_last_survivor() {
         network.await_status("receipts: 1 Proved");
     }
     network.send("ana", "harbour", "second").ok();
-    assert_eq!(network.audited("harbour"), 2);
+    assert_eq!(network.audit("harbour").1, 2);
     network.run(&["admin", "restore", "ana"]).fails(2, "no sound backup");
 }
 
@@ -156,4 +158,36 @@ fn a_directory_on_old_disks_takes_no_order_until_it_is_restored() {
     network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
     network.await_status("6 volunteer relays");
     assert!(!network.run(&["admin", "members"]).ok().contains("sacked"));
+}
+
+#[test]
+fn a_shard_that_lost_receipts_says_so_and_keeps_nothing_of_its_old_disks() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "harbour", "kept").ok();
+    network.run(&["admin", "backup", "older"]).ok();
+    (0..3).for_each(|_| drop(network.send("ana", "harbour", "lost").ok()));
+    network.run(&["admin", "backup", "newer"]).ok();
+    network.run(&["admin", "restore", "older", "--group", "log-0"]).fails(2, "is running, and has more");
+
+    let replicas = network.stop("log");
+    network.run(&["admin", "restore", "older", "--group", "log-0"]).ok();
+    // One host never gets its new folder, and on another it is copied over the old one.
+    for (name, copied_over) in replicas.iter().zip([false, true]) {
+        let (data, new) = (network.home_of(name).join("data"), network.path(name));
+        fs::rename(&data, &new).and_then(|()| fs::rename(data.with_extension("old-1"), &data)).unwrap();
+        if copied_over {
+            network.copy(&new.join("."), data.to_str().unwrap());
+        }
+    }
+    replicas.iter().for_each(|name| network.start_node(name));
+    network.await_status("receipts: 1 Proved");
+    network.send("ana", "harbour", "later").ok();
+    network.run(&["admin", "backup", "newer"]).fails(1, "back up into a new folder");
+    network.run(&["admin", "backup", "older"]).ok();
+
+    network.kill(&replicas[2]);
+    let (ran, receipts) = network.audit("harbour");
+    ran.fails(1, "may have lost receipts");
+    assert_eq!(receipts, 2);
 }

@@ -6,11 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use alibi_base::Identity;
-use alibi_log::calls::{AskScope, Latest};
+use alibi_log::calls::{AskScope, Latest, Losses};
 use alibi_log::{Filter, Shards};
 use alibi_proof::Verdict;
 use alibi_records::Network;
-use alibi_records::receipts::{Circuit, Claim, Day, Permit, SessionId, Verifier};
+use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, Permit, SessionId, Verifier};
 use alibi_verify::{Fault, Question, Report, Tally};
 use anyhow::Context;
 use rayon::prelude::*;
@@ -120,6 +120,11 @@ impl Editor {
         for why in memory::check_and_update(memory, &self.shards, self.verifier.network(), &pinned).await? {
             tally.fault(Fault::Rewritten, || why);
         }
+        for Pinned { shard, .. } in &pinned {
+            for loss in self.shards.read(*shard, &Losses).await?.iter().filter(|loss| loss.touches(filter)) {
+                tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
+            }
+        }
         self.read(&pinned, filter, &mut tally, &mut show).await?;
         // A session may begin before the first day, or end after the last.
         if filter.from.is_some() || filter.to.is_some() {
@@ -199,7 +204,9 @@ fn count(batch: &Batch, tally: &mut Tally, show: &mut impl FnMut(&[Item]) -> io:
     let mut items = Vec::new();
     for (position, Entry { circuit, record, .. }) in batch.entries().iter().enumerate() {
         for (claim, verdict) in record.receipts() {
-            if tally.receipt(circuit, record.day, claim, verdict) {
+            if batch.lacks_snapshot(claim, verdict) {
+                tally.fault(Fault::NoSnapshot, || ClaimId { session: circuit.session(), seq: claim.seq }.to_string());
+            } else if tally.receipt(circuit, record.day, claim, verdict) {
                 items.push(Item { batch, position, receipt: Some((claim, verdict)) });
             }
         }

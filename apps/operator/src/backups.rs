@@ -1,6 +1,7 @@
 //! Backing groups up, and restoring them.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -8,6 +9,7 @@ use std::time::SystemTime;
 use alibi_base::{BadInput, Home, PublicKey, files};
 use alibi_replica::Admin;
 use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::replicas::{FORMAT, Group, check_format};
@@ -41,21 +43,46 @@ impl Session {
         // The folder thus learns of holds that an older release placed.
         self.retained().await.map(|_| groups)
     }
-}
 
-impl Folder {
     /// Fills the homes of groups' present replicas, and returns those homes. Each group will carry out the operator's
     /// later orders again before it answers anyone.
     ///
-    /// `source` is a backup, or the home or `data` folder of a stopped replica. A `data` folder that was in a home is
-    /// moved aside, not deleted.
-    pub async fn restore(&self, source: &Path, only: Option<&str>) -> anyhow::Result<Vec<Home>> {
-        let mut copies = self.copies_in(source)?;
+    /// `source` is a backup, or the home or `data` folder of a stopped replica. A group is left alone, and `tell` hears
+    /// why, while one of its replicas runs with more than the source has.
+    pub async fn restore(&self, source: &Path, only: Option<&str>, tell: impl Fn(String)) -> anyhow::Result<Vec<Home>> {
+        let mut copies = self.folder.copies_in(source)?;
         copies.retain(|(group, _)| only.is_none_or(|name| name == group.to_string()));
         ensure!(!copies.is_empty(), files::blame(source, "holds no such group"));
+        let newer = try_join_all(copies.iter().map(|(group, copy)| self.newer_replica(group, copy))).await?;
+        let mut wanted = Vec::new();
+        for ((group, copy), newer) in copies.into_iter().zip(newer) {
+            match newer {
+                Some(at) => tell(format!("{group} is left alone: its replica at {at} is running, and has more.")),
+                None => wanted.push((group, copy)),
+            }
+        }
+        let advice = "if a group has lost its majority, stop its survivors, and restore from the folder of the newest";
+        ensure!(!wanted.is_empty(), BadInput(format!("nothing was restored; {advice}")));
+        if self.folder.orders()?.roster.is_empty() {
+            tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
+        }
+        self.folder.fill_homes(&wanted).await
+    }
+
+    async fn newer_replica(&self, group: &Group, copy: &Path) -> anyhow::Result<Option<SocketAddr>> {
+        let (_, entries) = alibi_replica::examine(copy)?;
+        let answers = Admin::new(&self.node, &group.members).status().await;
+        let newer = answers.into_iter().find(|(_, status)| status.as_ref().is_ok_and(|it| it.logged > entries));
+        Ok(newer.map(|(peer, _)| peer.address))
+    }
+}
+
+impl Folder {
+    /// A `data` folder that was in a home is moved aside, not deleted.
+    async fn fill_homes(&self, copies: &[(Group, PathBuf)]) -> anyhow::Result<Vec<Home>> {
         let (orders, start) = (self.orders()?, self.record(|orders| orders.leap(SystemTime::now()))?);
         let (mut homes, fresh) = (Vec::new(), |home: &Home| home.path().join("data.restoring"));
-        for (group, copy) in &copies {
+        for (group, copy) in copies {
             ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
             for peer in &group.members {
                 let gone = || format!("the operator's folder has no home for the replica at {}", peer.address);
@@ -65,7 +92,7 @@ impl Folder {
                     fs::remove_dir_all(&data)?;
                 }
                 match group.shard {
-                    Some(shard) => alibi_log::restore(copy, &data, &group.members, shard, &orders.log).await?,
+                    Some(shard) => alibi_log::restore(copy, &data, &group.members, shard, &orders.log, start).await?,
                     None => alibi_directory::restore(copy, &data, &group.members, roster, start).await?,
                 }
                 homes.push(home);
@@ -91,7 +118,7 @@ impl Folder {
             return groups.iter().map(|old| Ok((self.group(old.shard)?, source.join(old.to_string())))).collect();
         }
         let data = Some(Home::new(source).data()).filter(|data| data.exists()).unwrap_or(source.into());
-        let members = alibi_replica::members_in(&data).map_err(|why| BadInput(why.to_string()))?;
+        let (members, _) = alibi_replica::examine(&data).map_err(|why| BadInput(why.to_string()))?;
         let theirs = |group: &Group| group.members.iter().any(|peer| members.contains(peer));
         let group = self.groups()?.into_iter().find(theirs);
         Ok(vec![(group.ok_or_else(|| files::blame(source, "is of no group of this network"))?, data)])

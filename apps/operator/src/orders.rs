@@ -23,7 +23,7 @@ pub(crate) struct Orders {
     pub position: u64,
     pub snapshot: Option<SnapshotId>,
     pub roster: Vec<Member>,
-    /// Where the last restore had the directory count on from.
+    /// Where the last restore had its groups count on from.
     leapt_to: u64,
     pub log: alibi_log::Orders,
 }
@@ -37,10 +37,10 @@ impl Orders {
         }
     }
 
-    /// Where a restored directory counts on from: above any snapshot or position that was ever used.
+    /// Where a restored group counts on from: above any snapshot, position or entry that was ever used.
     ///
-    /// Either of two things is enough. This record is less than a month old; or the clock is right, since the directory
-    /// counts more slowly than its milliseconds.
+    /// The clock is enough, since a group counts more slowly than its milliseconds. So, for snapshots, is a record less
+    /// than a month old.
     pub fn leap(&mut self, now: SystemTime) -> u64 {
         let clock = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         self.leapt_to = clock.max(self.position.max(self.leapt_to) + LEAP);

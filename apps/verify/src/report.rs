@@ -45,6 +45,8 @@ pub enum Fault {
     Unclosed,
     Miscounted,
     Pruned,
+    Restored,
+    NoSnapshot,
     Unproved,
 }
 
@@ -60,6 +62,8 @@ impl Fault {
             Self::Unclosed => "Sessions with no closing count, so their last round trips may be missing",
             Self::Miscounted => "Sessions whose closing count is less than their receipts show",
             Self::Pruned => "Pruned parts of the log on these dates, which may have held more",
+            Self::Restored => "Shards that were restored, and may have lost receipts of these dates",
+            Self::NoSnapshot => "Receipts that cannot be rechecked, since a release before 0.4 lost their snapshots",
         }
     }
 }

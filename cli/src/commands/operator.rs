@@ -224,7 +224,7 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
         }
         Action::Restore { source, group } => {
-            let homes = folder.restore(&source, group.as_deref()).await?;
+            let homes = session(folder)?.restore(&source, group.as_deref(), |note| println!("{note}")).await?;
             println!("Stop all the old replicas of these groups before you start any.");
             to_start(&homes);
         }

@@ -163,7 +163,12 @@ impl Admin {
             return Err(AdminError::Refused(format!("{} is a replica's own folder", folder.display())));
         }
         let (from, save) = self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await?;
-        Copy { node: &self.node, from, disk: &disk }.files(&Manifest::default(), &save).await?;
+        let copy = Copy { node: &self.node, from, disk: &disk };
+        if !copy.extends(&Manifest::read(&disk.manifest())?.unwrap_or_default(), &save).await? {
+            let why = "holds what the group does not, and may be its only copy: back up into a new folder";
+            return Err(AdminError::Refused(format!("{} {why}", folder.display())));
+        }
+        copy.files(&Manifest::default(), &save).await?;
         let entries = save.applied.next_index();
         blocking(move || save.write(&disk).and_then(|()| save.sweep(&disk))).await?;
         Ok(entries)

@@ -13,12 +13,13 @@ use crate::raft::{self, Entry, LogId, Members};
 use crate::store::blocks;
 use crate::store::disk::{self, Disk};
 use crate::store::manifest::Manifest;
+use crate::store::segments::Segments;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
 use crate::{Files, blocking};
 
-/// A restored group starts this many terms on, so that callers prefer its leaders to those of the group it replaces.
-const TERM_GAP: u64 = 1 << 20;
+/// A restored group's term and entries start at least this far on, which is more than a group's elections ever add.
+pub(crate) const LEAP: u64 = 1 << 20;
 
 /// Formats one replica of a new group. Every member must be formatted with the same list before any can serve.
 pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
@@ -29,14 +30,21 @@ pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
 
 /// Formats one replica of a group that goes on from a backup, or from the folder of a stopped replica.
 ///
-/// The group applies the commands `then` before it answers anyone. Every member must be restored from the same source,
-/// with the same list and commands. What the source lacks is lost.
-pub async fn restore(source: &Path, data: &Path, members: &[Peer], then: &[impl Serialize]) -> io::Result<()> {
+/// Its terms and entries count on from `start`, which must be above any that the group has used. So a replica that comes
+/// back on a disk from before is merely behind. The group applies the commands `then` before it answers anyone.
+///
+/// Every member must be restored with the same arguments. What the source lacks is lost.
+pub async fn restore(
+    source: &Path,
+    data: &Path,
+    members: &[Peer],
+    start: u64,
+    then: &[impl Serialize],
+) -> io::Result<()> {
     let (source, data, members) = (source.to_owned(), data.to_owned(), members.to_vec());
-    let then: Vec<_> = then.iter().map(|command| raft::Command(codec::encode(command).into())).collect();
+    let then: Vec<_> = then.iter().map(|it| EntryPayload::Normal(raft::Command(codec::encode(it).into()))).collect();
     let (disk, save, wal, records) = blocking(move || {
         let mut save = last_save(&source)?;
-        save.members = founders(save.applied, &members)?;
         let source = Arc::new(Disk::open(&source)?);
         verify(source.clone(), &save)?;
         let disk = open_empty(&data)?;
@@ -47,18 +55,16 @@ pub async fn restore(source: &Path, data: &Path, members: &[Peer], then: &[impl 
         }
         disk::sync(&disk.files())?;
 
-        // Entries past the save may have been confirmed, so they stay. Only the old group's changes of members go.
-        let without_members = |entry: &Entry| match entry.payload {
-            EntryPayload::Membership(_) => Entry { payload: EntryPayload::Blank, ..*entry },
-            _ => entry.clone(),
-        };
-        let term = tail.term() + TERM_GAP;
-        let added = (tail.last().next_index()..).zip(then).map(|(index, command)| Entry {
-            log_id: raft::log_id(term, index),
-            payload: EntryPayload::Normal(command),
-        });
-        let entries = tail.range(..).map(without_members).chain(added);
-        let records = entries.map(Record::Entry).chain([Record::Vote(raft::spent_vote(term))]).collect();
+        let start = start.max(tail.term().max(tail.last().next_index()) + LEAP);
+        save.applied = Some(raft::log_id(start, start));
+        save.members = founders(save.applied, &members)?;
+        // Commands past the save may have been confirmed, so they stay.
+        let kept = tail.range(..).map(|entry| entry.payload.clone()).filter(|it| matches!(it, EntryPayload::Normal(_)));
+        let entry = |(index, payload)| Record::Entry(Entry { log_id: raft::log_id(start, index), payload });
+        let entries = (start + 1..).zip(kept.chain(then)).map(entry);
+        let records = entries.chain([Record::Vote(raft::spent_vote(start))]).collect();
+        // If this folder is copied over an old one, the old log's files stay, and must be read first.
+        Segments::number_from(&disk, start)?;
         let wal = Wal::open(disk.clone(), save.applied)?;
         Ok((disk, save, wal, records))
     })
@@ -67,9 +73,11 @@ pub async fn restore(source: &Path, data: &Path, members: &[Peer], then: &[impl 
     blocking(move || save.write(&disk)).await
 }
 
-/// The members of the group that a backup, or a stopped replica's folder, is of.
-pub fn members_in(source: &Path) -> io::Result<Vec<Peer>> {
-    Ok(raft::nodes(&last_save(source)?.members).collect())
+/// The members of the group that a backup, or a stopped replica's folder, is of, and how many of its entries it covers.
+pub fn examine(source: &Path) -> io::Result<(Vec<Peer>, u64)> {
+    let save = last_save(source)?;
+    let tail = Wal::peek(Arc::new(Disk::open(source)?), save.applied)?;
+    Ok((raft::nodes(&save.members).collect(), tail.last().next_index()))
 }
 
 fn last_save(source: &Path) -> io::Result<Manifest> {

@@ -26,7 +26,7 @@ use alibi_base::Peer;
 use serde::{Deserialize, Serialize};
 
 pub use admin::{Admin, AdminError, status};
-pub use backup::{create, members_in, restore};
+pub use backup::{create, examine, restore};
 pub use group::{Group, GroupError};
 pub use machine::Machine;
 pub use options::{Options, Tuning};

@@ -82,11 +82,14 @@ pub(crate) struct Copy<'a> {
 impl Copy<'_> {
     /// Makes the files of `wanted` durable here. Those of `held`, an earlier save, are not looked at again.
     pub async fn files(&self, held: &Manifest, wanted: &Manifest) -> io::Result<()> {
+        let term = |save: &Manifest| save.applied.map_or(0, |id| id.leader_id.term);
+        // A disk from before a restore may hold what the group has since written differently.
+        let same_history = term(wanted) < term(held) + crate::backup::LEAP;
         for (name, &extent) in &wanted.files {
             if !blocks::is_name(name) {
                 return Err(io::Error::other(format!("{name:?} cannot name a file")));
             }
-            let start = held.files.get(name).map_or(0, |held| held.len);
+            let start = held.files.get(name).filter(|_| same_history).map_or(0, |held| held.len);
             if start < extent.len && !self.file(name, extent, start, true).await? {
                 // The disk holds sound blocks of some other history.
                 if !self.file(name, extent, 0, false).await? {
@@ -95,6 +98,28 @@ impl Copy<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether each file that both saves have has only grown since `held`.
+    pub async fn extends(&self, held: &Manifest, wanted: &Manifest) -> io::Result<bool> {
+        for (name, old) in &held.files {
+            let Some(new) = wanted.files.get(name).filter(|new| *new != old && old.len > 0) else { continue };
+            if new.len <= old.len {
+                return Ok(false);
+            }
+            let blocks = new.blocks(old.len - 1..old.len);
+            let piece = self.fetch(name, blocks.clone()).await?;
+            let shared = piece.data.get(..(old.len - blocks.start) as usize);
+            if shared.map(|data| blocks::extend_crc(piece.crc_before, data)) != Some(old.crc) {
+                return Ok(false);
+            }
+        }
+        Ok(held.applied <= wanted.applied)
+    }
+
+    async fn fetch(&self, name: &str, blocks: Range<u64>) -> io::Result<Piece> {
+        let fetch = Fetch { name: name.into(), blocks, repair: true };
+        self.node.call(self.from, &fetch, COPY_TIMEOUT).await.map_err(io::Error::other)?.map_err(io::Error::other)
     }
 
     /// Returns whether the chunks' CRCs form one chain, which ends in the extent's.
@@ -124,9 +149,7 @@ impl Copy<'_> {
                 return Ok((held.crc_before, held.crc_after));
             }
         }
-        let fetch = Fetch { name: name.into(), blocks: blocks.clone(), repair: true };
-        let reply = self.node.call(self.from, &fetch, COPY_TIMEOUT).await.map_err(io::Error::other)?;
-        let (piece, disk) = (reply.map_err(io::Error::other)?, self.disk.clone());
+        let (piece, disk) = (self.fetch(name, blocks.clone()).await?, self.disk.clone());
         blocking(move || {
             let stored =
                 extent.encode(&blocks, &piece).ok_or_else(|| io::Error::other("a chunk fails its checksum"))?;

@@ -44,5 +44,5 @@ pub async fn restore(
         Command::Recall(part)
     };
     let then: Vec<_> = (0..PARTS).map(recall).chain([Command::Leap { start }]).collect();
-    alibi_replica::restore(source, data, replicas, &then).await
+    alibi_replica::restore(source, data, replicas, start, &then).await
 }

@@ -9,7 +9,7 @@ use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::{Filter, SignedPruned, Snapshots, Status};
+use crate::{Filter, Loss, SignedPruned, Snapshots, Status};
 
 const MIB: usize = 1 << 20;
 
@@ -62,6 +62,15 @@ pub struct Latest;
 impl Call for Latest {
     const NAME: &'static str = "log.checkpoint";
     type Reply = Reply<Checkpoint>;
+}
+
+/// Asks when the shard was restored.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Losses;
+
+impl Call for Losses {
+    const NAME: &'static str = "log.losses";
+    type Reply = Reply<Vec<Loss>>;
 }
 
 /// Asks for the proof that the tree of `new` leaves extends that of `old`, and for the root of the latter.

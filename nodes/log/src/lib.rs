@@ -22,7 +22,7 @@ mod upkeep;
 
 pub use alibi_records::receipts::Filter;
 pub use node::{Config, Server, create, run};
-pub use restoring::{Orders, restore};
+pub use restoring::{Loss, Orders, restore};
 pub use retention::{Pruned, SignedPruned};
 pub use shards::Shards;
 pub use status::{Status, Totals};

@@ -14,7 +14,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-use crate::calls::{AskScope, Consistency, GetStatus, Latest, Read, Reply, Retain, Retained, Submit};
+use crate::calls::{AskScope, Consistency, GetStatus, Latest, Losses, Read, Reply, Retain, Retained, Submit};
 use crate::check::Checker;
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
@@ -133,6 +133,7 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
+    serve_readers(node, &log, |log, _, _, Losses| async move { log.replica.local(|it| Ok(it.losses().into())) });
     serve_readers::<Read, _>(node, &log, Reading::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| retain(it.clone(), caller, order));

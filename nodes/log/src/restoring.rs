@@ -1,10 +1,11 @@
 //! Making a replica that goes on from an old copy of its shard, without going back on the operator's orders.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::Path;
+use std::{fmt, io};
 
 use alibi_base::Peer;
+use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::Command;
@@ -18,9 +19,43 @@ pub struct Orders {
     pub pruned: Vec<Pruned>,
 }
 
+/// A shard was restored, so it may lack receipts that it had saved on these days.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The day of the last receipt in the copy, if that had any.
+    pub from: Option<Day>,
+    /// The day of the restore.
+    pub to: Day,
+}
+
+impl Loss {
+    pub fn touches(&self, filter: &Filter) -> bool {
+        filter.from.is_none_or(|from| from <= self.to) && filter.to.is_none_or(|to| self.from <= Some(to))
+    }
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.from {
+            Some(from) => write!(f, "restored on {} from a copy that ends on {from}", self.to),
+            None => write!(f, "restored on {} from an empty copy", self.to),
+        }
+    }
+}
+
 /// Formats a replica from a backup or a stopped replica's folder. Give every one of `replicas` the same arguments.
-pub async fn restore(source: &Path, data: &Path, replicas: &[Peer], shard: u16, orders: &Orders) -> io::Result<()> {
+///
+/// `start` is as for [`alibi_replica::restore`].
+pub async fn restore(
+    source: &Path,
+    data: &Path,
+    replicas: &[Peer],
+    shard: u16,
+    orders: &Orders,
+    start: u64,
+) -> io::Result<()> {
     let pruned = orders.pruned.iter().filter(|pruned| pruned.shard == shard).cloned().collect();
     let orders = Orders { holds: orders.holds.clone(), pruned };
-    alibi_replica::restore(source, data, replicas, &[Command::Restored(orders)]).await
+    alibi_replica::restore(source, data, replicas, start, &[Command::Restored { orders, today: crate::node::today() }])
+        .await
 }

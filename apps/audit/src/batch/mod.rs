@@ -72,9 +72,11 @@ impl Unchecked {
         if !record.is_well_formed() {
             return Err(Flaw::Malformed);
         }
-        record.receipts().filter(|(_, logged)| *logged != SNAPSHOT_LOST).try_for_each(|(claim, logged)| {
-            let (_, anchors) = self.snapshots.get(&claim.snapshot).ok_or(Flaw::NoSnapshot(claim.snapshot.number))?;
-            circuit.recheck(claim, logged, |key| anchors.get(key))
+        let mut judged = record.receipts().filter(|(_, logged)| *logged != SNAPSHOT_LOST);
+        judged.try_for_each(|(claim, logged)| match self.snapshots.get(&claim.snapshot) {
+            Some((_, anchors)) => circuit.recheck(claim, logged, |key| anchors.get(key)),
+            None if claim.snapshot.hash.is_none() => Ok(()),
+            None => Err(Flaw::Malformed),
         })
     }
 }
@@ -82,6 +84,11 @@ impl Unchecked {
 impl Batch {
     pub fn entries(&self) -> &[Entry] {
         &self.page.entries
+    }
+
+    /// Whether a receipt was not rechecked: an old release saved it, and then restored the directory without its snapshot.
+    pub(crate) fn lacks_snapshot(&self, claim: &Claim, verdict: Verdict) -> bool {
+        claim.snapshot.hash.is_none() && verdict != SNAPSHOT_LOST && !self.page.snapshots.contains_key(&claim.snapshot)
     }
 
     /// Set, with no entries, where a segment was deleted.

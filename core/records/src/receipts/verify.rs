@@ -33,8 +33,6 @@ pub enum Flaw {
     Checkpoint,
     #[error("it is not in the log that its checkpoint describes")]
     NotIncluded,
-    #[error("the log lacks snapshot {0}, which it names: was the directory restored by a release before 0.4?")]
-    NoSnapshot(u64),
     #[error(transparent)]
     Snapshot(#[from] SnapshotError),
     #[error("the log says {logged:?}, but the recheck gives {rechecked:?}")]

@@ -5,6 +5,6 @@ pub mod disk;
 pub mod files;
 pub mod manifest;
 mod record;
-mod segments;
+pub mod segments;
 pub mod suffix;
 pub mod wal;

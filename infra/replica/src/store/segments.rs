@@ -50,6 +50,11 @@ impl Segments {
         Ok((segments, suffix))
     }
 
+    /// Has a new log's files numbered above this.
+    pub fn number_from(disk: &Disk, number: u64) -> io::Result<()> {
+        disk.write_at(&disk.wal().join(format!("{number:012}")), 0, &record::header())
+    }
+
     /// The first record sent must be a [`Record::Start`]: no file is written to again after a restart.
     pub fn spawn(mut self) -> io::Result<mpsc::Sender<Job>> {
         let (sender, jobs) = mpsc::channel();

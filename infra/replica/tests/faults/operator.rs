@@ -82,7 +82,7 @@ async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
     let (admin, backup) = (cluster.admin(), cluster.path("backup"));
     let first = admin.backup(&backup).await.unwrap();
     corrupt(&backup.join("files/rows-0"), 0.5);
-    let refused = restore(&backup, &cluster.data(3), &cluster.peers[3..], &[(); 0]).await.unwrap_err();
+    let refused = restore(&backup, &cluster.data(3), &cluster.peers[3..], 0, &[(); 0]).await.unwrap_err();
     assert!(refused.to_string().contains("damaged"), "{refused}");
     history.fill(&cluster.group(), 3, 7).await;
     assert!(admin.backup(&backup).await.unwrap() > first);
@@ -102,7 +102,7 @@ async fn a_lone_survivor_founds_a_new_group_with_its_unsaved_entries() {
 async fn restore_on_spares(cluster: &mut Cluster, source: &std::path::Path, history: &History) {
     cluster.hints = cluster.peers[3..].into();
     for host in 3..6 {
-        restore(source, &cluster.data(host), &cluster.hints, &[(); 0]).await.unwrap();
+        restore(source, &cluster.data(host), &cluster.hints, 0, &[(); 0]).await.unwrap();
         cluster.start(host);
     }
     history.fill(&cluster.group(), 3, 1).await;

@@ -18,7 +18,7 @@ use state::State;
 
 use crate::calls::{Refusal, Retain};
 use crate::store::{Dictionaries, Limits, Naming, Recent, Rows, Segment, Snapshots, View, Writer};
-use crate::{Filter, Orders, Totals};
+use crate::{Filter, Loss, Orders, Totals};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Command {
@@ -37,7 +37,10 @@ pub enum Command {
         last: bool,
     },
     /// Written by a restore.
-    Restored(Orders),
+    Restored {
+        orders: Orders,
+        today: Day,
+    },
 }
 
 #[derive(Debug)]
@@ -79,7 +82,11 @@ impl Machine for Log {
             Command::AddSnapshots { segment, snapshots, last } => {
                 self.add_snapshots(segment, &snapshots, last).map(|()| Outcome::Done)
             }
-            Command::Restored(orders) => self.repeat(orders).map(|()| Outcome::Done),
+            Command::Restored { orders, today } => {
+                let from = self.state.segments.last().map(|last| last.day.min(today));
+                self.state.losses.push(Loss { from, to: today });
+                self.repeat(orders).map(|()| Outcome::Done)
+            }
         }
     }
 
@@ -125,6 +132,10 @@ impl Log {
 
     pub fn totals(&self) -> &Totals {
         &self.state.totals
+    }
+
+    pub fn losses(&self) -> &[Loss] {
+        &self.state.losses
     }
 
     pub fn holds(&self) -> &BTreeMap<String, Filter> {

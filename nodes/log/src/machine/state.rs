@@ -9,18 +9,19 @@ use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Naming, Segment, StoredTree};
-use crate::{Filter, Totals};
+use crate::{Filter, Loss, Totals};
 
 pub const FORMAT: u32 = 2;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct State<S = Segment> {
+pub struct State {
     pub tree: StoredTree,
-    pub segments: Vec<S>,
+    pub segments: Vec<Segment>,
     /// Whether the last segment still takes records.
     pub open: bool,
     pub totals: Totals,
     pub holds: BTreeMap<String, Filter>,
+    pub losses: Vec<Loss>,
 }
 
 /// A segment in format 1.
@@ -49,9 +50,10 @@ impl State {
         match codec::decode_prefix(saved).map_err(io::Error::other)? {
             (FORMAT, state) => codec::decode(state).map_err(io::Error::other),
             (1, state) => {
-                let State::<FirstSegment> { tree, segments, open, totals, holds } =
+                let (tree, segments, open, totals, holds): (_, Vec<FirstSegment>, _, _, _) =
                     codec::decode(state).map_err(io::Error::other)?;
-                Ok(Self { tree, segments: segments.into_iter().map(Segment::from).collect(), open, totals, holds })
+                let segments = segments.into_iter().map(Segment::from).collect();
+                Ok(Self { tree, segments, open, totals, holds, losses: Vec::new() })
             }
             (other, _) => {
                 Err(io::Error::other(format!("the log is stored in format {other}; this program reads {FORMAT}")))
