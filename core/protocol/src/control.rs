@@ -31,6 +31,11 @@ pub enum Down {
     NoLease {
         nonce: u32,
     },
+    /// Follows an answer that leaves the client in need, because the endpoint lacks its directory or its planners. It
+    /// is longer the more clients are asking.
+    ComeBack {
+        after_ms: u16,
+    },
     /// `None` if no planner answered.
     Plan {
         nonce: u32,

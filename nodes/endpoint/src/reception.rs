@@ -21,6 +21,12 @@ use crate::once::{Progress, Sender, Senders};
 
 /// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
 const GRID_NS: u64 = 8_000_000;
+/// While it cannot help, a thread spreads its clients' questions to this rate, within these waits.
+const ASKS_PER_MS: usize = 1;
+const SOONEST_MS: usize = 700;
+const LATEST_MS: usize = 3_000;
+/// A lease on a read this old is due for renewal as soon as it arrives.
+const OLD_READ_MS: u32 = 7_000;
 /// How often a retry looks for the reply to its first attempt, which another thread may have.
 const RETRY_LOOK: Duration = Duration::from_millis(10);
 
@@ -119,6 +125,14 @@ impl Reception {
     /// If the circuit is gone or full, the message is lost like a packet, and the client asks again.
     pub fn tell(&mut self, circuit: Handle, message: &Down, due: Stamp) {
         let _lost = self.circuits.send_control(circuit, codec::encode(message), due);
+        let in_need = match message {
+            Down::Lease(lease) => lease.read_age_ms > OLD_READ_MS,
+            other => matches!(other, Down::NoLease { .. } | Down::Plan { answer: None, .. }),
+        };
+        if in_need {
+            let after_ms = (self.circuits.circuit_count() / ASKS_PER_MS).clamp(SOONEST_MS, LATEST_MS) as u16;
+            self.tell(circuit, &Down::ComeBack { after_ms }, due);
+        }
     }
 
     /// Closes the circuits that the directory's news rules out. Returns false if it can rule out none.

@@ -2,23 +2,25 @@
 //!
 //! Sent together they would queue at the smallest relay, go Unproved, and stop the new circuit at once.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use alibi_base::Stamp;
 
+use super::flight::Attempt;
 use super::turn::Turn;
 
 /// Catching up may take one part in this many of what the circuit's smallest relay can send.
 const CATCH_UP_PART: u32 = 50;
 const LONGEST_GAP: Duration = Duration::from_millis(50);
-/// After a long wait many clients catch up at once, so a backlog leaves over the time that it waited, up to this.
-const LONGEST_CATCH_UP: Duration = Duration::from_secs(3);
-const FEW_OFFERS: u32 = 4;
+/// After a common wait every client catches up at once, so a backlog leaves this much more slowly than it gathered.
+const SLOWER: u32 = 2;
 
-/// The time between so many offers, on a circuit whose smallest relay sends this many cells a second.
-pub fn gap(cells_per_s: u32, waited: Duration, waiting: usize) -> Duration {
+/// The time between the offers that wait, on a circuit whose smallest relay sends this many cells a second.
+pub fn gap(cells_per_s: u32, first: &Attempt, rest: &VecDeque<Attempt>, now: Stamp) -> Duration {
     let for_relay = (Duration::from_secs(CATCH_UP_PART.into()) / cells_per_s.max(1)).min(LONGEST_GAP);
-    for_relay.max(waited.min(LONGEST_CATCH_UP) / FEW_OFFERS.max(waiting as u32))
+    let spacing = rest.back().map_or(Duration::ZERO, |last| last.since.at_least_since(first.since) / rest.len() as u32);
+    for_relay.max((SLOWER * spacing).min(now.at_least_since(first.since) / 2))
 }
 
 /// Each new offer lets the oldest one out, and a timer lets out the rest, so a backlog shrinks at any rate of offers.

@@ -88,9 +88,12 @@ impl Core {
             self.standby.tried(turn);
         }
         Some(match self.choosing.chooser()?.next(turn.now, standpoint) {
-            Step::Ask(request) => {
-                Stage::Asking { request: request.into(), nonce: turn.shared.random.random(), asks: 0, until: turn.now }
-            }
+            Step::Ask(request) => Stage::Asking {
+                request: request.into(),
+                nonce: turn.shared.random.random(),
+                asks: 0,
+                until: self.choosing.ask_at,
+            },
             Step::Scout(relays) => {
                 let challenge = |&relay| {
                     let nonce = turn.shared.random.random();

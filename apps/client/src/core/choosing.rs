@@ -58,6 +58,8 @@ pub struct Choosing {
     memories: Vec<(Hash, Memory)>,
     /// How often the client has moved on to the bureau's next instance.
     pub moves: usize,
+    /// The endpoint has asked for no request before this.
+    pub ask_at: Stamp,
     /// Holds until a circuit is drawn.
     pub refusal: Option<Refusal>,
     /// The nonces of scouting that is over.

@@ -14,6 +14,7 @@ use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
 use super::health::Company;
 use super::lease::Needs;
+use super::outbox::Chance;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
 use crate::store::Slot;
@@ -88,6 +89,11 @@ impl Core {
                         self.leave(index, Left::Broken { hop: Some(hop as u8) }, turn);
                     }
                 }
+            }
+            Down::ComeBack { after_ms } => {
+                let at = turn.back_off(Duration::from_millis(after_ms.into()), 0, Duration::MAX);
+                self.leases.come_back(at);
+                self.choosing.ask_at = at;
             }
             Down::NoLease { nonce } => self.leases.declined(nonce, turn),
             Down::Plan { nonce, answer } => match answer.map(|answer| answer.check(|head| turn.shared.verify(head))) {
@@ -171,10 +177,10 @@ impl Core {
     }
 
     /// Signs and sends the claims that are due. Returns whether any was sent.
-    pub(super) fn settle_claims(&mut self, turn: &mut Turn) -> bool {
+    pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
         let identity = &self.profile.identity;
-        self.outbox.sign(identity, idle, turn);
+        self.outbox.sign(identity, Chance { idle, closing, riding }, turn);
         if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|it| it.close()) {
             self.outbox.close_session(identity, context, count, turn);
         }

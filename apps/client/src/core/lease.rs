@@ -236,6 +236,13 @@ impl Leases {
         std::mem::take(&mut self.asks).into_iter().nth(index)
     }
 
+    /// Takes the endpoint's word on when to ask again.
+    pub fn come_back(&mut self, at: Stamp) {
+        if self.asks.is_empty() {
+            self.quiet_until = at;
+        }
+    }
+
     pub fn declined(&mut self, nonce: u32, turn: &mut Turn) {
         self.settle(nonce, turn);
     }

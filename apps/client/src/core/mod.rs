@@ -270,7 +270,7 @@ impl Core {
             self.check_circuits(turn);
             self.choose(turn);
             riding |= self.dispatch(turn);
-            riding |= self.settle_claims(turn);
+            riding |= self.settle_claims(riding, turn);
             self.renew_lease(riding, turn);
             self.keep_control(turn);
             if !self.drain(turn) {

@@ -1,7 +1,8 @@
 //! Claims that the log has not yet saved.
 //!
-//! They leave as soon as no reply is outstanding. While others are in flight they gather briefly, so that one signature
-//! and one cell serve a run of them.
+//! A run in a cell of its own costs as many packets as a round trip. So a client that sends on without waiting for its
+//! receipts lets claims gather for as long as they are still saved in time, and puts them on a data cell if one leaves
+//! near the end of that. For any other they leave as soon as no reply is outstanding.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,10 +20,16 @@ use crate::store::{Kept, Slot};
 
 /// Unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
-/// The longest that claims gather while other round trips are in flight.
-const GATHER: Duration = Duration::from_millis(250);
+/// The aim from a reply to its saved notice, and the time that claims may gather however far away the log is.
+const SAVE_WITHIN: Duration = Duration::from_millis(480);
+const LEAST_GATHER: Duration = Duration::from_millis(50);
+/// How long saving is expected to take, until it has been timed.
+const FIRST_SAVING: Duration = Duration::from_millis(300);
+/// Claims gather until this many offers in a row have each found every receipt saved.
+const AWAITED: u8 = 16;
 /// Runs that may await an answer at once; one only, while the log does not answer.
 const WINDOW: usize = 8;
+/// The first repeat is for a lost cell, and comes as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
 
@@ -73,6 +80,7 @@ struct Signed {
 struct Flying {
     signed: Signed,
     via: LinkId,
+    left: Stamp,
     until: Stamp,
 }
 
@@ -84,6 +92,20 @@ pub struct Outbox {
     /// Attempts in a row that came to nothing, and why the last did.
     stalls: u32,
     trouble: NotSaved,
+    /// The time from a run's leaving to its notice. It rises faster than it falls.
+    saving: Option<Duration>,
+    /// The offers for which claims will still gather.
+    gathering: u8,
+}
+
+/// What lets claims go early.
+#[derive(Clone, Copy)]
+pub struct Chance {
+    /// No round trip is in flight or waiting.
+    pub idle: bool,
+    pub closing: bool,
+    /// A data cell is about to leave.
+    pub riding: bool,
 }
 
 impl Outbox {
@@ -102,6 +124,8 @@ impl Outbox {
             queued,
             flying: Vec::new(),
             stalls: 0,
+            saving: None,
+            gathering: 0,
             trouble: NotSaved::Unreachable,
         }
     }
@@ -147,9 +171,18 @@ impl Outbox {
         }
     }
 
-    /// Signs the drafts that are due. `idle` says that no round trip is in flight or waiting.
-    pub fn sign(&mut self, identity: &Identity, idle: bool, turn: &mut Turn) {
-        let gather = if idle { Duration::ZERO } else { GATHER };
+    pub fn offered(&mut self) {
+        self.gathering = if self.claims > 0 { AWAITED } else { self.gathering.saturating_sub(1) };
+    }
+
+    /// Signs the drafts that are due.
+    pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
+        let longest = SAVE_WITHIN.saturating_sub(self.saving.unwrap_or(FIRST_SAVING)).max(LEAST_GATHER);
+        let gather = match chance {
+            Chance { idle: true, closing, .. } if closing || self.gathering == 0 => Duration::ZERO,
+            Chance { riding: true, .. } => longest * 2 / 3,
+            _ => longest,
+        };
         let is_due =
             |draft: &Draft, turn: &mut Turn| draft.claims.len() == MAX_CLAIMS || turn.reached(draft.since + gather);
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
@@ -175,14 +208,14 @@ impl Outbox {
         self.queued.push_back(Signed { context, run, id, marks });
     }
 
-    /// Queues again the runs whose answers are overdue, and returns whether there were any.
+    /// Queues again the runs whose answers are overdue, and returns whether that has happened twice in a row.
     pub fn expire(&mut self, turn: &mut Turn) -> bool {
         let before = self.queued.len();
         // They go to the back, so that a run which the log cannot take yet holds up no other.
         self.queued.extend(self.flying.extract_if(.., |flying| turn.reached(flying.until)).map(|flying| flying.signed));
         let expired = self.queued.len() > before;
         self.stalls += u32::from(expired);
-        expired
+        expired && self.stalls > 1
     }
 
     /// Queues again the runs whose circuit is gone.
@@ -197,14 +230,15 @@ impl Outbox {
         while self.flying.len() < window
             && let Some(signed) = self.queued.pop_front()
         {
-            let (Sealed { context, hash }, rtt) = (&*signed.context, circuit.rtt());
+            let Sealed { context, hash } = &*signed.context;
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
                 run: signed.run.clone(),
             };
             circuit.say(&Up::Claims(claims), turn.now);
-            let patience = (ANSWER_WAIT * (1 + self.stalls)).min(LONGEST_ANSWER_WAIT);
-            self.flying.push(Flying { signed, via: circuit.id(), until: turn.after(2 * rtt + patience) });
+            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout();
+            let until = turn.after(usual + (ANSWER_WAIT * self.stalls).min(LONGEST_ANSWER_WAIT));
+            self.flying.push(Flying { signed, via: circuit.id(), left: turn.now, until });
         }
         self.flying.len() > before
     }
@@ -225,6 +259,14 @@ impl Outbox {
 
     /// Takes the log's answer, and returns the run's context and claims unless they were settled before.
     pub fn saved(&mut self, saved: &Saved, turn: &mut Turn) -> Option<(Arc<Sealed>, Vec<Settled>)> {
+        if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run()) {
+            // After a repeat, the answer may be to either.
+            let usual = self.saving.unwrap_or(FIRST_SAVING);
+            let took = if self.stalls > 0 { usual * 5 / 4 } else { turn.now.at_most_since(flying.left) };
+            let usual = self.saving.unwrap_or(took);
+            self.saving =
+                Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_ANSWER_WAIT));
+        }
         let Signed { context, run, marks, .. } = self.forget(saved.run(), turn)?;
         (self.stalls, self.trouble) = (0, NotSaved::Unreachable);
         let session = marks.first().map_or_else(|| context.context.session.id(), |mark| mark.id.session);

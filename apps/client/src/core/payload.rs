@@ -15,6 +15,9 @@ use crate::{Event, Offer, Refusal};
 
 /// How long an offer waits for a circuit, a lease or room before it is refused.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// The same for all but the newest, once the client has said that it is blocked. More would only store up a surge for the
+/// end of the trouble.
+const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
 /// A reply that takes longer could not be Proved, since its lease would have run out.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const MOST_WAITING: usize = 1024;
@@ -30,6 +33,7 @@ impl Core {
                 shared.offers += 1;
                 self.waiting.push_back(Attempt { offer, since: now, number: shared.offers, earlier: None });
                 self.backlog.offered();
+                self.outbox.offered();
                 return true;
             }
         };
@@ -92,6 +96,7 @@ impl Core {
         if clearance.is_err() {
             self.backlog.hold();
         }
+        let blocked = matches!(self.status, Status::Blocked { .. });
         let mut sent = false;
         while let Some(attempt) = self.waiting.pop_front() {
             let (attempt, cause) = match &clearance {
@@ -107,7 +112,8 @@ impl Core {
             };
             let hopeless =
                 bar.is_some() || self.abandoned || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
-            if !hopeless && !turn.reached(attempt.since + PATIENCE) {
+            let patience = if blocked && !self.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
+            if !hopeless && !turn.reached(attempt.since + patience) {
                 self.waiting.push_front(attempt);
                 break;
             }
@@ -130,10 +136,7 @@ impl Core {
         if attempt.earlier.is_some_and(|earlier| earlier.process != lane.process) {
             return Some((attempt, Refusal::BureauChanged));
         }
-        if !self.backlog.may_send(
-            backlog::gap(lane.cells_per_s, turn.now.at_least_since(attempt.since), self.waiting.len() + 1),
-            turn,
-        ) {
+        if !self.backlog.may_send(backlog::gap(lane.cells_per_s, &attempt, &self.waiting, turn.now), turn) {
             return Some((attempt, Refusal::Congested));
         }
         let request = attempt.offer.request.encode(id);

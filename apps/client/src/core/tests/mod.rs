@@ -59,8 +59,8 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
 
 #[test]
 fn claims_cost_few_packets_and_are_saved_promptly() {
-    let once = [(false, 0.1, 25.0, 1.0), (false, 1.0, 17.0, 1.0), (false, 20.0, 14.0, 1.5)];
-    let twice = [(true, 0.1, 36.0, 1.0), (true, 1.0, 28.0, 1.0), (true, 20.0, 24.0, 1.5)];
+    let once = [(false, 0.1, 24.0, 1.0), (false, 1.0, 14.5, 1.2), (false, 20.0, 9.0, 6.0)];
+    let twice = [(true, 0.1, 35.0, 1.0), (true, 1.0, 25.0, 1.2), (true, 20.0, 19.0, 6.0)];
     for (never_twice, rate, most_packets, least_run) in once.into_iter().chain(twice) {
         let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;

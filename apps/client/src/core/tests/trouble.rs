@@ -171,7 +171,7 @@ fn on_a_lossy_link_the_count_fades_after_two_stops_unless_she_gave_it_or_asks_ne
             *unproved.entry(trip.circuit()).or_default() += 1;
         }
         assert!(trips.values().all(|trip| trip.refused.is_none()));
-        assert_eq!(unproved.values().any(|count| *count > 8), fades, "{unproved:?}");
+        assert_eq!(unproved.values().any(|count| *count > 6), fades, "{unproved:?}");
         assert_eq!(unproved.len() <= 3, fades, "{unproved:?}");
     }
 }
