@@ -1,4 +1,4 @@
-//! The judge can fail: it catches each of eight deliberate bugs in the running product.
+//! The judge can fail: it catches each deliberate bug in the running product.
 //!
 //! `cargo test -p alibi --features planted --test planted`
 #![cfg(feature = "planted")]
@@ -6,6 +6,7 @@
 mod common;
 mod lab_run;
 mod scratch;
+mod weakened;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -78,6 +78,8 @@ pub enum Lab {
         #[arg(value_name = "WORLD_DIR")]
         world: PathBuf,
     },
+    /// Simulate many hostile worlds, in search of a false proof. Exits 1 if a promise broke
+    Search(alibi_sim::Search),
     /// Make one report from the run folders of a split run's hosts. Exits 1 if a promise broke
     Merge {
         /// The world that they ran
@@ -174,6 +176,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
             return alibi_sim::run(&read(&world)?, &out, keep_clients).map(verdict);
         }
         Lab::Serve { world } => alibi_lab::serve(read(&world)?)?,
+        Lab::Search(search) => return search.run().map(verdict),
         Lab::Merge { world, runs, out } => return alibi_lab::merge(&read(&world)?, &runs, &out).map(verdict),
         Lab::Crew => alibi_lab::crew()?,
         Lab::Hostile(arguments) => alibi_lab::hostile::run(arguments)?,

@@ -30,12 +30,23 @@ pub fn small(name: &str, seed: u64) -> World {
 /// Returns `report.json`, having checked that the exit code agrees with it. `plant` names a deliberate bug, which
 /// only a build with the `planted` feature has.
 pub fn run(world: &World, plant: &str) -> Run {
+    run_by("run", world, plant)
+}
+
+/// The same, by this command of the lab's.
+pub fn run_by(command_name: &str, world: &World, plant: &str) -> Run {
     let folder = Scratch::new();
     let (input, out) = (folder.path().join("world"), folder.path().join("run"));
     world.write(&input).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_alibi"));
-    let ran =
-        command.args(["lab", "run"]).arg(input).arg("--out").arg(&out).env("ALIBI_PLANT", plant).output().unwrap();
+    let ran = command
+        .args(["lab", command_name])
+        .arg(input)
+        .arg("--out")
+        .arg(&out)
+        .env("ALIBI_PLANT", plant)
+        .output()
+        .unwrap();
     println!("{}{}", String::from_utf8_lossy(&ran.stderr), String::from_utf8_lossy(&ran.stdout));
     let report: Value = serde_json::from_slice(&std::fs::read(out.join("report.json")).expect("a report")).unwrap();
     assert_eq!(ran.status.code(), Some(i32::from(!broken(&report).is_empty())));

@@ -11,6 +11,10 @@ pub enum Fault {
     SavedEarly,
     EmptyVote,
     PayloadAfterCount,
+    WorstPairByRtt,
+    StampUnbound,
+    StageSkipped,
+    NoDrift,
 }
 
 #[cfg(feature = "planted")]

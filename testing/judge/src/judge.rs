@@ -95,10 +95,11 @@ impl Judge {
 
         let legs = self.routes.legs(&sent.legs);
         let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
-        self.summary.totals.detoured += u64::from(detoured);
+        self.summary.totals.whole_run.detoured += u64::from(detoured);
         let facts = Facts {
             policy: trip.policy,
             legs,
+            detoured,
             landmarks: sent.relays.map(|relay| self.world.relays[relay].landmark),
             steady: sent.relays.map(|relay| self.world.is_steady(Node::Relay(relay))),
             saved: sent.saved_us.map(|_| trip.outcome),
@@ -119,13 +120,19 @@ impl Judge {
 
     /// A receipt read back from the log, after its round trip was told.
     pub fn receipt(&mut self, receipt: &Receipt) {
-        self.summary.totals.receipts += 1;
+        self.summary.totals.whole_run.receipts_checked += 1;
         let entry = self.ledger.read_back(receipt.id, receipt.snapshot);
         let mut faults = Vec::new();
         if let Some(entry) = &entry {
             let verdict = if receipt.proved { Outcome::Proved } else { Outcome::Unproved };
             faults.extend(entry.read_before.then_some(Fault::LoggedTwice));
             faults.extend(entry.facts.saved.is_some_and(|told| told != verdict).then_some(Fault::ReceiptLost));
+        }
+        if !receipt.stage_rtt_us.is_empty() {
+            let counts = &mut self.summary.totals.whole_run;
+            counts.staged += 1;
+            counts.staged_proved += u64::from(receipt.proved);
+            counts.staged_detoured += u64::from(entry.as_ref().is_some_and(|entry| entry.facts.detoured));
         }
         if receipt.proved {
             let terms = receipt.terms;
@@ -149,7 +156,7 @@ impl Judge {
                 }
             }
         }
-        self.summary.totals.false_proofs += u64::from(faults.iter().any(|fault| fault.falsifies()));
+        self.summary.totals.whole_run.false_proofs += u64::from(faults.iter().any(|fault| fault.falsifies()));
         faults.into_iter().for_each(|fault| self.summary.faults.add(fault, receipt.id));
     }
 

@@ -17,6 +17,8 @@ const READ_BACK: u16 = 1 << 15;
 pub(crate) struct Facts {
     pub policy: Policy,
     pub legs: Legs,
+    /// Whether those legs break that policy.
+    pub detoured: bool,
     pub landmarks: [bool; 3],
     pub steady: [bool; 3],
     /// The verdict that the client was told had been saved.

@@ -19,9 +19,11 @@ mod snapshots;
 mod stops;
 mod summary;
 mod timeline;
+mod whole_run;
 
 pub use faults::Fault;
 pub use judge::Judge;
 pub use records::{Disc, Outcome, Receipt, Route, Sent, Terms, Trip, TripId};
 pub use report::{Costs, Report};
 pub use summary::{Reasons, Summary};
+pub use whole_run::WholeRun;

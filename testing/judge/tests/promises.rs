@@ -162,7 +162,7 @@ fn each_false_receipt_is_caught() {
     ];
     expect(&[], &[honest(0), edited(1, |r| r.rtts_us[0] = Some(26_500))], &[]);
     for (fault, edit) in cases {
-        assert_eq!(expect(&[], &[honest(0), edited(1, edit)], &[fault]).false_proofs, 1);
+        assert_eq!(expect(&[], &[honest(0), edited(1, edit)], &[fault]).whole_run.false_proofs, 1);
     }
     let allied = edited(0, |r| r.terms.alliances = vec!["PT FR".parse().unwrap()]);
     expect(&[], &[allied], &[Fault::CarriedTwice, Fault::NeverTwiceFails]);
@@ -198,7 +198,7 @@ fn each_stage_answers_for_itself_and_only_a_steady_landmark_ends_one() {
 fn a_detour_that_is_unproved_breaks_nothing() {
     let mut record = unproved(0);
     record.sent.legs[1].push(vec![LISBON, MOSCOW, MADRID]);
-    assert_eq!(expect(&[], &[record, honest(1)], &[]).detoured, 1);
+    assert_eq!(expect(&[], &[record, honest(1)], &[]).whole_run.detoured, 1);
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn lost_receipts_wrong_replies_and_impossible_records_are_caught() {
     ];
     for (fault, edit) in cases {
         let report = expect(&[], &[honest(0), edited(100, edit)], &[fault]);
-        assert_eq!((report.false_proofs, report.lost_receipts), (0, u64::from(fault == Fault::ReceiptLost)));
+        assert_eq!((report.whole_run.false_proofs, report.lost_receipts), (0, u64::from(fault == Fault::ReceiptLost)));
     }
     expect(&[], &[edited(0, |r| (r.outcome, r.sent.saved_us, r.copies) = (Outcome::Unknown, None, 0))], &[]);
     expect(&[], &[honest(0), edited(1, |r| (r.sent.id.seq, r.copies) = (0, 0))], &[Fault::IdReused]);
@@ -307,8 +307,8 @@ fn an_offer_counts_once_and_is_proved_only_if_every_attempt_was() {
     judge.offer(&[never]);
     judge.offer(&[Trip { offered_us: 3_750_000, ..trip(&honest(4)) }]);
     judge.offer(&[Trip { reason: Some("Busy".into()), ..Trip::offered(0, policy(), 0) }]);
-    let Report { offered, unproved, proved_saved, sent_in_whole_run, waits, .. } = report(&judge.finish());
-    assert_eq!([offered, unproved, proved_saved, sent_in_whole_run, waits.retried], [4, 2, 1, 4, 1]);
+    let Report { offered, unproved, proved_saved, whole_run, waits, .. } = report(&judge.finish());
+    assert_eq!([offered, unproved, proved_saved, whole_run.sent, waits.retried], [4, 2, 1, 4, 1]);
     assert_eq!((waits.unanswered_share, waits.busy_share), (Some(1.0 / 3.0), Some(0.25)));
     assert_eq!([waits.held_p99_ms, waits.lossless_overhead_p99_ms].map(|ms| ms.unwrap().round()), [251.0, 252.0]);
 }

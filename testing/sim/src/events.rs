@@ -37,6 +37,15 @@ impl Simulation<'_> {
                 self.change(client, Change::Travel(traveller.address()));
             }
             Action::Confirm { client } => self.change(client, Change::Confirm(point(self.homes[client].place))),
+            Action::Freeze { .. } if cue.ending => {
+                std::mem::take(&mut self.frozen).into_iter().for_each(|id| self.resume(id))
+            }
+            Action::Freeze { .. } => {
+                let running: Vec<_> =
+                    (0..).zip(&self.hosts).filter(|(_, host)| host.is_running()).map(|(id, _)| id).collect();
+                running.iter().for_each(|&id| self.pause(id));
+                self.frozen.extend(running);
+            }
             Action::Join { relay } => self.start(scenery.cast.relay(relay)),
             Action::Leave { relay } => self.kill(scenery.cast.relay(relay)),
             Action::Move { relay, to } => {
@@ -74,6 +83,7 @@ impl Simulation<'_> {
 
     /// Brings back every replica that events left down, so that the last receipts can be saved.
     pub fn restore_replicas(&mut self) {
+        std::mem::take(&mut self.frozen).into_iter().for_each(|id| self.resume(id));
         for id in self.scenery.cast.directory.clone().chain(self.scenery.cast.logs.clone()) {
             self.heal(id, None);
             self.act(id, &Action::Resume(self.node(id)));
@@ -87,7 +97,10 @@ impl Simulation<'_> {
         let home = if let Part::Client(client) = self.scenery.cast.member(id).part { Some(client) } else { None };
         let home = home.map(|client| &mut self.homes[client]);
         match *action {
-            Action::Clock { slew_ppm, .. } => self.hosts[id as usize].clock.slew(now_ns, slew_ppm),
+            Action::Clock { slew_ppm, stop_ms, .. } => {
+                self.hosts[id as usize].clock.slew(now_ns, slew_ppm);
+                self.hosts[id as usize].clock.stop(now_ns, (stop_ms * 1e6) as u64);
+            }
             Action::Backup(_) => home.into_iter().for_each(|home| home.backup = home.disk.clone()),
             Action::Kill(_) | Action::PowerLoss(_) => {
                 self.kill(id);

@@ -50,8 +50,8 @@ pub enum State {
 }
 
 impl Host {
-    pub fn new(id: NodeId) -> Self {
-        Self { id, clock: Clock::default(), run: 0, state: State::Down, wake_ns: u64::MAX }
+    pub fn new(id: NodeId, clock: Clock) -> Self {
+        Self { id, clock, run: 0, state: State::Down, wake_ns: u64::MAX }
     }
 
     pub fn start(&mut self) {

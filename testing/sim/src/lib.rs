@@ -17,17 +17,19 @@ mod packets;
 mod planners;
 mod queue;
 mod relays;
+mod search;
 mod simulation;
 mod surveyors;
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use alibi_judge::{Costs, Report, Summary};
 use alibi_lab::parts::{Output, Recorder, Scenery};
 use alibi_world::World;
 
 pub use packets::Packets;
+pub use search::Search;
 use simulation::Simulation;
 
 /// What a run showed.
@@ -35,12 +37,13 @@ pub struct Findings {
     pub summary: Summary,
     /// Those sent in the scored time.
     pub packets: Packets,
+    /// How many requests the planner answered, and the real time that took.
+    pub planning: (u64, Duration),
 }
 
 /// Runs a world. With a folder, it writes the history and receipts of that share of the clients there.
 pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
     events::check(world)?;
-    let start = Instant::now();
     let (scenery, courier) = Scenery::on_virtual_time(world.clone())?;
     let Output { kept, history, export } = match out {
         Some((folder, keep_clients)) => Output::create(&scenery, folder, keep_clients)?,
@@ -49,11 +52,10 @@ pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Find
     let mut simulation = Simulation::new(&scenery, courier, Recorder::new(&scenery, history, &kept));
     simulation.run()?;
     let Simulation { mut recorder, log, directory, network, planners, .. } = simulation;
-    let (plans, planning) = planners.work;
-    tracing::info!("simulated in {:.1?}, of which {planning:.1?} went on {plans} requests for plans", start.elapsed());
+
     recorder.end()?;
     log.read_back(&scenery, &directory, &mut recorder.judge, &kept, export)?;
-    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets })
+    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, planning: planners.work })
 }
 
 impl Findings {
@@ -69,7 +71,9 @@ impl Findings {
 
 /// `lab sim`: writes a run's folder, prints its report, and returns whether every promise held.
 pub fn run(world: &World, folder: &Path, keep_clients: f64) -> anyhow::Result<bool> {
-    let findings = simulate(world, Some((folder, keep_clients)))?;
+    let (start, findings) = (Instant::now(), simulate(world, Some((folder, keep_clients)))?);
+    let (plans, planning) = findings.planning;
+    tracing::info!("simulated in {:.1?}, of which {planning:.1?} went on {plans} requests for plans", start.elapsed());
     let report = findings.report(world)?;
     report.write(folder)?;
     let each = findings.packets.for_each_of(report.offered - report.refused);

@@ -17,6 +17,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::clients::{self, Client, Home};
+use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::endpoints::Endpoint;
 use crate::host::{Host, Input, State};
@@ -38,6 +39,9 @@ const DRAINING_S: u32 = 15;
 const CONTACT_LISTS: u64 = 256;
 /// How often the routes of stray cells are forgotten.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
+
+/// Just within what the proof allows.
+const DRIFT_PPM: f64 = 199.0;
 
 /// What runs on a host. Replicas and planners have no program of their own.
 pub enum Program {
@@ -65,6 +69,8 @@ pub struct Simulation<'a> {
     pub claimed: Vec<Place>,
     /// For `log:leader` and `directory:leader`: the replicas that events took it to mean.
     pub deposed: HashMap<Node, Vec<NodeId>>,
+    /// Those that the world's freeze has paused.
+    pub frozen: Vec<NodeId>,
 
     /// By client.
     pub homes: Vec<Home>,
@@ -93,13 +99,17 @@ impl<'a> Simulation<'a> {
             network: Network { queue: Queue::new(nanos(UPTIME)), courier, packets: Default::default(), scored_ns },
             recorder,
             recorded: Ok(()),
-            hosts: (0..nodes as NodeId).map(Host::new).collect(),
+            hosts: (0..)
+                .zip(&scenery.cast.members)
+                .map(|(id, member)| Host::new(id, clock(member.part, &mut random)))
+                .collect(),
             programs: (0..nodes).map(|_| None).collect(),
             directory: Directory::new(scenery),
             log: Log::new(scenery),
             planners: Planners::new(scenery, &mut random),
             claimed: world.relays.iter().map(|relay| relay.claimed).collect(),
             deposed: HashMap::default(),
+            frozen: Vec::new(),
             homes: (0..world.clients.len()).map(home).collect(),
             shared: Shared::new(scenery.network.snapshot_keys.clone(), StdRng::from_rng(&mut random)),
             contacts: Vec::new(),
@@ -279,4 +289,10 @@ impl<'a> Simulation<'a> {
             self.recorded = recorded;
         }
     }
+}
+
+/// A client's raw clock keeps true time, since the history has readings of it. Every other is fast or slow.
+fn clock(part: Part, random: &mut StdRng) -> Clock {
+    let drift_ppm = if random.random() { DRIFT_PPM } else { -DRIFT_PPM };
+    Clock::new(if matches!(part, Part::Client(_)) { 0.0 } else { drift_ppm })
 }

@@ -256,6 +256,7 @@ impl Flight {
             self.spoil(Flaw::Impossible, shared);
             return None;
         };
+        let stages = super::planted::weaken(stages, &mut self.stage_rtt_us, rtt_us >= self.rtt_us, held.hold_us);
         self.rtt_us = self.rtt_us.max(rtt_us);
         self.stage_rtt_us = std::array::from_fn(|stage| self.stage_rtt_us[stage].max(stages[stage]));
         Some(rtt_us)

@@ -3,6 +3,7 @@
 mod build;
 mod event;
 mod flight;
+mod planted;
 mod route;
 mod transmit;
 

@@ -18,5 +18,10 @@ pub fn flatter(terms: &Terms, mut timings: Timings, lease_age_ms: u32) -> (Timin
             ref stages => timings.stages = StageTimes::new(stages),
         }
     }
+    if planted(Fault::StageSkipped) && !timings.stages.is_empty() {
+        let mut stages = timings.stages.to_vec();
+        stages[0] = terms.stages()[0].least_rtt_us();
+        timings.stages = StageTimes::new(&stages);
+    }
     (timings, if planted(Fault::IgnoreLease) { 0 } else { lease_age_ms })
 }

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use crate::ceiling::{Ceiling, Provable};
 use crate::summary::{Progress, Reasons, Tally, kind, ratio};
-use crate::{Fault, Summary};
+use crate::{Fault, Summary, WholeRun};
 pub use story::Story;
 pub use waits::Waits;
 
@@ -63,12 +63,10 @@ pub struct Report {
     pub cpu_us_per_round_trip: Option<f64>,
     pub relay_processes: usize,
 
-    pub false_proofs: u64,
+    #[serde(flatten)]
+    pub whole_run: WholeRun,
     pub lost_receipts: u64,
     pub broken_promises: Vec<String>,
-    pub detoured: u64,
-    pub sent_in_whole_run: u64,
-    pub receipts_checked: u64,
 
     pub circuit_switches_per_minute: f64,
     pub busiest_operator: Option<Operator>,
@@ -136,7 +134,6 @@ impl Report {
         let by_landmarks = world.relays.iter().zip(&summary.carried).filter(|(relay, _)| relay.landmark);
         let mut reasons = Reasons::default();
         summary.reasons.iter().for_each(|more| reasons.merge(more.clone()));
-        let found = summary.faults.0.iter();
         Ok(Self {
             offered: all.offered,
             refused: all.refused,
@@ -160,14 +157,9 @@ impl Report {
             waits: Waits::new(world, summary, all, &reasons),
             cpu_us_per_round_trip: ratio(costs.cpu_us, sent),
             relay_processes: costs.relay_processes,
-            false_proofs: totals.false_proofs,
+            whole_run: totals.whole_run,
             lost_receipts: summary.found(Fault::ReceiptLost),
-            broken_promises: found
-                .map(|(fault, (count, id))| format!("{}: {count}, first {id}", fault.describe()))
-                .collect(),
-            detoured: totals.detoured,
-            sent_in_whole_run: totals.ever_sent,
-            receipts_checked: totals.receipts,
+            broken_promises: summary.broken_promises(),
             circuit_switches_per_minute: totals.switches as f64 * 60.0 / duration_s,
             busiest_operator: busiest_operator(world, summary, 3.0 * sent),
             landmark_share: ratio(by_landmarks.map(|(_, carried)| carried).sum::<u64>() as f64, 3.0 * sent),

@@ -103,11 +103,7 @@ impl Report {
             ));
             lines.push(("Other clients", format!("{} before, {} during", percent(before), percent(during))));
         }
-        let Self { sent_in_whole_run: sent, detoured, false_proofs, lost_receipts: lost, .. } = self;
-        lines.push((
-            "Whole run",
-            format!("{sent} sent, {detoured} detoured, {false_proofs} false proofs, {lost} lost receipts"),
-        ));
+        lines.push(("Whole run", format!("{}, {} lost receipts", self.whole_run, self.lost_receipts)));
         lines
     }
 }

@@ -13,7 +13,7 @@ use crate::blows::{Cost, died_with_instance};
 use crate::faults::Faults;
 use crate::offer::Offer;
 use crate::stops::SessionUse;
-use crate::{Fault, Outcome, Sent};
+use crate::{Fault, Outcome, Sent, WholeRun};
 use measures::add_counts;
 
 /// With few clients, one moment each would say too little of a changing world. So the run is cut into periods, to
@@ -51,11 +51,7 @@ pub struct Summary {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Totals {
-    /// These four are for the whole run.
-    pub ever_sent: u64,
-    pub detoured: u64,
-    pub receipts: u64,
-    pub false_proofs: u64,
+    pub whole_run: WholeRun,
     pub unproved_bytes: u64,
     pub retried: u64,
     pub unanswered: u64,
@@ -125,7 +121,7 @@ impl Summary {
     pub(crate) fn count(&mut self, world: &World, offer: Offer) {
         let trip = offer.first();
         for sent in offer.attempts() {
-            self.totals.ever_sent += 1;
+            self.totals.whole_run.sent += 1;
             if let Some(replied_us) = sent.replied_us {
                 self.replies.note(replied_us, replied_us);
                 sent.saved_us.into_iter().for_each(|saved_us| self.saves[sent.shard].note(replied_us, saved_us));
@@ -207,13 +203,19 @@ impl Summary {
         self.totals.hostile_circuits = exposed.count() as u64;
     }
 
+    pub fn whole_run(&self) -> WholeRun {
+        self.totals.whole_run
+    }
+
+    /// One line for each kind of fault that was found.
+    pub fn broken_promises(&self) -> Vec<String> {
+        self.faults.0.iter().map(|(fault, (count, id))| format!("{}: {count}, first {id}", fault.describe())).collect()
+    }
+
     /// Adds what another judge found about other clients of the same world.
     pub fn merge(&mut self, other: Self) {
         let (ours, theirs) = (&mut self.totals, other.totals);
-        ours.ever_sent += theirs.ever_sent;
-        ours.detoured += theirs.detoured;
-        ours.receipts += theirs.receipts;
-        ours.false_proofs += theirs.false_proofs;
+        ours.whole_run += theirs.whole_run;
         ours.unproved_bytes += theirs.unproved_bytes;
         ours.retried += theirs.retried;
         ours.unanswered += theirs.unanswered;

@@ -79,7 +79,7 @@ impl Bypass {
                 self.reports.truncate(REPORTS_KEPT);
             }
             Whisper::Meet { yours, partner, theirs } => {
-                tracing::info!("skipping the middle of a circuit");
+                tracing::debug!("skipping the middle of a circuit");
                 self.circuits.insert(LinkId(yours), Some((partner, theirs)));
             }
             Whisper::Cell { circuit, forward, timed, layers } => {

@@ -1,0 +1,101 @@
+//! The search for false proofs: one hostile world for each seed, of a kind and shape that the seed draws.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Instant;
+
+use alibi_judge::WholeRun;
+use alibi_world::{Options, World, WorldError};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+/// Most of the time goes to the world in which nearly every round trip is staged.
+const KINDS: [&str; 10] =
+    ["stages", "stages", "stages", "stages", "stages", "stages", "hostile", "seeded", "flicker", "graze"];
+/// Each world is small and busy, since a client's circuits and plans cost as much as hundreds of its round trips.
+const SCALES: [f64; 3] = [0.005, 0.01, 0.02];
+const OFFERED_AS_AT_SCALE: f64 = 0.1;
+const DURATION_S: f64 = 60.0;
+
+/// The world that a seed stands for, and its kind.
+fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let (kind, scale) = (one_of(&KINDS, random), one_of(&SCALES, random));
+    let (load, duration_s) = (OFFERED_AS_AT_SCALE / scale, Some(DURATION_S));
+    let mut world = alibi_world::generate(kind, &Options { scale, load, seed, duration_s, ..Options::default() })?;
+    world.settings.warmup_s = 2.0;
+    // Links at the speed limit leave a detour the most room to hide in.
+    let network = &mut world.settings.network;
+    if one_of(&[true, false], random) {
+        (network.stretch, network.hop_ms, network.jitter_ms) = ([1.0, 1.0], 0.0, 0.0);
+    }
+    // The longer the hold, the more the clocks' drift counts.
+    world.endpoints.iter_mut().for_each(|it| it.service_ms = one_of(&[it.service_ms, 0.0, 20.0, 2_000.0], random));
+    Ok((kind, world))
+}
+
+fn one_of<T: Copy>(choices: &[T], random: &mut StdRng) -> T {
+    *choices.choose(random).expect("there is something to choose from")
+}
+
+/// The options of `lab search`.
+#[derive(clap::Args)]
+pub struct Search {
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    first_seed: u64,
+    /// How many worlds to run, one on each core at a time
+    #[arg(long, value_name = "N")]
+    seeds: u64,
+    /// Start no world after this time
+    #[arg(long, value_name = "SECONDS")]
+    for_s: Option<u64>,
+    /// The folder for the worlds that break a promise, which `lab sim` replays
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+impl Search {
+    /// Prints what each world showed, and the sums. Returns whether every promise held.
+    pub fn run(&self) -> anyhow::Result<bool> {
+        let (taken, start, (finished, results)) = (AtomicU64::new(0), Instant::now(), mpsc::channel());
+        let take = || {
+            let (number, in_time) =
+                (taken.fetch_add(1, Relaxed), self.for_s.is_none_or(|for_s| start.elapsed().as_secs() < for_s));
+            (number < self.seeds && in_time).then(|| try_seed(self.first_seed.wrapping_add(number), &self.out))
+        };
+        thread::scope(|scope| {
+            for finished in vec![finished; thread::available_parallelism()?.get()] {
+                scope.spawn(move || std::iter::from_fn(take).try_for_each(|result| finished.send(result).ok()));
+            }
+            let (mut all, mut worlds, mut failed) = (WholeRun::default(), 0, 0);
+            for result in results {
+                let (counts, held) = result?;
+                all += counts;
+                (worlds, failed) = (worlds + 1, failed + u64::from(!held));
+            }
+            println!("{worlds} worlds in {} s, of which {failed} failed: {all}", start.elapsed().as_secs());
+            Ok(failed == 0)
+        })
+    }
+}
+
+/// The run's counts, and whether every promise held.
+fn try_seed(seed: u64, out: &Path) -> anyhow::Result<(WholeRun, bool)> {
+    let (kind, world) = world(seed)?;
+    let (counts, broken) = match catch_unwind(AssertUnwindSafe(|| crate::simulate(&world, None))) {
+        Ok(findings) => findings.map(|it| (it.summary.whole_run(), it.summary.broken_promises()))?,
+        Err(_) => (WholeRun::default(), vec!["a core panicked".into()]),
+    };
+    let mut text = format!("seed {seed} ({kind}): {counts}");
+    if !broken.is_empty() {
+        let folder = out.join(seed.to_string());
+        world.write(&folder)?;
+        text += &format!("\n  BROKEN, in {}: {}", folder.display(), broken.join("; "));
+    }
+    println!("{text}");
+    Ok((counts, broken.is_empty()))
+}
