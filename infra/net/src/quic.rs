@@ -40,7 +40,7 @@ impl AsyncUdpSocket for BehindSeam {
         let frame = self.seam.frame(Kind::Quic, transmit.destination, transmit.src_ip, clock::true_ns());
         let mut contents = Vec::with_capacity(Frame::BYTES + transmit.contents.len());
         Frame { stride: transmit.segment_size.unwrap_or(0) as u16, ..frame }.write(transmit.contents, &mut contents);
-        let (destination, contents) = (self.seam.lane(), &contents);
+        let (destination, contents) = (self.seam.worker(), &contents);
         self.socket.try_send(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip: None })
     }
 

@@ -1,5 +1,5 @@
-//! The lab's seam. When [`VARIABLE`] is set, every socket sends its packets to the lab's wire as [frames](Frame),
-//! and hears nobody else. The wire hands each one to its destination after the delay of the true path.
+//! The lab's seam. When [`VARIABLE`] is set, every socket sends its packets to the lab's Earth as [frames](Frame),
+//! and hears nobody else. The Earth hands each one to its destination after the delay of the true path.
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
@@ -11,12 +11,12 @@ pub const VARIABLE: &str = "ALIBI_SEAM";
 
 static CURRENT: OnceLock<Option<Seam>> = OnceLock::new();
 
-/// Where the wire listens, and who this process is.
+/// Where the Earth listens, and who this process is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Seam {
-    /// The wire's first lane. The others take the ports after it.
-    pub wire: SocketAddrV4,
-    pub lanes: u16,
+    /// The Earth's first worker. The others take the ports after it.
+    pub earth: SocketAddrV4,
+    pub workers: u16,
     /// The source of packets from a socket that is bound to no address in particular.
     pub own: Ipv4Addr,
 }
@@ -26,7 +26,7 @@ impl Seam {
     pub fn current() -> Option<Self> {
         *CURRENT.get_or_init(|| {
             let text = std::env::var(VARIABLE).ok()?;
-            Some(Seam::parse(&text).unwrap_or_else(|| panic!("{VARIABLE} must be WIRE_IP:PORT,LANES,OWN_IP")))
+            Some(Seam::parse(&text).unwrap_or_else(|| panic!("{VARIABLE} must be EARTH_IP:PORT,WORKERS,OWN_IP")))
         })
     }
 
@@ -38,43 +38,43 @@ impl Seam {
 
     fn parse(text: &str) -> Option<Self> {
         let mut parts = text.split(',');
-        let (wire, lanes, own) = (parts.next()?, parts.next()?, parts.next()?);
-        let lanes = lanes.parse().ok().filter(|&lanes| lanes > 0)?;
-        Some(Self { wire: wire.parse().ok()?, lanes, own: own.parse().ok()? })
+        let (earth, workers, own) = (parts.next()?, parts.next()?, parts.next()?);
+        let workers = workers.parse().ok().filter(|&workers| workers > 0)?;
+        Some(Self { earth: earth.parse().ok()?, workers, own: own.parse().ok()? })
     }
 
-    /// Attaches a socket to one lane, so that its packets stay in order. Sockets take turns.
+    /// Attaches a socket to one worker, so that its packets stay in order. Sockets take turns.
     pub(crate) fn attach(self, bound: SocketAddr) -> Attachment {
         static SOCKETS: AtomicUsize = AtomicUsize::new(0);
         let ip = Some(ipv4(bound.ip())).filter(|ip| !ip.is_unspecified()).unwrap_or(self.own);
         let turn = ip.to_bits() as usize + SOCKETS.fetch_add(1, Ordering::Relaxed);
-        let port = self.wire.port() + (turn % usize::from(self.lanes)) as u16;
-        Attachment { wire: *self.wire.ip(), lane_port: port.into(), own: SocketAddrV4::new(ip, bound.port()) }
+        let port = self.earth.port() + (turn % usize::from(self.workers)) as u16;
+        Attachment { earth: *self.earth.ip(), worker_port: port.into(), own: SocketAddrV4::new(ip, bound.port()) }
     }
 }
 
 impl fmt::Display for Seam {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{},{},{}", self.wire, self.lanes, self.own)
+        write!(f, "{},{},{}", self.earth, self.workers, self.own)
     }
 }
 
 /// One socket's end of the seam.
 #[derive(Debug)]
 pub(crate) struct Attachment {
-    wire: Ipv4Addr,
-    lane_port: AtomicU16,
+    earth: Ipv4Addr,
+    worker_port: AtomicU16,
     own: SocketAddrV4,
 }
 
 impl Attachment {
-    pub fn lane(&self) -> SocketAddr {
-        (self.wire, self.lane_port.load(Ordering::Relaxed)).into()
+    pub fn worker(&self) -> SocketAddr {
+        (self.earth, self.worker_port.load(Ordering::Relaxed)).into()
     }
 
-    /// Sends through the lane that has just delivered. For a relay that is the one on its own core.
-    pub fn answer_through(&self, lane: SocketAddr) {
-        self.lane_port.store(lane.port(), Ordering::Relaxed);
+    /// Sends through the worker that has just delivered. For a relay that is the one on its own core.
+    pub fn answer_through(&self, worker: SocketAddr) {
+        self.worker_port.store(worker.port(), Ordering::Relaxed);
     }
 
     /// The frame for a packet that leaves at `sent_ns`.
@@ -83,9 +83,9 @@ impl Attachment {
         Frame { kind, from, to: SocketAddrV4::new(ipv4(peer.ip()), peer.port()), stride: 0, tag: 0, sent_ns }
     }
 
-    /// The packet in a datagram from the wire. A clock frame takes effect here.
+    /// The packet in a datagram from the Earth. A clock frame takes effect here.
     pub fn open<'a>(&self, sender: SocketAddr, datagram: &'a [u8]) -> Option<(Frame, &'a [u8])> {
-        let (frame, bytes, _) = Frame::read(datagram).filter(|_| sender.ip().to_canonical() == self.wire)?;
+        let (frame, bytes, _) = Frame::read(datagram).filter(|_| sender.ip().to_canonical() == self.earth)?;
         if frame.kind == Kind::Clock {
             crate::clock::adjust(frame.tag as i64, frame.sent_ns as i64);
             crate::clock::stop(frame.stride);
@@ -114,7 +114,7 @@ pub enum Kind {
     Clock,
 }
 
-/// The header before each packet. A datagram to the wire may hold many frames; one from the wire holds one.
+/// The header before each packet. A datagram to the Earth may hold many frames; one from the Earth holds one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Frame {
     pub kind: Kind,
@@ -123,7 +123,7 @@ pub struct Frame {
     /// The length of each packet in a train, or 0 if there is only one.
     pub stride: u16,
     pub tag: u64,
-    /// The sender's raw clock, so that the wire's own lateness in reading adds no delay.
+    /// The sender's raw clock, so that the Earth's own lateness in reading adds no delay.
     pub sent_ns: u64,
 }
 
@@ -186,7 +186,7 @@ mod tests {
 
     #[test]
     fn a_seam_reads_back_from_its_text() {
-        let seam = Seam { wire: "127.9.0.1:900".parse().unwrap(), lanes: 3, own: Ipv4Addr::new(127, 9, 1, 1) };
+        let seam = Seam { earth: "127.9.0.1:900".parse().unwrap(), workers: 3, own: Ipv4Addr::new(127, 9, 1, 1) };
         assert_eq!(Seam::parse(&seam.to_string()), Some(seam));
     }
 }

@@ -1,4 +1,4 @@
-//! Sockets on loopback, without the seam. The wire's tests cover them behind it.
+//! Sockets on loopback, without the seam. The Earth's tests cover them behind it.
 
 use std::collections::HashMap;
 use std::time::Duration;

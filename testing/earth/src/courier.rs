@@ -1,4 +1,4 @@
-//! The wire without its lanes, for a caller that keeps the time and holds the packets itself.
+//! The Earth without its workers, for a caller that keeps the time and holds the packets itself.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
@@ -8,24 +8,24 @@ use alibi_net::seam::Frame;
 
 use crate::links::{Links, lands};
 use crate::tag::Mark;
-use crate::{Node, NodeId, Physics, Settings, Shared, Wire};
+use crate::{Earth, Node, NodeId, Physics, Settings, Shared};
 
-/// No lane waits for the table of links to grow, so it may be large.
+/// No worker waits for the table of links to grow, so it may be large.
 const MOST_LINKS: usize = 4_000_000;
 
-/// Gives each packet the fate that a lane would, and keeps the same record of its route.
+/// Gives each packet the fate that a worker would, and keeps the same record of its route.
 pub struct Courier {
     shared: Arc<Shared>,
     links: Links,
 }
 
 impl Courier {
-    /// With a wire that has no thread and no socket.
-    pub fn new(seed: u64, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> (Self, Wire) {
+    /// With an Earth that has no thread and no socket.
+    pub fn new(seed: u64, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> (Self, Earth) {
         let address = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
         let settings = Settings { address, cores: Vec::new(), seed, hosts: Vec::new(), host: 0 };
-        let wire = Wire::idle(settings, nodes, physics, Vec::new());
-        (Self { shared: wire.shared.clone(), links: Links::new(seed).remembering(MOST_LINKS) }, wire)
+        let earth = Earth::idle(settings, nodes, physics, Vec::new());
+        (Self { shared: earth.shared.clone(), links: Links::new(seed).remembering(MOST_LINKS) }, earth)
     }
 
     /// When the frame is due, and what it is then. `None` if it is lost.
@@ -37,7 +37,7 @@ impl Courier {
     pub fn deliver(&self, frame: &Frame, due_ns: u64) -> Option<NodeId> {
         let (to, is_end) = (lands(&self.shared, frame, due_ns)?, |node| !self.shared.node(node).is_relay());
         if let Some(cell) = Mark::read(frame.tag).payload().filter(|_| is_end(to)) {
-            self.shared.ledger.page(cell.trip, due_ns).arrive(cell, to, due_ns, is_end);
+            self.shared.logbook.page(cell.trip, due_ns).arrive(cell, to, due_ns, is_end);
         }
         Some(to)
     }
@@ -45,7 +45,7 @@ impl Courier {
     /// Notes that an end did not take a frame that was delivered to it.
     pub fn decline(&self, frame: &Frame) {
         if let Some(cell) = Mark::read(frame.tag).payload() {
-            self.shared.ledger.page(cell.trip, frame.sent_ns).decline(cell);
+            self.shared.logbook.page(cell.trip, frame.sent_ns).decline(cell);
         }
     }
 

@@ -1,11 +1,11 @@
-//! The packets that the wire holds until they are due.
+//! The packets that the Earth holds until they are due.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use alibi_net::seam::Frame;
 
-/// Buffers travel between lanes with their packets, so one lane may be given more than it uses.
+/// Buffers travel between workers with their packets, so one worker may be given more than it uses.
 const MOST_SPARE: usize = 256;
 /// A buffer that a long train has swollen beyond this is not used again.
 const LARGEST_SPARE: usize = 4_096;
@@ -26,7 +26,7 @@ pub(crate) struct Held {
     arrivals: u64,
 }
 
-/// One lane's spare buffers.
+/// One worker's spare buffers.
 #[derive(Default)]
 pub(crate) struct Buffers(Vec<Vec<u8>>);
 

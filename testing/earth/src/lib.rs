@@ -1,21 +1,21 @@
-//! The lab's wire: the network between all nodes of a run.
+//! The lab's Earth: the network between all nodes of a run.
 //!
-//! Every socket behind the seam sends its packets here. The wire queues, delays, drops or cuts each one by where
+//! Every socket behind the seam sends its packets here. The Earth queues, delays, drops or cuts each one by where
 //! its two ends truly are, never delivers one early, and keeps the true route of every tagged cell. It leaves the
 //! lengths of ways to a [`Physics`], and knows nothing of what packets hold.
 
 mod common_clock;
 mod courier;
 mod held;
-mod lane;
-mod ledger;
 mod links;
+mod logbook;
 mod node;
 mod rack;
 mod tag;
 mod trail;
 mod trunk;
 mod usher;
+mod worker;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
@@ -32,9 +32,7 @@ use alibi_net::udp::Waker;
 use common_clock::CommonClock;
 pub use courier::Courier;
 use held::Parcel;
-use lane::Lane;
-pub use lane::Traffic;
-use ledger::Ledger;
+use logbook::Logbook;
 pub use node::{Node, NodeId, Place};
 use parking_lot::Mutex;
 use rack::Rack;
@@ -42,10 +40,12 @@ use rustix::process::Pid;
 pub use tag::{EXTRA_COPY, SPOILED, TAG_BITS};
 pub use trail::{Crossing, Trail};
 use usher::{Guest, Usher};
+pub use worker::Traffic;
+use worker::Worker;
 
 /// What it takes to get from one place to another.
 pub trait Physics: Send + Sync + 'static {
-    /// The way of a packet on one directed link. Lanes remember it until [`Wire::reroute`].
+    /// The way of a packet on one directed link. Workers remember it until [`Earth::reroute`].
     fn way(&self, from: (NodeId, Place), to: (NodeId, Place)) -> Way;
 
     /// The time that light in fibre takes between two places.
@@ -65,15 +65,15 @@ pub struct Way {
     pub via: Option<Place>,
 }
 
-/// How one host's wire is set up.
+/// How one host's Earth is set up.
 #[derive(Debug, Clone)]
 pub struct Settings {
-    /// Where the first lane listens. The others take the ports after it.
+    /// Where the first worker listens. The others take the ports after it.
     pub address: SocketAddrV4,
-    /// A lane polls on each of these cores. With none, there is one lane, which sleeps between packets.
+    /// A worker polls on each of these cores. With none, there is one worker, which sleeps between packets.
     pub cores: Vec<usize>,
     pub seed: u64,
-    /// Where each host's wire hears from the others. It is empty if the run has one host.
+    /// Where each host's Earth hears from the others. It is empty if the run has one host.
     pub hosts: Vec<SocketAddr>,
     pub host: usize,
 }
@@ -83,41 +83,41 @@ impl Settings {
         !self.hosts.is_empty()
     }
 
-    fn lanes(&self) -> u16 {
+    fn workers(&self) -> u16 {
         self.cores.len().max(1) as u16
     }
 }
 
-/// A running wire. Dropping it stops its threads.
-pub struct Wire {
+/// A running Earth. Dropping it stops its threads.
+pub struct Earth {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
-    lanes: Vec<Waker>,
-    /// There is one if the lanes poll.
+    workers: Vec<Waker>,
+    /// There is one if the workers poll.
     usher: Option<Sender<(NodeId, Guest)>>,
 }
 
-/// What the lanes have in common.
+/// What the workers have in common.
 struct Shared {
     settings: Settings,
     nodes: Vec<Node>,
     by_address: foldhash::HashMap<Ipv4Addr, NodeId>,
     physics: Arc<dyn Physics>,
-    /// Counts calls of [`Wire::reroute`].
+    /// Counts calls of [`Earth::reroute`].
     routing: AtomicU32,
-    /// One for each lane.
+    /// One for each worker.
     desks: Vec<Desk>,
-    /// For each lane, the packets that any other may take.
+    /// For each worker, the packets that any other may take.
     racks: Vec<Rack>,
-    /// For each lane, the way to hand it a packet that no other may take.
+    /// For each worker, the way to hand it a packet that no other may take.
     trays: Vec<Sender<Parcel>>,
-    ledger: Ledger,
+    logbook: Logbook,
     /// It is read only if there are other hosts.
     clock: Mutex<CommonClock>,
     stopping: AtomicBool,
 }
 
-/// What other threads need of one lane. It has its cache lines to itself, since the lane writes here at every turn.
+/// What other threads need of one worker. It has its cache lines to itself, since the worker writes here at every turn.
 #[derive(Default)]
 #[repr(align(128))]
 struct Desk {
@@ -126,57 +126,57 @@ struct Desk {
     traffic: Mutex<Traffic>,
 }
 
-impl Wire {
-    /// Starts the lanes. A node's id is its index in `nodes`.
+impl Earth {
+    /// Starts the workers. A node's id is its index in `nodes`.
     pub fn start(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> io::Result<Self> {
-        let (trays, received): (_, Vec<_>) = (0..settings.lanes()).map(|_| mpsc::channel()).unzip();
-        let mut wire = Self::idle(settings, nodes, physics, trays);
-        let mut trunks = trunk::Trunk::open_all(&wire.shared.settings)?;
+        let (trays, received): (_, Vec<_>) = (0..settings.workers()).map(|_| mpsc::channel()).unzip();
+        let mut earth = Self::idle(settings, nodes, physics, trays);
+        let mut trunks = trunk::Trunk::open_all(&earth.shared.settings)?;
         for (index, tray) in (0u16..).zip(received) {
-            let (lane, waker) = Lane::open(wire.shared.clone(), index, tray, trunks.pop())?;
-            wire.lanes.push(waker);
-            wire.threads.push(std::thread::Builder::new().name("wire".into()).spawn(move || lane.run())?);
+            let (worker, waker) = Worker::open(earth.shared.clone(), index, tray, trunks.pop())?;
+            earth.workers.push(waker);
+            earth.threads.push(std::thread::Builder::new().name("earth".into()).spawn(move || worker.run())?);
         }
-        if !wire.shared.settings.cores.is_empty() {
-            let (shared, (door, arrivals)) = (wire.shared.clone(), mpsc::channel());
+        if !earth.shared.settings.cores.is_empty() {
+            let (shared, (door, arrivals)) = (earth.shared.clone(), mpsc::channel());
             let run = move || Usher::new(&shared).run(&arrivals);
-            wire.threads.push(std::thread::Builder::new().name("usher".into()).spawn(run)?);
-            wire.usher = Some(door);
+            earth.threads.push(std::thread::Builder::new().name("usher".into()).spawn(run)?);
+            earth.usher = Some(door);
         }
-        trunk::set_clock(&wire.shared)?;
-        Ok(wire)
+        trunk::set_clock(&earth.shared)?;
+        Ok(earth)
     }
 
     fn idle(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>, trays: Vec<Sender<Parcel>>) -> Self {
         let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
         let shared = Arc::new(Shared {
             by_address: addresses.collect(),
-            desks: (0..settings.lanes()).map(|_| Desk::default()).collect(),
-            racks: (0..settings.lanes()).map(|_| Rack::default()).collect(),
+            desks: (0..settings.workers()).map(|_| Desk::default()).collect(),
+            racks: (0..settings.workers()).map(|_| Rack::default()).collect(),
             trays,
             settings,
             nodes,
             physics,
             routing: AtomicU32::new(0),
-            ledger: Ledger::default(),
+            logbook: Logbook::default(),
             clock: Mutex::new(CommonClock::new(clock::raw_ns(), clock::wall().as_nanos() as u64)),
             stopping: AtomicBool::new(false),
         });
-        Self { shared, threads: Vec::new(), lanes: Vec::new(), usher: None }
+        Self { shared, threads: Vec::new(), workers: Vec::new(), usher: None }
     }
 
     /// The seam for a process that runs the given node.
     pub fn seam(&self, node: NodeId) -> Seam {
         let settings = &self.shared.settings;
-        Seam { wire: settings.address, lanes: settings.lanes(), own: self.node(node).address() }
+        Seam { earth: settings.address, workers: settings.workers(), own: self.node(node).address() }
     }
 
-    /// If the lanes poll, lets a relay's process that has just started share their cores.
+    /// If the workers poll, lets a relay's process that has just started share their cores.
     pub fn seat(&self, relay: NodeId, process: &Child) {
         if let Some(door) = &self.usher
             && let Some(guest) = Guest::find(Pid::from_child(process))
         {
-            door.send((relay, guest)).expect("the usher runs for as long as the wire does");
+            door.send((relay, guest)).expect("the usher runs for as long as the Earth does");
         }
     }
 
@@ -184,13 +184,13 @@ impl Wire {
         self.shared.node(id)
     }
 
-    /// Makes the lanes ask the physics again, after its answers have changed.
+    /// Makes the workers ask the physics again, after its answers have changed.
     pub fn reroute(&self) {
         self.shared.routing.fetch_add(1, Ordering::Release);
     }
 
-    /// Returns once every packet sent so far has its route. A packet leaves from where its sender is when a lane reads
-    /// it, so call this before moving a node whose last packets may still be unread.
+    /// Returns once every packet sent so far has its route. A packet leaves from where its sender is when a worker
+    /// reads it, so call this before moving a node whose last packets may still be unread.
     pub fn catch_up(&self) -> io::Result<()> {
         let address = self.shared.settings.address;
         let nudge = UdpSocket::bind((*address.ip(), 0))?;
@@ -214,16 +214,16 @@ impl Wire {
 
     /// Hands over, and forgets, where the cells with this tag have been.
     pub fn take_trail(&self, tag: u64) -> Trail {
-        let (hops, lost_cell) = self.shared.ledger.take(tag).payload_hops();
+        let (hops, lost_cell) = self.shared.logbook.take(tag).payload_hops();
         Trail::new(&hops, lost_cell, &self.shared.nodes)
     }
 
     /// Forgets the trails that began before this reading of the raw clock, but for those still `wanted`.
     pub fn forget_trails(&self, before_ns: u64, wanted: impl Fn(u64) -> bool) {
-        self.shared.ledger.sweep(before_ns, wanted);
+        self.shared.logbook.sweep(before_ns, wanted);
     }
 
-    /// What has passed so far. A busy lane reports every few milliseconds.
+    /// What has passed so far. A busy worker reports every few milliseconds.
     pub fn traffic(&self) -> Traffic {
         let mut sum = Traffic::default();
         self.shared.desks.iter().for_each(|desk| sum.add(*desk.traffic.lock()));
@@ -231,11 +231,11 @@ impl Wire {
     }
 }
 
-impl Drop for Wire {
+impl Drop for Earth {
     fn drop(&mut self) {
         self.shared.stopping.store(true, Ordering::SeqCst);
-        self.lanes.iter().for_each(Waker::wake);
-        self.threads.drain(..).for_each(|thread| thread.join().expect("the wire's threads don't panic"));
+        self.workers.iter().for_each(Waker::wake);
+        self.threads.drain(..).for_each(|thread| thread.join().expect("the Earth's threads don't panic"));
     }
 }
 
@@ -244,19 +244,21 @@ impl Shared {
         &self.nodes[id as usize]
     }
 
-    /// Gives a packet to the lane that takes it further. All for one other host leave by one lane, so that more of them
-    /// share a datagram. QUIC stays with its lane, which keeps it in order, and a relay's are delivered on its own core.
-    fn hand_over(&self, frame: &Frame, parcel: Parcel, own_lane: u16) {
-        let lane = if parcel.host != self.settings.host {
+    /// Gives a packet to the worker that takes it further. All for one other host leave by one worker, so that more of
+    /// them share a datagram. QUIC stays with its worker, which keeps it in order, and a relay's are delivered on its
+    /// own core.
+    fn hand_over(&self, frame: &Frame, parcel: Parcel, own_worker: u16) {
+        let worker = if parcel.host != self.settings.host {
             parcel.host % self.trays.len()
         } else if frame.kind == Kind::Quic {
-            own_lane.into()
-        } else if let Some(lane) = self.by_address.get(frame.to.ip()).and_then(|&node| self.node(node).seat.lane()) {
-            lane.into()
+            own_worker.into()
+        } else if let Some(worker) = self.by_address.get(frame.to.ip()).and_then(|&node| self.node(node).seat.worker())
+        {
+            worker.into()
         } else {
-            return self.racks[usize::from(own_lane)].put(parcel);
+            return self.racks[usize::from(own_worker)].put(parcel);
         };
-        let _stopping = self.trays[lane].send(parcel);
+        let _stopping = self.trays[worker].send(parcel);
     }
 
     /// The two nodes that a frame runs between, if both still have those addresses and nothing is cut.

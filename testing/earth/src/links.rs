@@ -1,4 +1,4 @@
-//! One lane's memory of the ways between nodes, and the fate of each packet on them.
+//! One worker's memory of the ways between nodes, and the fate of each packet on them.
 
 use std::sync::atomic::Ordering;
 
@@ -6,13 +6,13 @@ use alibi_net::seam::{Frame, Kind};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::ledger::Hop;
+use crate::logbook::Hop;
 use crate::node::Site;
 use crate::tag::{Mark, Payload};
 use crate::{NodeId, Shared, Way, common_clock};
 
-/// Past this many links a lane starts afresh. Its table has room for them from the start, since growing it would
-/// stop the lane for milliseconds.
+/// Past this many links a worker starts afresh. Its table has room for them from the start, since growing it would
+/// stop the worker for milliseconds.
 const MOST_LINKS: usize = 50_000;
 
 type End = (NodeId, Site);
@@ -74,7 +74,7 @@ impl Links {
         let (host, relayed, lost) = (shared.node(to.0).host, shared.node(to.0).is_relay(), luck < link.way.loss);
 
         let mark = Mark::read(frame.tag);
-        let mut page = mark.payload().map(|cell| (cell, shared.ledger.page(cell.trip, frame.sent_ns)));
+        let mut page = mark.payload().map(|cell| (cell, shared.logbook.page(cell.trip, frame.sent_ns)));
         let reached = match (mark, &page) {
             (Mark::Other(site), _) => site,
             (_, page) => page.as_ref().and_then(|(cell, page)| page.site_reached(*cell, from.0)),
@@ -132,7 +132,7 @@ pub(crate) fn lands(shared: &Shared, frame: &Frame, due_ns: u64) -> Option<NodeI
     }
     let reached = match Mark::read(frame.tag) {
         Mark::Other(site) => site,
-        Mark::Payload(cell) => shared.ledger.page(cell.trip, due_ns).site_reached(cell, to),
+        Mark::Payload(cell) => shared.logbook.page(cell.trip, due_ns).site_reached(cell, to),
     };
     let (_, (_, answers_from)) = nearest_ends(shared, from, to);
     reached.filter(|&site| site != answers_from).is_none_or(|site| relay.hear_at(site, due_ns)).then_some(to)

@@ -8,7 +8,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use crate::usher::Seat;
 
-/// A node's index in the list that the wire was started with.
+/// A node's index in the list that the Earth was started with.
 pub type NodeId = u32;
 /// Latitude and longitude, in degrees.
 pub type Place = [f64; 2];
@@ -20,7 +20,7 @@ const LONGEST_QUEUE_NS: u64 = 100_000_000;
 /// After this long, light has got from any place to any other.
 const ROUND_THE_EARTH_NS: u64 = 200_000_000;
 
-/// One node. Its methods change the truth while the wire runs.
+/// One node. Its methods change the truth while the Earth runs.
 #[derive(Debug)]
 pub struct Node {
     pub(crate) host: usize,

@@ -1,7 +1,7 @@
-//! Packets that wait for one lane, where the others can reach them.
+//! Packets that wait for one worker, where the others can reach them.
 //!
-//! A lane that is busy with a relay, or whose core the machine has taken away, would make all that fall due meanwhile
-//! late, while other lanes have nothing to do.
+//! A worker that is busy with a relay, or whose core the machine has taken away, would make all that fall due meanwhile
+//! late, while other workers have nothing to do.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 
 use crate::held::{Held, Parcel};
 
-/// No lane ever waits for another here, since that other may have been stopped. Idle lanes read `due_ns` at every
+/// No worker ever waits for another here, since that other may have been stopped. Idle workers read `due_ns` at every
 /// turn, so each rack has its cache lines to itself.
 #[repr(align(128))]
 pub(crate) struct Rack {
-    /// When the first packet is due. It is too late only while a lane holds the lock, or is putting one in.
+    /// When the first packet is due. It is too late only while a worker holds the lock, or is putting one in.
     due_ns: AtomicU64,
     slot: Sender<Parcel>,
     inside: Mutex<(Receiver<Parcel>, Held)>,
@@ -38,7 +38,7 @@ impl Rack {
         Some(self.due_ns.load(Ordering::Relaxed)).filter(|&due_ns| due_ns != u64::MAX)
     }
 
-    /// The first packet, if it was due by `by_ns` and no other lane is taking one.
+    /// The first packet, if it was due by `by_ns` and no other worker is taking one.
     pub fn take(&self, by_ns: u64) -> Option<(u64, Vec<u8>)> {
         self.next_due_ns().filter(|&due_ns| due_ns <= by_ns)?;
         let (unsorted, held) = &mut *self.inside.try_lock()?;
@@ -69,7 +69,7 @@ mod tests {
     }
 
     #[test]
-    fn lanes_that_race_take_every_packet_once() {
+    fn workers_that_race_take_every_packet_once() {
         const PACKETS: u64 = 20_000;
         let (rack, now_ns) = (Rack::default(), AtomicU64::new(0));
         let take = || {
@@ -82,12 +82,12 @@ mod tests {
             turns.flatten().collect::<Vec<_>>()
         };
         let mut taken: Vec<_> = std::thread::scope(|scope| {
-            let lanes = [scope.spawn(help), scope.spawn(help)];
+            let workers = [scope.spawn(help), scope.spawn(help)];
             for due_ns in 1..=PACKETS {
                 rack.put(parcel(due_ns));
                 now_ns.store(due_ns - due_ns % 4, Ordering::SeqCst);
             }
-            lanes.into_iter().flat_map(|lane| lane.join().unwrap()).collect()
+            workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
         });
         taken.extend(std::iter::from_fn(take));
         taken.sort_unstable();

@@ -1,9 +1,9 @@
 //! What the tag beside a packet says. A relay copies the tag of a cell that came in to the cell that goes out, payload
-//! or not, so the wire learns how that cell came, and what it owes for the way through the relay.
+//! or not, so the Earth learns how that cell came, and what it owes for the way through the relay.
 
 use crate::node::Site;
 
-/// A round trip's tag must fit in this many bits. The wire uses the rest.
+/// A round trip's tag must fit in this many bits. The Earth uses the rest.
 pub const TAG_BITS: u32 = 46;
 /// A hostile relay puts this on its extra copy of a cell. Its way is judged only if it reaches the far end first.
 pub const EXTRA_COPY: u64 = 1 << TAG_BITS;
@@ -29,7 +29,7 @@ pub(crate) struct Payload {
     pub trip: u64,
     /// Its number among those that its end has sent.
     pub cell: u8,
-    /// The step of this host's ledger that it took last.
+    /// The step of this host's logbook that it took last.
     pub step: u16,
     pub copied: bool,
     pub spoiled: bool,

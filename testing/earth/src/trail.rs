@@ -1,6 +1,6 @@
 //! The true routes of one round trip, leg by leg.
 
-use crate::ledger::Hop;
+use crate::logbook::Hop;
 use crate::{Node, NodeId, Place};
 
 /// Where a round trip's payload cells went.

@@ -1,10 +1,10 @@
-//! The link between the wires of different hosts.
+//! The link between the Earths of different hosts.
 //!
-//! The sender's wire works out a packet's delay, and spends some of it waiting for others to share a datagram.
+//! The sender's Earth works out a packet's delay, and spends some of it waiting for others to share a datagram.
 //! The receiver's holds it for the rest. Its deadline crosses on the hosts' [common clock](crate::common_clock).
 //!
 //! A payload cell brings along all that its host knows of its round
-//! trip's routes: whatever reaches a client, its wire knows how it came, even if another host is gone by then.
+//! trip's routes: whatever reaches a client, its Earth knows how it came, even if another host is gone by then.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::common_clock::Reading;
 use crate::held::Parcel;
-use crate::ledger::Page;
+use crate::logbook::Page;
 use crate::tag::{Mark, Payload};
 use crate::{Settings, Shared};
 
@@ -32,10 +32,10 @@ const LONGEST_GATHER_NS: u64 = 20_000_000;
 const GREETINGS: usize = 10;
 const GREET_EVERY: Duration = Duration::from_millis(40);
 
-/// One lane's end of the link.
+/// One worker's end of the link.
 pub(crate) struct Trunk {
     pub inbound: Socket,
-    /// With a port of its own, so that the other host spreads this one's lanes over its lanes.
+    /// With a port of its own, so that the other host spreads this one's workers over its workers.
     outbound: UdpSocket,
     /// By host.
     bundles: Vec<Bundle>,
@@ -63,7 +63,7 @@ impl Head {
     }
 }
 
-/// Sets the common clock by those of the other hosts that are up. The lanes hear their answers.
+/// Sets the common clock by those of the other hosts that are up. The workers hear their answers.
 pub(crate) fn set_clock(shared: &Shared) -> io::Result<()> {
     let Some(own) = own_address(&shared.settings) else { return Ok(()) };
     let socket = UdpSocket::bind((own.ip(), 0))?;
@@ -82,7 +82,7 @@ fn own_address(settings: &Settings) -> Option<SocketAddr> {
 }
 
 impl Trunk {
-    /// One for each lane, or none if the run has one host.
+    /// One for each worker, or none if the run has one host.
     pub fn open_all(settings: &Settings) -> io::Result<Vec<Self>> {
         let Some(own) = own_address(settings) else { return Ok(Vec::new()) };
         let open = |inbound| {
@@ -90,14 +90,14 @@ impl Trunk {
             let bundles = vec![Bundle::default(); settings.hosts.len()];
             Ok(Self { inbound, outbound, bundles })
         };
-        Socket::bind_group_behind(own, settings.lanes().into(), None)?.into_iter().map(open).collect()
+        Socket::bind_group_behind(own, settings.workers().into(), None)?.into_iter().map(open).collect()
     }
 
     /// Queues a packet for its host.
     pub fn push(&mut self, shared: &Shared, &Parcel { due_ns, host, ref datagram }: &Parcel) {
-        let (frame, ..) = Frame::read(datagram).expect("a lane wrote it");
+        let (frame, ..) = Frame::read(datagram).expect("a worker wrote it");
         let (now_ns, bundle) = (clock::raw_ns(), &mut self.bundles[host]);
-        let page = Mark::read(frame.tag).payload().map(|cell| shared.ledger.page(cell.trip, now_ns));
+        let page = Mark::read(frame.tag).payload().map(|cell| shared.logbook.page(cell.trip, now_ns));
         bundle.packets.extend_from_slice(datagram);
         bundle.packets.extend(codec::encode(&(due_ns, page.as_deref())));
         drop(page);
@@ -156,6 +156,6 @@ fn lead_ns(shared: &Shared, head: &Head) -> Option<i64> {
 /// Takes in the page that came with a payload cell, and returns the cell's tag on this host.
 fn adopt(shared: &Shared, now_ns: u64, frame: &Frame, page: &Page) -> Option<u64> {
     let cell = Mark::read(frame.tag).payload()?;
-    let names = shared.ledger.page(cell.trip, now_ns).merge(page)?;
+    let names = shared.logbook.page(cell.trip, now_ns).merge(page)?;
     Some(Mark::Payload(Payload { step: *names.get(usize::from(cell.step))?, ..cell }).tag())
 }

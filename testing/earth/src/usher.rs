@@ -1,4 +1,4 @@
-//! Seats relays on the cores of the polling lanes, and keeps those cores equally busy.
+//! Seats relays on the cores of the polling workers, and keeps those cores equally busy.
 //!
 //! A few relays carry much of the load, and which ones changes as a run goes on. One full core delays a share of all
 //! circuits, so any fixed seating fails while other cores still have room.
@@ -23,22 +23,22 @@ const MOST_MOVED: usize = 8;
 /// Where a node runs, and what it costs there.
 #[derive(Debug, Default)]
 pub(crate) struct Seat {
-    /// One more than the lane whose core it shares, or 0.
-    lane: AtomicU16,
+    /// One more than the worker whose core it shares, or 0.
+    worker: AtomicU16,
     packets: AtomicU32,
 }
 
 impl Seat {
-    pub fn lane(&self) -> Option<u16> {
-        self.lane.load(Ordering::Relaxed).checked_sub(1)
+    pub fn worker(&self) -> Option<u16> {
+        self.worker.load(Ordering::Relaxed).checked_sub(1)
     }
 
-    fn set_lane(&self, lane: Option<u16>) {
-        self.lane.store(lane.map_or(0, |lane| lane + 1), Ordering::Relaxed);
+    fn set_worker(&self, worker: Option<u16>) {
+        self.worker.store(worker.map_or(0, |worker| worker + 1), Ordering::Relaxed);
     }
 
     pub fn count_packet(&self) {
-        if self.lane().is_some() {
+        if self.worker().is_some() {
             self.packets.fetch_add(1, Ordering::Relaxed);
         }
     }
@@ -83,14 +83,14 @@ pub(crate) struct Usher<'a> {
     shared: &'a Shared,
     seated: foldhash::HashMap<NodeId, Guest>,
     admitted: usize,
-    /// For each lane, its spare time so far at the last look.
+    /// For each worker, its spare time so far at the last look.
     spare_ns: Vec<u64>,
 }
 
 /// One core, over the time since the last look.
 #[derive(Debug, Default)]
 struct Bench {
-    lane: u16,
+    worker: u16,
     /// The share of that time in which it had nothing to do.
     spare: f64,
     /// Its relays, after the number of packets that each was given.
@@ -120,28 +120,28 @@ impl<'a> Usher<'a> {
             });
             if balanced.elapsed() >= BALANCE_EVERY {
                 let benches = self.look(std::mem::replace(&mut balanced, Instant::now()).elapsed());
-                moves(benches).into_iter().for_each(|(relay, lane)| self.seat(relay, lane));
+                moves(benches).into_iter().for_each(|(relay, worker)| self.seat(relay, worker));
             }
         }
     }
 
-    fn seat(&self, relay: NodeId, lane: u16) {
-        let (guest, core) = (self.seated[&relay], self.shared.settings.cores[usize::from(lane)]);
+    fn seat(&self, relay: NodeId, worker: u16) {
+        let (guest, core) = (self.seated[&relay], self.shared.settings.cores[usize::from(worker)]);
         let moved = guest.is_asleep().is_some() && pin(Some(guest.pid), core).is_ok();
-        self.shared.node(relay).seat.set_lane(moved.then_some(lane));
+        self.shared.node(relay).seat.set_worker(moved.then_some(worker));
     }
 
     fn look(&mut self, since: Duration) -> Vec<Bench> {
         let mut benches = Vec::new();
-        for (lane, (desk, earlier_ns)) in (0..).zip(self.shared.desks.iter().zip(&mut self.spare_ns)) {
+        for (worker, (desk, earlier_ns)) in (0..).zip(self.shared.desks.iter().zip(&mut self.spare_ns)) {
             let spare_ns = desk.traffic.lock().spare_ns;
             let spare = (spare_ns - std::mem::replace(earlier_ns, spare_ns)) as f64 / since.as_nanos() as f64;
-            benches.push(Bench { lane, spare, relays: Vec::new() });
+            benches.push(Bench { worker, spare, relays: Vec::new() });
         }
         for &relay in self.seated.keys() {
             let seat = &self.shared.node(relay).seat;
-            if let (Some(lane), packets @ 1..) = (seat.lane(), seat.packets.swap(0, Ordering::Relaxed)) {
-                benches[usize::from(lane)].relays.push((packets, relay));
+            if let (Some(worker), packets @ 1..) = (seat.worker(), seat.packets.swap(0, Ordering::Relaxed)) {
+                benches[usize::from(worker)].relays.push((packets, relay));
             }
         }
         benches
@@ -163,7 +163,7 @@ fn moves(mut benches: Vec<Bench>) -> Vec<(NodeId, u16)> {
             room -= if fits { f64::from(packets) } else { 0.0 };
             fits
         });
-        moves.extend(fitting.take(MOST_MOVED).map(|&(_, relay)| (relay, empty.lane)));
+        moves.extend(fitting.take(MOST_MOVED).map(|&(_, relay)| (relay, empty.worker)));
     }
     moves
 }
@@ -174,7 +174,7 @@ mod tests {
 
     #[test]
     fn a_full_core_gives_up_what_evens_it_with_the_emptiest_and_no_more() {
-        let bench = |lane, spare, relays: &[(u32, NodeId)]| Bench { lane, spare, relays: relays.to_vec() };
+        let bench = |worker, spare, relays: &[(u32, NodeId)]| Bench { worker, spare, relays: relays.to_vec() };
         let benches = vec![
             bench(0, 0.41, &[(590, 1)]),
             bench(1, 0.0, &[(50, 2), (600, 3), (250, 4), (100, 5)]),

@@ -1,11 +1,11 @@
-//! Real sockets behind a real wire, on a line where a degree of longitude takes a millisecond.
+//! Real sockets behind a real Earth, on a line where a degree of longitude takes a millisecond.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_earth::{EXTRA_COPY, Node, NodeId, Physics, Place, SPOILED, Settings, TAG_BITS, Way, Wire};
+use alibi_earth::{EXTRA_COPY, Earth, Node, NodeId, Physics, Place, SPOILED, Settings, TAG_BITS, Way};
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -27,7 +27,7 @@ impl Physics for Line {
 
 /// A client, three relays and an endpoint, a degree apart, taking turns on the hosts.
 struct Lab {
-    wires: Vec<Wire>,
+    earths: Vec<Earth>,
     sockets: Vec<Socket>,
 }
 
@@ -50,15 +50,15 @@ impl Lab {
             let capacity = (1..=3).contains(&n).then_some(1e6);
             Node::new(usize::from(n) % count, vec![address(n), address(n + NODES)], [0.0, n.into()], capacity)
         };
-        let wire = |host| {
+        let earth = |host| {
             let settings =
                 Settings { address: free_port(), cores: cores.to_vec(), seed: 1, hosts: hosts.clone(), host };
-            Wire::start(settings, (0..NODES).map(node).collect(), Arc::new(Line)).unwrap()
+            Earth::start(settings, (0..NODES).map(node).collect(), Arc::new(Line)).unwrap()
         };
-        let wires: Vec<_> = (0..count).map(wire).collect();
+        let earths: Vec<_> = (0..count).map(earth).collect();
         let bind =
-            |n: u8| Socket::bind_behind((address(n), 0).into(), Some(wires[usize::from(n) % count].seam(n.into())));
-        Self { sockets: (0..NODES).map(|n| bind(n).unwrap()).collect(), wires }
+            |n: u8| Socket::bind_behind((address(n), 0).into(), Some(earths[usize::from(n) % count].seam(n.into())));
+        Self { sockets: (0..NODES).map(|n| bind(n).unwrap()).collect(), earths }
     }
 
     fn send(&self, from: usize, to: SocketAddr, tag: u64) {
@@ -89,12 +89,12 @@ impl Lab {
     }
 
     fn place(&self, node: NodeId, longitude: f64) {
-        self.wires.iter().for_each(|wire| wire.node(node).go([0.0, longitude], alibi_net::clock::raw_ns()));
+        self.earths.iter().for_each(|earth| earth.node(node).go([0.0, longitude], alibi_net::clock::raw_ns()));
     }
 
     fn longitudes(&self, tag: u64) -> Vec<Vec<Vec<f64>>> {
         let route = |route: &Vec<Place>| route.iter().map(|place| place[1]).collect();
-        self.wires[0].take_trail(tag).legs([0, 1, 2, 3, 4]).iter().map(|leg| leg.iter().map(route).collect()).collect()
+        self.earths[0].take_trail(tag).legs([0, 1, 2, 3, 4]).iter().map(|leg| leg.iter().map(route).collect()).collect()
     }
 }
 
@@ -108,7 +108,7 @@ fn a_round_trip_is_never_early_and_its_client_s_host_knows_its_routes() {
 }
 
 #[test]
-fn polling_lanes_seat_relays_on_their_cores_and_hand_packets_to_each_other_in_time() {
+fn polling_workers_seat_relays_on_their_cores_and_hand_packets_to_each_other_in_time() {
     let cores_of = |process| {
         let allowed = sched_getaffinity(process).unwrap();
         (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect::<Vec<_>>()
@@ -118,7 +118,7 @@ fn polling_lanes_seat_relays_on_their_cores_and_hand_packets_to_each_other_in_ti
         let lab = Lab::polling_on(&cores, hosts);
         for relay in 1..=3 {
             let mut stand_in = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
-            lab.wires[relay as usize % hosts].seat(relay, &stand_in);
+            lab.earths[relay as usize % hosts].seat(relay, &stand_in);
             let start = Instant::now();
             while !matches!(cores_of(Some(Pid::from_child(&stand_in)))[..], [core] if cores.contains(&core)) {
                 assert!(start.elapsed() < PATIENCE);
@@ -134,8 +134,8 @@ fn polling_lanes_seat_relays_on_their_cores_and_hand_packets_to_each_other_in_ti
 #[test]
 fn a_twin_answers_from_the_nearer_place_but_pays_for_the_way_between() {
     let lab = Lab::start(1);
-    lab.wires[0].node(0).go([0.0, -20.0], alibi_net::clock::raw_ns());
-    lab.wires[0].node(1).set_twin(Some([0.0, -19.0]), alibi_net::clock::raw_ns());
+    lab.earths[0].node(0).go([0.0, -20.0], alibi_net::clock::raw_ns());
+    lab.earths[0].node(1).set_twin(Some([0.0, -19.0]), alibi_net::clock::raw_ns());
     assert!(lab.round_trip(0) >= Duration::from_millis(48), "even with no payload");
     lab.round_trip(1);
     assert_eq!(lab.longitudes(1)[..2], [vec![vec![-20.0, -19.0]], vec![vec![-19.0, 1.0, 2.0]]]);
@@ -168,7 +168,7 @@ fn a_cell_that_the_end_declines_gives_way_to_its_copy_but_is_judged_if_it_has_no
         assert!(lab.sockets[0].receive(&mut inbox, Some(PATIENCE)).unwrap());
         inbox.datagrams().for_each(|datagram| outbox.decline(&datagram));
         lab.sockets[0].send(&mut outbox);
-        lab.wires[0].catch_up().unwrap();
+        lab.earths[0].catch_up().unwrap();
         lab.place(2, 2.0);
         if copied {
             lab.along(held | EXTRA_COPY, &[3, 2, 1, 0]);
@@ -206,11 +206,11 @@ fn an_untagged_answer_from_a_relay_that_has_moved_does_not_beat_light() {
         lab.place(1, 100.0);
         let start = Instant::now();
         lab.send(0, lab.sockets[1].local_addr(), tag);
-        lab.wires[0].catch_up().unwrap();
+        lab.earths[0].catch_up().unwrap();
         if twin {
-            lab.wires[0].node(1).set_twin(Some(relay), alibi_net::clock::raw_ns())
+            lab.earths[0].node(1).set_twin(Some(relay), alibi_net::clock::raw_ns())
         } else {
-            lab.wires[0].node(1).go(relay, alibi_net::clock::raw_ns())
+            lab.earths[0].node(1).go(relay, alibi_net::clock::raw_ns())
         };
         assert!(lab.sockets[1].receive(&mut Inbox::default(), Some(PATIENCE)).unwrap());
         lab.hop(1, 0, 0, PATIENCE).unwrap();
@@ -221,16 +221,16 @@ fn an_untagged_answer_from_a_relay_that_has_moved_does_not_beat_light() {
 #[test]
 fn packets_are_lost_across_a_cut_and_to_an_old_address() {
     let (lab, brief) = (Lab::start(1), Duration::from_millis(100));
-    lab.wires[0].node(1).cut(None, true);
+    lab.earths[0].node(1).cut(None, true);
     assert!(lab.hop(1, 0, 0, brief).is_none() && lab.hop(0, 1, 0, PATIENCE).is_some());
-    lab.wires[0].node(0).travel([0.0, 2.0]);
+    lab.earths[0].node(0).travel([0.0, 2.0]);
     assert!(lab.hop(2, 0, 0, brief).is_none());
 }
 
 #[test]
 fn a_group_behind_the_seam_gets_each_peer_on_its_own_socket() {
     let lab = Lab::start(1);
-    let group = Socket::bind_group_behind((address(4), 0).into(), 4, Some(lab.wires[0].seam(4))).unwrap();
+    let group = Socket::bind_group_behind((address(4), 0).into(), 4, Some(lab.earths[0].seam(4))).unwrap();
     let mut inbox = Inbox::default();
     for peer in (0..4).cycle().take(12) {
         lab.send(peer, group[0].local_addr(), 0);
@@ -243,10 +243,10 @@ fn a_group_behind_the_seam_gets_each_peer_on_its_own_socket() {
 fn a_packet_sent_before_a_move_leaves_from_the_old_place() {
     let lab = Lab::start(1);
     for tag in 1..200 {
-        lab.wires[0].node(4).go([0.0, 4.0], alibi_net::clock::raw_ns());
+        lab.earths[0].node(4).go([0.0, 4.0], alibi_net::clock::raw_ns());
         lab.send(4, lab.sockets[3].local_addr(), tag);
-        lab.wires[0].catch_up().unwrap();
-        lab.wires[0].node(4).go([0.0, 5.0], alibi_net::clock::raw_ns());
+        lab.earths[0].catch_up().unwrap();
+        lab.earths[0].node(4).go([0.0, 5.0], alibi_net::clock::raw_ns());
         assert!(lab.sockets[3].receive(&mut Inbox::default(), Some(PATIENCE)).unwrap());
         assert_eq!(lab.longitudes(tag)[3], [[3.0, 4.0]]);
     }

@@ -10,9 +10,9 @@ use indexmap::IndexMap;
 use crate::blows::Blow;
 use crate::freshness::{Freshness, LEASE_MS};
 use crate::inequality::{Limits, Reference};
-use crate::ledger::{Facts, Ledger};
 use crate::offer::Offer;
 use crate::routes::Routes;
+use crate::sent_trips::{Facts, SentTrips};
 use crate::snapshots::SnapshotUse;
 use crate::stops::SessionUse;
 use crate::{Fault, Outcome, Receipt, Sent, Summary, Terms, Trip};
@@ -31,7 +31,7 @@ pub struct Judge {
     snapshots: Vec<SnapshotUse>,
     sessions: HashMap<u128, SessionUse>,
     blows: Vec<Blow>,
-    ledger: Ledger,
+    trips: SentTrips,
     reference: Reference,
     limits: IndexMap<Terms, Limits, RandomState>,
     /// By the numbers of a receipt's terms and of its round trip's facts.
@@ -54,7 +54,7 @@ impl Judge {
             snapshots: vec![SnapshotUse::default(); world.clients.len()],
             sessions: HashMap::default(),
             blows: Blow::all(&world),
-            ledger: Ledger::default(),
+            trips: SentTrips::default(),
             reference: Reference::default(),
             limits: IndexMap::default(),
             compared: HashMap::default(),
@@ -106,7 +106,7 @@ impl Judge {
             stale: sent.endpoint.and_then(|endpoint| self.freshness.check(endpoint, sent)),
         };
         let checks = [
-            (!self.ledger.insert(sent.id, sent.snapshot, facts), Fault::IdReused),
+            (!self.trips.insert(sent.id, sent.snapshot, facts), Fault::IdReused),
             (self.snapshots[trip.client].goes_back(sent.snapshot, sent.sent_us), Fault::OlderSnapshot),
             (trip.outcome == Outcome::Proved && sent.saved_us.is_none(), Fault::ToldBeforeSaved),
             (trip.outcome == Outcome::Unproved && sent.judged_us.is_none(), Fault::NotCounted),
@@ -121,7 +121,7 @@ impl Judge {
     /// A receipt read back from the log, after its round trip was told.
     pub fn receipt(&mut self, receipt: &Receipt) {
         self.summary.totals.whole_run.receipts_checked += 1;
-        let entry = self.ledger.read_back(receipt.id, receipt.snapshot);
+        let entry = self.trips.read_back(receipt.id, receipt.snapshot);
         let mut faults = Vec::new();
         if let Some(entry) = &entry {
             let verdict = if receipt.proved { Outcome::Proved } else { Outcome::Unproved };
@@ -162,7 +162,7 @@ impl Judge {
 
     /// Every receipt that was not read back by now is lost.
     pub fn finish(mut self) -> Summary {
-        self.ledger.lost().for_each(|id| self.summary.faults.add(Fault::ReceiptLost, id));
+        self.trips.lost().for_each(|id| self.summary.faults.add(Fault::ReceiptLost, id));
         for id in self.sessions.values().flat_map(SessionUse::overruns) {
             self.summary.faults.add(Fault::PayloadAfterCount, id);
         }

@@ -53,8 +53,8 @@ pub fn demo(keep: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Starts a world's nodes, with no load and no events, and has each of its clients join as a reporter. It stays up until
-/// the process is ended.
+/// Starts a world's nodes, with no load and no events, and has each of its clients join as a reporter. It stays up
+/// until the process is ended.
 pub fn serve(world: World) -> anyhow::Result<()> {
     let (stage, folder) = set_up(world)?;
     stage.open().inspect_err(|_| print_logs(stage.logs()))?;
@@ -162,8 +162,8 @@ impl Demo<'_> {
             Hijack { country: country.parse()?, share: 1.0, for_s: 0.0, within_km: None, from: None, to: None };
         let (stage, served) = (self.stage, self.stage.served.count());
         let reroute = |hijack| {
-            stage.earth.set_hijack(0, hijack);
-            stage.wire.reroute();
+            stage.links.set_hijack(0, hijack);
+            stage.earth.reroute();
         };
         let outcome = std::thread::scope(|scope| {
             let step = scope.spawn(step);
@@ -222,7 +222,7 @@ impl Demo<'_> {
     /// Writes a small script that runs this program at a person's place.
     fn write_script(&self, name: &str, person: NodeId) -> anyhow::Result<()> {
         use std::os::unix::fs::PermissionsExt;
-        let (seam, home) = (self.stage.wire.seam(person), quoted(self.stage.home(person).path()));
+        let (seam, home) = (self.stage.earth.seam(person), quoted(self.stage.home(person).path()));
         let (script, program) = (self.folder.join(name), quoted(&std::env::current_exe()?));
         let text = format!("#!/bin/sh\n{}={seam} ALIBI_HOME={home} exec {program} \"$@\"\n", seam::VARIABLE);
         std::fs::write(&script, text)?;

@@ -1,4 +1,4 @@
-//! Performs a world's events on time. Every host changes its own wire's view of all nodes, and acts on the
+//! Performs a world's events on time. Every host changes its own Earth's view of all nodes, and acts on the
 //! processes and disks that it holds.
 
 use std::collections::BTreeMap;
@@ -90,7 +90,7 @@ impl<'a> Director<'a> {
         for id in stage.cast.directory.clone().chain(stage.cast.logs.clone()) {
             self.tell(Action::Heal { node: self.node(id), from: None });
             self.tell(Action::Wipe(self.node(id)));
-            stage.wire.node(id).heal(None);
+            stage.earth.node(id).heal(None);
             if stage.is_here(id) {
                 fs::write(stage.disk_faults(id), "")?;
                 stage.processes.set_paused(id, false)?;
@@ -125,7 +125,7 @@ impl<'a> Director<'a> {
             Action::Rate { client, factor } => self.crews.change(client, Change::Rate(factor)),
             Action::Policy { client, policy } => self.crews.change(Some(client), Change::Policy(policy)),
             Action::Travel { client, to } => {
-                let traveller = stage.wire.node(stage.cast.client(client));
+                let traveller = stage.earth.node(stage.cast.client(client));
                 traveller.travel(degrees(to));
                 self.travellers.insert(client, to);
                 self.crews.change(Some(client), Change::Travel(traveller.address()));
@@ -137,20 +137,20 @@ impl<'a> Director<'a> {
             Action::Move { relay, to } => self.relocate(stage.cast.relay(relay), to, true)?,
             Action::Displace { node, to, ms } => {
                 for id in stage.cast.named(node) {
-                    stage.wire.node(id).set_added_delay(Duration::from_secs_f64(ms / 1e3));
+                    stage.earth.node(id).set_added_delay(Duration::from_secs_f64(ms / 1e3));
                     self.relocate(id, to, false)?;
                 }
             }
             Action::Cut { node, from, one_way } => {
                 for (id, peer) in self.pairs(cue, node, from, false) {
-                    stage.wire.node(id).cut(peer, one_way);
+                    stage.earth.node(id).cut(peer, one_way);
                     self.tell(Action::Cut { node: self.node(id), from: peer.map(|peer| self.node(peer)), one_way });
                 }
             }
             Action::Heal { node, from } => {
                 for (id, peer) in self.pairs(cue, node, from, true) {
                     self.tell(Action::Heal { node: self.node(id), from: peer.map(|peer| self.node(peer)) });
-                    stage.wire.node(id).heal(peer);
+                    stage.earth.node(id).heal(peer);
                 }
             }
             Action::Join { relay } => self.act_on(cue, Node::Relay(relay), action)?,
@@ -175,8 +175,8 @@ impl<'a> Director<'a> {
     fn relocate(&mut self, id: NodeId, to: Place, announces: bool) -> anyhow::Result<()> {
         let stage = self.stage;
         stage.processes.kill(id)?;
-        stage.wire.catch_up()?;
-        stage.wire.node(id).go(degrees(to), clock::raw_ns());
+        stage.earth.catch_up()?;
+        stage.earth.node(id).go(degrees(to), clock::raw_ns());
         if stage.is_here(id) {
             if announces {
                 stage.configure(id, to)?;
@@ -205,7 +205,7 @@ impl<'a> Director<'a> {
     }
 
     /// The members that a target means now. Only its own host can tell that a replica leads, and only that host
-    /// needs to, since a wire checks what comes in as well as what goes out.
+    /// needs to, since an Earth checks what comes in as well as what goes out.
     fn resolve(&mut self, cue: Cue, node: Node, restoring: bool, deposing: bool) -> Vec<NodeId> {
         let mut ids = self.stage.cast.named(node);
         if !matches!(node, Node::Log(Which::Leader) | Node::Directory(Which::Leader)) {

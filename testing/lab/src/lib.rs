@@ -1,4 +1,4 @@
-//! The lab: runs a world as real processes behind the wire, and has the judge check what they did.
+//! The lab: runs a world as real processes behind the Earth, and has the judge check what they did.
 //!
 //! Worlds come from `alibi-world` and verdicts on the promises from `alibi-judge`. Everything that starts, stops,
 //! loads or attacks a node is here.

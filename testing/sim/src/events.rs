@@ -31,7 +31,7 @@ impl Simulation<'_> {
             }
             Action::Policy { client, policy } => self.change(client, Change::Policy(policy)),
             Action::Travel { client, to } => {
-                let traveller = scenery.wire.node(scenery.cast.client(client));
+                let traveller = scenery.earth.node(scenery.cast.client(client));
                 traveller.travel(degrees(to));
                 self.homes[client].place = to;
                 self.change(client, Change::Travel(traveller.address()));
@@ -51,13 +51,13 @@ impl Simulation<'_> {
             Action::Move { relay, to } => {
                 let id = scenery.cast.relay(relay);
                 self.kill(id);
-                scenery.wire.node(id).go(degrees(to), now_ns);
+                scenery.earth.node(id).go(degrees(to), now_ns);
                 self.claimed[relay] = to;
                 self.start(id);
             }
             Action::Cut { node, from, one_way } => {
                 for (id, peer) in self.pairs(node, from, false) {
-                    scenery.wire.node(id).cut(peer, one_way);
+                    scenery.earth.node(id).cut(peer, one_way);
                     self.applied(Action::Cut { node: self.node(id), from: peer.map(|peer| self.node(peer)), one_way });
                 }
             }
@@ -75,7 +75,7 @@ impl Simulation<'_> {
             | Action::Backup(node)
             | Action::Rollback(node)
             | Action::Corrupt(node) => self.resolve(node, false).into_iter().for_each(|id| self.act(id, action)),
-            // The wire has changed already, and the stand-ins have no disks to slow or fill.
+            // The Earth has changed already, and the stand-ins have no disks to slow or fill.
             _ => return,
         }
         self.review_groups();
@@ -153,7 +153,7 @@ impl Simulation<'_> {
 
     fn heal(&mut self, id: NodeId, peer: Option<NodeId>) {
         self.applied(Action::Heal { node: self.node(id), from: peer.map(|peer| self.node(peer)) });
-        self.scenery.wire.node(id).heal(peer);
+        self.scenery.earth.node(id).heal(peer);
     }
 
     fn change(&mut self, client: usize, change: Change) {

@@ -1,7 +1,7 @@
 //! The simulator: runs a lab world in one thread, on virtual time, and has the lab's judge check it.
 //!
 //! Clients, relays, endpoints, surveyors and the planner are the product's own cores, and packets cross the lab's own
-//! wire. The directory and the log are stand-ins around the product's listing, signing and judging. All randomness
+//! Earth. The directory and the log are stand-ins around the product's listing, signing and judging. All randomness
 //! comes from the world's seed, so a run replays exactly.
 
 mod clients;

@@ -1,4 +1,4 @@
-//! What joins the machines: packets on the lab's wire, and everything else that is due later.
+//! What joins the machines: packets on the lab's Earth, and everything else that is due later.
 
 use std::net::{SocketAddr, SocketAddrV4};
 use std::ops::Range;

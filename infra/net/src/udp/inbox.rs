@@ -69,7 +69,7 @@ impl Inbox {
         self.packets.clear();
     }
 
-    /// Reads one datagram from the wire. Its frame says all that the kernel's notes beside it would.
+    /// Reads one datagram from the Earth. Its frame says all that the kernel's notes beside it would.
     pub(super) fn fill_with_frame(&mut self, socket: &Socket, seam: &Attachment) -> io::Result<bool> {
         let (length, _, sender) = match recvfrom(&socket.socket, &mut self.buffer[..SLOT_BYTES], RecvFlags::empty()) {
             Err(Errno::AGAIN | Errno::INTR) => return Ok(false),

@@ -36,8 +36,8 @@ impl Outbox {
         self.packets.push(Packet { peer, local, tag, at: start..self.bytes.len() });
     }
 
-    /// Tells the lab's wire that an end did not take a payload cell, by an empty packet with its tag. Outside the lab no
-    /// cell has a tag, so nothing is sent.
+    /// Tells the lab's Earth that an end did not take a payload cell, by an empty packet with its tag. Outside the lab
+    /// no cell has a tag, so nothing is sent.
     pub fn decline(&mut self, datagram: &Datagram<'_>) {
         if datagram.tag != 0 {
             self.push(datagram.peer, datagram.local, datagram.tag, &[]);
@@ -80,7 +80,7 @@ impl Outbox {
 
     fn send_frames(&mut self, socket: &Socket, seam: &Attachment) {
         let sent_ns = clock::true_ns();
-        let send = |frames: &[u8]| _ = sendto(&socket.socket, frames, SendFlags::empty(), &seam.lane());
+        let send = |frames: &[u8]| _ = sendto(&socket.socket, frames, SendFlags::empty(), &seam.worker());
         self.train.clear();
         for Packet { peer, local, tag, at } in &self.packets {
             if self.train.len() + at.len() > TRAIN_BYTES {

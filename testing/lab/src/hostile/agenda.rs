@@ -9,7 +9,7 @@ use alibi_onion::relay::Passing;
 use alibi_onion::{Direction, LinkId, Outgoing, Purpose};
 use alibi_relay::Controls;
 
-/// The part of a tag that names a round trip. The rest is the wire's.
+/// The part of a tag that names a round trip. The rest is the Earth's.
 pub const TRIP_MASK: u64 = (1 << TAG_BITS) - 1;
 
 /// A cell's inner layers, to be sealed for a neighbour.

@@ -1,7 +1,7 @@
 //! Hostile relays: the product's own relay with a hook that does what a world's `behaviours` say.
 //!
 //! Lying about place or capacity, adding delay, sneaking and twins need no hook: the relay's configuration and the
-//! wire do those.
+//! Earth do those.
 
 mod agenda;
 mod bypass;

@@ -11,7 +11,7 @@ use crate::stage::Stage;
 use crate::stage::processes::Usage;
 
 /// The roles that are the lab's own work, and no node's.
-const LAB_ROLES: [&str; 2] = ["lab", "wire"];
+const LAB_ROLES: [&str; 2] = ["lab", "earth"];
 const MIB: f64 = (1 << 20) as f64;
 
 /// A reading of all meters.
@@ -22,10 +22,10 @@ pub struct Reading {
 
 impl Reading {
     pub fn take(stage: &Stage) -> Self {
-        let (traffic, mut roles) = (stage.wire.traffic(), stage.processes.usage());
+        let (traffic, mut roles) = (stage.earth.traffic(), stage.processes.usage());
         let cpu = Duration::from_nanos(traffic.cpu_ns);
         roles.entry("lab").and_modify(|lab| lab.cpu = lab.cpu.saturating_sub(cpu));
-        roles.insert("wire", Usage { cpu, ..Usage::default() });
+        roles.insert("earth", Usage { cpu, ..Usage::default() });
         Self { roles, traffic }
     }
 }
@@ -39,7 +39,7 @@ pub struct Measured {
     /// From the command's start until a client was told of a Proved receipt.
     pub proving_s: Option<f64>,
     pub roles: BTreeMap<String, Role>,
-    pub wire: Wire,
+    pub earth: EarthCosts,
     /// Nodes that ended although no event killed them.
     pub crashed: Vec<String>,
     pub events_without_a_leader: usize,
@@ -58,13 +58,13 @@ pub struct Role {
 
 /// In the scored time.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Wire {
+pub struct EarthCosts {
     pub delivered: u64,
     pub payload: u64,
     pub dropped: u64,
     pub mean_late_us: f64,
     pub over_a_millisecond_late: u64,
-    /// The part of the wire's CPU time in which its lanes polled and found nothing.
+    /// The part of the Earth's CPU time in which its workers polled and found nothing.
     pub spare_s: f64,
 }
 
@@ -80,7 +80,7 @@ impl Measured {
         };
         let grew = |count: fn(&Traffic) -> u64| count(&last.traffic) - count(&first.traffic);
         let delivered = grew(|traffic| traffic.delivered);
-        let wire = Wire {
+        let earth = EarthCosts {
             delivered,
             payload: grew(|traffic| traffic.payload),
             dropped: grew(|traffic| traffic.dropped),
@@ -88,7 +88,7 @@ impl Measured {
             over_a_millisecond_late: grew(|traffic| traffic.over_a_millisecond_late),
             spare_s: grew(|traffic| traffic.spare_ns) as f64 / 1e9,
         };
-        Self { hosts: 1, roles: last.roles.iter().map(role).collect(), wire, ..Self::default() }
+        Self { hosts: 1, roles: last.roles.iter().map(role).collect(), earth, ..Self::default() }
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -102,15 +102,15 @@ impl Measured {
             role.private_mib.resize(role.private_mib.len().max(more.private_mib.len()), 0.0);
             role.private_mib.iter_mut().zip(more.private_mib).for_each(|(sum, mib)| *sum += mib);
         }
-        let late_us = |wire: &Wire| wire.mean_late_us * wire.delivered as f64;
-        let delivered = self.wire.delivered + other.wire.delivered;
-        self.wire = Wire {
+        let late_us = |earth: &EarthCosts| earth.mean_late_us * earth.delivered as f64;
+        let delivered = self.earth.delivered + other.earth.delivered;
+        self.earth = EarthCosts {
             delivered,
-            payload: self.wire.payload + other.wire.payload,
-            dropped: self.wire.dropped + other.wire.dropped,
-            mean_late_us: (late_us(&self.wire) + late_us(&other.wire)) / delivered.max(1) as f64,
-            over_a_millisecond_late: self.wire.over_a_millisecond_late + other.wire.over_a_millisecond_late,
-            spare_s: self.wire.spare_s + other.wire.spare_s,
+            payload: self.earth.payload + other.earth.payload,
+            dropped: self.earth.dropped + other.earth.dropped,
+            mean_late_us: (late_us(&self.earth) + late_us(&other.earth)) / delivered.max(1) as f64,
+            over_a_millisecond_late: self.earth.over_a_millisecond_late + other.earth.over_a_millisecond_late,
+            spare_s: self.earth.spare_s + other.earth.spare_s,
         };
         self.crashed.extend(other.crashed);
         self.events_without_a_leader += other.events_without_a_leader;
@@ -131,19 +131,19 @@ impl Measured {
         let role = |(name, role): (&String, &Role)| {
             format!("{name} {:.2} ({} MiB)", role.cpu_s / duration_s, role.private_mib.last().unwrap_or(&0.0))
         };
-        let (roles, wire) = (self.roles.iter().map(role).collect::<Vec<_>>().join(", "), &self.wire);
+        let (roles, earth) = (self.roles.iter().map(role).collect::<Vec<_>>().join(", "), &self.earth);
         let proving = self.proving_s.map_or("never".into(), |seconds| format!("after {seconds:.1} s"));
         let mut text = format!(
             "ready after {:.1} s, proving {proving}\ncores: {roles}\n\
-             wire: {:.0} packets/s, {:.0}% of them payload, {:.0} µs late on average, {} over 1 ms late, {} dropped, \
+             earth: {:.0} packets/s, {:.0}% of them payload, {:.0} µs late on average, {} over 1 ms late, {} dropped, \
              {:.2} cores spare\n",
             self.ready_s,
-            wire.delivered as f64 / duration_s,
-            100.0 * wire.payload as f64 / wire.delivered.max(1) as f64,
-            wire.mean_late_us,
-            wire.over_a_millisecond_late,
-            wire.dropped,
-            wire.spare_s / duration_s,
+            earth.delivered as f64 / duration_s,
+            100.0 * earth.payload as f64 / earth.delivered.max(1) as f64,
+            earth.mean_late_us,
+            earth.over_a_millisecond_late,
+            earth.dropped,
+            earth.spare_s / duration_s,
         );
         self.crashed.iter().for_each(|node| text += &format!("crashed: {node}\n"));
         text

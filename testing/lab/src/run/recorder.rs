@@ -1,4 +1,4 @@
-//! Joins what clients tell with the routes that the wire saw, and gives each finished round trip to the judge.
+//! Joins what clients tell with the routes that the Earth saw, and gives each finished round trip to the judge.
 //! It holds only the round trips that are under way.
 
 use std::io::{self, Write};
@@ -103,7 +103,7 @@ impl<'a> Recorder<'a> {
 
     /// Forgets the routes from before this time that belong to no round trip under way.
     pub fn forget_strays(&self, before_ns: u64) {
-        self.stage.wire.forget_trails(before_ns, |tag| self.open.contains_key(&tag));
+        self.stage.earth.forget_trails(before_ns, |tag| self.open.contains_key(&tag));
     }
 
     /// What is still under way has no known outcome.
@@ -113,7 +113,7 @@ impl<'a> Recorder<'a> {
         unfinished.into_iter().try_for_each(|(_, tag)| self.finish(tag))?;
         self.stage.served.repeated().into_iter().for_each(|tag| self.judge.ran_twice(tag));
         self.stage
-            .earth
+            .links
             .addresses_shown()
             .into_iter()
             .for_each(|(client, node)| self.judge.address_shown(client, node));
@@ -221,7 +221,7 @@ impl<'a> Recorder<'a> {
         let mut trip = self.open.remove(&tag).expect("it is under way");
         if let Some(sent) = &mut trip.sent {
             self.tags.remove(&sent.id);
-            add_truth(self.stage, trip.client, trip.policy, sent, &self.stage.wire.take_trail(tag));
+            add_truth(self.stage, trip.client, trip.policy, sent, &self.stage.earth.take_trail(tag));
         }
         let Some(first) = self.firsts.remove(&tag) else { return self.judge_offer(&[trip]) };
         let mut attempts = self.retried.remove(&first).expect("an attempt at it was under way");

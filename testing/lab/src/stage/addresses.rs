@@ -10,7 +10,7 @@ pub const NODE_PORT: u16 = 14_701;
 pub const REGISTRY_PORT: u16 = 14_702;
 pub const SERVICE_PORT: u16 = 14_703;
 const CLAIM_PORT: u16 = 14_700;
-const FIRST_LANE_PORT: u16 = 14_710;
+const FIRST_WORKER_PORT: u16 = 14_710;
 
 /// Runs take 127.1/16 to 127.127/16. Clients bind nothing, so all runs share the addresses above those.
 ///
@@ -19,7 +19,7 @@ const FIRST_LANE_PORT: u16 = 14_710;
 const LONE_BLOCKS: u8 = 63;
 const SPLIT_BLOCKS: u8 = 64;
 const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 1);
-/// The start of a block is for the wires, one for each host.
+/// The start of a block is for the Earths, one for each host.
 pub const MOST_HOSTS: usize = 1_023;
 pub const MOST_SERVERS: usize = (1 << 16) - MOST_HOSTS - 1;
 
@@ -49,11 +49,11 @@ impl Block {
 
     fn bind(block: u8, host: usize) -> io::Result<Self> {
         let base = Ipv4Addr::new(127, 1 + block, 0, 0).to_bits();
-        Ok(Self { base, host, _claim: Some(UdpSocket::bind((wire_ip(base, host), CLAIM_PORT))?) })
+        Ok(Self { base, host, _claim: Some(UdpSocket::bind((earth_ip(base, host), CLAIM_PORT))?) })
     }
 
-    pub fn wire(&self) -> SocketAddrV4 {
-        SocketAddrV4::new(wire_ip(self.base, self.host), FIRST_LANE_PORT)
+    pub fn earth(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(earth_ip(self.base, self.host), FIRST_WORKER_PORT)
     }
 
     pub fn servers(&self) -> impl Iterator<Item = Ipv4Addr> + use<> {
@@ -65,7 +65,7 @@ impl Block {
     }
 }
 
-fn wire_ip(base: u32, host: usize) -> Ipv4Addr {
+fn earth_ip(base: u32, host: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(base + 1 + host as u32)
 }
 
@@ -77,8 +77,8 @@ mod tests {
     fn two_runs_get_different_addresses() {
         let (first, second) = (Block::claim_any().unwrap(), Block::claim_any().unwrap());
         let prefix = |ip: Ipv4Addr| ip.to_bits() >> 16;
-        assert_ne!(prefix(*first.wire().ip()), prefix(*second.wire().ip()));
-        assert!(first.servers().all(|ip| prefix(ip) == prefix(*first.wire().ip()) && ip != *first.wire().ip()));
+        assert_ne!(prefix(*first.earth().ip()), prefix(*second.earth().ip()));
+        assert!(first.servers().all(|ip| prefix(ip) == prefix(*first.earth().ip()) && ip != *first.earth().ip()));
     }
 
     #[test]

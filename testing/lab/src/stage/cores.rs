@@ -1,7 +1,7 @@
 //! Which cores each part of a run gets.
 //!
-//! Under load the wire's lanes take some cores, and share them with the relays alone. On the others, what is on a round
-//! trip's path goes before what is not, but is kept off a few, so that a full machine does not starve the rest.
+//! Under load the Earth's workers take some cores, and share them with the relays alone. On the others, what is on a
+//! round trip's path goes before what is not, but is kept off a few, so that a full machine does not starve the rest.
 
 use std::io;
 use std::sync::LazyLock;
@@ -13,14 +13,14 @@ use thread_priority::{
     NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy, thread_native_id,
 };
 
-/// What a lane and its relays carry with time to spare.
-const ROUND_TRIPS_A_LANE: f64 = 800.0;
-/// The most of the cores that the lanes take. Waiting for a CPU is in a round trip's timing at a relay, but hardly at its
-/// ends, which go by when packets arrived.
-const LANES_SHARE: f64 = 9.0 / 16.0;
+/// What a worker and its relays carry with time to spare.
+const ROUND_TRIPS_A_WORKER: f64 = 800.0;
+/// The most of the cores that the workers take. Waiting for a CPU is in a round trip's timing at a relay, but hardly at
+/// its ends, which go by when packets arrived.
+const WORKERS_SHARE: f64 = 9.0 / 16.0;
 /// With fewer cores than this, none can be given to polling.
 const FEWEST_CORES: usize = 5;
-/// Of the cores without a lane, one in this many is left to replicas, planners and the judge.
+/// Of the cores without a worker, one in this many is left to replicas, planners and the judge.
 const KEPT_BACK_PART: usize = 6;
 /// Enough to take a core at once on waking, and little enough to leave others a tenth of a full one.
 const AHEAD_NICE: i32 = -10;
@@ -32,22 +32,22 @@ pub fn cores() -> usize {
 }
 
 pub struct Seating {
-    /// Each lane's core. It is empty if one lane can carry the run, which is then left to the scheduler, so that many
-    /// such runs can share a machine.
+    /// Each worker's core. It is empty if one worker can carry the run, which is then left to the scheduler, so that
+    /// many such runs can share a machine.
     pub cores: Vec<usize>,
     /// The cores of what is on a round trip's path.
     ahead: CpuSet,
 }
 
 impl Seating {
-    /// Moves this thread, and so all that it starts later, off the lanes' cores.
+    /// Moves this thread, and so all that it starts later, off the workers' cores.
     pub fn take(round_trips_per_s: f64) -> io::Result<Self> {
-        let lanes = (1.0 + round_trips_per_s / ROUND_TRIPS_A_LANE).min(cores() as f64 * LANES_SHARE) as usize;
-        if lanes <= 1 || cores() < FEWEST_CORES {
+        let workers = (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(cores() as f64 * WORKERS_SHARE) as usize;
+        if workers <= 1 || cores() < FEWEST_CORES {
             return Ok(Self { cores: Vec::new(), ahead: CpuSet::new() });
         }
         let mut allowed = sched_getaffinity(None)?;
-        let cores = take_last(&mut allowed, lanes);
+        let cores = take_last(&mut allowed, workers);
         sched_setaffinity(None, &allowed)?;
         let kept_back = allowed.count() as usize / KEPT_BACK_PART;
         take_last(&mut allowed, kept_back);

@@ -1,4 +1,4 @@
-//! One host's share of a running network: its wire, its nodes' homes and their processes.
+//! One host's share of a running network: its Earth, its nodes' homes and their processes.
 
 pub mod addresses;
 pub mod cast;
@@ -20,7 +20,7 @@ use std::time::Duration;
 use addresses::{Block, NODE_PORT};
 use alibi_base::{BadInput, Hash, Home};
 use alibi_directory::{Admin, Follower};
-use alibi_earth::{NodeId, Wire};
+use alibi_earth::{Earth, NodeId};
 use alibi_net::seam;
 use alibi_proof::Point;
 use alibi_protocol::Contacts;
@@ -29,9 +29,9 @@ use anyhow::{Context, ensure};
 use cast::{Cast, Part};
 use cores::Seating;
 pub use cores::cores;
-use physics::Earth;
+use physics::LinkModel;
 use processes::Processes;
-use scenery::{Scenery, wire_nodes};
+use scenery::{Scenery, earth_nodes};
 pub use split::Split;
 
 const ASK_REPLICA: Duration = Duration::from_millis(500);
@@ -47,7 +47,7 @@ pub struct Folders {
 }
 
 pub struct Stage {
-    /// First, so that the nodes are gone before the wire and the addresses are.
+    /// First, so that the nodes are gone before the Earth and the addresses are.
     pub processes: Processes,
     scenery: Scenery,
     pub host: usize,
@@ -72,7 +72,7 @@ impl std::ops::Deref for Stage {
 }
 
 impl Stage {
-    /// Starts the wire, and puts this process behind it, which can be done only once. No node runs yet.
+    /// Starts the Earth, and puts this process behind it, which can be done only once. No node runs yet.
     pub fn new(world: World, folders: &Folders, split: Option<&Split>) -> anyhow::Result<Self> {
         let processes = Processes::new(folders.scratch.as_deref())?;
         let (block, secret) = match split {
@@ -84,17 +84,18 @@ impl Stage {
         let per_second = world.peak_rates().iter().sum::<f64>();
         let seating = Seating::take(per_second / (spread.hosts - spread.replica_hosts) as f64)?;
         let cast = Cast::new(&world, secret, &block, spread)?;
-        let earth = Arc::new(Earth::new(&world, &cast).map_err(BadInput::new)?);
+        let links = Arc::new(LinkModel::new(&world, &cast).map_err(BadInput::new)?);
         let cores = seating.cores.clone();
-        let settings = alibi_earth::Settings { address: block.wire(), cores, seed: world.settings.seed, hosts, host };
-        let wire = Wire::start(settings, wire_nodes(&world, &cast), earth.clone()).context("cannot start the wire")?;
-        ensure!(wire.seam(cast.runner(host)).enter(), "a process can run only one network");
+        let settings = alibi_earth::Settings { address: block.earth(), cores, seed: world.settings.seed, hosts, host };
+        let earth =
+            Earth::start(settings, earth_nodes(&world, &cast), links.clone()).context("cannot start the Earth")?;
+        ensure!(earth.seam(cast.runner(host)).enter(), "a process can run only one network");
 
         fs::create_dir_all(&folders.logs).map_err(|why| alibi_base::files::blame(&folders.logs, why))?;
         let logs = std::path::absolute(&folders.logs)?;
         let data = std::path::absolute(&folders.data)?;
 
-        let scenery = Scenery::new(world, cast, wire, earth);
+        let scenery = Scenery::new(world, cast, earth, links);
         let Scenery { cast, network, .. } = &scenery;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let inside = runtime.enter();
@@ -136,12 +137,12 @@ impl Stage {
         self.cast.member(id).host == self.host
     }
 
-    /// This program as the given node: behind the wire, and logging to its role's file.
+    /// This program as the given node: behind the Earth, and logging to its role's file.
     pub fn command(&self, id: NodeId) -> anyhow::Result<Command> {
         let member = self.cast.member(id);
         let log = if member.part.is_replica() { &member.name } else { member.part.role() };
         let mut command = self.processes.command();
-        command.env(seam::VARIABLE, self.wire.seam(id).to_string());
+        command.env(seam::VARIABLE, self.earth.seam(id).to_string());
         command.stderr(File::options().create(true).append(true).open(self.logs.join(format!("{log}.log")))?);
         Ok(command)
     }
@@ -165,7 +166,7 @@ impl Stage {
         if !self.processes.is_running(id) {
             let mut command = self.node_command(id)?;
             let child = match member.part {
-                Part::Relay(_) => command.spawn().inspect(|relay| self.wire.seat(id, relay)),
+                Part::Relay(_) => command.spawn().inspect(|relay| self.earth.seat(id, relay)),
                 Part::Endpoint(_) => self.seating.ahead(|| command.spawn()),
                 _ => self.seating.behind(|| command.spawn()),
             };
@@ -177,7 +178,7 @@ impl Stage {
 
     pub fn adjust_clock(&self, id: NodeId, step_ms: i64, slew_ppm: i64, stop_ms: u16) -> std::io::Result<()> {
         let address = std::net::SocketAddrV4::new(self.cast.member(id).addresses[0], NODE_PORT);
-        self.wire.adjust_clock(address, step_ms, slew_ppm, stop_ms)
+        self.earth.adjust_clock(address, step_ms, slew_ppm, stop_ms)
     }
 
     /// Which of these replicas leads, if one of them answers that it does.

@@ -1,4 +1,4 @@
-//! The world's link model, as the wire asks for it.
+//! The world's link model, as the Earth asks for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::cast::{Cast, Part};
 
-pub struct Earth {
+pub struct LinkModel {
     links: Links,
     /// By node id: what the world calls it, and its last mile.
     nodes: Vec<(Option<Node>, LastMile)>,
@@ -20,7 +20,7 @@ pub struct Earth {
     shown: Mutex<BTreeSet<(usize, NodeId)>>,
 }
 
-impl Earth {
+impl LinkModel {
     pub fn new(world: &World, cast: &Cast) -> Result<Self, WorldError> {
         let with_last_mile = |node| match node {
             Some(Node::Client(index)) => (node, world.clients[index].last_mile),
@@ -28,7 +28,7 @@ impl Earth {
         };
         for event in &world.events {
             if let Action::Hijack(hijack) = &event.action {
-                // An outline is built on first use, and every lane would stand still meanwhile.
+                // An outline is built on first use, and every worker would stand still meanwhile.
                 alibi_atlas::Outline::of(hijack.country);
             }
         }
@@ -50,7 +50,7 @@ impl Earth {
         self.shown.lock().iter().filter_map(|&(client, id)| Some((client, self.nodes[id as usize].0?))).collect()
     }
 
-    /// Starts a hijack, or with `None` ends it. The wire must then reroute.
+    /// Starts a hijack, or with `None` ends it. The Earth must then reroute.
     pub fn set_hijack(&self, event: usize, hijack: Option<Hijack>) {
         match hijack {
             Some(hijack) => self.hijacks.write().insert(event, hijack),
@@ -59,7 +59,7 @@ impl Earth {
     }
 }
 
-impl Physics for Earth {
+impl Physics for LinkModel {
     fn way(&self, from: (NodeId, [f64; 2]), to: (NodeId, [f64; 2])) -> Way {
         let ((sender, near_mile), (receiver, far_mile)) = (self.nodes[from.0 as usize], self.nodes[to.0 as usize]);
         // The first packet on any link asks for its way.

@@ -1,17 +1,17 @@
-//! A world laid out as nodes, with their keys and addresses and the wire between them. No process runs here.
+//! A world laid out as nodes, with their keys and addresses and the Earth between them. No process runs here.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{BadInput, Hash};
-use alibi_earth::{Courier, Wire};
+use alibi_earth::{Courier, Earth};
 use alibi_records::Network;
 use alibi_world::{Action, World};
 
 use super::addresses::Block;
 use super::cast::{Cast, Member, Part};
 use super::echo::Served;
-use super::physics::{Earth, degrees};
+use super::physics::{LinkModel, degrees};
 use super::{Split, homes};
 
 /// What a run of real processes and a simulated one have in common.
@@ -19,8 +19,8 @@ pub struct Scenery {
     pub world: Arc<World>,
     pub cast: Cast,
     pub network: Network,
-    pub wire: Wire,
-    pub earth: Arc<Earth>,
+    pub earth: Earth,
+    pub links: Arc<LinkModel>,
     pub served: Arc<Served>,
 }
 
@@ -37,13 +37,13 @@ impl Scenery {
     pub fn on_virtual_time(world: World) -> Result<(Self, Courier), BadInput> {
         let seed = world.settings.seed;
         let cast = Cast::new(&world, Hash::of("simulated keys", &seed), &Block::unbound(), Split::ALONE)?;
-        let earth = Arc::new(Earth::new(&world, &cast).map_err(BadInput::new)?);
-        let (courier, wire) = Courier::new(seed, wire_nodes(&world, &cast), earth.clone());
-        Ok((Self::new(world, cast, wire, earth), courier))
+        let links = Arc::new(LinkModel::new(&world, &cast).map_err(BadInput::new)?);
+        let (courier, earth) = Courier::new(seed, earth_nodes(&world, &cast), links.clone());
+        Ok((Self::new(world, cast, earth, links), courier))
     }
 
-    pub(super) fn new(world: World, cast: Cast, wire: Wire, earth: Arc<Earth>) -> Self {
-        Self { world: Arc::new(world), network: homes::network(&cast), cast, wire, earth, served: Arc::default() }
+    pub(super) fn new(world: World, cast: Cast, earth: Earth, links: Arc<LinkModel>) -> Self {
+        Self { world: Arc::new(world), network: homes::network(&cast), cast, earth, links, served: Arc::default() }
     }
 
     /// Whether it starts with the network, before any client.
@@ -55,20 +55,20 @@ impl Scenery {
         }
     }
 
-    /// Performs a cue, if it touches nothing but the wire.
+    /// Performs a cue, if it touches nothing but the Earth.
     pub fn change_links(&self, cue: Cue, now_ns: u64) {
-        let on_wire = |relay| self.wire.node(self.cast.relay(relay));
+        let on_earth = |relay| self.earth.node(self.cast.relay(relay));
         match self.world.events[cue.event].action {
-            Action::Sneak { relay, to } => on_wire(relay).go(degrees(to), now_ns),
-            Action::Twin { relay, at } => on_wire(relay).set_twin(Some(degrees(at)), now_ns),
+            Action::Sneak { relay, to } => on_earth(relay).go(degrees(to), now_ns),
+            Action::Twin { relay, at } => on_earth(relay).set_twin(Some(degrees(at)), now_ns),
             Action::Delay { node, ms } => {
                 let delay = Duration::from_secs_f64(ms / 1e3);
-                self.cast.named(node).into_iter().for_each(|id| self.wire.node(id).set_added_delay(delay));
+                self.cast.named(node).into_iter().for_each(|id| self.earth.node(id).set_added_delay(delay));
             }
-            Action::Congest { relay, share, .. } => on_wire(relay).congest(if cue.ending { -share } else { share }),
+            Action::Congest { relay, share, .. } => on_earth(relay).congest(if cue.ending { -share } else { share }),
             Action::Hijack(ref hijack) => {
-                self.earth.set_hijack(cue.event, (!cue.ending).then(|| hijack.clone()));
-                self.wire.reroute();
+                self.links.set_hijack(cue.event, (!cue.ending).then(|| hijack.clone()));
+                self.earth.reroute();
             }
             _ => {}
         }
@@ -100,7 +100,7 @@ pub fn lasts_s(action: &Action) -> Option<f64> {
     }
 }
 
-pub(super) fn wire_nodes(world: &World, cast: &Cast) -> Vec<alibi_earth::Node> {
+pub(super) fn earth_nodes(world: &World, cast: &Cast) -> Vec<alibi_earth::Node> {
     let node = |member: &Member| {
         let relay = if let Part::Relay(index) = member.part { Some(&world.relays[index]) } else { None };
         let (place, capacity) = (degrees(member.place), relay.map(|relay| f64::from(relay.capacity)));

@@ -14,7 +14,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone)]
 pub struct Split {
-    /// Where each host's wire listens, in the same order on all.
+    /// Where each host's Earth listens, in the same order on all.
     pub hosts: Vec<SocketAddr>,
     /// This one's index.
     pub host: usize,

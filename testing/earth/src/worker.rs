@@ -1,10 +1,10 @@
-//! One of the wire's threads. It works out the fate of the packets that are sent to it, and holds them until they are
+//! One of the Earth's threads. It works out the fate of the packets that are sent to it, and holds them until they are
 //! due.
 //!
 //! Waking a process on another core costs more than all else that a hop does, above all in a virtual machine, where an
-//! idle core is slow to wake too. So a lane that has a core shares it with some of the relays, delivers all their
+//! idle core is slow to wake too. So a worker that has a core shares it with some of the relays, delivers all their
 //! packets, and polls whenever they sleep. A hop there needs no timer and no interrupt. Clients and endpoints run
-//! elsewhere, so their packets go by whichever lane is free.
+//! elsewhere, so their packets go by whichever worker is free.
 
 use std::io;
 use std::net::{SocketAddrV4, UdpSocket};
@@ -33,20 +33,20 @@ use crate::tag::Mark;
 use crate::trunk::Trunk;
 use crate::{Shared, usher};
 
-/// When a packet is due this soon, a lane that sleeps does so for exactly this long without listening. It thus works in
-/// batches when it is busy, and no sender pays for waking it.
+/// When a packet is due this soon, a worker that sleeps does so for exactly this long without listening. It thus works
+/// in batches when it is busy, and no sender pays for waking it.
 const NAP: Duration = Duration::from_micros(30);
-/// The most datagrams read, or delivered, before the lane turns to the other job.
+/// The most datagrams read, or delivered, before the worker turns to the other job.
 const BATCH: usize = 32;
 const LARGEST_DATAGRAM: usize = 1 << 16;
 const REPORT_EVERY_NS: u64 = 4_000_000;
 /// In a turn of the loop that is shorter than this, no relay ran.
 const EMPTY_TURN_NS: u64 = 5_000;
-/// A packet that is this late shows that its lane is busy, and an idle one may deliver it.
+/// A packet that is this late shows that its worker is busy, and an idle one may deliver it.
 const OVERDUE_NS: u64 = 1_000;
 const VERY_LATE_NS: u64 = 1_000_000;
 
-/// Counts of what the wire carried, and of how late it was.
+/// Counts of what the Earth carried, and of how late it was.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Traffic {
     pub delivered: u64,
@@ -57,11 +57,11 @@ pub struct Traffic {
     pub late_ns: u64,
     pub over_a_millisecond_late: u64,
     pub cpu_ns: u64,
-    /// The part of that in which a polling lane and its relays had nothing to do.
+    /// The part of that in which a polling worker and its relays had nothing to do.
     pub spare_ns: u64,
 }
 
-pub(crate) struct Lane {
+pub(crate) struct Worker {
     shared: Arc<Shared>,
     index: u16,
     socket: UdpSocket,
@@ -69,7 +69,7 @@ pub(crate) struct Lane {
     waker: Waker,
     trunk: Option<(Trunk, Inbox)>,
     links: Links,
-    /// What it alone is to deliver or to send to another host, from all lanes. Filling it wakes nobody.
+    /// What it alone is to deliver or to send to another host, from all workers. Filling it wakes nobody.
     tray: Receiver<Parcel>,
     held: Held,
     buffers: Buffers,
@@ -78,7 +78,7 @@ pub(crate) struct Lane {
     reported_cpu_ns: u64,
 }
 
-impl Lane {
+impl Worker {
     pub fn open(
         shared: Arc<Shared>,
         index: u16,
@@ -87,7 +87,7 @@ impl Lane {
     ) -> io::Result<(Self, Waker)> {
         let (settings, waker) = (&shared.settings, Waker::new()?);
         let address = SocketAddrV4::new(*settings.address.ip(), settings.address.port() + index);
-        let lane = Self {
+        let worker = Self {
             index,
             socket: udp::open(address.into(), false)?,
             datagram: vec![0; LARGEST_DATAGRAM],
@@ -102,7 +102,7 @@ impl Lane {
             reported_cpu_ns: 0,
             shared,
         };
-        Ok((lane, waker))
+        Ok((worker, waker))
     }
 
     pub fn run(self) {
@@ -128,7 +128,7 @@ impl Lane {
 
     fn run_sleeping(mut self) {
         rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
-        // A real network doesn't wait for a CPU. Without the privilege the lane runs as any thread does, and its
+        // A real network doesn't wait for a CPU. Without the privilege the worker runs as any thread does, and its
         // lateness shows in the report.
         let ahead_of_all = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
         let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, ahead_of_all);
@@ -168,7 +168,7 @@ impl Lane {
         while let Some((frame, bytes, after)) = Frame::read(rest) {
             rest = after;
             if let Some(cell) = Mark::read(frame.tag).payload().filter(|_| bytes.is_empty()) {
-                shared.ledger.page(cell.trip, frame.sent_ns).decline(cell);
+                shared.logbook.page(cell.trip, frame.sent_ns).decline(cell);
                 continue;
             }
             let Some(passage) = self.links.pass(shared, &frame) else {
@@ -212,7 +212,7 @@ impl Lane {
         count
     }
 
-    /// Delivers one packet that another lane is late with, if there is any.
+    /// Delivers one packet that another worker is late with, if there is any.
     fn help(&mut self) -> bool {
         let (now_ns, (before, after)) = (clock::raw_ns(), self.shared.racks.split_at(self.index.into()));
         let overdue = after.iter().chain(before).find_map(|rack| rack.take(now_ns - OVERDUE_NS));
@@ -222,7 +222,7 @@ impl Lane {
         true
     }
 
-    /// Of all that wait for this lane, so that a full one starves neither its relays nor the ends.
+    /// Of all that wait for this worker, so that a full one starves neither its relays nor the ends.
     fn first_due(&mut self, now_ns: u64) -> Option<(u64, Vec<u8>)> {
         let by_ns = self.held.next_due_ns().map_or(now_ns, |due_ns| due_ns.min(now_ns));
         self.rack().take(by_ns).or_else(|| self.held.pop(now_ns))
@@ -233,7 +233,7 @@ impl Lane {
     }
 
     fn send(&mut self, datagram: &[u8], due_ns: u64, late_ns: u64) {
-        let (frame, ..) = Frame::read(datagram).expect("a lane wrote it");
+        let (frame, ..) = Frame::read(datagram).expect("a worker wrote it");
         let (shared, cell) = (&*self.shared, Mark::read(frame.tag).payload());
         let Some(to) = lands(shared, &frame, due_ns) else { return self.traffic.dropped += 1 };
         shared.node(to).seat.count_packet();
@@ -241,10 +241,10 @@ impl Lane {
         self.traffic.payload += u64::from(cell.is_some());
         self.traffic.late_ns += late_ns;
         self.traffic.over_a_millisecond_late += u64::from(late_ns > VERY_LATE_NS);
-        // A cell and its copy may be with two lanes, of which one is late. The page stays locked while one is handed to
-        // an end, so the ledger has the order in which the end really gets them.
+        // A cell and its copy may be with two workers, of which one is late. The page stays locked while one is handed
+        // to an end, so the logbook has the order in which the end really gets them.
         let is_end = |node| !shared.node(node).is_relay();
-        let page = cell.filter(|_| is_end(to)).map(|cell| (cell, shared.ledger.page(cell.trip, due_ns)));
+        let page = cell.filter(|_| is_end(to)).map(|cell| (cell, shared.logbook.page(cell.trip, due_ns)));
         if sendto(&self.socket, datagram, SendFlags::DONTWAIT, &frame.to).is_ok()
             && let Some((cell, mut page)) = page
         {

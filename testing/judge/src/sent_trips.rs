@@ -28,7 +28,7 @@ pub(crate) struct Facts {
 }
 
 #[derive(Default)]
-pub(crate) struct Ledger {
+pub(crate) struct SentTrips {
     facts: IndexSet<Facts, RandomState>,
     pages: HashMap<(u128, u64), Box<Page>>,
 }
@@ -48,7 +48,7 @@ pub(crate) struct Entry<'a> {
     pub read_before: bool,
 }
 
-impl Ledger {
+impl SentTrips {
     /// Returns false if the id was taken.
     pub fn insert(&mut self, id: TripId, snapshot: u64, facts: Facts) -> bool {
         let (key, slot) = locate(id);

@@ -1,8 +1,8 @@
 //! Where each round trip's payload cells have been, until somebody asks.
 //!
 //! A hostile relay may send a cell more than once, so a cell's ways form a tree. An end takes one and declines the
-//! rest, which makes that one the payload and the others copies, whichever left first. It is the first to arrive intact,
-//! unless the end declined that too, as it does a cell that hundreds have overtaken.
+//! rest, which makes that one the payload and the others copies, whichever left first. It is the first to arrive
+//! intact, unless the end declined that too, as it does a cell that hundreds have overtaken.
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -149,18 +149,18 @@ impl Page {
     }
 }
 
-pub(crate) struct Ledger {
+pub(crate) struct Logbook {
     /// Each page, with when it was opened.
     shards: Vec<Mutex<foldhash::HashMap<u64, (u64, Page)>>>,
 }
 
-impl Default for Ledger {
+impl Default for Logbook {
     fn default() -> Self {
         Self { shards: (0..SHARDS).map(|_| Mutex::default()).collect() }
     }
 }
 
-impl Ledger {
+impl Logbook {
     fn shard(&self, trip: u64) -> MutexGuard<'_, foldhash::HashMap<u64, (u64, Page)>> {
         self.shards[trip as usize % SHARDS].lock()
     }
