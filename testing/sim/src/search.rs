@@ -9,13 +9,11 @@ use std::time::Instant;
 
 use alibi_judge::WholeRun;
 use alibi_world::{Options, World, WorldError};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
-/// Most of the time goes to the world in which nearly every round trip is staged.
-const KINDS: [&str; 10] =
-    ["stages", "stages", "stages", "stages", "stages", "stages", "hostile", "seeded", "flicker", "graze"];
+const KINDS: [&str; 5] = ["stages", "hostile", "seeded", "flicker", "graze"];
 /// Each world is small and busy, since a client's circuits and plans cost as much as hundreds of its round trips.
 const SCALES: [f64; 3] = [0.005, 0.01, 0.02];
 const OFFERED_AS_AT_SCALE: f64 = 0.1;
@@ -26,7 +24,13 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
     let random = &mut StdRng::seed_from_u64(seed);
     let (kind, scale) = (one_of(&KINDS, random), one_of(&SCALES, random));
     let (load, duration_s) = (OFFERED_AS_AT_SCALE / scale, Some(DURATION_S));
-    let mut world = alibi_world::generate(kind, &Options { scale, load, seed, duration_s, ..Options::default() })?;
+    let generate = |kind| alibi_world::generate(kind, &Options { scale, load, seed, duration_s, ..Options::default() });
+    let mut world = generate(kind)?;
+    // Most clients of any kind of world want what only a landmark can prove.
+    for (client, wish) in world.clients.iter_mut().zip(generate("stages")?.clients).filter(|_| random.random_bool(0.9))
+    {
+        (client.place, client.endpoint, client.policy) = (wish.place, wish.endpoint, wish.policy);
+    }
     world.settings.warmup_s = 2.0;
     // Links at the speed limit leave a detour the most room to hide in.
     let network = &mut world.settings.network;
@@ -85,12 +89,12 @@ impl Search {
 
 /// The run's counts, and whether every promise held.
 fn try_seed(seed: u64, out: &Path) -> anyhow::Result<(WholeRun, bool)> {
-    let (kind, world) = world(seed)?;
+    let (start, (kind, world)) = (Instant::now(), world(seed)?);
     let (counts, broken) = match catch_unwind(AssertUnwindSafe(|| crate::simulate(&world, None))) {
         Ok(findings) => findings.map(|it| (it.summary.whole_run(), it.summary.broken_promises()))?,
         Err(_) => (WholeRun::default(), vec!["a core panicked".into()]),
     };
-    let mut text = format!("seed {seed} ({kind}): {counts}");
+    let mut text = format!("seed {seed} ({kind}, {} s): {counts}", start.elapsed().as_secs());
     if !broken.is_empty() {
         let folder = out.join(seed.to_string());
         world.write(&folder)?;
