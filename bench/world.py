@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Runs one built-in world on real processes, and prints its headline figures as a line of JSON.
+
+Options that it does not know go to `alibi lab world`. It reads the reports of earlier releases too.
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+FIGURES = """
+    offered proved_saved_per_s provable provable_staged share_of_offered share_of_sent reply_overhead_p99_ms
+    lossless_overhead_p99_ms saved_p99_ms held_p99_ms busy_share unanswered_share longest_saving_gap_ms
+    cpu_us_per_round_trip detoured false_proofs lost_receipts broken_promises
+""".split()
+
+
+def rounded(figure: object) -> object:
+    return float(f"{figure:.5g}") if isinstance(figure, float) else figure
+
+
+def headline(report: dict[str, Any]) -> dict[str, object]:
+    figures = {name: report[name] for name in FIGURES if name in report}
+    for kind, counts in report.get("by_policy", {}).items():
+        figures[kind] = counts["proved_saved"] / max(1, counts["offered"])
+        if "provable_staged" in counts:
+            figures[f"{kind}_ceiling"] = counts["provable_staged"] / max(1, counts["offered"])
+    figures["refused"] = {cause: count for cause, count in report["refusal_reasons"].items() if count > 999}
+    figures["cpu_s"] = {role: round(cost["cpu_s"]) for role, cost in report["lab"]["roles"].items()}
+    return {name: rounded(figure) for name, figure in figures.items()}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--alibi", default="target/release/alibi", help="the program to run")
+    parser.add_argument("--warmup-s", type=int, default=50, help="how long the load runs before it is scored")
+    parser.add_argument("--out", type=Path, help="keep the world and the run in this folder")
+    options, world_options = parser.parse_known_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = options.out or Path(scratch)
+        world, run = folder / "world", folder / "run"
+        subprocess.run([options.alibi, "lab", "world", *world_options, "--out", world], check=True, stdout=sys.stderr)
+        settings = world / "world.toml"
+        settings.write_text(re.sub(r"(?m)^warmup_s = .*", f"warmup_s = {options.warmup_s}", settings.read_text()))
+        command = [options.alibi, "lab", "run", world, "--out", run, "--keep-clients", "0"]
+        status = subprocess.run(command, check=False, stdout=sys.stderr).returncode
+        print(json.dumps(headline(json.loads((run / "report.json").read_text())), separators=(",", ":")))
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
