@@ -119,6 +119,11 @@ impl Driver {
         self.order(client, |core, now, shared| core.set_policy(policy, now, shared));
     }
 
+    /// From now on, nothing goes to any bureau but this.
+    pub fn keep_to(&mut self, client: ClientId, bureau: &str) {
+        self.order(client, |core, _, _| core.keep_to(bureau));
+    }
+
     /// Sets the least time between payload cells, on this circuit and later ones.
     pub fn set_pace(&mut self, client: ClientId, gap: Duration) {
         self.order(client, |core, _, _| core.set_pace(gap));

@@ -62,8 +62,9 @@ pub enum Event {
 }
 
 /// What the probes showed of the circuit that carries payload.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Outlook {
+    pub bureau: String,
     pub rtt: Duration,
     /// That RTT and what its tightest stage has to spare under never-once, if the policy asks for it.
     pub max_rtt: Option<Duration>,

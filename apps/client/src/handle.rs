@@ -26,6 +26,7 @@ pub struct Client {
     orders: mpsc::Sender<Order>,
     waker: Waker,
     status: watch::Receiver<Status>,
+    last_bureau: watch::Receiver<Option<String>>,
     bells: broadcast::Sender<u64>,
 }
 
@@ -98,6 +99,7 @@ impl Waiters {
 enum Order {
     Offer(Request, Waiters),
     Pace(Duration),
+    KeepTo(String),
     Close,
     Abandon,
 }
@@ -113,7 +115,9 @@ impl Client {
         let (waker, serial) = (driver.waker()?, profile.position.serial);
         let id = driver.add(profile);
         let bells = broadcast::Sender::new(BELLS_QUEUED);
+        let (sent_to, last_bureau) = watch::channel(None);
         let worker = Worker {
+            sent_to,
             driver,
             id,
             reporter: reporter.clone(),
@@ -125,7 +129,7 @@ impl Client {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
         })?;
-        Ok(Self { orders, waker, status, bells })
+        Ok(Self { orders, waker, status, last_bureau, bells })
     }
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
@@ -142,6 +146,16 @@ impl Client {
         self.order(Order::Pace(gap));
     }
 
+    /// The bureau that the latest round trip left for.
+    pub fn last_bureau(&self) -> Option<String> {
+        self.last_bureau.borrow().clone()
+    }
+
+    /// From now on, nothing goes to any bureau but this.
+    pub fn keep_to(&self, bureau: String) {
+        self.order(Order::KeepTo(bureau));
+    }
+
     /// Changes with each new circuit, and each new reason for having none.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
@@ -155,7 +169,7 @@ impl Client {
     /// Waits until payload can leave, or it is known why not. That takes 10 s at most.
     pub async fn ready(&self) -> Result<Outlook, Refusal> {
         match self.status().wait_for(|status| *status != Status::Starting).await.as_deref() {
-            Ok(Status::Ready(outlook)) => Ok(*outlook),
+            Ok(Status::Ready(outlook)) => Ok(outlook.clone()),
             Ok(Status::Blocked(cause)) => Err(cause.clone()),
             _ => Err(Refusal::Closed),
         }
@@ -197,6 +211,7 @@ struct Worker {
     /// Of the position in use.
     serial: u64,
     waiters: HashMap<u64, Waiters>,
+    sent_to: watch::Sender<Option<String>>,
     bells: broadcast::Sender<u64>,
 }
 
@@ -217,6 +232,7 @@ impl Worker {
                         self.driver.offer(self.id, Offer { tag, request });
                     }
                     Ok(Order::Pace(gap)) => self.driver.set_pace(self.id, gap),
+                    Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Abandon) | Err(mpsc::TryRecvError::Disconnected) => {
                         self.driver.abandon(self.id);
@@ -231,7 +247,12 @@ impl Worker {
                 self.follow_position();
             }
             let wait = if abandoned { Duration::ZERO } else { POSITION_POLL };
-            self.driver.poll(wait, |_, _, event| pass_on(event, &mut self.waiters, told, &self.bells))?;
+            self.driver.poll(wait, |_, _, event| {
+                if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
+                    self.sent_to.send_replace(Some(outlook.bureau.clone()));
+                }
+                pass_on(event, &mut self.waiters, told, &self.bells);
+            })?;
         }
         let closed = self.driver.is_closed();
         self.driver.finish()?;

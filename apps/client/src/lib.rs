@@ -24,7 +24,7 @@ pub use event::{Event, Offer, Outlook};
 pub use handle::{Client, NoReply, Status, Trip, Unfinished};
 pub use join::{find_volunteers, join};
 pub use position::{Expiry, Link, Position};
-pub use profile::{DEFAULT_MAX_UNPROVED, Profile, bureau_names};
+pub use profile::{Bureaus, DEFAULT_MAX_UNPROVED, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use reporter::{Reporter, Settings};
 pub use store::{Kept, Slot};

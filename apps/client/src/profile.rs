@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use alibi_base::Identity;
+use alibi_base::{BadInput, Identity};
 use alibi_proof::Policy;
 use alibi_protocol::{Bureau, Contacts};
 
@@ -17,8 +17,7 @@ pub const DEFAULT_MAX_UNPROVED: u32 = 3;
 pub struct Profile {
     pub identity: Identity,
     pub position: Position,
-    /// The endpoint's name.
-    pub endpoint: String,
+    pub bureaus: Bureaus,
     /// Where to start from, besides the contacts that earlier runs cached.
     pub contacts: Arc<Contacts>,
     pub policy: Policy,
@@ -29,6 +28,62 @@ pub struct Profile {
     pub story: Option<String>,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<IpAddr>,
+}
+
+/// Where her payload may go. Of several, the client takes one that can be proved and that has the service.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Bureaus {
+    Any,
+    Named(BTreeSet<String>),
+}
+
+impl Bureaus {
+    pub fn one(name: &str) -> Self {
+        Self::Named([name.to_owned()].into())
+    }
+
+    /// Reads `any`, or names between commas. A `known` bureau's own name means that bureau, whatever it looks like.
+    pub fn parse(text: &str, known: &[String]) -> Result<Self, BadInput> {
+        if known.iter().any(|name| name == text) {
+            return Ok(Self::one(text));
+        }
+        if text.trim().eq_ignore_ascii_case("any") {
+            return Ok(Self::Any);
+        }
+        let names: BTreeSet<_> = text.split(',').map(|name| name.trim().to_owned()).collect();
+        if names.contains("") {
+            return Err(BadInput(format!("{text:?} is not `any`, or bureaus' names between commas")));
+        }
+        Ok(Self::Named(names))
+    }
+
+    pub fn allows(&self, name: &str) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Named(names) => names.contains(name),
+        }
+    }
+
+    /// Whether every name is among these.
+    pub fn are_among(&self, known: &[String]) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Named(names) => names.iter().all(|name| known.contains(name)),
+        }
+    }
+
+    pub fn is_one(&self) -> bool {
+        matches!(self, Self::Named(names) if names.len() == 1)
+    }
+}
+
+impl std::fmt::Display for Bureaus {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Any => out.write_str("any"),
+            Self::Named(names) => out.write_str(&Vec::from_iter(names.iter().map(String::as_str)).join(", ")),
+        }
+    }
 }
 
 /// The names that these instances go by, in order and each once.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::machine::{self, Uptime};
 use crate::position::{LIFETIME, LONG_SUSPEND};
 use crate::store::{self, Slot};
-use crate::{Expiry, Link, Position, Profile, bureau_names};
+use crate::{Bureaus, Expiry, Link, Position, Profile, bureau_names};
 
 const FORMAT: u32 = 1;
 
@@ -146,16 +146,16 @@ impl Reporter {
             BadInput::new("there is no policy: give one such as --never RU,BY, or save one with `alibi settings`")
         })?;
         policy.check().map_err(BadInput::new)?;
-        let endpoint = match (chosen.bureau.or_else(|| self.settings.bureau.clone()), &self.bureaus()[..]) {
-            (Some(bureau), _) => bureau,
-            (None, [only]) => only.clone(),
-            (None, several) => return Err(BadInput(format!("choose a --bureau: {}", several.join(", ")))),
+        let bureaus = match (chosen.bureau.or_else(|| self.settings.bureau.clone()), &self.bureaus()[..]) {
+            (Some(text), known) => Bureaus::parse(&text, known)?,
+            (None, [only]) => Bureaus::one(only),
+            (None, several) => return Err(BadInput(format!("choose a --bureau: {}, or any", several.join(", ")))),
         };
         story.as_deref().map(alibi_records::receipts::check_story).transpose()?;
         Ok(Profile {
             identity: self.identity.clone(),
             position: self.position()?.0,
-            endpoint,
+            bureaus,
             contacts: self.contacts.clone(),
             policy,
             max_unproved: chosen.max_unproved.or(self.settings.max_unproved),

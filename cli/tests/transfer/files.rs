@@ -5,15 +5,15 @@ use std::fs::{self, File};
 use crate::common::{Network, Ran, echo_service, eventually, own_ip};
 use crate::{REPORTER, Running, agrees_with_the_log, audit, noise};
 
-const PIECE_BYTES: usize = 32_640;
+pub const PIECE_BYTES: usize = 32_640;
 
-struct Bureau {
-    network: Network,
-    inbox_address: String,
+pub struct Bureau {
+    pub network: Network,
+    pub inbox_address: String,
 }
 
 impl Bureau {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let inbox_address = format!("{}:7800", own_ip());
         let services =
             format!("services.inbox.address = \"{inbox_address}\"\nservices.echo.address = \"{}\"", echo_service());
@@ -27,20 +27,20 @@ impl Bureau {
         self.network.spawn("inbox", &["inbox", "--folder", "inbox", "--listen", &self.inbox_address]);
     }
 
-    fn send(&self, file: &str, story: &str) -> Running {
+    pub fn send(&self, file: &str, story: &str) -> Running {
         Running::start(&self.network, &["send-file", file, "--home", REPORTER, "--story", story])
     }
 
     /// The bytes at the path that a command says were stored.
     #[track_caller]
-    fn stored(&self, ran: &Ran) -> Vec<u8> {
+    pub fn stored(&self, ran: &Ran) -> Vec<u8> {
         let (_, rest) = ran.out.split_once("Stored as ").unwrap_or_else(|| panic!("{ran:?}"));
         fs::read(self.network.path("inbox").join(rest.split([',', '\n']).next().unwrap())).unwrap()
     }
 
     /// Waits until the one upload under way has this many more pieces in the inbox.
     #[track_caller]
-    fn await_pieces(&self, more: usize) {
+    pub fn await_pieces(&self, more: usize) {
         let held = || {
             let upload = fs::read_dir(self.network.path("inbox/partial")).ok()?.next()?.ok()?;
             Some(fs::read(upload.path().join("pieces")).ok()?.iter().filter(|mark| **mark != 0).count())

@@ -1,5 +1,6 @@
 //! A reporter's proxy and files, on a network made by `alibi init`.
 
+mod bureaus;
 #[path = "../common/mod.rs"]
 mod common;
 mod files;

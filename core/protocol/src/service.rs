@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_base::codec;
+use alibi_base::{Hash, codec};
 use serde::{Deserialize, Serialize};
 
 /// The most that a message, or its reply, may hold. The rest of a round trip's 64 KiB is for this envelope.
@@ -121,6 +121,36 @@ impl Reply {
         match self {
             Self::Body(bytes) | Self::Slice(Slice { bytes, .. }) => bytes,
             Self::Failed(_) | Self::Done => &[],
+        }
+    }
+}
+
+/// The services of an endpoint, as it tells them in its welcome: four bytes of each name's hash. Empty if it does not say.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ServiceList(pub Vec<u8>);
+
+impl ServiceList {
+    /// More would not fit a welcome.
+    const MOST: usize = 100;
+
+    pub fn new<'a>(names: impl ExactSizeIterator<Item = &'a String>) -> Self {
+        Self(if names.len() > Self::MOST { Vec::new() } else { names.flat_map(|name| Self::mark(name)).collect() })
+    }
+
+    fn mark(name: &str) -> [u8; 4] {
+        let name = name.trim_end_matches('.').to_ascii_lowercase();
+        *Hash::of_parts(&[name.as_bytes()]).0.first_chunk().expect("a hash is longer")
+    }
+
+    /// False only if the endpoint is sure to answer that it lists no such service.
+    pub fn may_serve(&self, request: &Request) -> bool {
+        let has = |name: &str| self.0.is_empty() || self.0.as_chunks().0.contains(&Self::mark(name));
+        match request {
+            Request::Message { service, .. } => has(service),
+            Request::Stream { step: Step::Open { host, port }, .. } => {
+                has(host) || has(&format!("{}:{port}", host.trim_end_matches('.')))
+            }
+            Request::Stream { .. } => true,
         }
     }
 }

@@ -30,7 +30,7 @@ const LEAST_WINDOW_BYTES: u64 = 2 * PIECE_BYTES as u64;
 /// An exchange's number is less than this far above its floor.
 const MAX_EXCHANGES: u64 = 2048;
 /// The far half forgets a stream of which it has heard nothing for this long.
-const EXPIRY: Duration = Duration::from_secs(600);
+pub const EXPIRY: Duration = Duration::from_secs(600);
 
 /// Makes the peer see a reset when the connection is dropped, so that it cannot take a cut stream for a whole one.
 fn reset_on_drop(connection: &tokio::net::TcpStream) {

@@ -10,7 +10,7 @@ use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_protocol::advice::Feedback;
-use alibi_protocol::service::{Failure, MessageId, Reply, Request};
+use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList};
 use alibi_protocol::{Down, Rejection};
 use rand::CryptoRng;
 
@@ -54,6 +54,7 @@ pub struct Waiting {
 pub struct Reception {
     key: PublicKey,
     circuits: Endpoint<Caller>,
+    services: ServiceList,
     /// The anchors root under which every circuit was last checked.
     checked_under: Hash,
     senders: Senders,
@@ -67,7 +68,16 @@ impl Reception {
     pub fn new(key: PublicKey, keys: NodeKeys, random: &mut impl CryptoRng) -> Self {
         let (senders, running, retries, look_at) = Default::default();
         let circuits = Endpoint::new(keys, Limits::default(), random);
-        Self { key, circuits, checked_under: Hash::ZERO, senders, running, retries, look_at }
+        Self {
+            key,
+            circuits,
+            services: ServiceList::default(),
+            checked_under: Hash::ZERO,
+            senders,
+            running,
+            retries,
+            look_at,
+        }
     }
 
     /// Makes it one of several that share a circuit key, any of which a retry may reach.
@@ -80,12 +90,17 @@ impl Reception {
         self.circuits.stand(in_place, rise_us);
     }
 
+    /// Has it tell each client what it serves, so that one which may use any bureau can go on to another.
+    pub fn serving(self, services: ServiceList) -> Self {
+        Self { services, ..self }
+    }
+
     /// Returns whether a circuit took the datagram.
     pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
         let decide = |hello: Hello<'_>| {
             let view = directory.view();
             match Caller::admit(&hello, &self.key, &view, &self.senders) {
-                Ok(data) => Decision::Accept { data, welcome: Vec::new() },
+                Ok(data) => Decision::Accept { data, welcome: self.services.0.clone() },
                 Err(dismissal) => {
                     // A binding is random, and so are keys.
                     let start = PublicKey(hello.binding.0);

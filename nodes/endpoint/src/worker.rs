@@ -14,7 +14,7 @@ use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::endpoint::Handle;
 use alibi_onion::{Incoming, NodeKeys, Outgoing};
 use alibi_protocol::Down;
-use alibi_protocol::service::{Failure, Reply, Request};
+use alibi_protocol::service::{Failure, Reply, Request, ServiceList};
 use alibi_records::roster::Role;
 use alibi_stream::Bell;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -63,7 +63,9 @@ pub fn run(
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address))).collect(),
-        circuits: Reception::new(backend.key, keys, &mut rand::rng()).sharing(backend.senders.clone()),
+        circuits: Reception::new(backend.key, keys, &mut rand::rng())
+            .sharing(backend.senders.clone())
+            .serving(ServiceList::new(services.keys())),
         backend,
         arrivals: Arrivals::new()?,
         outbox: Outbox::default(),

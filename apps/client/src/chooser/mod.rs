@@ -110,6 +110,19 @@ impl Chooser {
         (self.goal.client, self.tries_left) = (client, 0);
     }
 
+    /// Plans for another endpoint from now on. Her guards, her pings and any wait stay as they are.
+    pub fn turn_to(&mut self, endpoint: alibi_base::PublicKey, same_place: bool) {
+        self.goal.endpoint = endpoint;
+        self.tried.clear();
+        self.pending.take_if(|step| matches!(step, Step::Scout(_)));
+        self.memory.plan.take_if(|_| !same_place);
+        self.tries_left = self.tries_left.max(1);
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        matches!(self.pending, Some(Step::Refuse { .. }))
+    }
+
     /// It changes after [`Self::answered`] and [`Self::accepted`].
     pub fn memory(&self) -> &Memory {
         &self.memory

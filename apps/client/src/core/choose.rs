@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::chooser::{Ending, Standpoint, Step};
+use alibi_base::Stamp;
 use alibi_onion::LinkId;
 use alibi_onion::client::{Hop, Route};
 use alibi_proof::{Borders, Terms, Timings};
@@ -19,6 +20,7 @@ use super::dial;
 use super::health::TooLate;
 use super::lease::Listing;
 use super::outbox::Sealed;
+use super::prospects::Prospects;
 use super::session::Session;
 use super::turn::{Action, Turn};
 use crate::{Expiry, Refusal, bureau_names};
@@ -28,16 +30,16 @@ use crate::{Expiry, Refusal, bureau_names};
 const PLANNER_WAITS_MS: [u64; 3] = [250, 1_000, 1_500];
 const SCOUT_WAIT: Duration = Duration::from_millis(500);
 const CHALLENGES: usize = 2;
-/// The wait before a bureau that is not listed is looked for again.
-const UNLISTED_WAIT: Duration = Duration::from_secs(1);
-const LONGEST_UNLISTED_WAIT: Duration = Duration::from_secs(15);
 /// Feedback waits this long for a cell to ride on.
 const FEEDBACK_WAIT: Duration = Duration::from_secs(5);
 
 impl Core {
     /// Takes steps toward a circuit until one has to be waited for.
     pub(super) fn choose(&mut self, turn: &mut Turn) {
-        while self.wants_circuit(turn) && self.take_step(turn) {}
+        self.steer(turn);
+        while self.wants_circuit(turn) && self.take_step(turn) {
+            self.steer(turn);
+        }
         self.choosing.release_challenges(turn);
     }
 
@@ -76,8 +78,12 @@ impl Core {
 
     fn next_step(&mut self, turn: &mut Turn) -> Option<Stage> {
         if self.choosing.chooser.is_none() {
-            let goal = self.goal()?;
+            let goal = self.goal(turn.now)?;
+            let endpoint = goal.endpoint;
             self.choosing.pursue(goal, self.watch.position().disc, &mut turn.shared.random);
+            // The plan that was kept may be for a bureau to which she turned later.
+            let is_for_this_place = self.profile.bureaus.is_one();
+            self.choosing.chooser()?.turn_to(endpoint, is_for_this_place);
         }
         let endpoint = self.choosing.goal()?.endpoint;
         if matches!(self.leases.listing(&endpoint), Listing::Absent) && !self.leases.is_doubted() {
@@ -117,36 +123,24 @@ impl Core {
     }
 
     /// What to plan for. If there is nothing, it notes why.
-    fn goal(&mut self) -> Option<Goal> {
+    fn goal(&mut self, now: Stamp) -> Option<Goal> {
         let policy = &self.profile.policy;
         if let Err(reason) = policy.check().and_then(|_| Borders::current().regions(policy)) {
             self.choosing.refusal = Some(Cause::BadPolicy(reason).into());
             return None;
         }
-        let instances = self.dialer.instances(&self.profile.endpoint, &self.key);
-        let Some(instance) = self.choosing.moves.checked_rem(instances.len()).map(|index| instances[index]) else {
-            // The bureau may be newer than our contacts, so it is unknown only if new ones lack it too.
-            let known = bureau_names(self.dialer.bureaus());
+        let policy = policy.clone();
+        self.prospects = Prospects::default();
+        self.list_bureaus();
+        let known = bureau_names(self.dialer.bureaus());
+        let Some(&endpoint) = self.ranked_bureaus(now).first().filter(|_| self.profile.bureaus.are_among(&known))
+        else {
+            // A bureau may be newer than our contacts, so it is unknown only if new ones lack it too.
             self.dialer.stale |= !self.dialer.is_current;
             self.choosing.refusal = self.dialer.is_current.then_some(Refusal::UnknownBureau { known });
             return None;
         };
-        Some(Goal { client: self.watch.disc(), endpoint: instance.peer.key, policy: policy.clone() })
-    }
-
-    /// Moves on to the bureau's next instance, and waits once all have been tried.
-    fn endpoint_unlisted(&mut self, turn: &mut Turn) -> Stage {
-        let instances = self.dialer.instances(&self.profile.endpoint, &self.key).len().max(1);
-        self.choosing.restart();
-        self.choosing.moves += 1;
-        self.dialer.stale = true;
-        if !self.choosing.moves.is_multiple_of(instances) {
-            return Stage::Free;
-        }
-        self.choosing.refusal = Some(Cause::UnknownEndpoint.into());
-        self.leases.doubt();
-        let rounds = (self.choosing.moves / instances - 1) as u32;
-        Stage::Until(turn.back_off(UNLISTED_WAIT, rounds, LONGEST_UNLISTED_WAIT))
+        Some(Goal { client: self.watch.disc(), endpoint, policy })
     }
 
     fn ask_for_plan(&mut self, turn: &mut Turn) -> Option<Stage> {
@@ -175,7 +169,9 @@ impl Core {
         let endpoint = match self.leases.listing(&self.choosing.goal()?.endpoint) {
             _ if self.leases.is_doubted() => return None,
             Listing::NotAsked => return None,
-            Listing::Listed(entry) if entry.endpoint_name() == Some(&self.profile.endpoint) => entry.clone(),
+            Listing::Listed(entry) if entry.endpoint_name().is_some_and(|name| self.profile.bureaus.allows(name)) => {
+                entry.clone()
+            }
             _ => return Some(self.endpoint_unlisted(turn)),
         };
         let log_shards = self.leases.current()?.log_shards;
@@ -191,7 +187,7 @@ impl Core {
             policy: profile.policy.clone(),
             borders: borders.hash(),
             client: self.watch.disc(),
-            endpoint_name: profile.endpoint.clone(),
+            endpoint_name: endpoint.endpoint_name()?.to_owned(),
             endpoint: Anchor::of(&endpoint)?,
             hops: hops.each_ref().map(alibi_records::receipts::Hop::of),
         });
@@ -265,6 +261,9 @@ impl Core {
             other => other,
         };
         self.choosing.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, &choice, ending));
+        if ending != Ending::Closed {
+            self.prospects.failed(self.circuits[index].endpoint);
+        }
         if ending != Ending::Closed && self.own_link.has_failed(&service) {
             self.counts.circuit_failed(turn);
         }

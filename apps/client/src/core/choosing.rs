@@ -1,6 +1,6 @@
 //! How far a client has got toward its next circuit, and what it remembers of earlier goals.
 
-use crate::chooser::{Choice, Chooser, Memory, Standpoint};
+use crate::chooser::{Choice, Chooser, Memory};
 use alibi_base::{Hash, Peer, Stamp};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{LinkId, Outgoing, Purpose};
@@ -56,8 +56,6 @@ pub struct Choosing {
     pub stage: Stage,
     /// By the hash of each one's goal, the latest first.
     memories: Vec<(Hash, Memory)>,
-    /// How often the client has moved on to the bureau's next instance.
-    pub moves: usize,
     /// The endpoint has asked for no request before this.
     pub ask_at: Stamp,
     /// Holds until a circuit is drawn.
@@ -121,13 +119,8 @@ impl Choosing {
         }
     }
 
-    pub fn answered(&mut self, nonce: u32, answer: Option<alibi_protocol::advice::Answer>, at: Standpoint, now: Stamp) {
-        if matches!(self.stage, Stage::Asking { nonce: ours, .. } if ours == nonce) {
-            if let Some(chooser) = self.chooser() {
-                chooser.answered(now, answer, at);
-            }
-            self.enter(Stage::Free);
-        }
+    pub fn awaits(&self, nonce: u32) -> bool {
+        matches!(self.stage, Stage::Asking { nonce: ours, .. } if ours == nonce)
     }
 
     pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {

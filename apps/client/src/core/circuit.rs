@@ -45,6 +45,7 @@ pub struct Circuit {
     pub wire: ClientCircuit,
     pub role: Role,
     pub relays: [PublicKey; RELAYS],
+    pub endpoint: PublicKey,
     /// `None` on a bootstrap circuit.
     pub lane: Option<Box<Lane>>,
     pub health: Health,
@@ -116,6 +117,7 @@ impl Lane {
         let landmarks = self.context.context.landmarks().count();
         let max_rtt_us = |last: Timings| Some(last.rtt_us.saturating_add_signed(self.terms.tightest(&last)?.1 as i32));
         Outlook {
+            bureau: self.context.context.endpoint_name.clone(),
             rtt: time(self.least_rtt_us),
             max_rtt: self.last.and_then(max_rtt_us).map(time),
             landmarks,
@@ -140,7 +142,7 @@ impl Circuit {
         let health = Health::new(slack.unwrap_or_default(), lane.is_some(), turn.now);
         let role = if lane.is_some() { Role::Trying } else { Role::Spare };
         let relays = std::array::from_fn(|hop| route.hops[hop].key);
-        Some(Self { wire, role, relays, lane, health, carried: None })
+        Some(Self { wire, role, relays, endpoint: route.hops[RELAYS].key, lane, health, carried: None })
     }
 
     pub fn id(&self) -> LinkId {

@@ -7,6 +7,7 @@ use crate::chooser::Ending as Left;
 use alibi_base::codec;
 use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
+use alibi_protocol::service::ServiceList;
 use alibi_protocol::{Dismissal, Down, Up};
 use alibi_records::receipts::NotSaved;
 
@@ -21,6 +22,8 @@ use crate::store::Slot;
 use crate::{Event, Refusal};
 
 const CONTACTS_WAIT: Duration = Duration::from_secs(5);
+/// Volunteers leave and instances are added while a client runs.
+const CONTACTS_LIFE: Duration = Duration::from_secs(1800);
 
 impl Core {
     /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail.
@@ -44,7 +47,10 @@ impl Core {
     fn handle(&mut self, index: usize, event: WireEvent, turn: &mut Turn) {
         let circuit = &mut self.circuits[index];
         match event {
-            WireEvent::Ready { .. } => self.dialer.connected(turn),
+            WireEvent::Ready { welcome } => {
+                self.prospects.welcomed(circuit.endpoint, ServiceList(welcome));
+                self.dialer.connected(turn);
+            }
             WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
             WireEvent::Unanswered => circuit.health.unanswered(turn),
             WireEvent::Spoiled { trip, flaw } => self.spoiled(index, trip, flaw, turn),
@@ -60,6 +66,8 @@ impl Core {
                 self.probed(index, outcome.ok(), turn);
             }
             WireEvent::Pong { hop, rtt } => {
+                // A relay that answers shows that the silence is not her own connection's.
+                self.last_heard = turn.now;
                 circuit.health.heard_relay(hop);
                 if let (Role::Trying, Some(lane), Some(chooser)) =
                     (circuit.role, &mut circuit.lane, self.choosing.chooser())
@@ -96,11 +104,13 @@ impl Core {
                 self.choosing.ask_at = at;
             }
             Down::NoLease { nonce } => self.leases.declined(nonce, turn),
-            Down::Plan { nonce, answer } => match answer.map(|answer| answer.check(|head| turn.shared.verify(head))) {
-                // One that the snapshot does not bear out is as good as lost.
-                Some(None) => {}
-                checked => self.choosing.answered(nonce, checked.flatten(), self.standpoint(), turn.now),
-            },
+            Down::Plan { nonce, answer } if self.choosing.awaits(nonce) => {
+                match answer.map(|answer| answer.check(|head| turn.shared.verify(head))) {
+                    // One that the snapshot does not bear out is as good as lost.
+                    Some(None) => {}
+                    checked => self.take_answer(checked.flatten(), turn),
+                }
+            }
             Down::Saved(saved) => {
                 let Some((context, claims)) = self.outbox.saved(&saved, turn) else { return };
                 self.circuits[index].carried = Some(context.hash);
@@ -124,6 +134,7 @@ impl Core {
             Down::Contacts(contacts) if contacts.suffice() => {
                 turn.keep(Slot::Contacts, &contacts);
                 self.dialer.cache(contacts);
+                self.list_bureaus();
             }
             _ => {}
         }
@@ -151,6 +162,9 @@ impl Core {
         let circuit = &mut self.circuits[index];
         circuit.role = Role::Gone;
         self.outbox.reroute(circuit.id());
+        if *ending == (Ending::Hop { hop: RELAYS, cause: Cause::Silent }) {
+            self.endpoint_silent(self.circuits[index].endpoint, turn);
+        }
         if self.control().is_none() {
             self.leases.rerouted();
             self.choosing.rerouted();
@@ -233,6 +247,7 @@ impl Core {
     pub(super) fn keep_control(&mut self, turn: &mut Turn) {
         let Some(control) = self.control() else { return self.dial(turn) };
         self.send_feedback(turn);
+        self.dialer.stale |= turn.reached(self.contacts_due + CONTACTS_LIFE);
         if self.dialer.stale && turn.reached(self.contacts_due) {
             self.circuits[control].say(&Up::Contacts, turn.now);
             self.contacts_due = turn.after(CONTACTS_WAIT);
@@ -251,13 +266,13 @@ impl Core {
 
     fn dial(&mut self, turn: &mut Turn) {
         let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| circuit.relays);
-        let (policy, bureau) = (&self.profile.policy, &self.profile.endpoint);
-        let call = Call { from: Some(self.watch.position().disc.centre), policy, bureau };
+        let (policy, bureaus) = (&self.profile.policy, &self.ranked_bureaus(turn.now));
+        let call = Call { from: Some(self.watch.position().disc.centre), policy, bureaus };
         // A client that asks for nothing has no use for the network.
         let needed = policy.check().is_ok() || !self.outbox.is_empty();
         if needed
             && self.phase != Phase::Closed
-            && let Some(route) = self.dialer.dial(&call, &self.key, racing, turn)
+            && let Some(route) = self.dialer.dial(&call, racing, turn)
         {
             self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));
         }

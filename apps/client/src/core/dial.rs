@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::version::Mismatch;
-use alibi_base::{Hash, Peer, PublicKey, Stamp};
+use alibi_base::{Peer, PublicKey, Stamp};
 use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Route};
 use alibi_proof::{Borders, Point, Policy};
@@ -35,7 +35,8 @@ pub struct Call<'a> {
     /// With no position yet, relays near the bureau are taken.
     pub from: Option<Point>,
     pub policy: &'a Policy,
-    pub bureau: &'a str,
+    /// The instances that she may send to, the most promising first.
+    pub bureaus: &'a [PublicKey],
 }
 
 pub struct Dialer {
@@ -84,13 +85,6 @@ impl Dialer {
         cached.iter().chain(self.invited.bureaus.iter().filter(is_new))
     }
 
-    /// One bureau's instances, in an order of this client's own that spreads clients over them.
-    pub fn instances(&self, name: &str, client: &PublicKey) -> Vec<&Bureau> {
-        let mut named: Vec<_> = self.bureaus().filter(|bureau| bureau.name == name).collect();
-        named.sort_by_cached_key(|bureau| Hash::of_parts(&[&client.0, &bureau.peer.key.0]));
-        named
-    }
-
     /// Gives another circuit time to open first, unless dialling has begun.
     pub fn defer(&mut self, until: Stamp) {
         if self.attempts == 0 {
@@ -109,7 +103,6 @@ impl Dialer {
     pub fn dial(
         &mut self,
         call: &Call,
-        client: &PublicKey,
         racing: impl Iterator<Item = [PublicKey; RELAYS]>,
         turn: &mut Turn,
     ) -> Option<Route> {
@@ -121,7 +114,8 @@ impl Dialer {
         }
         self.next_at = turn.back_off(self.stagger, self.attempts as u32, LONGEST_WAIT);
         self.attempts += 1;
-        let mut bureaus = self.instances(call.bureau, client);
+        let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
+        let mut bureaus: Vec<_> = call.bureaus.iter().filter_map(find).collect();
         if bureaus.is_empty() || self.attempts.is_multiple_of(ELSEWHERE_EVERY) {
             bureaus = self.bureaus().collect();
         }

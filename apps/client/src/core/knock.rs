@@ -91,9 +91,9 @@ impl Knock {
                 self.ask_at = turn.after(ANSWER_WAIT + 2 * circuit.rtt());
             }
         } else {
-            let call = Call { from: None, policy: &Policy::default(), bureau: "" };
+            let call = Call { from: None, policy: &Policy::default(), bureaus: &[] };
             let under_way = self.circuits.iter().map(|circuit| circuit.relays);
-            let route = self.dialer.dial(&call, &self.identity.public(), under_way, turn);
+            let route = self.dialer.dial(&call, under_way, turn);
             self.circuits.extend(route.and_then(|route| Circuit::build(&route, None, &self.identity, turn)));
         }
         if self.outcome.is_some() {

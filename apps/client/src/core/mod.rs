@@ -4,6 +4,7 @@
 //! carry out its actions; sleep until the time that `transmit` returned.
 
 mod backlog;
+mod bureaus;
 mod choose;
 mod choosing;
 mod circuit;
@@ -18,6 +19,7 @@ mod lease;
 mod outbox;
 mod outcome;
 mod payload;
+mod prospects;
 mod roll_call;
 mod service;
 mod session;
@@ -65,6 +67,8 @@ pub struct Core {
     last_heard: Stamp,
     standby: standby::Search,
     dialer: Dialer,
+    prospects: prospects::Prospects,
+    streams: bureaus::OpenStreams,
     choosing: Choosing,
     circuits: Vec<Circuit>,
     /// Oldest first.
@@ -122,6 +126,8 @@ impl Core {
             last_heard: now,
             standby: standby::Search::default(),
             dialer,
+            prospects: prospects::Prospects::default(),
+            streams: bureaus::OpenStreams::default(),
             choosing: Choosing::new(recall(kept, Slot::Choices).unwrap_or_default()),
             circuits: Vec::new(),
             waiting: VecDeque::new(),

@@ -55,6 +55,7 @@ impl Core {
             (left.replied, lane.reply_cells) = (Some(turn.now), cells(reply));
             *all += lane.reply_cells;
             let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
+            self.streams.replied(&attempt.offer.request, &reply);
             turn.tell(Event::Replied { tag: attempt.offer.tag, reply });
         }
     }
@@ -98,6 +99,7 @@ impl Core {
             self.counts.ended(relays, counted, cells, turn.now);
         } else {
             lane.service.proved += 1;
+            self.prospects.proved(circuit.endpoint);
             self.counts.proved(relays, cells, replied.unwrap_or(turn.now));
             self.choosing.chooser().into_iter().for_each(|it| it.proved(&lane.choice, lane.service.proved, cells));
         }

@@ -25,6 +25,7 @@ const MOST_WAITING: usize = 1024;
 impl Core {
     /// Returns whether the offer was taken in, and so calls for a turn.
     pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut Shared) -> bool {
+        self.streams.offered(&offer.request, now);
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             _ if self.waiting.len() >= MOST_WAITING => Refusal::Congested,
@@ -139,6 +140,7 @@ impl Core {
         if !self.backlog.may_send(backlog::gap(lane.cells_per_s, &attempt, &self.waiting, turn.now), turn) {
             return Some((attempt, Refusal::Congested));
         }
+        self.streams.leaving(&attempt.offer.request, circuit.endpoint, turn.now);
         let request = attempt.offer.request.encode(id);
         let cells = cells(&request);
         match circuit.wire.send(turn.now, request, attempt.offer.tag, TIMEOUT) {

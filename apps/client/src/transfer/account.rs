@@ -33,11 +33,14 @@ pub struct Account {
 #[derive(Serialize, Deserialize)]
 struct Record {
     format: u32,
+    /// Where the file began to go, and so must end.
+    bureau: Option<String>,
     bytes: Account,
 }
 
 pub struct AccountFile {
     path: PathBuf,
+    pub bureau: Option<String>,
     earlier: Account,
     /// What may still leave under the record on disk.
     advanced: u64,
@@ -51,12 +54,12 @@ impl AccountFile {
         DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| folder.display().to_string())?;
         let lock = File::create(path.with_extension("lock"))?;
         lock.try_lock().ok().context("another command is sending this file")?;
-        let earlier = match path.exists().then(|| files::read_toml(&path)).transpose()? {
-            None => Account::default(),
-            Some(Record { format: FORMAT, bytes }) => bytes,
+        let (bureau, earlier) = match path.exists().then(|| files::read_toml(&path)).transpose()? {
+            None => (None, Account::default()),
+            Some(Record { format: FORMAT, bureau, bytes }) => (bureau, bytes),
             Some(_) => return Err(files::blame(&path, format!("this version reads only format {FORMAT}")).into()),
         };
-        Ok(Self { path, earlier, advanced: 0, has_heard: false, _lock: lock })
+        Ok(Self { path, bureau, earlier, advanced: 0, has_heard: false, _lock: lock })
     }
 
     /// Takes what the inbox holds. If it first says more than was recorded, the rest went some way unknown.
@@ -66,6 +69,12 @@ impl AccountFile {
         }
         let Account { proved, unproved, unknown } = self.earlier;
         self.earlier.unknown = unknown.max(held_bytes.saturating_sub(proved + unproved));
+    }
+
+    /// Must succeed before any of the file leaves.
+    pub fn begin_at(&mut self, bureau: String, tally: &Tally) -> io::Result<()> {
+        self.bureau = Some(bureau);
+        self.write(tally, ADVANCE_BYTES).map(drop)
     }
 
     /// Must succeed before a round trip with these bytes leaves.
@@ -89,7 +98,7 @@ impl AccountFile {
             unproved: self.earlier.unproved + with_envelopes(tally.unproved),
             unknown: self.earlier.unknown + with_envelopes(tally.pending) + advance,
         };
-        files::write_toml(&self.path, &Record { format: FORMAT, bytes })?;
+        files::write_toml(&self.path, &Record { format: FORMAT, bureau: self.bureau.clone(), bytes })?;
         self.advanced = advance;
         Ok(bytes)
     }

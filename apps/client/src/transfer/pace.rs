@@ -197,7 +197,10 @@ mod tests {
     fn flow(capacity: u32, margin: Duration) -> (f64, Duration) {
         let (start, rtt, run) = (Instant::now(), Duration::from_millis(40), Duration::from_secs(60));
         let mut pace = Pace::new(start);
-        pace.change_circuit(&Outlook { rtt, max_rtt: Some(rtt + margin), landmarks: 0, cells_per_s: 100_000 }, start);
+        pace.change_circuit(
+            &Outlook { rtt, max_rtt: Some(rtt + margin), cells_per_s: 100_000, ..Outlook::default() },
+            start,
+        );
         let (mut now, mut queue, mut longest, mut cells) = (start, Duration::ZERO, Duration::ZERO, 0);
         let mut flying = VecDeque::new();
         while now < start + run {
@@ -227,7 +230,7 @@ mod tests {
     fn stalling(stall: Duration, gap: Duration, seed: u64) -> (Duration, u32) {
         let (start, rng, ms) = (Instant::now(), &mut StdRng::seed_from_u64(seed), Duration::from_millis);
         let (rtt, limit) = (ms(14), Duration::from_micros(21_500));
-        let outlook = Outlook { rtt, max_rtt: Some(limit), landmarks: 0, cells_per_s: 10_000 };
+        let outlook = Outlook { rtt, max_rtt: Some(limit), cells_per_s: 10_000, ..Outlook::default() };
         let (mut pace, mut flying, mut now, mut stalls_at, mut late) =
             (Pace::new(start), VecDeque::new(), start, start, 0);
         pace.change_circuit(&outlook, now);
@@ -276,7 +279,10 @@ mod tests {
     fn it_recovers_from_a_long_stall_and_from_a_path_that_has_lengthened() {
         let (mut now, ms) = (Instant::now(), Duration::from_millis);
         let (start, mut pace) = (now, Pace::new(now));
-        pace.change_circuit(&Outlook { rtt: ms(15), max_rtt: Some(ms(22)), landmarks: 0, cells_per_s: 10_000 }, now);
+        pace.change_circuit(
+            &Outlook { rtt: ms(15), max_rtt: Some(ms(22)), cells_per_s: 10_000, ..Outlook::default() },
+            now,
+        );
         pace.proved(now, ms(15), PIECE_CELLS as usize, now);
         (0..50).for_each(|_| pace.late(now, now));
         while pace.rate < FIRST_RATE {

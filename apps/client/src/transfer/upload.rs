@@ -25,7 +25,7 @@ use crate::transfer::account::AccountFile;
 use crate::transfer::carrying::{News, PATIENCE};
 use crate::transfer::line::Turn;
 use crate::transfer::{Account, Line, Tally, pace};
-use crate::{NoReply, Outlook, Profile, Refusal, Reporter, Status};
+use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
 
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
@@ -60,12 +60,15 @@ enum Setback {
 
 impl Upload {
     /// Reads the whole file, for its hash. Nothing is sent.
-    pub fn prepare(path: &Path, reporter: &Reporter, profile: &Profile, service: String) -> anyhow::Result<Self> {
+    ///
+    /// If it is being resumed, the profile is narrowed to the bureau at which it began.
+    pub fn prepare(path: &Path, reporter: &Reporter, profile: &mut Profile, service: String) -> anyhow::Result<Self> {
         let (file, manifest) = read(path)?;
         // Bytes that were Proved under one policy or story say nothing of another, which starts a new upload.
-        let terms = (&profile.endpoint, &service, &profile.policy, &profile.story);
+        let terms = (profile.bureaus.to_string(), &service, &profile.policy, &profile.story);
         let secret = Hash::of("alibi upload secret", &(reporter.identity.seed(), terms, &manifest));
         let account = AccountFile::open(&reporter.home.path().join("uploads"), manifest.id(&secret))?;
+        account.bureau.iter().for_each(|bureau| profile.bureaus = Bureaus::one(bureau));
         Ok(Self { file, manifest, secret, service, account: Arc::new(account.into()) })
     }
 
@@ -130,6 +133,11 @@ impl Upload {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
         let carrier = Recorded { line: line.clone(), account: self.account.clone() };
         let stream = Stream::open(carrier, &self.service, 0).await?;
+        if let Some(bureau) = line.client().last_bureau().filter(|_| self.account.lock().bureau.is_none()) {
+            line.client().keep_to(bureau.clone());
+            let recorded = self.account.lock().begin_at(bureau, &line.tally().borrow());
+            recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
+        }
         let outcome = tokio::select! {
             // A stream that fails closes the pipe, and knows better why.
             biased;

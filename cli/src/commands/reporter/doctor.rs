@@ -18,7 +18,7 @@ pub async fn run(session: SessionArgs) -> anyhow::Result<ExitCode> {
     line("Position", &setup::in_words(&profile.position, &reporter.position()?.1))?;
     line("Policy", &describe(&profile.policy))?;
     describe_area(&profile.policy).map(|area| line("Area", &area)).transpose()?;
-    line("Bureau", &profile.endpoint)?;
+    line("Bureau", &profile.bureaus.to_string())?;
 
     match session.way_in.enter(reporter, profile, examine).await {
         Err(error) if error.is::<Refusal>() => Ok(ExitCode::FAILURE),
@@ -47,5 +47,5 @@ pub fn in_words(outlook: &Outlook) -> String {
     let ms = |time: Duration| format!("{:.1} ms", time.as_secs_f64() * 1000.0);
     let limit = outlook.max_rtt.map_or(String::new(), |limit| format!(" of the {} allowed", ms(limit)));
     let via = if outlook.landmarks > 0 { ", by way of a landmark" } else { "" };
-    format!("ready; a round trip takes {}{limit}{via}", ms(outlook.rtt))
+    format!("ready; a round trip to {} takes {}{limit}{via}", outlook.bureau, ms(outlook.rtt))
 }

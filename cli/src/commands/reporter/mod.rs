@@ -45,7 +45,7 @@ pub struct HomeArgs {
 
 #[derive(clap::Args)]
 pub struct SettingsArgs {
-    /// The bureau to send to
+    /// The bureau to send to; or several between commas, or `any`, for one that can be proved and has the service
     #[arg(long, value_name = "NAME", visible_alias = "endpoint")]
     bureau: Option<String>,
     /// The Unproved round trips that a circuit may have before it is left for good [default: 3, which Proved ones

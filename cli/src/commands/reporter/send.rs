@@ -44,11 +44,11 @@ pub async fn run(asked: Send) -> anyhow::Result<ExitCode> {
 
 async fn send(reporter: &Reporter, profile: Profile, request: Request) -> anyhow::Result<ExitCode> {
     let stop = crate::signals::stop_signal()?;
-    let client = Client::start(reporter, profile)?;
+    let (has_choice, client) = (!profile.bureaus.is_one(), Client::start(reporter, profile)?);
     let trip = client.round_trip(request);
     client.finish();
     tokio::select! {
-        outcome = follow(reporter, &client, trip) => outcome.map(|()| ExitCode::SUCCESS),
+        outcome = follow(reporter, &client, trip, has_choice) => outcome.map(|()| ExitCode::SUCCESS),
         () = stop => {
             client.close(INTERRUPTED_PATIENCE).await.unwrap_or_else(|unfinished| eprintln!("alibi: {unfinished}"));
             bail!("interrupted; the message may have been sent")
@@ -68,7 +68,7 @@ fn read_message(typed: Option<String>) -> Result<Vec<u8>, BadInput> {
     }
 }
 
-async fn follow(reporter: &Reporter, client: &Client, trip: Trip) -> anyhow::Result<()> {
+async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bool) -> anyhow::Result<()> {
     let delivered = match trip.reply.await {
         Ok(Ok(Reply::Body(body))) => {
             let mut out = std::io::stdout();
@@ -80,6 +80,7 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip) -> anyhow::Res
         Ok(Err(no_reply)) => Err(no_reply.into()),
         Err(_) => Err(anyhow!("the client stopped")),
     };
+    client.last_bureau().filter(|_| has_choice).iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
     // With nothing sent, there is no receipt to wait for.
     let verdict = trip.verdict.await.ok().map(|(verdict, _)| verdict);
     let closed = client.close(if verdict.is_some() { SAVE_PATIENCE } else { INTERRUPTED_PATIENCE }).await;

@@ -33,8 +33,8 @@ pub struct SendFile {
 
 /// Writes where the file was stored to standard output, and the rest to standard error.
 pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
-    let (reporter, profile) = asked.session.profile()?;
-    let upload = Upload::prepare(&asked.file, &reporter, &profile, asked.service)?;
+    let (reporter, mut profile) = asked.session.profile()?;
+    let upload = Upload::prepare(&asked.file, &reporter, &mut profile, asked.service)?;
     let (line, outlook) =
         asked.session.way_in.enter(reporter, profile, running::connect).await.context("nothing was sent")?;
     forecast(&upload, &outlook);
@@ -55,6 +55,7 @@ pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
     if unknown > 0 {
         eprintln!("Up to {} more have no known verdict; an editor's audit shows their receipts", HumanCount(unknown));
     }
+    line.client().last_bureau().iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
     let path = stored.context("the file is not delivered yet; the same command resumes it")?;
     writeln!(stdout(), "Stored as {path}, and its hash is checked")?;
     if unproved > 0 {

@@ -4,7 +4,7 @@ use std::io::{Read, Write, stdout};
 use std::process::ExitCode;
 
 use alibi_base::BadInput;
-use alibi_client::{DEFAULT_MAX_UNPROVED, Refusal, Reporter, Settings};
+use alibi_client::{Bureaus, DEFAULT_MAX_UNPROVED, Refusal, Reporter, Settings};
 use alibi_places::{Location, describe, locate, nearest_town};
 use alibi_protocol::Invitation;
 
@@ -69,7 +69,7 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     }
     let mut invitation: Invitation = text.parse()?;
     let known = alibi_client::bureau_names(&invitation.contacts.bureaus);
-    if settings.bureau.as_ref().is_some_and(|bureau| !known.contains(bureau)) {
+    if !are_known(&settings, &known)? {
         return Err(BadInput::new(Refusal::UnknownBureau { known }).into());
     }
     let home = asked.defaults.home.home()?;
@@ -91,6 +91,10 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         }
     }
     show_position(&reporter)
+}
+
+fn are_known(settings: &Settings, known: &[String]) -> Result<bool, BadInput> {
+    settings.bureau.as_ref().map_or(Ok(true), |text| Ok(Bureaus::parse(text, known)?.are_among(known)))
 }
 
 pub fn position(asked: Position) -> anyhow::Result<ExitCode> {
@@ -130,7 +134,7 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     let mut reporter = asked.home.reporter()?;
     let given = asked.settings.given(&reporter.settings)?;
     if given != Settings::default() {
-        if given.bureau.as_ref().is_some_and(|bureau| !reporter.bureaus().contains(bureau)) {
+        if !are_known(&given, &reporter.bureaus())? {
             let known = reporter.bureaus().join(", ");
             eprintln!(
                 "alibi: your invitation lists only {known}; `alibi doctor` says whether this one has opened since"

@@ -66,6 +66,10 @@ impl Cause {
     }
 }
 
+impl Refusal {
+    pub const MOST_BUREAUS: usize = 3;
+}
+
 impl From<Cause> for Refusal {
     fn from(cause: Cause) -> Self {
         Self { cause, bureaus: Vec::new() }

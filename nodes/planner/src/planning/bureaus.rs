@@ -11,7 +11,7 @@ use crate::map::{Map, Node, Outlook, Spot, Traffic};
 use alibi_protocol::advice::Request;
 
 const MOST_TRIED: usize = 16;
-const MOST_NAMED: usize = 3;
+const MOST_NAMED: usize = alibi_protocol::advice::Refusal::MOST_BUREAUS;
 /// A bureau may come before one that is up to this many times nearer, so that a city's clients spread over several.
 const SHUFFLE: f32 = 2.0;
 

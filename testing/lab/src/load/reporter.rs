@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alibi_base::Identity;
-use alibi_client::{Event, Offer, Position, Profile, Refusal};
+use alibi_client::{Bureaus, Event, Offer, Position, Profile, Refusal};
 use alibi_protocol::Contacts;
 use alibi_protocol::service::Reply;
 
@@ -39,7 +39,7 @@ impl Reporter {
         Profile {
             identity: Identity::from_seed(self.key_seed),
             position: self.position(),
-            endpoint: self.endpoint.clone().unwrap_or_else(|| "any".into()),
+            bureaus: self.endpoint.as_deref().map_or(Bureaus::Any, Bureaus::one),
             contacts,
             policy: self.policy(),
             max_unproved: self.max_unproved,

@@ -130,7 +130,7 @@ impl Sim {
         let mut profile = Profile {
             identity: Identity::from_seed([100; 32]),
             position: berlin(0),
-            endpoint: "paris".into(),
+            bureaus: crate::Bureaus::one("paris"),
             contacts: Arc::new(Contacts::sample(bureau.listed.iter(), seed)),
             policy: Policy::new(["CN".parse().unwrap()], false),
             max_unproved: Some(3),

@@ -1,0 +1,143 @@
+//! Moving to another bureau, or to another instance of the same.
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_protocol::advice::{Answer, Cause};
+use alibi_protocol::service::{Reply, Request, Step};
+use alibi_stream::EXPIRY;
+
+use super::Core;
+use super::choosing::Stage;
+use super::circuit::Circuit;
+use super::flight::Attempt;
+use super::prospects::Errand;
+use super::turn::Turn;
+use crate::Bureaus;
+
+/// The streams that are open or opening.
+#[derive(Default)]
+pub struct OpenStreams {
+    /// The time of each one's latest step.
+    steps: foldhash::HashMap<u64, Stamp>,
+    endpoint: Option<PublicKey>,
+}
+
+impl OpenStreams {
+    pub fn leaving(&mut self, request: &Request, endpoint: PublicKey, now: Stamp) {
+        if let Request::Stream { id, step: Step::Open { .. } | Step::Exchange(_) } = request {
+            self.steps.insert(*id, now);
+            self.endpoint = Some(endpoint);
+        }
+    }
+
+    /// A stream that is closing binds her to nothing, even if the word never leaves.
+    pub fn offered(&mut self, request: &Request, now: Stamp) {
+        if let Request::Stream { id, step: Step::Close { .. } } = request {
+            self.steps.retain(|open, at| open != id && now < *at + EXPIRY);
+        }
+    }
+
+    pub fn replied(&mut self, request: &Request, reply: &Reply) {
+        if let (Request::Stream { id, step: Step::Open { .. } }, Reply::Failed(_)) = (request, reply) {
+            self.steps.remove(id);
+        }
+    }
+
+    /// Where they are, if there are any.
+    fn at(&self, now: Stamp) -> Option<PublicKey> {
+        self.endpoint.filter(|_| self.steps.values().any(|at| now < *at + EXPIRY))
+    }
+}
+
+/// It borrows only what it needs of the core, so that the prospects can change meanwhile.
+macro_rules! errand {
+    ($core:expr, $now:expr) => {
+        Errand {
+            now: $now,
+            current: $core.choosing.goal().map(|goal| goal.endpoint).or($core.streams.at($now)),
+            request: $core.waiting.front().map(|Attempt { offer, .. }| &offer.request),
+            has_streams: $core.streams.at($now).is_some(),
+        }
+    };
+}
+
+impl Core {
+    /// From now on, nothing goes to any bureau but this.
+    pub fn keep_to(&mut self, bureau: &str) {
+        self.profile.bureaus = Bureaus::one(bureau);
+        self.list_bureaus();
+    }
+
+    /// Call it whenever the contacts, her place or her policy have changed.
+    pub(super) fn list_bureaus(&mut self) {
+        let allowed = self.dialer.bureaus().filter(|bureau| self.profile.bureaus.allows(&bureau.name));
+        self.prospects.list(allowed, &self.key, self.watch.disc(), &self.profile.policy);
+    }
+
+    /// The instances to try, the most promising first.
+    pub(super) fn ranked_bureaus(&self, now: Stamp) -> Vec<PublicKey> {
+        self.prospects.ranked(errand!(self, now)).iter().map(|bureau| bureau.peer.key).collect()
+    }
+
+    /// Turns to the most promising instance, between two tries at a circuit or if the one in hand will not do.
+    pub(super) fn steer(&mut self, turn: &mut Turn) {
+        let Some(current) = self.choosing.goal().map(|goal| goal.endpoint) else { return };
+        let is_allowed = self.prospects.name(current).is_some();
+        if is_allowed && self.prospects.len() == 1 {
+            return;
+        }
+        let is_between_tries = matches!(self.choosing.stage, Stage::Free | Stage::Until(_))
+            && !self.circuits.iter().any(Circuit::is_chosen);
+        if is_between_tries || !is_allowed || self.prospects.lacks_service(errand!(self, turn.now)) {
+            match self.ranked_bureaus(turn.now).first() {
+                Some(&best) if best != current => self.turn_to(best, turn),
+                _ => {}
+            }
+        }
+    }
+
+    fn turn_to(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+        self.leave_all(turn);
+        let place = |key| self.dialer.bureaus().find(|bureau| bureau.peer.key == key).map(|bureau| bureau.place);
+        let same_place = self.choosing.goal().is_some_and(|goal| place(goal.endpoint) == place(endpoint));
+        self.choosing.chooser().into_iter().for_each(|chooser| chooser.turn_to(endpoint, same_place));
+        self.choosing.enter(Stage::Free);
+    }
+
+    /// Passes an answer on to the chooser, unless it is a refusal and another bureau is worth trying first.
+    pub(super) fn take_answer(&mut self, answer: Option<Answer>, turn: &mut Turn) {
+        let (errand, standpoint) = (errand!(self, turn.now), self.standpoint());
+        self.choosing.enter(Stage::Free);
+        let answer = match answer {
+            Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => {
+                let Some(refusal) = self.prospects.refused(errand, refusal) else { return };
+                Some(Answer::Refused(refusal))
+            }
+            other => other,
+        };
+        if let (Some(Answer::Plan(plan)), Some(current)) = (&answer, errand.current) {
+            self.prospects.planned(current, plan);
+        }
+        self.choosing.chooser().into_iter().for_each(|chooser| chooser.answered(turn.now, answer.clone(), standpoint));
+    }
+
+    /// Takes word that the snapshot does not list the instance in hand.
+    pub(super) fn endpoint_unlisted(&mut self, turn: &mut Turn) -> Stage {
+        self.leave_all(turn);
+        self.dialer.stale = true;
+        self.take_answer(Some(Answer::Refused(Cause::UnknownEndpoint.into())), turn);
+        if self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_refusing()) {
+            self.leases.doubt();
+        }
+        Stage::Free
+    }
+
+    /// Takes word that an endpoint is silent. If another can take over, no time is spent on the rest of its circuits.
+    pub(super) fn endpoint_silent(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+        let errand = errand!(self, turn.now);
+        if self.prospects.silent(endpoint, errand) && errand.current == Some(endpoint) {
+            self.leave_all(turn);
+            self.circuits.iter_mut().filter(|circuit| circuit.endpoint == endpoint).for_each(Circuit::close);
+            self.choosing.enter(Stage::Free);
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The instances of the bureaus that she allows, and which of them to try next.
+//!
+//! Each has one score: the slack that a circuit to it should have, less a little for each that has failed. The slack is
+//! a guess from the map until a planner has named it. Slack past [`AMPLE_US`] counts for nothing, so clients that
+//! could prove to several bureaus spread over them.
+
+use std::time::Duration;
+
+use alibi_base::{Hash, PublicKey, Stamp};
+use alibi_proof::{Borders, Disc, Policy, Terms};
+use alibi_protocol::Bureau;
+use alibi_protocol::advice::{Cause, LEG_WORTH, Plan, Refusal};
+use alibi_protocol::service::{Request, ServiceList};
+
+/// Slack that even a mobile link's jitter seldom uses up.
+const AMPLE_US: f32 = 25_000.0;
+/// Each client likes each instance up to this much better, for no reason.
+const WHIM_US: f32 = 2_000.0;
+/// Another must be this much better than the one in hand, since moving costs a plan.
+const LOYALTY_US: f32 = 2_000.0;
+/// What each failed circuit after the first costs, and the Proved round trips that make up for one.
+const FAILURE_US: f32 = 3_000.0;
+const PROVED_PER_FAILURE: f32 = 10.0;
+/// What a round trip on the Internet usually takes: for each kilometre between its ends, and for each end.
+const USUAL_US_PER_KM: f32 = 18.0;
+const USUAL_END_US: f32 = 4_000.0;
+/// How long one that was refused or silent is passed over, unless every other is too.
+const PASSED_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Prospects {
+    all: Vec<Prospect>,
+    /// The one in hand has been compared with the rest, and stays until a circuit to it fails.
+    settled: bool,
+}
+
+struct Prospect {
+    bureau: Bureau,
+    whim_us: f32,
+    slack_us: f32,
+    planned: bool,
+    failures: f32,
+    /// Circuits in a row on which only the endpoint was silent.
+    silences: u8,
+    passed_until: Stamp,
+    refusal: Option<Refusal>,
+    services: ServiceList,
+}
+
+/// What limits the choice just now.
+#[derive(Clone, Copy)]
+pub struct Errand<'a> {
+    pub now: Stamp,
+    pub current: Option<PublicKey>,
+    /// The request that is to leave next.
+    pub request: Option<&'a Request>,
+    /// Streams are open, and they live at the current instance.
+    pub has_streams: bool,
+}
+
+impl Prospect {
+    fn score_us(&self) -> f32 {
+        self.slack_us.min(AMPLE_US) + self.whim_us - FAILURE_US * (self.failures - 1.0).max(0.0)
+    }
+}
+
+impl Prospects {
+    /// Takes the instances that are known now, and keeps what it has learned of them.
+    pub fn list<'a>(
+        &mut self,
+        known: impl Iterator<Item = &'a Bureau>,
+        client: &PublicKey,
+        from: Disc,
+        policy: &Policy,
+    ) {
+        let (known, mut earlier): (Vec<_>, _) = (known.collect(), std::mem::take(&mut self.all));
+        let has_choice = known.iter().any(|bureau| bureau.place != known[0].place);
+        for bureau in known {
+            let whim = Hash::of_parts(&[&client.0, &bureau.peer.key.0]).0;
+            let new = || Prospect {
+                bureau: bureau.clone(),
+                whim_us: WHIM_US * (1.0 - f32::from(u16::from_be_bytes([whim[0], whim[1]])) / 65_536.0),
+                slack_us: if has_choice { likely_slack_us(from, bureau.place, policy) } else { 0.0 },
+                planned: false,
+                failures: 0.0,
+                silences: 0,
+                passed_until: Stamp::default(),
+                refusal: None,
+                services: ServiceList::default(),
+            };
+            self.all.push(earlier.extract_if(.., |it| it.bureau == *bureau).next().unwrap_or_else(new));
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    fn get(&self, key: PublicKey) -> Option<&Prospect> {
+        self.all.iter().find(|prospect| prospect.bureau.peer.key == key)
+    }
+
+    fn get_mut(&mut self, key: PublicKey) -> Option<&mut Prospect> {
+        self.all.iter_mut().find(|prospect| prospect.bureau.peer.key == key)
+    }
+
+    pub fn name(&self, key: PublicKey) -> Option<&str> {
+        self.get(key).map(|prospect| &*prospect.bureau.name)
+    }
+
+    /// Whether the current one lacks the service that is wanted.
+    pub fn lacks_service(&self, errand: Errand) -> bool {
+        let current = errand.current.and_then(|key| self.get(key));
+        current.zip(errand.request).is_some_and(|(current, request)| !current.services.may_serve(request))
+    }
+
+    /// Those that the errand allows. If none has the service, any will do to say so.
+    fn eligible(&self, errand: Errand) -> impl Iterator<Item = &Prospect> {
+        let bound_to = errand.current.filter(|_| errand.has_streams).and_then(|key| self.name(key));
+        let named = self.all.iter().filter(move |it| bound_to.is_none_or(|name| it.bureau.name == name));
+        let serves = move |it: &&Prospect| errand.request.is_none_or(|request| it.services.may_serve(request));
+        let none_serves = !named.clone().any(|it| serves(&it));
+        named.filter(move |it| none_serves || serves(it))
+    }
+
+    /// The most promising first.
+    pub fn ranked(&self, errand: Errand) -> Vec<&Bureau> {
+        let stays = self.settled || errand.has_streams;
+        let rank = |it: &Prospect| {
+            let (is_current, is_passed) = (Some(it.bureau.peer.key) == errand.current, errand.now < it.passed_until);
+            let score_us = it.score_us() + if is_current { LOYALTY_US } else { 0.0 };
+            (is_passed, !(is_current && (stays || is_passed)), -score_us as i64)
+        };
+        let mut ranked: Vec<_> = self.eligible(errand).collect();
+        ranked.sort_by_key(|it| rank(it));
+        ranked.into_iter().map(|it| &it.bureau).collect()
+    }
+
+    /// A plan for one instance holds for the others in its place.
+    pub fn planned(&mut self, key: PublicKey, plan: &Plan) {
+        let Some((place, again)) = self.get(key).map(|it| (it.bureau.place, it.planned)) else { return };
+        let slack_us = plan.routes.iter().map(|route| route.slack_us).max().unwrap_or(0) as f32;
+        for it in self.all.iter_mut().filter(|it| it.bureau.place == place) {
+            (it.slack_us, it.planned, it.refusal) = (slack_us, true, None);
+        }
+        self.settled = again;
+    }
+
+    /// Takes a refusal for the current one. Returns what to tell her, unless another is worth trying first.
+    pub fn refused(&mut self, errand: Errand, refusal: Refusal) -> Option<Refusal> {
+        let is_unlisted = refusal.cause == Cause::UnknownEndpoint;
+        let is_general = matches!(refusal.cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::NoPlanner);
+        let current = errand.current.and_then(|key| self.get(key)).map(|it| it.bureau.clone());
+        let Some(current) = current.filter(|_| is_unlisted || !is_general && !errand.has_streams) else {
+            return Some(refusal);
+        };
+        // A planner names the other bureaus that would work, so unless its list is full, the rest would not.
+        let is_whole_list =
+            refusal.bureaus.len() < Refusal::MOST_BUREAUS && !is_unlisted && refusal.cause != Cause::Busy;
+        for it in &mut self.all {
+            let is_named = refusal.bureaus.contains(&it.bureau.name);
+            if it.bureau == current || it.bureau.place == current.place && !is_unlisted {
+                (it.passed_until, it.refusal) = (errand.now + PASSED_FOR, Some(refusal.clone()));
+                it.slack_us =
+                    if is_unlisted || refusal.cause == Cause::Busy { it.slack_us } else { it.slack_us.min(0.0) };
+            } else if is_named && !it.planned {
+                it.slack_us = it.slack_us.max(AMPLE_US / 2.0);
+            } else if is_whole_list && !it.planned {
+                it.passed_until = errand.now + PASSED_FOR;
+            }
+        }
+        self.settled = false;
+        if self.eligible(errand).any(|it| it.passed_until <= errand.now) {
+            return None;
+        }
+        let refusals = self.eligible(errand).filter_map(|it| Some((it.refusal.as_ref()?, it.score_us())));
+        let nearest_miss = refusals.max_by_key(|(refusal, score_us)| (!refusal.cause.is_lasting(), *score_us as i64));
+        let mut told = nearest_miss.map_or(refusal, |(refusal, _)| refusal.clone());
+        told.bureaus.retain(|name| self.all.iter().all(|it| it.bureau.name != *name));
+        for it in self.all.iter_mut().filter(|it| it.refusal.as_ref().is_none_or(|it| !it.cause.is_lasting())) {
+            it.passed_until = Stamp::default();
+        }
+        Some(told)
+    }
+
+    /// Takes word that a circuit has opened, with what the endpoint says that it serves.
+    pub fn welcomed(&mut self, key: PublicKey, services: ServiceList) {
+        self.get_mut(key).into_iter().for_each(|it| (it.services, it.silences) = (services.clone(), 0));
+    }
+
+    /// Takes word that every relay of a circuit answered and the endpoint did not. The exit could feign that, and
+    /// moving would end her streams, so then it takes a second circuit. Returns whether it is passed over.
+    pub fn silent(&mut self, key: PublicKey, errand: Errand) -> bool {
+        let Some(it) = self.get_mut(key) else { return false };
+        it.silences = it.silences.saturating_add(1);
+        let is_passed = it.silences > u8::from(errand.has_streams);
+        if is_passed {
+            it.passed_until = errand.now + PASSED_FOR;
+        }
+        // If none is left, whichever was passed over longest ago gets its turn.
+        let others = self.eligible(errand).filter(|it| it.bureau.peer.key != key);
+        let next = others.min_by_key(|it| it.passed_until).map(|it| it.bureau.peer.key).filter(|_| is_passed);
+        next.and_then(|next| self.get_mut(next)).map(|next| next.passed_until = Stamp::default()).is_some()
+    }
+
+    pub fn failed(&mut self, key: PublicKey) {
+        self.get_mut(key).into_iter().for_each(|it| it.failures += 1.0);
+        self.settled = false;
+    }
+
+    pub fn proved(&mut self, key: PublicKey) {
+        self.get_mut(key).into_iter().for_each(|it| it.failures = (it.failures - 1.0 / PROVED_PER_FAILURE).max(0.0));
+    }
+}
+
+/// The slack of an ordinary circuit with no landmark. It is below zero where only a fast one or a landmark will do.
+fn likely_slack_us(from: Disc, to: Disc, policy: &Policy) -> f32 {
+    let usual_us = USUAL_US_PER_KM * (from.centre.approx_distance_m(to.centre) / 1e3) as f32 + 2.0 * USUAL_END_US;
+    let Ok(terms) = Terms::new(Borders::current(), policy, from, &[], to) else { return -usual_us };
+    let once_us = terms.max_rtt_us().map_or(f32::MAX, |limit_us| limit_us as f32 - usual_us);
+    let twice_us = terms.leg_limits().map_or(f32::MAX, |ways| {
+        let limit_us = ways.iter().map(|way| way.entry_rtt_us.min(way.exit_rtt_us)).max();
+        limit_us.map_or(-AMPLE_US, |limit_us| LEG_WORTH as f32 * (limit_us as f32 - USUAL_END_US))
+    });
+    once_us.min(twice_us)
+}

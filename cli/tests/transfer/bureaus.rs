@@ -1,0 +1,89 @@
+//! Several bureaus, and several instances of one.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use crate::common::{Network, PLACE, echo_service, own_ip};
+use crate::files::{Bureau, PIECE_BYTES};
+use crate::{REPORTER, audit, noise};
+
+/// Adds an endpoint, which brings their number to `count`.
+fn add_endpoint(network: &mut Network, name: &str, count: u16, lines: &str) {
+    let address = network.address(7399 + count);
+    let site = format!("[[endpoint]]\nname = \"{name}\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\n{lines}");
+    fs::write(network.path("more.toml"), site).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status(&format!("{count} endpoints"));
+}
+
+#[test]
+fn any_bureau_is_one_that_can_prove_and_has_the_service_and_she_is_told_which() {
+    let (mut network, echo) = (Network::start(), echo_service());
+    // No distance is simulated here, so this bureau nears a border by the width of its disc.
+    let both = format!("services.echo.address = \"{echo}\"\nservices.wire.address = \"{echo}\"");
+    add_endpoint(&mut network, "wide", 2, &format!("radius_m = 9_500_000\n{both}"));
+    add_endpoint(&mut network, "desk", 3, &format!("services.wire.address = \"{echo}\""));
+    network.join(REPORTER);
+    let send = |bureaus, service| {
+        network.run(&["send", "hello", "--home", REPORTER, "--never", "JP", "--bureau", bureaus, "--service", service])
+    };
+    for (bureaus, service, chosen) in
+        [("any", "echo", "paris"), ("any", "wire", "desk"), ("wide, desk", "wire", "desk")]
+    {
+        let sent = send(bureaus, service);
+        assert!(sent.out == "hello" && sent.err.contains(&format!("Sent to the bureau {chosen}\n")), "{sent:?}");
+    }
+    send("wide,desk", "echo").fails(1, "nothing was sent: the bureau is in JP");
+    send("paris,desk", "other").fails(1, "lists no such service");
+    send("paris,rome", "echo").fails(2, "there are: desk, paris, wide");
+    send("paris,", "echo").fails(2, "between commas");
+}
+
+#[test]
+fn a_file_stays_with_the_bureau_that_it_began_at() {
+    let (mut bureau, bytes, address) = (Bureau::start(), noise(5, 30_000_000), format!("{}:7800", own_ip()));
+    let network = &mut bureau.network;
+    fs::write(network.path("film"), &bytes).unwrap();
+    network.spawn("other-inbox", &["inbox", "--folder", "other", "--listen", &address]);
+    network.run(&["settings", "--home", REPORTER, "--bureau", "any"]).ok();
+
+    let sending = bureau.send("film", "leak");
+    bureau.await_pieces(20);
+    sending.interrupt().fails(1, "Sent to the bureau paris");
+    add_endpoint(&mut bureau.network, "desk", 2, &format!("services.inbox.address = \"{address}\""));
+    let sending = bureau.send("film", "leak");
+    bureau.await_pieces(20);
+    bureau.network.kill("endpoint-7400");
+    sending.says("Waiting: ");
+    bureau.network.run(&["send", "--home", REPORTER, "a tip"]).fails(0, "Sent to the bureau desk");
+
+    bureau.network.start_node("endpoint-7400");
+    assert!(bureau.stored(&sending.wait()) == bytes);
+    assert!(!bureau.network.path("other/partial").exists());
+}
+
+#[test]
+fn an_upload_goes_on_at_another_instance_within_three_seconds() {
+    let (mut bureau, bytes) = (Bureau::start(), noise(4, 40_000_000));
+    fs::write(bureau.network.path("film"), &bytes).unwrap();
+    let inbox = format!("services.inbox.address = \"{}\"", bureau.inbox_address);
+    add_endpoint(&mut bureau.network, "paris", 2, &inbox);
+
+    let sending = bureau.send("film", "leak");
+    // Whichever she began at, she loses it.
+    for instance in ["endpoint-7400", "endpoint-7401"] {
+        bureau.await_pieces(20);
+        bureau.network.kill(instance);
+        let killed = Instant::now();
+        bureau.await_pieces(20);
+        assert!(killed.elapsed() < Duration::from_secs(3), "{:?}", killed.elapsed());
+        if instance == "endpoint-7400" {
+            bureau.network.start_node(instance);
+            bureau.network.await_status("2 endpoints");
+        }
+    }
+    assert!(bureau.stored(&sending.wait()) == bytes);
+    let receipts = audit(&bureau.network, "leak").0.len();
+    assert!(receipts < bytes.len() / PIECE_BYTES * 3 / 2, "it did not resume: {receipts} receipts");
+}
