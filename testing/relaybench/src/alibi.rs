@@ -1,6 +1,7 @@
 //! Three `alibi relay` processes, between clients and an echoing endpoint that run in this process.
 //!
-//! As with the shipped client, each round trip is followed at once by a signed run of its own, and a saved notice.
+//! Each round trip is followed at once by a signed run of its own and a saved notice, which is the most that a client
+//! ever sends: it does so when she waits for each receipt.
 //! No log stands behind them, since the relays could not tell.
 
 use std::collections::BTreeSet;
