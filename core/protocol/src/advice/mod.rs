@@ -111,7 +111,8 @@ pub struct Route {
     pub hops: [u8; 3],
     /// The predicted mean RTT.
     pub rtt_us: u32,
-    /// How far the predicted times are under their limits.
+    /// How far its tightest stage or leg should be under its limit. Each has a jitter of its own, so this is scaled to
+    /// that of one stage over four links and the client's own.
     pub slack_us: u32,
     /// One of its relays is busy, so pings would only add to the queue that they measured.
     pub crowded: bool,

@@ -116,11 +116,9 @@ impl Map {
                     (rtt_us as f32, node.delay_us(Traffic::Present) < CLEAN_DELAY_US && !node.is_crowded())
                 }
                 Heard::Near { rtt_us, load } => {
-                    // A volunteer that is alone in its area sets that link's time, so it is also held to the slowest
-                    // that such a link plausibly is. A slow link taken for delay would count against all its others.
-                    let slowest_us = if node.entry.is_anchor() { f32::MAX } else { self.links.slowest_us(&from, &to) };
+                    // A volunteer that is alone in its area sets that link's time, so its delay counts as the link's.
                     let [.., link_us] = self.links.rtts_us(&from, &to);
-                    node.answered(rtt_us as f32 - link_us.min(slowest_us), load);
+                    node.answered(rtt_us as f32 - link_us, load);
                     (rtt_us as f32, !node.is_crowded())
                 }
             };

@@ -48,8 +48,8 @@ fn lasting_cause(search: &Search) -> Cause {
         return Cause::TooFewRelays;
     }
     let adds_us = setting.evident_last_mile_us();
-    if adds_us > NOTABLE_LAST_MILE_US && Search::new(&scene.with_first(setting.wired_links())).promise() >= LEAST_SLACK
-    {
+    let is_slow = adds_us > NOTABLE_LAST_MILE_US && setting.has_slow_last_mile();
+    if is_slow && Search::new(&scene.with_first(setting.wired_links())).promise() >= LEAST_SLACK {
         return Cause::SlowLastMile { adds_us: adds_us as u32 };
     }
     match search.shortfall() {

@@ -126,7 +126,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
     let route = |route: &Forecast<'a>| Route {
         hops: route.hops.map(&mut index_of),
         rtt_us: micros(route.rtt),
-        slack_us: micros(route.slack),
+        slack_us: micros(scene.setting.plain_slack(route.weighed_slack)),
         crowded: route.hops.iter().any(|node| node.is_crowded()),
     };
     let routes = routes.iter().take(MOST_ROUTES).map(route).collect();

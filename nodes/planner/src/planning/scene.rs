@@ -43,9 +43,7 @@ impl std::ops::Deref for First {
 pub(super) struct Forecast<'a> {
     pub hops: [&'a Node; 3],
     pub rtt: i32,
-    /// The least of any stage or outer leg.
-    pub slack: i32,
-    /// The same, after each is weighed by its own jitter.
+    /// The least of any stage or outer leg, after each is weighed by its own jitter.
     pub weighed_slack: i32,
 }
 
@@ -101,9 +99,8 @@ impl<'a> Scene<'a> {
         let weigh = |(slack, jitter): (i32, Jitter)| jitter.weigh(slack);
         let way = setting.bounds.ways.iter().map(by_way).max_by_key(|way| weigh(way[0]).min(weigh(way[1])))?;
         let stages = setting.stages([middle, exit].map(|node| node.entry.is_anchor().then_some(node)));
-        let slacks = || stages.slacks(parts).chain(way);
-        let (slack, weighed_slack) = (slacks().map(|(slack, _)| slack).min()?, slacks().map(weigh).min()?);
-        Some(Forecast { hops, rtt: parts.iter().sum(), slack, weighed_slack })
+        let weighed_slack = stages.slacks(parts).chain(way).map(weigh).min()?;
+        Some(Forecast { hops, rtt: parts.iter().sum(), weighed_slack })
     }
 }
 

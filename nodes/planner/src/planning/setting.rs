@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use super::Planning;
 use super::bounds::{Bounds, Leg};
 use super::scene::First;
-use super::score::Stages;
+use super::score::{Jitter, Stages};
 use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Outlook, Spot, Supply, Ticks, Traffic, ticks};
 use alibi_protocol::advice::{Cause, Request};
 
@@ -21,7 +21,7 @@ const OWN_JITTER_UNSEEN: f32 = 0.75;
 /// then promise a fast link to its honest neighbours.
 const BELIEVED_DELAY_US: f32 = 300.0;
 /// Slow pings into fewer areas than this may only have met slow links, so others are still worth a ping.
-const TELLING_AREAS: usize = 3;
+const TELLING_AREAS: usize = 8;
 
 /// Times are in ticks, unless their names say otherwise.
 pub(super) struct Setting<'a> {
@@ -82,6 +82,11 @@ impl<'a> Setting<'a> {
 
     pub fn own_jitter_us(&self) -> f32 {
         self.request.jitter_us as f32
+    }
+
+    /// The slack with which a circuit of one stage would be as safe, for this client.
+    pub fn plain_slack(&self, weighed: i32) -> i32 {
+        Jitter::of(4, self.own_jitter_us()).needs(weighed)
     }
 
     /// The limits on a circuit with this middle and this exit, where those are landmarks.
@@ -158,6 +163,12 @@ impl<'a> Setting<'a> {
         let nearest = self.pings_us().map(|(node, _)| link_us(&node.spot)).fold(f32::MAX, f32::min);
         let near = self.pings_us().filter(|(node, _)| link_us(&node.spot) <= 2.0 * nearest);
         near.map(|(node, rtt_us)| rtt_us - link_us(&node.spot) + self.unseen_us()).reduce(f32::min).unwrap_or(0.0)
+    }
+
+    /// Whether her pings are slower than any link plausibly is. If not, it may be her country's routes that are slow.
+    pub fn has_slow_last_mile(&self) -> bool {
+        let nearest = self.pings_us().min_by_key(|(node, _)| self.ends[0].nearness(&node.spot));
+        nearest.is_some_and(|(node, rtt_us)| rtt_us > self.map.links.slowest_us(&self.ends[0], &node.spot))
     }
 
     /// The client's links, were her own connection to add nothing.

@@ -85,7 +85,7 @@ fn brute_force(planning: &Planning, map: &Map, request: &Request, outlook: Outlo
         let nodes = || nodes.iter().copied();
         let triples = nodes().flat_map(|a| nodes().flat_map(move |b| nodes().map(move |c| [a, b, c])));
         let provable = triples.filter_map(|hops| scene.forecast(hops)).filter(|it| it.weighed_slack >= least);
-        provable.map(|it| (it.ids(), ((it.rtt, it.slack), risk(&it)))).collect()
+        provable.map(|it| (it.ids(), ((it.rtt, setting.plain_slack(it.weighed_slack)), risk(&it)))).collect()
     });
     all.unwrap_or_default()
 }
