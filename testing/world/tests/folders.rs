@@ -44,9 +44,9 @@ fn empty_cells_and_missing_columns_take_defaults() {
 
 #[test]
 fn events_may_name_any_landmark_of_the_first_release() {
-    let world = read(|_, text| text.replace("log:leader,from=directory:*", "lm-honolulu,from=lm-halifax")).unwrap();
+    let world = read(|_, text| text.replace("log:leader,from=directory:*", "lm-anchorage,from=lm-halifax")).unwrap();
     let Action::Cut { node, from: Some(from), .. } = world.events[2].action else { panic!("it is a cut") };
-    assert_eq!([node, from].map(|node| world.name(node)), ["lm-honolulu", "lm-halifax"]);
+    assert_eq!([node, from].map(|node| world.name(node)), ["lm-anchorage", "lm-halifax"]);
     assert_eq!(world.landmarks().count(), 66);
 }
 
