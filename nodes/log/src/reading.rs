@@ -14,10 +14,7 @@ use tokio::sync::Semaphore;
 use crate::Filter;
 use crate::calls::{AskScope, Consistency, Cursor, Page, Read, Refusal, Reply};
 use crate::machine::Log;
-use crate::store::{Dictionaries, ReadError, View};
-
-/// Reads beyond this many wait their turn, which bounds their memory and leaves cores for writes.
-const READS_AT_ONCE: usize = 4;
+use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
 
 pub struct Reading {
     pub shard: u16,

@@ -1,4 +1,5 @@
-//! What a shard's leader does in the background: it gives old segments the snapshots that their claims name.
+//! What a shard's leader does in the background: it indexes each segment once that is sealed, and gives those of old
+//! releases the snapshots that their claims name. The newest go first, since editors most often read them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -14,27 +15,41 @@ use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
 use crate::machine::{Command, Log};
-use crate::store::{Dictionaries, Naming, Records, Segment, Snapshot, Snapshots};
+use crate::store::{Dictionaries, Records, Segment, Snapshot, Snapshots, index};
 
 const PAUSE: Duration = Duration::from_millis(250);
 /// A command is sent once it has this much, so that it holds no receipt up for long.
-const COMMAND_BYTES: usize = 1 << 20;
+const COMMAND_BYTES: usize = 256 << 10;
 
 pub async fn run(replica: Replica<Log>, directory: Follower) {
     loop {
         tokio::time::sleep(PAUSE).await;
-        if replica.leading().is_ok()
-            && let Err(why) = catch_up(&replica, &directory).await
-        {
-            tracing::warn!(%why, "cannot copy old snapshots from the directory yet");
+        if replica.leading().is_ok() {
+            let (copied, indexed) = (copy_snapshots(&replica, &directory).await, add_indexes(&replica).await);
+            if let Err(why) = copied.and(indexed) {
+                tracing::warn!(%why, "cannot bring every segment up to date yet");
+            }
         }
     }
 }
 
-/// The newest go first, since editors most often read them.
-async fn catch_up(replica: &Replica<Log>, directory: &Follower) -> anyhow::Result<()> {
-    let lacking =
-        |log: &Log| log.segments().iter().rfind(|it| it.naming == Naming::Lacking && it.pruned.is_none()).cloned();
+async fn add_indexes(replica: &Replica<Log>) -> anyhow::Result<()> {
+    while let (Some(segment), files) = replica.local(|log| (log.unindexed().cloned(), log.files().clone()))? {
+        let (start, mut offset) = (segment.leaves.start, segment.index_bytes);
+        let index = spawn_blocking(move || index::build(&files, &segment)).await??;
+        // It carries on where another leader left off.
+        for bytes in index[offset as usize..].chunks(COMMAND_BYTES) {
+            let end = offset + bytes.len() as u64;
+            let last = end == index.len() as u64;
+            replica.propose(&Command::AddIndex { segment: start, offset, bytes: bytes.to_vec().into(), last }).await?;
+            offset = end;
+        }
+    }
+    Ok(())
+}
+
+async fn copy_snapshots(replica: &Replica<Log>, directory: &Follower) -> anyhow::Result<()> {
+    let lacking = |log: &Log| log.lacking_snapshots().cloned();
     // Early in a term, only a confirmed read shows all of a segment that the last leader wrote.
     while replica.local(lacking)?.is_some()
         && let (Some(segment), files) = replica.read(|log| (lacking(log), log.files().clone())).await?

@@ -25,9 +25,13 @@ impl Filter {
         self.from.is_none_or(|from| from <= day) && self.to.is_none_or(|to| day <= to)
     }
 
-    pub fn takes_session(&self, session: &Session) -> bool {
-        let has_story = |asked: &String| session.story.as_ref().is_some_and(|story| same_story(story, asked));
+    pub fn takes_story(&self, story: Option<&str>) -> bool {
+        let has_story = |asked: &String| story.is_some_and(|story| same_story(story, asked));
         self.stories.as_ref().is_none_or(|stories| stories.iter().any(has_story))
+    }
+
+    pub fn takes_session(&self, session: &Session) -> bool {
+        self.takes_story(session.story.as_deref())
             && self.clients.as_ref().is_none_or(|clients| clients.contains(&session.client))
             && self.sessions.as_ref().is_none_or(|sessions| sessions.contains(&session.id()))
     }

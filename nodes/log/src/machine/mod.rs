@@ -14,6 +14,7 @@ use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
 pub use appending::Append;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use state::State;
 
 use crate::calls::{Refusal, Retain};
@@ -34,6 +35,13 @@ pub enum Command {
     AddSnapshots {
         segment: u64,
         snapshots: Snapshots,
+        last: bool,
+    },
+    /// The next bytes of the index of the sealed segment that starts at this leaf.
+    AddIndex {
+        segment: u64,
+        offset: u64,
+        bytes: ByteBuf,
         last: bool,
     },
     /// Written by a restore.
@@ -82,6 +90,10 @@ impl Machine for Log {
             Command::AddSnapshots { segment, snapshots, last } => {
                 self.add_snapshots(segment, &snapshots, last).map(|()| Outcome::Done)
             }
+            Command::AddIndex { segment, offset, bytes, last } => {
+                self.add_index(segment, offset, &bytes, last);
+                Ok(Outcome::Done)
+            }
             Command::Restored { orders, today } => {
                 let from = self.state.segments.last().map(|last| last.day.min(today));
                 self.state.losses.push(Loss { from, to: today });
@@ -108,14 +120,30 @@ impl Log {
         Ok(())
     }
 
+    /// A command may come twice, or late from a leader that was deposed.
+    fn add_index(&mut self, start: u64, offset: u64, bytes: &[u8], last: bool) {
+        let Some(segment) = self.kept_segment(start).map(|number| &mut self.state.segments[number]) else { return };
+        if !segment.indexed && offset == segment.index_bytes {
+            self.files.append(&segment.index_file(), bytes);
+            (segment.index_bytes, segment.indexed) = (offset + bytes.len() as u64, last);
+        }
+    }
+
+    /// The newest segment that takes no more records, and has no index yet.
+    pub fn unindexed(&self) -> Option<&Segment> {
+        let sealed = &self.state.segments[..self.state.segments.len() - usize::from(self.state.open)];
+        sealed.iter().rfind(|segment| !segment.indexed && segment.pruned.is_none())
+    }
+
+    /// The newest segment of an old release that has yet to get its snapshots.
+    pub fn lacking_snapshots(&self) -> Option<&Segment> {
+        self.state.segments.iter().rfind(|segment| segment.naming == Naming::Lacking && segment.pruned.is_none())
+    }
+
     /// The number of the segment that starts at this leaf, unless it was pruned.
     fn kept_segment(&self, start: u64) -> Option<usize> {
         let number = self.state.segments.binary_search_by_key(&start, |segment| segment.leaves.start).ok()?;
         self.state.segments[number].pruned.is_none().then_some(number)
-    }
-
-    pub fn segments(&self) -> &[Segment] {
-        &self.state.segments
     }
 
     pub fn files(&self) -> &Files {

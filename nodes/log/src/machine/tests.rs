@@ -184,6 +184,88 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
     }
 }
 
+/// Sends each index in pieces, some of them twice.
+fn add_indexes(log: &mut Log, rng: &mut StdRng) {
+    while let Some(segment) = log.unindexed().cloned() {
+        let index = crate::store::index::build(&log.files, &segment).unwrap();
+        let (offset, end) =
+            (segment.index_bytes, index.len().min(segment.index_bytes as usize + rng.random_range(1..900)));
+        let (bytes, last) = (index[offset as usize..end].to_vec().into(), end == index.len());
+        let command = Command::AddIndex { segment: segment.leaves.start, offset, bytes, last };
+        (0..rng.random_range(1..3)).for_each(|_| drop(log.apply(command.clone()).unwrap()));
+    }
+}
+
+#[tokio::test]
+async fn an_index_finds_exactly_what_a_scan_does() {
+    let labels = [None, Some("Auditor\u{ed}a"), Some("Auditori\u{301}a"), Some("Auditoria"), Some("a b"), Some("a  b")];
+    for seed in 0..4 {
+        let (mut log, mut rng) = (new_log(Limits { parts_bytes: 9_000, ..SMALL }).await, StdRng::seed_from_u64(seed));
+        let session = |number: u8| {
+            // Some clients have several sessions, and some keys differ only past what the index keeps of them.
+            let mut client = PublicKey([number / 4; 32]);
+            client.0[31] = number % 2;
+            Session { client, nonce: [number; 16], shard: 0, story: labels[usize::from(number) % 6].map(String::from) }
+        };
+        for batch in 0..100 {
+            // Most sessions have a record in few tiles.
+            let draw = |_| {
+                let number = (rng.random::<f64>().powi(4) * 60.0) as u8;
+                let context = Context { session: session(number), ..context(0, rng.random_range(0..3)) };
+                (context.clone(), run(&context, &mut rng))
+            };
+            let runs: Vec<_> = (0..30).map(draw).collect();
+            log.apply(append(&log, Day(batch / 40), &runs)).unwrap();
+        }
+        let all = read(&log, &Filter::default(), log.head());
+        add_indexes(&mut log, &mut rng);
+        assert!(log.state.segments.iter().filter(|segment| segment.indexed).count() > 5);
+        assert!(read(&log, &Filter::default(), log.head()) == all && all.len() == 3000);
+
+        let mut found = 0;
+        for _ in 0..60 {
+            let some: Vec<_> = (0..rng.random_range(1..5)).map(|_| session(rng.random_range(0..64))).collect();
+            let filter = Filter {
+                stories: rng.random_bool(0.5).then(|| some.iter().filter_map(|it| it.story.clone()).collect()),
+                clients: rng.random_bool(0.4).then(|| some.iter().map(|it| it.client).collect()),
+                sessions: rng.random_bool(0.3).then(|| some.iter().map(Session::id).collect()),
+                from: rng.random_bool(0.2).then_some(Day(1)),
+                to: None,
+            };
+            let scanned =
+                all.iter().filter(|(_, it, record)| filter.takes_day(record.day) && filter.takes_session(&it.session));
+            assert!(read(&log, &filter, log.head()).iter().eq(scanned.clone()), "seed {seed}: {filter}");
+            found += scanned.count();
+        }
+        assert!(found > 10_000);
+    }
+}
+
+#[tokio::test]
+async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
+    let (mut log, mut rng, context) = (new_log(SMALL).await, StdRng::seed_from_u64(0), context(1, 1));
+    let mut old_run = || {
+        let mut run = run(&context, &mut rng);
+        run.body.claims_mut()[0].snapshot.hash = None;
+        (context.clone(), run)
+    };
+    let Command::Append(old, snapshots) = append(&log, Day(1), &Vec::from_iter((0..100).map(|_| old_run()))) else {
+        panic!()
+    };
+    log.apply(Command::FirstAppend(old)).unwrap();
+    log.apply(append(&log, Day(1), &[old_run()])).unwrap();
+    let refused = log.view(Arc::default()).page(&Filter::default(), 100, Cursor::default());
+    assert!(matches!(refused, Err(ReadError::LacksSnapshots)));
+
+    // A second leader starts again from the first.
+    let some = Snapshots { heads: snapshots.heads[..2].into(), ..snapshots.clone() };
+    log.apply(Command::AddSnapshots { segment: 0, snapshots: some, last: false }).unwrap();
+    log.apply(Command::AddSnapshots { segment: 0, snapshots, last: true }).unwrap();
+    let scanned = read(&log, &story(1), log.head());
+    add_indexes(&mut log, &mut rng);
+    assert!(log.state.segments[0].indexed && scanned.len() == 101 && read(&log, &story(1), log.head()) == scanned);
+}
+
 #[tokio::test]
 async fn pruning_takes_only_segments_that_are_old_enough_and_not_held() {
     let (mut log, mut rng) = (new_log(SMALL).await, StdRng::seed_from_u64(0));
@@ -219,6 +301,9 @@ async fn runs_of_one_claim_take_under_96_bytes_and_come_back_over_many_pages() {
         let runs: Vec<_> = contexts.map(|context| (context.clone(), run(&context, &mut rng))).collect();
         log.apply(append(&log, Day(1), &runs)).unwrap();
     }
+    log.seal();
+    let (segment, bytes) = (0, crate::store::index::build(&log.files, &log.state.segments[0]).unwrap().into());
+    log.apply(Command::AddIndex { segment, offset: 0, bytes, last: true }).unwrap();
     assert!(log.stored_bytes() <= 96 * 220_000, "{} bytes", log.stored_bytes());
     assert_eq!(log.stored_bytes(), files(&log).iter().map(|(bytes, _)| bytes.len() as u64).sum::<u64>());
     assert_eq!(read(&log, &Filter::default(), log.head()).len(), 220_000);

@@ -4,9 +4,11 @@
 //! are kept apart, for ever, and only from the level of a *tile* up: lower ones are worked out from the records.
 
 mod cached;
+pub mod index;
 mod parts;
 mod recent;
 mod records;
+mod search;
 mod segment;
 mod snapshots;
 mod tree;
@@ -29,6 +31,8 @@ pub use tree::StoredTree;
 pub use view::{ReadError, View};
 pub use writer::Writer;
 
+/// Reads beyond this many wait their turn, which bounds their memory and leaves cores for writes.
+pub const READS_AT_ONCE: usize = 4;
 const TILE_LEVEL: u32 = 6;
 /// The leaves under one stored hash. Segments are padded to whole tiles, so that none needs its neighbour's records.
 pub const TILE_LEAVES: u64 = 1 << TILE_LEVEL;

@@ -22,7 +22,7 @@ const CACHED: usize = 4;
 
 /// Parts are numbered in the order of their file, and refer to earlier ones by number.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-enum Part {
+pub enum Part {
     Session(Box<Session>),
     Rule(Box<(Policy, Hash)>),
     Endpoint(Box<(String, Anchor)>),
@@ -35,6 +35,8 @@ enum Part {
 pub struct Dictionary {
     /// Each with its hash once needed, if it is a context.
     parts: Vec<(Part, OnceLock<Hash>)>,
+    /// The offset at which each ends.
+    ends: Vec<u32>,
     bytes: u64,
 }
 
@@ -47,34 +49,19 @@ impl Dictionary {
             let (part, after) = codec::decode_prefix(rest).map_err(|_| invalid("contexts"))?;
             self.parts.push((part, OnceLock::new()));
             self.bytes += (rest.len() - after.len()) as u64;
+            self.ends.push(self.bytes as u32);
             rest = after;
         }
         Ok(())
     }
 
-    fn part(&self, number: u32) -> Option<&Part> {
-        self.parts.get(number as usize).map(|(part, _)| part)
+    /// Each with the offset at which it ends.
+    pub fn parts(&self) -> impl Iterator<Item = (&Part, u32)> {
+        self.parts.iter().map(|(part, _)| part).zip(self.ends.iter().copied())
     }
 
     pub fn context(&self, number: u32) -> io::Result<Context> {
-        self.assemble(number).ok_or_else(|| invalid("contexts"))
-    }
-
-    fn assemble(&self, number: u32) -> Option<Context> {
-        let &Part::Context { session, rule, client, endpoint, hops } = self.part(number)? else { return None };
-        let (Part::Session(session), Part::Rule(rule), Part::Endpoint(endpoint)) =
-            (self.part(session)?, self.part(rule)?, self.part(endpoint)?)
-        else {
-            return None;
-        };
-        let [Part::Hop(entry), Part::Hop(middle), Part::Hop(exit)] =
-            [self.part(hops[0])?, self.part(hops[1])?, self.part(hops[2])?]
-        else {
-            return None;
-        };
-        let ((policy, borders), (endpoint_name, endpoint)) = (*rule.clone(), *endpoint.clone());
-        let (session, hops) = (*session.clone(), [**entry, **middle, **exit]);
-        Some(Context { session, policy, borders, client, endpoint_name, endpoint, hops })
+        assemble(number, |number| Ok(self.parts.get(number as usize).ok_or_else(|| invalid("contexts"))?.0.clone()))
     }
 
     pub fn hash(&self, number: u32) -> io::Result<Hash> {
@@ -96,6 +83,27 @@ impl Dictionary {
             });
         }
         taken
+    }
+}
+
+/// Puts together the context of this number.
+pub fn assemble(number: u32, part: impl Fn(u32) -> io::Result<Part>) -> io::Result<Context> {
+    let Part::Context { session, rule, client, endpoint, hops: [entry, middle, exit] } = part(number)? else {
+        return Err(invalid("contexts"));
+    };
+    match [part(session)?, part(rule)?, part(endpoint)?, part(entry)?, part(middle)?, part(exit)?] {
+        [
+            Part::Session(session),
+            Part::Rule(rule),
+            Part::Endpoint(endpoint),
+            Part::Hop(a),
+            Part::Hop(b),
+            Part::Hop(c),
+        ] => {
+            let ((policy, borders), (endpoint_name, endpoint)) = (*rule, *endpoint);
+            Ok(Context { session: *session, policy, borders, client, endpoint_name, endpoint, hops: [*a, *b, *c] })
+        }
+        _ => Err(invalid("contexts")),
     }
 }
 

@@ -37,6 +37,9 @@ pub struct Segment {
     pub heads_bytes: u64,
     pub anchors_bytes: u64,
     pub naming: Naming,
+    pub index_bytes: u64,
+    /// Whether its index is whole.
+    pub indexed: bool,
     /// Who had it deleted, and when.
     pub pruned: Option<Box<(PublicKey, Day)>>,
 }
@@ -78,8 +81,19 @@ impl Segment {
         format!("{}.anchors", self.leaves.start)
     }
 
-    pub fn files(&self) -> [String; 5] {
-        [self.runs_file(), self.tiles_file(), self.parts_file(), self.heads_file(), self.anchors_file()]
+    pub fn index_file(&self) -> String {
+        format!("{}.index", self.leaves.start)
+    }
+
+    pub fn files(&self) -> [String; 6] {
+        [
+            self.runs_file(),
+            self.tiles_file(),
+            self.parts_file(),
+            self.heads_file(),
+            self.anchors_file(),
+            self.index_file(),
+        ]
     }
 
     /// Where the next segment starts.
@@ -91,7 +105,12 @@ impl Segment {
         if self.pruned.is_some() {
             0
         } else {
-            self.runs_bytes + self.tiles_bytes() + self.parts_bytes + self.heads_bytes + self.anchors_bytes
+            self.runs_bytes
+                + self.tiles_bytes()
+                + self.parts_bytes
+                + self.heads_bytes
+                + self.anchors_bytes
+                + self.index_bytes
         }
     }
 

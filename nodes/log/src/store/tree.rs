@@ -1,15 +1,18 @@
 //! The file of the tree's upper hashes, each appended when its subtree is complete.
 
+use std::collections::hash_map::Entry;
 use std::io;
 
 use alibi_base::Hash;
 use alibi_records::receipts::tree::Frontier;
 use alibi_replica::Files;
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{TILE_LEAVES, TILE_LEVEL, invalid};
 
 const FILE: &str = "tree";
+const BLOCK_BYTES: u64 = 4096;
 const HASH_BYTES: usize = size_of::<Hash>();
 
 /// The hash of the empty record, which pads a segment's last tile.
@@ -53,10 +56,30 @@ fn hashes_before(tile: u64) -> u64 {
     2 * tile - u64::from(tile.count_ones())
 }
 
-/// The root of the `2^level` leaves from `start`: a tile or more. It follows its last tile's hash, a level at a time.
-pub fn read(files: &Files, start: u64, level: u32) -> io::Result<Hash> {
-    let last_tile = (start + (1 << level)) / TILE_LEAVES - 1;
-    let position = hashes_before(last_tile) + u64::from(level - TILE_LEVEL);
-    let bytes = files.read(FILE, position * HASH_BYTES as u64, HASH_BYTES)?;
-    bytes.try_into().map(Hash).map_err(|_| invalid("tree"))
+/// A proof's hashes lie close together, so it keeps the blocks that it has read.
+pub struct Reader {
+    files: Files,
+    len: u64,
+    blocks: HashMap<u64, Vec<u8>>,
+}
+
+impl Reader {
+    pub fn new(files: &Files) -> Self {
+        Self { files: files.clone(), len: files.len(FILE), blocks: HashMap::default() }
+    }
+
+    /// The root of the `2^level` leaves from `start`: a tile or more. It follows its last tile's hash, a level at a time.
+    pub fn read(&mut self, start: u64, level: u32) -> io::Result<Hash> {
+        let last_tile = (start + (1 << level)) / TILE_LEAVES - 1;
+        let offset = (hashes_before(last_tile) + u64::from(level - TILE_LEVEL)) * HASH_BYTES as u64;
+        let from = offset - offset % BLOCK_BYTES;
+        let block = match self.blocks.entry(from) {
+            Entry::Occupied(block) => block.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(self.files.read(FILE, from, BLOCK_BYTES.min(self.len.saturating_sub(from)) as usize)?)
+            }
+        };
+        let hash = block.get((offset - from) as usize..).and_then(|rest| rest.first_chunk());
+        hash.copied().map(Hash).ok_or_else(|| invalid("tree"))
+    }
 }

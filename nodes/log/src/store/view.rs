@@ -8,9 +8,12 @@ use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::with_encoding;
 use alibi_replica::Files;
+use foldhash::HashMap;
 
+use super::index::Taken;
+use super::search::Search;
 use super::snapshots::Gathered;
-use super::{Dictionaries, Naming, Records, Segment, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
+use super::{Dictionaries, Naming, Segment, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
 use crate::Filter;
 use crate::calls::{Cursor, Page};
 
@@ -20,9 +23,9 @@ const PAGE_BYTES: usize = 28 << 20;
 const LEAF_NUMBER_BYTES: usize = 10;
 const HASH_BYTES: usize = 33;
 /// The most tiles that one call reads, and the most segments whose contexts it searches.
-const PAGE_TILES: u64 = 16_384;
-const PAGE_SEGMENTS: usize = 8;
-const TILES_A_READ: u64 = 64;
+const PAGE_TILES: usize = 16_384;
+const PAGE_SEGMENTS: usize = 64;
+const TILES_AT_ONCE: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -41,13 +44,14 @@ pub struct View {
     files: Files,
     segments: Vec<Segment>,
     dictionaries: Arc<Dictionaries>,
-    /// The first leaf and the leaf hashes of the tile that was worked out last.
-    tile: Option<(u64, Vec<Hash>)>,
+    tree: tree::Reader,
+    /// The leaf hashes that were worked out, by their tile's first leaf.
+    tiles: HashMap<u64, Vec<Hash>>,
 }
 
 impl View {
     pub fn new(files: Files, segments: Vec<Segment>, dictionaries: Arc<Dictionaries>) -> Self {
-        Self { files, segments, dictionaries, tile: None }
+        Self { tree: tree::Reader::new(&files), files, segments, dictionaries, tiles: HashMap::default() }
     }
 
     fn segment_of(&self, leaf: u64) -> Result<&Segment, ReadError> {
@@ -64,7 +68,9 @@ impl View {
             let segment = self.segment_of(cursor.leaf)?;
             if filter.takes_day(segment.day) {
                 searched += 1;
-                if let Some(mut page) = self.records(segment, filter, size, cursor)? {
+                let mut tiles = HashMap::default();
+                if let Some(mut page) = self.records(segment, filter, size, cursor, &mut tiles)? {
+                    self.tiles = tiles;
                     let leaves: Vec<u64> = page.records.iter().map(|(leaf, _)| *leaf).collect();
                     if !leaves.is_empty() {
                         self.inclusion(0..size, &leaves, &mut page.proof)?;
@@ -77,70 +83,65 @@ impl View {
         Ok(Page { next: cursor, ..Page::default() })
     }
 
-    /// A page without its proof, or `None` if the filter takes no session of the segment.
-    fn records(&self, segment: &Segment, filter: &Filter, size: u64, from: Cursor) -> Result<Option<Page>, ReadError> {
-        if segment.pruned.is_some() {
-            return Err(ReadError::Pruned(segment.clone()));
-        }
-        let dictionary = self.dictionaries.get(&self.files, segment)?;
-        let taken = dictionary.taken(filter);
-        if !taken.contains(&true) {
+    /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.
+    fn records(
+        &self,
+        segment: &Segment,
+        filter: &Filter,
+        size: u64,
+        from: Cursor,
+        hashes: &mut HashMap<u64, Vec<Hash>>,
+    ) -> Result<Option<Page>, ReadError> {
+        let search = self.search(segment)?;
+        let Taken { contexts, mut tiles } = search.taken(filter)?;
+        tiles.retain(|first| (from.leaf..size).contains(first));
+        if tiles.is_empty() {
             return Ok(None);
         }
         if segment.naming == Naming::Lacking {
             return Err(ReadError::LacksSnapshots);
         }
-        let (records, mut gathered) = (Records::new(&self.files, segment), Gathered::default());
-        let mut page = Page { day: segment.day, next: from, ..Page::default() };
+        let (mut page, mut gathered) = (Page { day: segment.day, next: from, ..Page::default() }, Gathered::default());
         let (mut bytes, mut last) = (0, from.leaf);
-        let end = segment.leaves.end.min(size).min(from.leaf + PAGE_TILES * TILE_LEAVES);
-        'tiles: while page.next.leaf < end {
-            let start = page.next.leaf;
-            page.next.leaf = (start + TILES_A_READ * TILE_LEAVES).min(end.next_multiple_of(TILE_LEAVES));
-            for (leaf, mut stored) in (start..end).zip(records.read_as_stored(start, TILES_A_READ)?) {
-                if bytes >= PAGE_BYTES && leaf.is_multiple_of(TILE_LEAVES) {
-                    page.next.leaf = leaf;
-                    break 'tiles;
+        let mut unread = tiles.get(PAGE_TILES).copied();
+        'page: for some in tiles[..tiles.len().min(PAGE_TILES)].chunks(TILES_AT_ONCE) {
+            for tile in search.look(some, &contexts, size)? {
+                if bytes >= PAGE_BYTES {
+                    unread = Some(tile.first);
+                    break 'page;
                 }
-                if taken.get(stored.context as usize) != Some(&true) {
-                    continue;
+                hashes.extend(tile.hashes.map(|hashes| (tile.first, hashes)));
+                for (leaf, mut stored) in tile.found {
+                    if stored.context >= page.next.contexts_from {
+                        let context = search.context(stored.context)?;
+                        bytes += with_encoding(&context, <[u8]>::len);
+                        page.contexts.push((stored.context, context));
+                        page.next.contexts_from = stored.context + 1;
+                    }
+                    for named in needed_snapshots(&stored.body, &stored.verdicts) {
+                        bytes += search.records.heads.gather(named, &mut gathered)?;
+                    }
+                    search.records.name_snapshots(&mut stored)?;
+                    // A gap between two records takes at most two hashes for each doubling of its length.
+                    bytes += 2 * HASH_BYTES * (leaf - last).max(1).ilog2() as usize;
+                    bytes += LEAF_NUMBER_BYTES + with_encoding(&stored, <[u8]>::len);
+                    last = leaf;
+                    page.records.push((leaf, stored));
                 }
-                if stored.context >= page.next.contexts_from {
-                    let context = dictionary.context(stored.context)?;
-                    bytes += alibi_base::codec::encode(&context).len();
-                    page.contexts.push((stored.context, context));
-                    page.next.contexts_from = stored.context + 1;
-                }
-                // A gap between two records takes at most two hashes for each doubling of its length.
-                bytes += 2 * HASH_BYTES * (leaf - last).max(1).ilog2() as usize;
-                for named in needed_snapshots(&stored.body, &stored.verdicts) {
-                    bytes += records.heads.gather(named, &mut gathered)?;
-                }
-                records.name_snapshots(&mut stored)?;
-                bytes += LEAF_NUMBER_BYTES + with_encoding(&stored, <[u8]>::len);
-                last = leaf;
-                page.records.push((leaf, stored));
             }
         }
-        if page.next.leaf >= segment.end() {
-            page.next.contexts_from = 0;
-        }
-        Ok(Some(Page { snapshots: gathered.snapshots, ..page }))
+        let next = match unread {
+            Some(leaf) => Cursor { leaf, ..page.next },
+            None => Cursor { leaf: segment.end(), contexts_from: 0 },
+        };
+        Ok(Some(Page { snapshots: gathered.snapshots, next, ..page }))
     }
 
-    fn leaf_hashes(&self, tile: u64) -> Result<Vec<Hash>, ReadError> {
-        let segment = self.segment_of(tile)?;
+    fn search<'a>(&'a self, segment: &'a Segment) -> Result<Search<'a>, ReadError> {
         if segment.pruned.is_some() {
             return Err(ReadError::Pruned(segment.clone()));
         }
-        let dictionary = self.dictionaries.get(&self.files, segment)?;
-        let mut hashes = Vec::with_capacity(TILE_LEAVES as usize);
-        for stored in Records::new(&self.files, segment).read(tile, 1)? {
-            let context = dictionary.hash(stored.context)?;
-            hashes.push(stored.into_record(segment.day, context).leaf());
-        }
-        hashes.resize(TILE_LEAVES as usize, tree::padding());
-        Ok(hashes)
+        Ok(Search::new(&self.files, segment, &self.dictionaries)?)
     }
 }
 
@@ -149,15 +150,15 @@ impl Nodes for View {
 
     fn perfect(&mut self, start: u64, level: u32) -> Result<Hash, ReadError> {
         if level >= TILE_LEVEL {
-            return Ok(tree::read(&self.files, start, level)?);
+            return Ok(self.tree.read(start, level)?);
         }
         let first = start - start % TILE_LEAVES;
-        let hashes = match self.tile.take() {
-            Some((known, hashes)) if known == first => hashes,
-            _ => self.leaf_hashes(first)?,
-        };
-        let root = merkle::root(&hashes[(start - first) as usize..][..1 << level]);
-        self.tile = Some((first, hashes));
-        Ok(root)
+        if !self.tiles.contains_key(&first) {
+            let search = self.search(self.segment_of(first)?)?;
+            let hashes = search.hashes(&search.records.read_as_stored(first, 1)?)?;
+            drop(search);
+            self.tiles.insert(first, hashes);
+        }
+        Ok(merkle::root(&self.tiles[&first][(start - first) as usize..][..1 << level]))
     }
 }

@@ -1,0 +1,193 @@
+//! A sealed segment's index, in `N.index`: where each session's records lie, by story, reporter and id.
+//!
+//! It only says which tiles to read. Labels are kept as they were typed, and the filter itself judges each label and
+//! each session, so a change to how stories are compared needs no new index.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use alibi_base::{Hash, codec};
+use alibi_records::receipts::Context;
+use alibi_replica::Files;
+use foldhash::HashSet;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::parts::{Part, assemble};
+use super::{Cached, Dictionaries, Records, Segment, TILE_LEAVES, invalid};
+use crate::Filter;
+
+/// The file begins with the offset of each of these, and of its own end.
+#[derive(Clone, Copy)]
+enum Section {
+    /// Each label, with the rows of its sessions.
+    Stories,
+    /// One for each session, in the order of their labels: the starts of its client's key and its id, and the offset of
+    /// its entry.
+    Rows,
+    Entries,
+    /// For each part: the offset at which it ends, and its place among the hashes if it is a context.
+    Parts,
+    Hashes,
+}
+
+const SECTIONS: usize = Section::Hashes as usize + 1;
+const KEY_BYTES: usize = 6;
+const ROW_BYTES: usize = 2 * KEY_BYTES + size_of::<u32>();
+
+type Stories = Vec<(Option<String>, Range<usize>)>;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Entry {
+    session: u32,
+    contexts: Vec<u32>,
+    /// From the segment's start to the first tile with a record of the session, and from each to the next.
+    steps: Vec<u32>,
+}
+
+/// What a filter takes of a segment.
+#[derive(Default)]
+pub struct Taken {
+    /// By the number of a part: whether it is a context of a session that is taken.
+    pub contexts: Vec<bool>,
+    /// The first leaf of each tile that may hold a record of one, in order.
+    pub tiles: Vec<u64>,
+}
+
+/// Every replica would make the same bytes of the same segment.
+pub fn build(files: &Files, segment: &Segment) -> io::Result<Vec<u8>> {
+    let dictionary = Dictionaries::default().get(files, segment)?;
+    let [mut stories, mut rows, mut entries, mut parts, mut hashes]: [Vec<u8>; SECTIONS] = Default::default();
+    // Each session with its entry and its last tile, and for each part the place of its session among them.
+    let (mut sessions, mut owners) = (Vec::new(), Vec::<Option<usize>>::new());
+    for (number, (part, end)) in (0..).zip(dictionary.parts()) {
+        parts.extend([end, (hashes.len() / size_of::<Hash>()) as u32].iter().flat_map(|it| it.to_le_bytes()));
+        owners.push(match part {
+            Part::Session(session) => {
+                sessions.push((session, Entry { session: number, ..Entry::default() }, 0));
+                Some(sessions.len() - 1)
+            }
+            Part::Context { session, .. } => {
+                let owner = owners.get(*session as usize).copied().flatten().ok_or_else(|| invalid("contexts"))?;
+                sessions[owner].1.contexts.push(number);
+                hashes.extend(dictionary.hash(number)?.0);
+                Some(owner)
+            }
+            _ => None,
+        });
+    }
+    Records::new(files, segment).scan(segment.leaves.start, |leaf, stored| {
+        let owner = owners.get(stored.context as usize).copied().flatten().ok_or_else(|| invalid("records"))?;
+        let ((_, entry, last), tile) = (&mut sessions[owner], ((leaf - segment.leaves.start) / TILE_LEAVES) as u32);
+        if entry.steps.is_empty() || tile > *last {
+            entry.steps.push(tile - std::mem::replace(last, tile));
+        }
+        Ok(())
+    })?;
+
+    sessions.sort_by_key(|(session, ..)| &session.story);
+    let mut labels = BTreeMap::new();
+    for (row, (session, entry, _)) in sessions.iter().enumerate() {
+        labels.entry(session.story.clone()).or_insert(row..row).end += 1;
+        rows.extend([key(&session.client.0), key(&session.id().0)].as_flattened());
+        rows.extend((entries.len() as u32).to_le_bytes());
+        codec::encode_into(&mut entries, entry);
+    }
+    codec::encode_into(&mut stories, &Stories::from_iter(labels));
+
+    let (sections, mut index) = ([stories, rows, entries, parts, hashes], Vec::new());
+    let mut offset = (SECTIONS + 1) * size_of::<u32>();
+    for len in sections.iter().map(Vec::len).chain([0]) {
+        index.extend((offset as u32).to_le_bytes());
+        offset += len;
+    }
+    index.extend(sections.concat());
+    Ok(index)
+}
+
+fn key(bytes: &[u8]) -> [u8; KEY_BYTES] {
+    *bytes.first_chunk().expect("keys and ids are longer")
+}
+
+/// Threads may share it.
+pub struct Index {
+    index: Cached,
+    parts: Cached,
+    offsets: [u64; SECTIONS + 1],
+    first_leaf: u64,
+}
+
+impl Index {
+    pub fn open(files: &Files, segment: &Segment) -> io::Result<Self> {
+        let (index, mut offsets) = (Cached::new(files, segment.index_file(), segment.index_bytes), [0; SECTIONS + 1]);
+        for (place, offset) in (0..).zip(&mut offsets) {
+            *offset = index.number(0, place)?;
+        }
+        let parts = Cached::new(files, segment.parts_file(), segment.parts_bytes);
+        Ok(Self { index, parts, offsets, first_leaf: segment.leaves.start })
+    }
+
+    pub fn taken(&self, filter: &Filter) -> io::Result<Taken> {
+        let clients: Option<HashSet<_>> = filter.clients.as_ref().map(|all| all.iter().map(|it| key(&it.0)).collect());
+        let ids: Option<HashSet<_>> = filter.sessions.as_ref().map(|all| all.iter().map(|it| key(&it.0)).collect());
+        let may_take = |keys: &Option<HashSet<_>>, key| keys.as_ref().is_none_or(|keys| keys.contains(&key));
+        let [rows_at, entries_at] = [Section::Rows, Section::Entries].map(|section| self.section(section));
+        let row_count = (rows_at.end - rows_at.start) as usize / ROW_BYTES;
+        let entry_at = |row: usize| match row < row_count {
+            true => self
+                .index
+                .number(rows_at.start + (row * ROW_BYTES + 2 * KEY_BYTES) as u64, 0)
+                .map(|it| entries_at.start + it),
+            false => Ok(entries_at.end),
+        };
+
+        let (mut contexts, mut tiles) = (Vec::new(), Vec::new());
+        let stories: Stories = decode(&self.index, self.section(Section::Stories))?;
+        for row in stories.into_iter().filter(|(story, _)| filter.takes_story(story.as_deref())).flat_map(|it| it.1) {
+            let keys = self.index.read(rows_at.start + (row * ROW_BYTES) as u64, ROW_BYTES)?;
+            let keys = [key(&keys), key(&keys[KEY_BYTES..])];
+            if !(may_take(&clients, keys[0]) && may_take(&ids, keys[1])) {
+                continue;
+            }
+            let entry: Entry = decode(&self.index, entry_at(row)?..entry_at(row + 1)?)?;
+            if matches!(self.part(entry.session)?, Part::Session(session) if filter.takes_session(&session)) {
+                entry.contexts.iter().for_each(|&number| mark(&mut contexts, number));
+                entry.steps.iter().fold(0, |last, step| {
+                    mark(&mut tiles, last + step);
+                    last + step
+                });
+            }
+        }
+        let firsts = (self.first_leaf..).step_by(TILE_LEAVES as usize);
+        Ok(Taken { contexts, tiles: firsts.zip(tiles).filter_map(|(first, taken)| taken.then_some(first)).collect() })
+    }
+
+    pub fn context(&self, number: u32) -> io::Result<Context> {
+        assemble(number, |number| self.part(number))
+    }
+
+    pub fn hash(&self, context: u32) -> io::Result<Hash> {
+        let place = self.index.number(self.section(Section::Parts).start, 2 * u64::from(context) + 1)?;
+        let offset = self.section(Section::Hashes).start + place * size_of::<Hash>() as u64;
+        Ok(Hash(*self.index.read(offset, size_of::<Hash>())?.first_chunk().expect("so many were read")))
+    }
+
+    fn part(&self, number: u32) -> io::Result<Part> {
+        let end = |number: u32| self.index.number(self.section(Section::Parts).start, 2 * u64::from(number));
+        decode(&self.parts, number.checked_sub(1).map_or(Ok(0), end)?..end(number)?)
+    }
+
+    fn section(&self, section: Section) -> Range<u64> {
+        self.offsets[section as usize]..self.offsets[section as usize + 1]
+    }
+}
+
+fn decode<T: DeserializeOwned>(file: &Cached, bytes: Range<u64>) -> io::Result<T> {
+    codec::decode(&file.read(bytes.start, (bytes.end - bytes.start) as usize)?).map_err(|_| invalid("index"))
+}
+
+fn mark(marks: &mut Vec<bool>, number: u32) {
+    marks.resize(marks.len().max(number as usize + 1), false);
+    marks[number as usize] = true;
+}

@@ -1,0 +1,108 @@
+//! Finding the records of one segment that a filter takes: by its index if it has one yet, and else by a scan.
+
+use std::io;
+use std::sync::LazyLock;
+
+use alibi_base::Hash;
+use alibi_records::receipts::Context;
+use alibi_replica::Files;
+use parking_lot::{ArcRwLockReadGuard, RawRwLock};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use super::index::{Index, Taken};
+use super::parts::Dictionary;
+use super::{Dictionaries, READS_AT_ONCE, Records, Segment, TILE_LEAVES, tree};
+use crate::Filter;
+use crate::calls::Stored;
+
+/// One thread takes this many tiles at a time.
+const TILES_A_TASK: usize = 16;
+
+/// All reads share these threads, which leaves the other cores to writes.
+static THREADS: LazyLock<ThreadPool> =
+    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(READS_AT_ONCE).build().expect("threads can be started"));
+
+pub struct Search<'a> {
+    pub records: Records<'a>,
+    contexts: Contexts,
+}
+
+enum Contexts {
+    Indexed(Index),
+    Whole(ArcRwLockReadGuard<RawRwLock, Dictionary>),
+}
+
+/// What was found in one tile.
+pub struct Tile {
+    pub first: u64,
+    /// Each with its leaf, as it is stored.
+    pub found: Vec<(u64, Stored)>,
+    /// The hashes of all its leaves, if a proof of those will need some.
+    pub hashes: Option<Vec<Hash>>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(files: &'a Files, segment: &'a Segment, dictionaries: &Dictionaries) -> io::Result<Self> {
+        let contexts = match segment.indexed {
+            true => Contexts::Indexed(Index::open(files, segment)?),
+            false => Contexts::Whole(dictionaries.get(files, segment)?),
+        };
+        Ok(Self { records: Records::new(files, segment), contexts })
+    }
+
+    pub fn taken(&self, filter: &Filter) -> io::Result<Taken> {
+        match &self.contexts {
+            Contexts::Indexed(index) => index.taken(filter),
+            Contexts::Whole(dictionary) => {
+                let (contexts, all) = (dictionary.taken(filter), self.records.segment.leaves.clone());
+                let tiles = contexts.contains(&true).then(|| all.step_by(TILE_LEAVES as usize).collect());
+                Ok(Taken { contexts, tiles: tiles.unwrap_or_default() })
+            }
+        }
+    }
+
+    pub fn context(&self, number: u32) -> io::Result<Context> {
+        match &self.contexts {
+            Contexts::Indexed(index) => index.context(number),
+            Contexts::Whole(dictionary) => dictionary.context(number),
+        }
+    }
+
+    /// Looks in the tiles that start at these leaves for records of the `contexts`, among the first `size` of the log.
+    pub fn look(&self, tiles: &[u64], contexts: &[bool], size: u64) -> io::Result<Vec<Tile>> {
+        let is_taken = |leaf: u64, stored: &Stored| leaf < size && contexts.get(stored.context as usize) == Some(&true);
+        let look = |some: &[u64]| {
+            let mut tiles = Vec::new();
+            for adjoining in some.chunk_by(|one, next| one + TILE_LEAVES == *next) {
+                let records = self.records.read_as_stored(adjoining[0], adjoining.len() as u64)?;
+                for (&first, tile) in adjoining.iter().zip(records.chunks(TILE_LEAVES as usize)) {
+                    let taken = (first..).zip(tile).filter(|(leaf, stored)| is_taken(*leaf, stored));
+                    let found: Vec<_> = taken.map(|(leaf, stored)| (leaf, stored.clone())).collect();
+                    if !found.is_empty() {
+                        let hashes = (found.len() < TILE_LEAVES as usize).then(|| self.hashes(tile)).transpose()?;
+                        tiles.push(Tile { first, found, hashes });
+                    }
+                }
+            }
+            Ok(tiles)
+        };
+        let tiles = THREADS.install(|| tiles.par_chunks(TILES_A_TASK).map(look).collect::<io::Result<Vec<_>>>())?;
+        Ok(tiles.into_iter().flatten().collect())
+    }
+
+    /// The leaf hashes of a tile's records as they are stored, and of its padding.
+    pub fn hashes(&self, tile: &[Stored]) -> io::Result<Vec<Hash>> {
+        let mut hashes = Vec::with_capacity(TILE_LEAVES as usize);
+        for mut stored in tile.iter().cloned() {
+            self.records.name_snapshots(&mut stored)?;
+            let context = match &self.contexts {
+                Contexts::Indexed(index) => index.hash(stored.context)?,
+                Contexts::Whole(dictionary) => dictionary.hash(stored.context)?,
+            };
+            hashes.push(stored.into_record(self.records.segment.day, context).leaf());
+        }
+        hashes.resize(TILE_LEAVES as usize, tree::padding());
+        Ok(hashes)
+    }
+}
