@@ -17,7 +17,7 @@ use super::health::Company;
 use super::lease::Needs;
 use super::outbox::Chance;
 use super::turn::{Turn, micros};
-use super::{Core, Phase};
+use super::{Core, Phase, shards};
 use crate::store::Slot;
 use crate::{Event, Refusal};
 
@@ -114,7 +114,7 @@ impl Core {
             Down::Saved(saved) => {
                 let Some((context, claims)) = self.outbox.saved(&saved, turn) else { return };
                 self.circuits[index].carried = Some(context.hash);
-                self.session.iter_mut().for_each(|session| session.saved(saved.run()));
+                self.session.iter_mut().chain(&mut self.next_session).for_each(|session| session.saved(saved.run()));
                 for (id, mark, verdict) in claims {
                     if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
                         turn.tell(Event::Counted { tag: mark.tag });
@@ -198,13 +198,18 @@ impl Core {
         if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|it| it.close()) {
             self.outbox.close_session(identity, context, count, turn);
         }
+        if closing && idle {
+            let unused = self.next_session.take();
+            self.end_session(unused, turn);
+        }
         let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
             if self.outbox.expire(turn) {
                 circuit.answer_overdue(turn);
             }
             self.outbox.send(circuit, turn)
         });
-        if closing && self.is_idle() {
+        let ours = self.session.as_ref().map(|session| session.record.shard);
+        if closing && idle && self.outbox.is_as_good_as_empty(ours, shards::PATIENCE, turn) {
             self.circuits.iter_mut().for_each(Circuit::close);
             self.phase = Phase::Closed;
             turn.tell(Event::Closed);

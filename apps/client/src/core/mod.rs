@@ -23,6 +23,7 @@ mod prospects;
 mod roll_call;
 mod service;
 mod session;
+mod shards;
 mod slack;
 mod standby;
 #[cfg(test)]
@@ -61,6 +62,8 @@ pub struct Core {
     outbox: Outbox,
     /// It starts with the first payload circuit, since it names a log shard.
     session: Option<Session>,
+    /// One on another shard, which takes over once its opening is saved.
+    next_session: Option<Session>,
     counts: counts::Counts,
     own_link: service::OwnLink,
     /// When any circuit last took a datagram.
@@ -121,6 +124,7 @@ impl Core {
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             outbox: Outbox::new(kept),
             session: None,
+            next_session: None,
             counts: counts::Counts::new(&profile),
             own_link: service::OwnLink::default(),
             last_heard: now,
@@ -274,6 +278,7 @@ impl Core {
         let mut riding = false;
         while self.phase != Phase::Closed {
             self.check_circuits(turn);
+            self.mind_shard(turn);
             self.choose(turn);
             riding |= self.dispatch(turn);
             riding |= self.settle_claims(riding, turn);

@@ -4,7 +4,7 @@
 //! receipts lets claims gather for as long as they are still saved in time, and puts them on a data cell if one leaves
 //! near the end of that. For any other they leave as soon as no reply is outstanding.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +12,13 @@ use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_proof::{Reason, Verdict};
 use alibi_protocol::{Claims, Up};
-use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
+use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved, Session};
 
 use super::circuit::Circuit;
 use super::turn::{Action, Turn};
 use crate::store::{Kept, Slot};
 
-/// Unsaved claims at which payload is held back. Those of round trips in flight come on top.
+/// One shard's unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
 /// The aim from a reply to its saved notice, and the time that claims may gather however far away the log is.
 const SAVE_WITHIN: Duration = Duration::from_millis(480);
@@ -27,7 +27,7 @@ const LEAST_GATHER: Duration = Duration::from_millis(50);
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Claims gather until this many offers in a row have each found every receipt saved.
 const AWAITED: u8 = 16;
-/// Runs that may await an answer at once; one only, while the log does not answer.
+/// Runs that may await a shard's answer at once; one only, while it does not answer.
 const WINDOW: usize = 8;
 /// The first repeat is for a lost cell, and comes as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
@@ -43,6 +43,18 @@ pub struct Sealed {
 impl Sealed {
     pub fn new(context: Context) -> Arc<Self> {
         Arc::new(Self { hash: context.hash(), context })
+    }
+
+    /// The same circuit, in this session.
+    pub fn in_session(self: &Arc<Self>, session: &Session) -> Arc<Self> {
+        if self.context.session == *session {
+            return self.clone();
+        }
+        Self::new(Context { session: session.clone(), ..self.context.clone() })
+    }
+
+    fn shard(&self) -> u16 {
+        self.context.session.shard
     }
 
     pub fn relays(&self) -> [PublicKey; 3] {
@@ -84,13 +96,22 @@ struct Flying {
     until: Stamp,
 }
 
+#[derive(Default, Clone, Copy)]
+struct Shard {
+    claims: usize,
+    /// Attempts in a row that came to nothing.
+    stalls: u32,
+    /// When the first run since its last answer left.
+    asked: Option<Stamp>,
+}
+
 pub struct Outbox {
     drafts: Vec<Draft>,
     queued: VecDeque<Signed>,
     flying: Vec<Flying>,
-    claims: usize,
-    /// Attempts in a row that came to nothing, and why the last did.
-    stalls: u32,
+    /// A shard that is down holds up no other's runs.
+    shards: BTreeMap<u16, Shard>,
+    /// Why the latest attempt came to nothing.
     trouble: NotSaved,
     /// The time from a run's leaving to its notice. It rises faster than it falls.
     saving: Option<Duration>,
@@ -118,12 +139,15 @@ impl Outbox {
             marks: Vec::new(),
         };
         let queued: VecDeque<_> = runs.filter_map(|(_, bytes)| codec::decode(bytes).ok()).map(restore).collect();
+        let mut shards = BTreeMap::<_, Shard>::new();
+        for signed in &queued {
+            shards.entry(signed.context.shard()).or_default().claims += signed.run.claims().len();
+        }
         Self {
             drafts: Vec::new(),
-            claims: queued.iter().map(|signed| signed.run.claims().len()).sum(),
+            shards,
             queued,
             flying: Vec::new(),
-            stalls: 0,
             saving: None,
             gathering: 0,
             trouble: NotSaved::Unreachable,
@@ -134,9 +158,29 @@ impl Outbox {
         self.drafts.is_empty() && self.queued.is_empty() && self.flying.is_empty()
     }
 
-    /// Why it is full, if it is.
-    pub fn full(&self) -> Option<NotSaved> {
-        (self.claims >= CAPACITY).then_some(self.trouble)
+    /// Whether all that is left are openings and counts for other shards than `ours`, which are down. No receipt waits
+    /// on those, so they can be left on disk for a later start.
+    pub fn is_as_good_as_empty(&self, ours: Option<u16>, patience: Duration, turn: &mut Turn) -> bool {
+        let mut runs = self.queued.iter().chain(self.flying.iter().map(|flying| &flying.signed));
+        self.shards.values().all(|shard| shard.claims == 0)
+            && runs.all(|signed| {
+                let since = self.stalled_since(signed.context.shard()).filter(|_| Some(signed.context.shard()) != ours);
+                ours.is_some() && since.is_some_and(|since| turn.reached(since + patience))
+            })
+    }
+
+    fn shard(&self, number: u16) -> Shard {
+        self.shards.get(&number).copied().unwrap_or_default()
+    }
+
+    /// Since when a shard has answered nothing that it was sent.
+    pub fn stalled_since(&self, shard: u16) -> Option<Stamp> {
+        self.shard(shard).asked
+    }
+
+    /// Why it has no room for this shard's claims, if it has none.
+    pub fn full(&self, shard: u16) -> Option<NotSaved> {
+        (self.shard(shard).claims >= CAPACITY).then_some(self.trouble)
     }
 
     /// Why the latest attempt to save came to nothing.
@@ -150,7 +194,7 @@ impl Outbox {
 
     /// The claim gathers from `since`: its reply, if it had one.
     pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp) {
-        self.claims += 1;
+        self.shards.entry(context.shard()).or_default().claims += 1;
         let has_room = |draft: &Draft| draft.context.hash == context.hash && draft.claims.len() < MAX_CLAIMS;
         match self.drafts.iter_mut().find(|draft| has_room(draft)) {
             Some(draft) => {
@@ -172,7 +216,8 @@ impl Outbox {
     }
 
     pub fn offered(&mut self) {
-        self.gathering = if self.claims > 0 { AWAITED } else { self.gathering.saturating_sub(1) };
+        let awaits_receipts = self.shards.values().any(|shard| shard.claims > 0);
+        self.gathering = if awaits_receipts { AWAITED } else { self.gathering.saturating_sub(1) };
     }
 
     /// Signs the drafts that are due.
@@ -213,23 +258,31 @@ impl Outbox {
         let before = self.queued.len();
         // They go to the back, so that a run which the log cannot take yet holds up no other.
         self.queued.extend(self.flying.extract_if(.., |flying| turn.reached(flying.until)).map(|flying| flying.signed));
-        let expired = self.queued.len() > before;
-        self.stalls += u32::from(expired);
-        expired && self.stalls > 1
+        let mut again = false;
+        for (number, shard) in &mut self.shards {
+            if self.queued.range(before..).any(|signed| signed.context.shard() == *number) {
+                shard.stalls += 1;
+                again |= shard.stalls > 1;
+            }
+        }
+        again
     }
 
     /// Queues again the runs whose circuit is gone.
     pub fn reroute(&mut self, via: LinkId) {
-        self.flying.extract_if(.., |flying| flying.via == via).for_each(|flying| self.queued.push_front(flying.signed));
+        for Flying { signed, .. } in self.flying.extract_if(.., |flying| flying.via == via) {
+            // The silence may have been the circuit's.
+            self.shards.entry(signed.context.shard()).or_default().asked = None;
+            self.queued.push_front(signed);
+        }
     }
 
     /// Returns whether any run was sent.
     pub fn send(&mut self, circuit: &mut Circuit, turn: &mut Turn) -> bool {
         let before = self.flying.len();
-        let window = if self.stalls > 1 { 1 } else { WINDOW };
-        while self.flying.len() < window
-            && let Some(signed) = self.queued.pop_front()
-        {
+        while let Some(signed) = self.next_to_send() {
+            let shard = self.shards.entry(signed.context.shard()).or_default();
+            shard.asked.get_or_insert(turn.now);
             let Sealed { context, hash } = &*signed.context;
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
@@ -237,10 +290,19 @@ impl Outbox {
             };
             circuit.say(&Up::Claims(claims), turn.now);
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout();
-            let until = turn.after(usual + (ANSWER_WAIT * self.stalls).min(LONGEST_ANSWER_WAIT));
+            let until = turn.after(usual + (ANSWER_WAIT * shard.stalls).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying { signed, via: circuit.id(), left: turn.now, until });
         }
         self.flying.len() > before
+    }
+
+    fn next_to_send(&mut self) -> Option<Signed> {
+        let has_room = |signed: &Signed| {
+            let shard = signed.context.shard();
+            let window = if self.shard(shard).stalls > 1 { 1 } else { WINDOW };
+            self.flying.iter().filter(|flying| flying.signed.context.shard() == shard).count() < window
+        };
+        self.queued.remove(self.queued.iter().position(has_room)?)
     }
 
     fn take(&mut self, id: RunId) -> Option<Signed> {
@@ -252,7 +314,8 @@ impl Outbox {
 
     fn forget(&mut self, id: RunId, turn: &mut Turn) -> Option<Signed> {
         let signed = self.take(id)?;
-        self.claims -= signed.run.claims().len();
+        let shard = self.shards.entry(signed.context.shard()).or_default();
+        *shard = Shard { claims: shard.claims - signed.run.claims().len(), ..Shard::default() };
         turn.act(Action::Write(Slot::Run(id), None));
         Some(signed)
     }
@@ -262,13 +325,14 @@ impl Outbox {
         if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run()) {
             // After a repeat, the answer may be to either.
             let usual = self.saving.unwrap_or(FIRST_SAVING);
-            let took = if self.stalls > 0 { usual * 5 / 4 } else { turn.now.at_most_since(flying.left) };
+            let repeated = self.shard(flying.signed.context.shard()).stalls > 0;
+            let took = if repeated { usual * 5 / 4 } else { turn.now.at_most_since(flying.left) };
             let usual = self.saving.unwrap_or(took);
             self.saving =
                 Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_ANSWER_WAIT));
         }
         let Signed { context, run, marks, .. } = self.forget(saved.run(), turn)?;
-        (self.stalls, self.trouble) = (0, NotSaved::Unreachable);
+        self.trouble = NotSaved::Unreachable;
         let session = marks.first().map_or_else(|| context.context.session.id(), |mark| mark.id.session);
         let settle = |(claim, &verdict): (&Claim, &Verdict)| {
             let id = ClaimId { session, seq: claim.seq };

@@ -32,8 +32,19 @@ impl Core {
         let (tag, relays) = (flight.attempt.offer.tag, lane.context.relays());
         let id = self.session.as_mut().expect("a lane has a session").number(&lane.context);
         let under = self.leases.current().expect("payload was cleared under a lease").freshness;
-        flight.left = Some(Left { id, under, first_payload: at, last_payload: at, replied: None, counted: None });
-        turn.act(Action::Tell(at, Event::Sent { tag, id, relays, snapshot: under.snapshot.number }));
+        flight.left = Some(Left {
+            id,
+            context: lane.context.clone(),
+            under,
+            first_payload: at,
+            last_payload: at,
+            replied: None,
+            counted: None,
+        });
+        turn.act(Action::Tell(
+            at,
+            Event::Sent { tag, id, relays, snapshot: under.snapshot.number, shard: lane.context.context.session.shard },
+        ));
     }
 
     pub(super) fn spoiled(&mut self, index: usize, trip: Trip, flaw: Flaw, turn: &mut Turn) {
@@ -64,7 +75,7 @@ impl Core {
         let circuit = &mut self.circuits[index];
         let Some(lane) = &mut circuit.lane else { return };
         let Some(Flight { attempt, cells, left }) = lane.flights.remove(&trip) else { return };
-        let Some(Left { id, under, first_payload, last_payload, replied, counted }) = left else {
+        let Some(Left { id, context, under, first_payload, last_payload, replied, counted }) = left else {
             return self.wait_again(attempt);
         };
         // This turn began by looking at the position, after the reply had arrived.
@@ -77,7 +88,7 @@ impl Core {
         let verdict = measured.map_or_else(Verdict::Unproved, |timings| lane.terms.judge(&timings, lease_age_ms));
         let claim = Claim { seq: id.seq, snapshot: under.snapshot, lease_age_ms, measured };
         let mark = Mark { id, tag, cells, counted: !verdict.is_proved() };
-        self.outbox.push(&lane.context, claim, mark, replied.unwrap_or(turn.now));
+        self.outbox.push(&lane.context.in_session(&context.context.session), claim, mark, replied.unwrap_or(turn.now));
 
         let slack_us = measured.ok().and_then(|timings| lane.timed(timings));
         let is_held = matches!(circuit.role, Role::Active | Role::Standby);

@@ -116,6 +116,7 @@ pub enum What {
         id: ClaimId,
         relays: [PublicKey; 3],
         snapshot: u64,
+        shard: u16,
     },
     /// `intact` is false if the reply is not the service's, byte for byte.
     Replied {

@@ -145,8 +145,8 @@ impl<'a> Recorder<'a> {
                 (trip.reason, trip.refused_us) = (Some(cause), Some(at_us));
                 self.finish(tag)?;
             }
-            What::Sent { tag, id, relays, snapshot } => {
-                let sent = self.sent(client, trip_id(id), relays, snapshot, at_us);
+            What::Sent { tag, id, relays, snapshot, shard } => {
+                let sent = Sent { shard: shard.into(), ..self.sent(client, trip_id(id), relays, snapshot, at_us) };
                 self.tags.insert(sent.id, tag);
                 self.sessions.insert(id.session);
                 let trip = self.trip(tag);
@@ -187,11 +187,8 @@ impl<'a> Recorder<'a> {
     }
 
     fn sent(&self, client: usize, id: TripId, relays: [PublicKey; 3], snapshot: u64, sent_us: i64) -> Sent {
-        let key = self.stage.cast.member(self.stage.cast.client(client)).key;
-        let shards = self.stage.world.settings.infrastructure.shards as u16;
         Sent {
             id,
-            shard: alibi_records::receipts::Session::start(key, [0; 16], shards, None).shard.into(),
             relays: relays.map(|key| self.relays[&key]),
             endpoint: self.stage.world.clients[client].endpoint,
             snapshot,

@@ -36,6 +36,8 @@ pub struct Bureau {
     pub lease_delay: Duration,
     pub planner_down: bool,
     pub log_down: bool,
+    pub more_shards: u16,
+    pub shards_down: Vec<u16>,
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
@@ -104,7 +106,7 @@ impl Bureau {
             nonce: request.nonce,
             head,
             read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
-            log_shards: 1,
+            log_shards: 1 + self.more_shards,
             anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
             unlisted: Vec::new(),
         }))
@@ -132,6 +134,9 @@ impl Bureau {
             .signature(run)]),
             [true]
         );
+        if self.shards_down.contains(&context.session.shard) {
+            return Down::NotSaved(run.id(), NotSaved::Unreachable);
+        }
         let session = context.session.id();
         match run.body {
             Body::Open { number } => drop(self.openings.insert(session, number)),

@@ -51,7 +51,7 @@ impl Sim {
         for (number, (at, event)) in self.events.iter().cloned().enumerate() {
             match event {
                 Event::Refused { tag, cause } => trips.entry(tag).or_default().refused = Some(cause),
-                Event::Sent { tag, id, relays, snapshot } => {
+                Event::Sent { tag, id, relays, snapshot, .. } => {
                     assert!(snapshot >= newest, "snapshot {snapshot} was used after {newest}");
                     newest = snapshot;
                     let again = trips.entry(tag).or_default().sent.replace(Departure { at, id, relays, snapshot });

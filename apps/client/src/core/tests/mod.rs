@@ -4,6 +4,7 @@ mod bureau;
 mod entries;
 mod growth;
 mod history;
+mod shards;
 mod sim;
 mod trouble;
 
