@@ -233,7 +233,7 @@ impl Chooser {
             }
             Ending::Broken { hop } => {
                 hop.into_iter().for_each(|hop| avoid(hop, AVOID_DEAD));
-                (1.0, blame(true), Cause::ProbesFail)
+                (1.0, hop.and(blame(true)), Cause::ProbesFail)
             }
             Ending::Outdated => {
                 // The relay is alive, so a new plan may name it. After an upgrade, every relay has restarted.

@@ -142,7 +142,7 @@ impl Core {
 
     fn closed(&mut self, index: usize, ending: &Ending, turn: &mut Turn) {
         let circuit = &self.circuits[index];
-        if circuit.lane.is_none() {
+        if circuit.lane.is_none() || matches!(ending, Ending::Endpoint { .. }) {
             self.dialer.failed(circuit.relays, ending);
         }
         if circuit.is_chosen() {

@@ -44,11 +44,15 @@ impl Core {
 
     /// What makes waiting pointless.
     fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
-        self.watch
-            .expired()
-            .map(Refusal::Position)
-            .or_else(|| self.counts.bar(turn))
-            .or_else(|| Some(self.with_growth(self.choosing.refusal.clone()?)))
+        self.watch.expired().map(Refusal::Position).or_else(|| self.counts.bar(turn)).or_else(|| {
+            match self.choosing.refusal.clone()? {
+                // Circuits that break say less than why none at all will open.
+                Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {
+                    Some(self.dialer.trouble())
+                }
+                refusal => Some(self.with_growth(refusal)),
+            }
+        })
     }
 
     /// The circuit on which payload may leave now, or what is being waited for.
