@@ -13,12 +13,16 @@ use super::turn::Turn;
 /// Catching up may take one part in this many of what the circuit's smallest relay can send.
 const CATCH_UP_PART: u32 = 50;
 const LONGEST_GAP: Duration = Duration::from_millis(50);
-/// After a common wait every client catches up at once, so a backlog leaves this much more slowly than it gathered.
+/// A wait that ends on an old circuit had a cause that others shared, and they all catch up at once. So that backlog
+/// leaves this much more slowly than it gathered.
 const SLOWER: u32 = 2;
 
 /// The time between the offers that wait, on a circuit whose smallest relay sends this many cells a second.
-pub fn gap(cells_per_s: u32, first: &Attempt, rest: &VecDeque<Attempt>, now: Stamp) -> Duration {
+pub fn gap(cells_per_s: u32, built: Stamp, first: &Attempt, rest: &VecDeque<Attempt>, now: Stamp) -> Duration {
     let for_relay = (Duration::from_secs(CATCH_UP_PART.into()) / cells_per_s.max(1)).min(LONGEST_GAP);
+    if built >= first.since {
+        return for_relay;
+    }
     let spacing = rest.back().map_or(Duration::ZERO, |last| last.since.at_least_since(first.since) / rest.len() as u32);
     for_relay.max((SLOWER * spacing).min(now.at_least_since(first.since) / 2))
 }

@@ -48,7 +48,7 @@ impl Core {
         self.watch.expired().is_none()
             && (self.phase == super::Phase::Open || !self.waiting.is_empty())
             && self.counts.bar(turn).is_none()
-            && (under_way || self.in_role(Role::Active).is_none_or(|active| self.wants_standby(active, turn)))
+            && (under_way || self.in_role(Role::Active).is_none_or(|active| self.wants_another(active, turn)))
     }
 
     pub(super) fn standpoint(&self) -> Standpoint {
@@ -223,7 +223,6 @@ impl Core {
 
     /// Takes a probe's timings, or `None` if it came back without.
     pub(super) fn probed(&mut self, index: usize, timings: Option<Timings>, turn: &mut Turn) {
-        let role = if self.in_role(Role::Active).is_some() { Role::Standby } else { Role::Active };
         let Some(circuit) = Some(&mut self.circuits[index]).filter(|circuit| circuit.is_chosen()) else { return };
         let Some(lane) = &mut circuit.lane else { return };
         // Until the snapshot vouches for the landmarks, the fault may be the plan's and not the position's.
@@ -236,12 +235,11 @@ impl Core {
         if let Err(TooLate { by_us, far }) = circuit.health.probed(slack_us, turn) {
             self.leave(index, Ending::Late { by_us, far }, turn);
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {
-            circuit.role = role;
             self.choosing.chooser().into_iter().for_each(|chooser| chooser.accepted(&lane.choice));
             self.choosing.refusal = None;
             self.choosing.enter(Stage::Free);
             self.choosing.keep(turn);
-            self.standby.found();
+            self.take_on(index, turn);
         }
     }
 

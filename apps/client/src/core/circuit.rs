@@ -13,7 +13,7 @@ use alibi_records::snapshot::{CircuitKey, Entry};
 use foldhash::HashMap;
 
 use super::flight::Flight;
-use super::health::{Company, Duty, Health};
+use super::health::{Duty, Health};
 use super::lease::Leases;
 use super::outbox::Sealed;
 use super::service::Service;
@@ -49,6 +49,7 @@ pub struct Circuit {
     /// `None` on a bootstrap circuit.
     pub lane: Option<Box<Lane>>,
     pub health: Health,
+    pub built: Stamp,
     /// The context that the endpoint is known to hold for this circuit.
     pub carried: Option<Hash>,
 }
@@ -142,7 +143,16 @@ impl Circuit {
         let health = Health::new(slack.unwrap_or_default(), lane.is_some(), turn.now);
         let role = if lane.is_some() { Role::Trying } else { Role::Spare };
         let relays = std::array::from_fn(|hop| route.hops[hop].key);
-        Some(Self { wire, role, relays, endpoint: route.hops[RELAYS].key, lane, health, carried: None })
+        Some(Self {
+            wire,
+            role,
+            relays,
+            endpoint: route.hops[RELAYS].key,
+            lane,
+            health,
+            built: turn.now,
+            carried: None,
+        })
     }
 
     pub fn id(&self) -> LinkId {
@@ -204,9 +214,9 @@ impl Circuit {
     }
 
     /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
-    pub fn probe(&mut self, company: Company, turn: &mut Turn) -> Option<usize> {
+    pub fn probe(&mut self, any_heard: Stamp, turn: &mut Turn) -> Option<usize> {
         self.is_open().then_some(())?;
-        match self.health.duty(self.wire.timeout(), company, turn)? {
+        match self.health.duty(self.wire.timeout(), any_heard, turn)? {
             Duty::Dead { hop } => return Some(hop),
             Duty::Probe { ping } => {
                 self.wire.probe(turn.now).ok();

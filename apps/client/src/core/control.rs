@@ -13,7 +13,6 @@ use alibi_records::receipts::NotSaved;
 
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
-use super::health::Company;
 use super::lease::Needs;
 use super::outbox::Chance;
 use super::turn::{Turn, micros};
@@ -174,10 +173,9 @@ impl Core {
     /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         self.mind_standby(turn);
-        let has_several = self.circuits.iter().filter(|circuit| circuit.is_open()).count() > 1;
         for index in 0..self.circuits.len() {
             let circuit = &mut self.circuits[index];
-            if let Some(hop) = circuit.probe(Company { last_heard: self.last_heard, has_several }, turn) {
+            if let Some(hop) = circuit.probe(self.last_heard, turn) {
                 circuit.wire.close();
                 self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             } else if circuit.is_chosen()
@@ -258,6 +256,10 @@ impl Core {
             self.contacts_due = turn.after(CONTACTS_WAIT);
         }
         if self.circuits[control].health.is_silent() {
+            // No payload circuit is built until the doubt is settled, and that needs a way to the endpoint.
+            if self.leases.is_doubted() {
+                self.dial(turn);
+            }
             return;
         }
         let answers_due = self.leases.is_asking() || self.dialer.stale && self.contacts_due > turn.now;

@@ -18,6 +18,8 @@ use super::turn::Turn;
 /// not seldom passes, whatever its jitter.
 const PASS: i8 = 2;
 const FAIL: i8 = -3;
+/// From this many on, a majority of one decides.
+const MANY_PROBES: u32 = 5;
 /// The gaps between probes of a queue double from the first, and the circuit is left after a time from the range.
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
@@ -25,8 +27,7 @@ const QUEUE_PATIENCE_S: std::ops::Range<f32> = 3.0..6.0;
 /// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
 const WITNESSED: u8 = 2;
 const LEAST_SILENCE: Duration = Duration::from_millis(300);
-/// While nothing at all is heard, it is dead after the first if it is her only circuit, and otherwise the second.
-const LONE_SILENCE: Duration = Duration::from_secs(1);
+/// While nothing at all is heard, it is dead after this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 
 pub struct Health {
@@ -53,13 +54,6 @@ struct Silence {
     witnessed: u8,
     /// The relays that have answered a ping.
     answered: [bool; RELAYS],
-}
-
-/// What the client has heard on all its circuits.
-#[derive(Clone, Copy)]
-pub struct Company {
-    pub last_heard: Stamp,
-    pub has_several: bool,
 }
 
 pub enum Duty {
@@ -104,6 +98,10 @@ impl Health {
         self.silence.is_some()
     }
 
+    pub fn silent_since(&self) -> Option<Stamp> {
+        self.silence.as_ref().map(|silence| silence.since)
+    }
+
     /// Since when it has been unfit, if it is.
     pub fn doubted_since(&self) -> Option<Stamp> {
         (!self.is_fit()).then_some(self.doubted)
@@ -118,7 +116,8 @@ impl Health {
     /// Takes word that something went unanswered. No payload leaves until the endpoint is heard again.
     pub fn unanswered(&mut self, turn: &mut Turn) {
         self.begin(turn);
-        self.fall_silent(turn.now);
+        let silence = self.fall_silent(turn.now);
+        silence.lost = silence.lost.max(1);
     }
 
     /// Ends its trials: from now on it only has to answer.
@@ -186,6 +185,9 @@ impl Health {
             None => -1,
         };
         slack_us.filter(|_| !far || !self.passed).into_iter().for_each(|slack_us| self.slack.learn(slack_us));
+        if !self.passed && self.probes >= MANY_PROBES && self.score != 0 {
+            self.score = if self.score > 0 { PASS } else { FAIL };
+        }
         self.passed |= self.score >= PASS;
         if self.score <= FAIL || far && self.passed && self.give_up_at <= turn.now {
             return Err(TooLate { by_us: self.last_miss_us.map_or(0, i32::unsigned_abs), far });
@@ -193,28 +195,23 @@ impl Health {
         Ok(())
     }
 
-    /// What is due on an open circuit whose answers are overdue after `timeout`.
-    pub fn duty(&mut self, timeout: Duration, company: Company, turn: &mut Turn) -> Option<Duty> {
+    /// What is due on an open circuit whose answers are overdue after `timeout`, when any circuit was last heard then.
+    pub fn duty(&mut self, timeout: Duration, any_heard: Stamp, turn: &mut Turn) -> Option<Duty> {
         if self.is_fit() || !turn.reached(self.probe_at) {
             return None;
         }
-        let mut lost = 0;
         if self.awaited {
             let silence = self.fall_silent(turn.now);
             silence.lost += 1;
-            silence.witnessed += u8::from(company.last_heard > silence.since);
-            let longest = match company.has_several {
-                _ if silence.witnessed >= WITNESSED => LEAST_SILENCE,
-                true => LONGEST_SILENCE,
-                false => LONE_SILENCE,
-            };
+            silence.witnessed += u8::from(any_heard > silence.since);
+            let longest = if silence.witnessed >= WITNESSED { LEAST_SILENCE } else { LONGEST_SILENCE };
             if silence.lost > WITNESSED.into() && silence.since + longest <= turn.now {
                 let hop = silence.answered.iter().rposition(|&answered| answered).map_or(0, |hop| hop + 1);
                 return Some(Duty::Dead { hop });
             }
-            lost = silence.lost;
         }
-        let wait = (timeout * (1 << (lost / 2).min(8))).min(timeout.max(LONGEST_GAP / 4));
+        let lost = self.silence.as_ref().map_or(0, |silence| silence.lost);
+        let wait = (timeout * (1 << lost.saturating_sub(WITNESSED.into()).min(8))).min(timeout.max(LONGEST_GAP / 4));
         (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
         // Most silences come of one lost packet, or stall, and a probe or two end them.
         Some(Duty::Probe { ping: lost > 1 })

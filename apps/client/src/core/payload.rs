@@ -142,7 +142,10 @@ impl Core {
         if attempt.earlier.is_some_and(|earlier| earlier.process != lane.process) {
             return Some((attempt, Refusal::BureauChanged));
         }
-        if !self.backlog.may_send(backlog::gap(lane.cells_per_s, &attempt, &self.waiting, turn.now), turn) {
+        if !self
+            .backlog
+            .may_send(backlog::gap(lane.cells_per_s, circuit.built, &attempt, &self.waiting, turn.now), turn)
+        {
             return Some((attempt, Refusal::Congested));
         }
         self.streams.leaving(&attempt.offer.request, circuit.endpoint, turn.now);

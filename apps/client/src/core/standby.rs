@@ -7,11 +7,12 @@ use alibi_base::Stamp;
 use super::Core;
 use super::circuit::Role;
 use super::turn::Turn;
+use crate::chooser::Ending;
 
 /// A session that has sent no more than this may be a lone message, which needs no standby.
 const FEW_ROUND_TRIPS: u64 = 1;
 /// The waits between tries at a standby. Some clients have only one circuit that works.
-const FIRST_WAIT: Duration = Duration::from_millis(500);
+const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
 /// A standby is probed this often, which also keeps it open.
 const PROBE_EVERY: Duration = Duration::from_secs(120);
@@ -28,21 +29,34 @@ impl Search {
         self.next_at = turn.back_off(FIRST_WAIT, self.tries, LONGEST_WAIT);
         self.tries += 1;
     }
-
-    pub fn found(&mut self) {
-        self.tries = 0;
-    }
 }
 
 impl Core {
-    /// Whether to look for a circuit beside the one in use. While that is in trouble, others may be too, and more
-    /// building would only add to it.
-    pub(super) fn wants_standby(&self, active: usize, turn: &mut Turn) -> bool {
+    /// Whether to look for a circuit beside the one in use. While that is late, others may be too, and more building
+    /// would only add to the queue. While all that she has are silent, a new one shows whether the fault is theirs.
+    pub(super) fn wants_another(&self, active: usize, turn: &mut Turn) -> bool {
+        let standby = self.in_role(Role::Standby).map(|standby| &self.circuits[standby].health);
+        if let Some(since) = self.circuits[active].health.silent_since() {
+            let overdue = since + 2 * self.circuits[active].wire.timeout();
+            return standby.is_none_or(|standby| standby.is_silent()) && turn.reached(overdue);
+        }
         self.circuits[active].health.is_fit()
-            && self.in_role(Role::Standby).is_none()
+            && standby.is_none()
             && self.session.as_ref().is_some_and(|session| session.sent() > FEW_ROUND_TRIPS)
             && self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now))
             && turn.reached(self.standby.next_at)
+    }
+
+    /// Gives a role to a circuit that has passed its probes. Of three, it leaves the one that is least likely to work.
+    pub(super) fn take_on(&mut self, index: usize, turn: &mut Turn) {
+        self.standby.tries = 0;
+        match self.in_role(Role::Standby) {
+            Some(standby) if self.circuits[standby].health.is_fit() => return self.leave(index, Ending::Closed, turn),
+            Some(standby) => self.leave(standby, Ending::Closed, turn),
+            None => {}
+        }
+        self.circuits[index].role = Role::Standby;
+        self.mind_standby(turn);
     }
 
     /// Has the standby probed, or put to use, when that is due.

@@ -129,16 +129,15 @@ fn a_retry_never_goes_to_another_process_than_its_first_attempt() {
 }
 
 #[test]
-fn two_seconds_without_her_own_link_cost_no_circuit() {
+fn two_seconds_without_her_own_link_cost_neither_a_reply_nor_the_circuit_in_use() {
     for seed in 260..270 {
         let (mut sim, _) = settled(seed);
-        let ids = |sim: &Sim| sim.core.circuits.iter().map(|circuit| circuit.id()).collect::<Vec<_>>();
-        let before = ids(&sim);
+        let in_use = sim.core.circuits[0].id();
         sim.last_mile.0 = 1.0;
         offer_each_half_second(&mut sim, 4);
         sim.last_mile.0 = 0.0;
         assert!(sim.try_one().is_proved());
-        assert_eq!(ids(&sim), before);
+        assert!(sim.core.circuits.iter().any(|circuit| circuit.id() == in_use && circuit.is_chosen()));
         assert!(sim.history().values().all(|trip| trip.replied.is_some()));
     }
 }
