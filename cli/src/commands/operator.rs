@@ -19,8 +19,14 @@ pub enum Command {
         #[command(flatten)]
         folder: FolderArg,
     },
-    /// Show the network's health; exits 1 if something needs the operator
-    Status(FolderArg),
+    /// Try saving through each bureau and shard, and show the network's health; exits 1 if something needs the operator
+    Status {
+        #[command(flatten)]
+        folder: FolderArg,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
     /// Change a running network, as its operator
     Admin {
         #[command(flatten)]
@@ -166,10 +172,14 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             println!("{} now holds every key of the network: keep it private, and back it up.", folder.home.display());
             to_start(&homes);
         }
-        Command::Status(folder) => {
+        Command::Status { folder, json } => {
             let status = Session::open(Folder::open(&folder.home)?)?.status().await;
-            print!("{status}");
-            return Ok(if status.is_healthy() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+            if json {
+                println!("{}", serde_json::to_string(&status)?);
+            } else {
+                print!("{status}");
+            }
+            return Ok(if status.healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE });
         }
         Command::Admin { folder, action } => administer(Folder::open(&folder.home)?, action).await?,
     }

@@ -21,11 +21,15 @@ pub const THIS_BUILD: &str = env!("CARGO_BIN_EXE_alibi");
 pub const VOLUNTEERS: u16 = 6;
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// The variables to set for a command with these arguments.
+type Environment = Box<dyn Fn(&[&str]) -> Vec<(&'static str, String)> + Send + Sync>;
+
 pub struct Network {
     /// A loopback address that no other test uses.
     pub ip: Ipv4Addr,
     /// The build that the next command or node runs.
     pub program: PathBuf,
+    pub environment: Environment,
     running: BTreeMap<String, Child>,
     folder: tempfile::TempDir,
 }
@@ -108,7 +112,8 @@ impl Network {
 
     /// An empty folder, in which nothing runs yet.
     pub fn empty(ip: Ipv4Addr, program: PathBuf) -> Self {
-        Self { ip, program, running: BTreeMap::new(), folder: tempfile::tempdir().unwrap() }
+        let environment = Box::new(|_: &[&str]| Vec::new());
+        Self { ip, program, environment, running: BTreeMap::new(), folder: tempfile::tempdir().unwrap() }
     }
 
     /// Founds the network, and starts its nodes and volunteers.
@@ -146,7 +151,11 @@ impl Network {
 
     pub fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(&self.program);
-        command.args(arguments).current_dir(self.folder.path()).stdin(Stdio::null());
+        command
+            .args(arguments)
+            .envs((self.environment)(arguments))
+            .current_dir(self.folder.path())
+            .stdin(Stdio::null());
         command
     }
 

@@ -41,7 +41,7 @@ pub enum AdminError {
 struct GetStatus;
 
 impl Call for GetStatus {
-    const NAME: &'static str = "replica.status";
+    const NAME: &'static str = "replica.state";
     type Reply = Status;
 }
 

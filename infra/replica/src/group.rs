@@ -1,9 +1,5 @@
 //! The caller's side: finding the leader, and trying again.
-//!
-//! A dead leader sends no refusal, so a caller would only learn of it from a timeout. Instead it keeps a long poll
-//! open at every replica, hears of a new leader as soon as they do, and abandons its calls to the old one.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,49 +9,20 @@ use alibi_base::Peer;
 use alibi_rpc::{Call, Error, Node};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Unavailable;
+use crate::leadership::{Leadership, watch_all};
+use crate::way::{Detour, Way};
 
-const LONG_POLL: Duration = Duration::from_secs(20);
-const WATCH_AGAIN: Duration = Duration::from_millis(250);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
-/// A replica that has never answered the watch is passed over once another has had this long a lead on it.
-const HEAD_START: Duration = Duration::from_millis(200);
 /// How long a small read waits for one replica before it asks them all.
 const HEDGE: Duration = Duration::from_millis(100);
 /// A replica that has just started may not know a caller's key yet. This many denials in a row, a second's worth, are final.
 const DENIALS: u32 = 10;
-
-/// Who leads, and who votes, as one replica sees it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Leadership {
-    pub term: u64,
-    pub leader: Option<Peer>,
-    /// Where in the log `members` was set.
-    pub members_index: Option<u64>,
-    pub members: Vec<Peer>,
-}
-
-/// Waits until a replica's view differs from this one.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Watch(Leadership);
-
-impl Call for Watch {
-    const NAME: &'static str = "replica.watch";
-    type Reply = Leadership;
-}
-
-impl Watch {
-    pub async fn answer(self, mut leadership: watch::Receiver<Leadership>) -> Leadership {
-        let _ = timeout(LONG_POLL, leadership.wait_for(|now| *now != self.0)).await;
-        leadership.borrow().clone()
-    }
-}
 
 /// The last thing that went wrong before a call was given up. The call may still have been carried out.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -68,19 +35,18 @@ pub enum GroupError {
 
 /// A caller's handle on a group. Clones share it. Calls are repeated, so they must be idempotent.
 #[derive(Clone)]
-pub struct Group(Arc<Shared>);
+pub struct Group(Arc<Caller>);
 
-struct Shared {
+struct Caller {
     node: Node,
     view: watch::Receiver<Leadership>,
-    /// The replicas that have ever answered the watch.
-    heard: watch::Receiver<BTreeSet<Peer>>,
+    detour: Arc<Detour>,
     /// Picks the replica to try when any will do. It moves on when that one fails.
     turn: AtomicUsize,
     watcher: AbortHandle,
 }
 
-impl Drop for Shared {
+impl Drop for Caller {
     fn drop(&mut self) {
         self.watcher.abort();
     }
@@ -90,12 +56,12 @@ impl Group {
     /// Starts from some of the group's replicas, inside a tokio runtime, and follows its changes of members.
     pub fn new(node: &Node, members: &[Peer]) -> Self {
         let (merged, view) = watch::channel(Leadership { members: members.into(), ..Leadership::default() });
-        let (hearing, heard) = watch::channel(BTreeSet::new());
-        let watcher = tokio::spawn(watch_all(node.clone(), members.into(), merged, hearing)).abort_handle();
-        Self(Arc::new(Shared {
+        let detour = Arc::<Detour>::default();
+        let watcher = tokio::spawn(watch_all(node.clone(), members.into(), merged, detour.clone())).abort_handle();
+        Self(Arc::new(Caller {
             node: node.clone(),
             view,
-            heard,
+            detour,
             turn: usize::from(rand::random::<u16>()).into(),
             watcher,
         }))
@@ -106,7 +72,7 @@ impl Group {
         self.0.view.borrow().members.clone()
     }
 
-    /// Calls the leader, retrying until the timeout.
+    /// Calls the leader, through another replica if it is out of reach, retrying until the timeout.
     pub async fn call<T, C: Call<Reply = Result<T, Unavailable>>>(
         &self,
         call: &C,
@@ -158,11 +124,12 @@ impl Group {
                 (view.leader, view.members.get(turn % view.members.len().max(1)).copied())
             };
             let target = hint.take().or(leader).filter(|_| to_leader).or(next).ok_or(Unavailable::NoQuorum)?;
+            let way = if to_leader { self.0.detour.way_to(target) } else { Way::straight(target) };
             let replaced = |now: &Leadership| now.leader != leader && now.leader != Some(target);
             let pass_turn = || _ = self.0.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
             let error: GroupError = tokio::select! {
                 biased;
-                reply = self.0.node.call(target, call, deadline - Instant::now()) => match reply {
+                reply = way.call(&self.0.node, call, deadline - Instant::now()) => match reply {
                     Ok(Ok(value)) => return Ok(value),
                     Ok(Err(why)) => why.into(),
                     Err(why) => why.into(),
@@ -172,12 +139,12 @@ impl Group {
                     pass_turn();
                     continue;
                 }
-                () = self.falls_behind(target), if !to_leader => {
-                    pass_turn();
-                    continue;
-                }
+                () = self.find_better(way, to_leader, call.held_for()) => continue,
             };
             pass_turn();
+            if way.helper.is_some() && matches!(error, GroupError::Rpc(_)) {
+                self.0.detour.end(target);
+            }
             denials = if error == Error::Denied.into() { denials + 1 } else { 0 };
             match error {
                 GroupError::Rpc(Error::TimedOut) => break,
@@ -198,63 +165,15 @@ impl Group {
         Err(last_error)
     }
 
-    /// Ends if this replica seems to have been down all along, which a connection would take seconds to show.
-    async fn falls_behind(&self, replica: Peer) {
-        let mut heard = self.0.heard.clone();
-        let another_answered = heard.wait_for(|heard| !heard.is_empty()).await.is_ok();
-        let answered = async { heard.wait_for(|heard| heard.contains(&replica)).await.is_ok() };
-        if !another_answered || timeout(HEAD_START, answered).await.is_ok() {
-            std::future::pending().await
+    /// Ends once a call that went this way should go by another, which it has noted for all calls.
+    async fn find_better(&self, way: Way, to_leader: bool, held_for: Duration) {
+        sleep(held_for).await;
+        let by = |member| if to_leader { Way::through(member, way.to) } else { Way::straight(member) };
+        let better = way.give_up(&self.0.node, || self.members().into_iter().map(by).collect()).await;
+        if to_leader {
+            self.0.detour.take(better);
+        } else {
+            self.0.turn.store(self.members().iter().position(|member| *member == better.to).unwrap_or(0), Relaxed);
         }
-    }
-}
-
-/// Keeps one watcher for each current member, and for each replica that the caller started from.
-async fn watch_all(
-    node: Node,
-    first: Vec<Peer>,
-    merged: watch::Sender<Leadership>,
-    hearing: watch::Sender<BTreeSet<Peer>>,
-) {
-    let (mut tasks, mut watchers, mut view) =
-        (JoinSet::new(), BTreeMap::<Peer, AbortHandle>::new(), merged.subscribe());
-    loop {
-        let wanted = [&first[..], &view.borrow_and_update().members].concat();
-        watchers.extract_if(.., |peer, _| !wanted.contains(peer)).for_each(|(_, watcher)| watcher.abort());
-        for peer in wanted {
-            watchers
-                .entry(peer)
-                .or_insert_with(|| tasks.spawn(watch_one(node.clone(), peer, merged.clone(), hearing.clone())));
-        }
-        let _ = view.changed().await;
-    }
-}
-
-async fn watch_one(node: Node, peer: Peer, merged: watch::Sender<Leadership>, hearing: watch::Sender<BTreeSet<Peer>>) {
-    let mut last = Watch(Leadership::default());
-    loop {
-        match node.call(peer, &last, 2 * LONG_POLL).await {
-            Ok(heard) => {
-                merged.send_if_modified(|view| view.merge(&heard));
-                hearing.send_if_modified(|peers| peers.insert(peer));
-                last = Watch(heard);
-            }
-            Err(_) => sleep(WATCH_AGAIN).await,
-        }
-    }
-}
-
-impl Leadership {
-    /// Keeps the newest leader and the newest members. Returns whether either changed.
-    fn merge(&mut self, heard: &Self) -> bool {
-        let new_leader = heard.leader.is_some() && heard.term > self.term;
-        if new_leader {
-            (self.term, self.leader) = (heard.term, heard.leader);
-        }
-        let new_members = heard.members_index > self.members_index;
-        if new_members {
-            (self.members_index, self.members) = (heard.members_index, heard.members.clone());
-        }
-        new_leader || new_members
     }
 }

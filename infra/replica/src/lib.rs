@@ -7,7 +7,9 @@
 mod admin;
 mod backing;
 mod backup;
+mod fitness;
 mod group;
+mod leadership;
 mod machine;
 mod member;
 mod options;
@@ -21,6 +23,7 @@ mod status;
 mod store;
 mod transfer;
 mod upkeep;
+mod way;
 
 use alibi_base::Peer;
 use serde::{Deserialize, Serialize};

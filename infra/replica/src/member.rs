@@ -14,7 +14,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::backing::Backing;
-use crate::group::Leadership;
+use crate::fitness::Fitness;
+use crate::leadership::Leadership;
 use crate::peers::{Network, ReadIndex};
 use crate::raft::{self, LogId, Raft};
 use crate::recovery::{Report, Roll, Survey};
@@ -27,6 +28,8 @@ use crate::{Files, Options, Tuning, Unavailable, blocking, transfer};
 
 /// How long a read waits for the leader's word, and then for this replica to apply that far.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A leader that loses its majority keeps its proposers waiting no longer than this.
+pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Member {
     pub node: Node,
@@ -39,6 +42,7 @@ pub(crate) struct Member {
     pub roll: Arc<Roll>,
     pub leadership: watch::Sender<Leadership>,
     pub backing: Arc<Backing>,
+    pub fitness: Arc<Fitness>,
     /// When a leader last reached this replica.
     pub heard: Mutex<Instant>,
     /// Unset until all the others have been asked.
@@ -72,6 +76,7 @@ impl Member {
         let member = Self {
             node: node.clone(),
             state: State::new(disk.clone(), wal.clone(), files.clone(), opener, saved),
+            fitness: Arc::new(Fitness { disk: disk.clone(), cut_off: false.into() }),
             operator,
             tuning,
             disk,
@@ -130,7 +135,7 @@ impl Member {
         *self.floor.lock() = survey.last;
         tracing::info!(term, "all the other replicas have answered");
         let (own, config) = (self.node.peer().key, Arc::new(raft::config()));
-        let network = Network { node: self.node.clone(), backing: self.backing.clone() };
+        let network = Network { node: self.node.clone(), backing: self.backing.clone(), fitness: self.fitness.clone() };
         let raft = Raft::new(own, config, network, self.wal.clone(), self.state.clone()).await;
         let raft = raft.map_err(io::Error::other)?;
         Ok(self.raft.get_or_init(|| raft))
@@ -151,6 +156,7 @@ impl Member {
             newest,
             is_sound,
             takes_commands: self.disk.takes_commands(),
+            is_fit: self.fitness.is_fit() && self.is_caught_up(),
         }
     }
 
@@ -187,6 +193,12 @@ impl Member {
             Some(leader) if leader.key == self.node.peer().key => Unavailable::NoQuorum,
             other => Unavailable::NotLeader(other),
         }
+    }
+
+    /// As leader, commits a new entry that holds no command.
+    pub async fn commit_blank(&self) -> Result<LogId, Unavailable> {
+        let written = timeout(COMMIT_TIMEOUT, self.raft()?.write_blank()).await;
+        Ok(written.map_err(|_| Unavailable::NoQuorum)?.map_err(|_| self.redirect())?.log_id)
     }
 
     /// As leader, confirms with a majority how many entries a read must see.

@@ -18,7 +18,8 @@ use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
 use crate::backing::Backing;
-use crate::group::Watch;
+use crate::fitness::Fitness;
+use crate::leadership::Watch;
 use crate::member::Member;
 use crate::raft::{self, Types, Vote};
 use crate::recovery::Ask;
@@ -48,10 +49,12 @@ impl Call for Append {
 struct Canvass {
     request: VoteRequest<Types>,
     pre_vote: bool,
+    /// Whether the candidate could do a leader's work.
+    is_fit: bool,
 }
 
 impl Call for Canvass {
-    const NAME: &'static str = "replica.vote";
+    const NAME: &'static str = "replica.canvass";
     type Reply = Result<VoteResponse<Types>, Unavailable>;
 }
 
@@ -105,7 +108,8 @@ impl Member {
             |member, key| member.roll.member(key).is_some() || *key == member.operator,
             |member, _, fetch: Fetch| fetch.answer(member.files.clone()),
         );
-        let leadership = self.leadership.subscribe();
+        let (roll, leadership) = (self.roll.clone(), self.leadership.subscribe());
+        self.node.pass_on_among(move |key| roll.member(key));
         self.node.serve_admitted(move |_, watch: Watch| watch.answer(leadership.clone()));
     }
 
@@ -115,7 +119,7 @@ impl Member {
         Ok(result.map_err(Into::into))
     }
 
-    async fn vote(&self, Canvass { request, pre_vote }: Canvass) -> <Canvass as Call>::Reply {
+    async fn vote(&self, Canvass { request, pre_vote, is_fit }: Canvass) -> <Canvass as Call>::Reply {
         let raft = self.raft()?;
         if !self.may_vote_for(request.last_log_id) {
             return Err(Unavailable::CatchingUp);
@@ -124,7 +128,10 @@ impl Member {
             return raft.vote(request).await.map_err(stopping);
         }
         let mut response = raft.pre_vote(request.clone()).await.map_err(stopping)?;
-        response.vote_granted = response.vote_granted && self.backing.backs(&request);
+        // Only a replica that could win in its place refuses an unfit one, so some replica can always be elected.
+        let is_better =
+            !is_fit && self.fitness.is_fit() && self.may_stand() && self.report().last >= request.last_log_id;
+        response.vote_granted = response.vote_granted && !is_better && self.backing.backs(&request);
         Ok(response)
     }
 
@@ -163,22 +170,23 @@ fn stopping<E>(_: E) -> Unavailable {
     Unavailable::CatchingUp
 }
 
+#[derive(Clone)]
 pub(crate) struct Network {
     pub node: Node,
     pub backing: Arc<Backing>,
+    pub fitness: Arc<Fitness>,
 }
 
 pub(crate) struct Link {
-    node: Node,
+    network: Network,
     peer: Peer,
-    backing: Arc<Backing>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, key: PublicKey, address: &SocketAddr) -> Link {
-        Link { node: self.node.clone(), peer: Peer { key, address: *address }, backing: self.backing.clone() }
+        Link { network: self.clone(), peer: Peer { key, address: *address } }
     }
 }
 
@@ -188,7 +196,7 @@ impl Link {
         call: impl Call<Reply = Result<T, Unavailable>>,
         timeout: Duration,
     ) -> Result<T, Unreachable<Types>> {
-        let reply = self.node.call(self.peer, &call, timeout).await.map_err(|why| Unreachable::new(&why))?;
+        let reply = self.network.node.call(self.peer, &call, timeout).await.map_err(|why| Unreachable::new(&why))?;
         reply.map_err(|why| Unreachable::new(&why))
     }
 }
@@ -219,7 +227,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Canvass { request, pre_vote: false }, SYNC_TIMEOUT).await?)
+        Ok(self.call(Canvass { request, pre_vote: false, is_fit: true }, SYNC_TIMEOUT).await?)
     }
 
     async fn pre_vote(
@@ -227,8 +235,9 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.backing.backs(&request);
-        Ok(self.call(Canvass { request, pre_vote: true }, SHORT_TIMEOUT).await?)
+        self.network.backing.backs(&request);
+        let is_fit = self.network.fitness.is_fit();
+        Ok(self.call(Canvass { request, pre_vote: true, is_fit }, SHORT_TIMEOUT).await?)
     }
 
     async fn full_snapshot(

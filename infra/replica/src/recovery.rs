@@ -33,7 +33,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 pub(crate) struct Ask;
 
 impl Call for Ask {
-    const NAME: &'static str = "replica.ask";
+    const NAME: &'static str = "replica.report";
     type Reply = Report;
 }
 
@@ -48,6 +48,8 @@ pub(crate) struct Report {
     /// Whether its machine has opened, on a disk that is not empty.
     pub is_sound: bool,
     pub takes_commands: bool,
+    /// Whether it could take over as leader.
+    pub is_fit: bool,
 }
 
 /// A peer's latest report.
@@ -207,7 +209,7 @@ mod tests {
             let term = script.subscribe().wait_for(|it| it.answered < it.may_answer).await.unwrap().term;
             script.send_modify(|it| it.answered += 1);
             let (committed, newest) = Default::default();
-            Report { term, last: None, committed, newest, is_sound: true, takes_commands: true }
+            Report { term, last: None, committed, newest, is_sound: true, takes_commands: true, is_fit: true }
         };
         node.serve(|_| true, move |_, Ask| answer(shared.clone()));
         script

@@ -3,20 +3,17 @@
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
 use alibi_base::codec;
 use alibi_rpc::Node;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
-use crate::member::Member;
+use crate::member::{COMMIT_TIMEOUT, Member};
 use crate::raft::Command;
 use crate::state::Opener;
 use crate::{MAX_COMMAND, Machine, Options, Status, Tuning, Unavailable};
-
-/// A leader that loses its majority keeps its proposers waiting no longer than this.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One replica of a group. Clones share it, and it runs until [`Replica::stop`] or the end of its runtime.
 pub struct Replica<M> {
@@ -66,6 +63,12 @@ impl<M: Machine> Replica<M> {
         self.commit(self.own_term(), command)
     }
 
+    /// Leader only. Shows that a proposal would go through, by one that the machine never sees.
+    pub async fn commit_nothing(&self) -> Result<(), Unavailable> {
+        self.may_propose()?;
+        self.member.commit_blank().await.map(drop)
+    }
+
     fn commit(
         &self,
         term: Result<u64, Unavailable>,
@@ -107,6 +110,12 @@ impl<M: Machine> Replica<M> {
     pub fn leading(&self) -> Result<u64, Unavailable> {
         let term = self.may_propose()?;
         self.member.is_caught_up().then_some(term).ok_or(Unavailable::CatchingUp)
+    }
+
+    /// Says whether the service cannot reach something that a leader needs. While so, this replica leads only if no
+    /// other can do better.
+    pub fn set_cut_off(&self, cut_off: bool) {
+        self.member.fitness.cut_off.store(cut_off, Relaxed);
     }
 
     pub fn status(&self) -> Status {

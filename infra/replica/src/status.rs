@@ -1,5 +1,6 @@
 //! What a replica says of itself, for the operator and for metrics.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use alibi_base::Peer;
@@ -32,6 +33,8 @@ pub struct Status {
     pub free_bytes: u64,
     /// False while the disk is nearly full, or a write is failing.
     pub takes_commands: bool,
+    /// Whether its service cannot reach something that it needs to lead.
+    pub cut_off: bool,
     /// Reads since the start that met damage which another replica then repaired.
     pub repaired_reads: u64,
     /// Reads since the start that met damage which no replica could repair.
@@ -65,6 +68,7 @@ impl Member {
                 ("alibi_replica_disk_bytes", status.stored_bytes),
                 ("alibi_replica_disk_free_bytes", status.free_bytes),
                 ("alibi_replica_takes_commands", flag(status.takes_commands)),
+                ("alibi_replica_cut_off", flag(status.cut_off)),
                 ("alibi_replica_repaired_reads", status.repaired_reads),
                 ("alibi_replica_failed_reads", status.failed_reads),
             ] {
@@ -101,6 +105,7 @@ impl Member {
             stored_bytes: self.files.stored_bytes(),
             free_bytes: self.disk.free_bytes(),
             takes_commands: report.takes_commands,
+            cut_off: self.fitness.cut_off.load(Relaxed),
             repaired_reads,
             failed_reads,
         }

@@ -1,18 +1,16 @@
-//! What a replica does unasked: recover, catch up, save, purge, scrub, and give up a lead that it cannot carry.
+//! What a replica does unasked: recover, catch up, save, purge and scrub.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use alibi_base::Peer;
 use openraft::async_runtime::watch::WatchReceiver;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::blocking;
-use crate::group::Leadership;
+use crate::leadership::Leadership;
 use crate::member::Member;
 use crate::raft::{self, Raft};
-use crate::recovery::Ask;
 use crate::store::blocks;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -41,7 +39,7 @@ impl Member {
             self.tick(raft),
             self.catch_up(),
             self.ask_when_lonely(raft),
-            self.hand_over_when_full(raft),
+            self.hand_over_when_unfit(raft),
             self.scrub(),
         );
     }
@@ -126,32 +124,6 @@ impl Member {
                 self.lower_floor(&survey);
             }
         }
-    }
-
-    async fn hand_over_when_full(&self, raft: &Raft) {
-        loop {
-            sleep(2 * TICK).await;
-            if raft.is_leader()
-                && !self.disk.takes_commands()
-                && let Some(heir) = self.heir().await
-            {
-                tracing::warn!(to = %heir.address, "handing over the lead, since this disk is full or failing");
-                let _ = raft.trigger().transfer_leader(heir.key).await;
-                sleep(LONELY).await;
-            }
-        }
-    }
-
-    /// The voter with the longest log among those whose disks take commands, if they are a majority.
-    async fn heir(&self) -> Option<Peer> {
-        let voters = self.leadership.borrow().members.clone();
-        let ask = async |peer: &Peer| {
-            let report = self.node.call(*peer, &Ask, LONELY / 4).await.ok()?;
-            report.takes_commands.then_some((report.last, *peer))
-        };
-        let others = voters.iter().filter(|peer| peer.key != self.node.peer().key);
-        let sound: Vec<_> = futures_util::future::join_all(others.map(ask)).await.into_iter().flatten().collect();
-        sound.iter().max().map(|&(_, peer)| peer).filter(|_| 2 * sound.len() > voters.len())
     }
 
     /// Reads everything saved, slowly. A read repairs what it finds damaged.

@@ -40,6 +40,11 @@ impl Dialler {
         result.unwrap_or(Err(Error::Unreachable("shutting down".into())))
     }
 
+    /// The connection that calls to this peer now take, if it is made.
+    pub fn current(&self, peer: Peer) -> Option<Connection> {
+        self.attempts.lock().get(&peer)?.borrow().clone()?.ok()
+    }
+
     /// Has later calls dial afresh. Calls in flight keep the old connection.
     pub fn forget(&self, peer: Peer, old: &Connection) {
         let is_old =

@@ -29,6 +29,10 @@ pub(crate) fn encode(value: &impl Serialize, limit: usize) -> Result<Vec<u8>, Er
     Some(codec::encode(value)).filter(|bytes| bytes.len() <= limit).ok_or(Error::TooLarge)
 }
 
+pub(crate) fn decode<T: DeserializeOwned>(message: Vec<u8>) -> Result<T, Error> {
+    codec::decode(&message).map_err(|_| Error::Malformed)
+}
+
 /// Sends one message after `prefix`, and ends the stream.
 ///
 /// If the write fails, the stream's other direction tells why, or no one is left to tell.
@@ -49,7 +53,7 @@ pub(crate) async fn read_array<const N: usize>(stream: &mut RecvStream) -> Resul
 }
 
 /// Reads one message and the end of the stream.
-pub(crate) async fn read<T: DeserializeOwned>(stream: &mut RecvStream, limit: usize) -> Result<T, Error> {
+pub(crate) async fn read(stream: &mut RecvStream, limit: usize) -> Result<Vec<u8>, Error> {
     let len = u32::from_be_bytes(read_array(stream).await?) as usize;
     if len > limit {
         return Err(Error::TooLarge);
@@ -64,7 +68,7 @@ pub(crate) async fn read<T: DeserializeOwned>(stream: &mut RecvStream, limit: us
     if message.len() < len {
         return Err(Error::Unreachable("the call was abandoned".into()));
     }
-    codec::decode(&message).map_err(|_| Error::Malformed)
+    Ok(message)
 }
 
 pub(crate) fn code(refusal: &Error) -> VarInt {

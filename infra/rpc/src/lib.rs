@@ -6,10 +6,13 @@
 mod dial;
 mod frame;
 mod node;
+mod passing;
 mod release;
 mod serve;
 mod tls;
 mod transport;
+
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +30,11 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const MAX_REPLY: usize = 1 << 20;
 
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// How long the peer may hold a long poll, during which its silence means nothing.
+    fn held_for(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Why a call got no reply. After `TimedOut` or `Unreachable` it may or may not have been carried out.

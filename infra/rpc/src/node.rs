@@ -11,6 +11,7 @@ use quinn::{Connection, Endpoint, ServerConfig};
 use tokio::time::{Instant, timeout_at};
 
 use crate::dial::Dialler;
+use crate::passing::{Fellows, PASS_ON};
 use crate::release::{GetRelease, Misunderstandings};
 use crate::serve::{self, Routes};
 use crate::{Call, Error, frame, tls, transport};
@@ -20,9 +21,9 @@ const ACKNOWLEDGEMENT: Duration = Duration::from_millis(250);
 
 /// One identity on one UDP port. Clones share it, and it closes with the last of them.
 #[derive(Clone)]
-pub struct Node(Arc<Shared>);
+pub struct Node(Arc<Port>);
 
-struct Shared {
+struct Port {
     own: Peer,
     endpoint: Endpoint,
     dialler: Dialler,
@@ -58,7 +59,7 @@ impl Node {
         let own = Peer { key: identity.public(), address: endpoint.local_addr()? };
         tokio::spawn(serve::accept(endpoint.clone(), routes.clone()));
         let dialler = Dialler::new(identity.clone(), endpoint.clone());
-        Ok(Self(Arc::new(Shared { own, dialler, endpoint, routes, misunderstandings: Misunderstandings::default() })))
+        Ok(Self(Arc::new(Port { own, dialler, endpoint, routes, misunderstandings: Misunderstandings::default() })))
     }
 
     /// Opens any free port from which addresses of the same family as `toward` can be called.
@@ -107,6 +108,21 @@ impl Node {
         *self.0.routes.ready.write() = Some(Box::new(ready));
     }
 
+    /// Passes callers' calls on to these nodes, and takes their word on who made a call. They must serve the same calls.
+    pub fn pass_on_among(&self, find: impl Fn(&PublicKey) -> Option<Peer> + Send + Sync + 'static) {
+        *self.0.routes.fellows.write() = Some(Arc::new(Fellows { node: self.clone(), find: Box::new(find) }));
+    }
+
+    /// Where a key is connected from. It can be called there, even behind a firewall that lets in only replies.
+    pub fn connected(&self, key: PublicKey) -> Option<Peer> {
+        self.0.routes.caller(key)
+    }
+
+    /// A count that changes whenever a packet comes from a peer that is being called, be it only an acknowledgement.
+    pub fn heard_from(&self, peer: Peer) -> u64 {
+        self.0.dialler.current(peer).map_or(0, |connection| connection.stats().udp_rx.datagrams)
+    }
+
     /// Makes one call, connecting first if need be. A dead peer fails it within 4 s, whatever the timeout.
     pub async fn call<C: Call>(&self, peer: Peer, call: &C, timeout: Duration) -> Result<C::Reply, Error> {
         self.call_with_line(peer, call, timeout).await.map(|(reply, _)| reply)
@@ -119,19 +135,57 @@ impl Node {
         call: &C,
         timeout: Duration,
     ) -> Result<(C::Reply, Line), Error> {
+        self.call_as(peer, &frame::tag::<C>(), call, timeout).await
+    }
+
+    /// Calls the node with the key `to` by way of `helper`, which must [pass calls on](Node::pass_on_among) to it.
+    pub async fn call_through<C: Call>(
+        &self,
+        helper: Peer,
+        to: PublicKey,
+        call: &C,
+        timeout: Duration,
+    ) -> Result<C::Reply, Error> {
+        let prefix = [&PASS_ON[..], &to.0, &frame::tag::<C>()].concat();
+        self.call_as(helper, &prefix, call, timeout).await.map(|(reply, _)| reply)
+    }
+
+    async fn call_as<C: Call>(
+        &self,
+        peer: Peer,
+        prefix: &[u8],
+        call: &C,
+        timeout: Duration,
+    ) -> Result<(C::Reply, Line), Error> {
+        let reply = self.exchange(peer, prefix, frame::encode(call, C::MAX_REQUEST)?, C::MAX_REPLY, timeout).await;
+        let reply = reply.and_then(|(reply, line)| Ok((frame::decode(reply)?, line)));
+        reply.inspect_err(|error| self.0.misunderstandings.note(peer, C::NAME, error))
+    }
+
+    pub(crate) async fn exchange(
+        &self,
+        peer: Peer,
+        prefix: &[u8],
+        request: Vec<u8>,
+        max_reply: usize,
+        timeout: Duration,
+    ) -> Result<(Vec<u8>, Line), Error> {
         let deadline = Instant::now() + timeout;
-        let request = frame::encode(call, C::MAX_REQUEST)?;
         let connection = timeout_at(deadline, self.0.dialler.connection(peer)).await.map_err(|_| Error::TimedOut)??;
         let (sent, heard) = (Instant::now(), connection.stats().udp_rx.datagrams);
-        let reply = timeout_at(deadline, exchange::<C>(&connection, request)).await.unwrap_or_else(|_| {
+        let reply = async {
+            let (mut sending, mut receiving) = connection.open_bi().await?;
+            frame::write(&mut sending, prefix, request).await;
+            frame::read(&mut receiving, max_reply).await
+        };
+        let reply = timeout_at(deadline, reply).await.unwrap_or_else(|_| {
             // A silent connection has backed off its resends, and would be slow to notice the peer's return.
             if connection.stats().udp_rx.datagrams == heard && sent.elapsed() > 3 * connection.rtt() + ACKNOWLEDGEMENT {
                 self.0.dialler.forget(peer, &connection);
             }
             Err(Error::TimedOut)
         });
-        let reply = reply.inspect_err(|error| self.0.misunderstandings.note(peer, C::NAME, error))?;
-        Ok((reply, Line(connection)))
+        Ok((reply?, Line(connection)))
     }
 
     /// Ends every connection and drops every handler, for all clones.
@@ -140,14 +194,14 @@ impl Node {
     }
 }
 
-impl Shared {
+impl Port {
     fn close(&self) {
         self.endpoint.close(0u32.into(), b"stopping");
         self.routes.clear();
     }
 }
 
-impl Drop for Shared {
+impl Drop for Port {
     fn drop(&mut self) {
         self.close();
     }
@@ -155,10 +209,4 @@ impl Drop for Shared {
 
 async fn never_refusing<T>(reply: impl Future<Output = T>) -> Result<T, Error> {
     Ok(reply.await)
-}
-
-async fn exchange<C: Call>(connection: &Connection, request: Vec<u8>) -> Result<C::Reply, Error> {
-    let (mut sending, mut receiving) = connection.open_bi().await?;
-    frame::write(&mut sending, &frame::tag::<C>(), request).await;
-    frame::read(&mut receiving, C::MAX_REPLY).await
 }

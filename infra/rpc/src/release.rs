@@ -12,7 +12,7 @@ use crate::{Call, Error};
 
 const WARNING_GAP: Duration = Duration::from_secs(30);
 
-/// Asks a node for its release. Every node answers it to any key that it admits, except in 0.1.0.
+/// Asks a node for its release. Every node answers it to any key that it admits.
 #[derive(Serialize, Deserialize)]
 pub struct GetRelease;
 

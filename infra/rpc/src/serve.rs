@@ -5,13 +5,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::PublicKey;
-use parking_lot::RwLock;
-use quinn::{Endpoint, Incoming, RecvStream, SendStream};
+use alibi_base::{Peer, PublicKey};
+use parking_lot::{Mutex, RwLock};
+use quinn::{Connection, Endpoint, Incoming, RecvStream, SendStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::frame::{self, Tag};
+use crate::passing::{Fellows, PASS_ON, PASSED_ON};
 use crate::{Call, Error, tls};
 
 const HANDSHAKES: usize = 1024;
@@ -27,7 +28,9 @@ type Answer = Pin<Box<dyn Future<Output = Result<Vec<u8>, Error>> + Send>>;
 struct Route {
     /// `None` allows whoever may make some other call.
     allow: Option<Allow>,
-    answer: Box<dyn Fn(PublicKey, RecvStream) -> Answer + Send + Sync>,
+    max_request: usize,
+    max_reply: usize,
+    answer: Box<dyn Fn(PublicKey, Vec<u8>) -> Answer + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -35,6 +38,9 @@ pub(crate) struct Routes {
     by_tag: RwLock<HashMap<Tag, Arc<Route>>>,
     /// Whether the node knows yet who may call. `None` says that it always has.
     pub ready: RwLock<Option<Ready>>,
+    pub fellows: RwLock<Option<Arc<Fellows>>>,
+    /// The newest connection from each key.
+    callers: Mutex<HashMap<PublicKey, Connection>>,
 }
 
 impl Routes {
@@ -44,20 +50,22 @@ impl Routes {
         handler: impl Fn(PublicKey, C) -> F + Send + Sync + 'static,
     ) {
         let handler = Arc::new(handler);
-        let answer = Box::new(move |caller, mut stream: RecvStream| -> Answer {
+        let answer = Box::new(move |caller, request| -> Answer {
             let handler = handler.clone();
-            Box::pin(async move {
-                let call = timeout(REQUEST_TIME, frame::read(&mut stream, C::MAX_REQUEST)).await;
-                let call = call.map_err(|_| Error::TimedOut)??;
-                frame::encode(&handler(caller, call).await?, C::MAX_REPLY)
-            })
+            Box::pin(async move { frame::encode(&handler(caller, frame::decode(request)?).await?, C::MAX_REPLY) })
         });
-        self.by_tag.write().insert(frame::tag::<C>(), Arc::new(Route { allow, answer }));
+        let route = Route { allow, max_request: C::MAX_REQUEST, max_reply: C::MAX_REPLY, answer };
+        self.by_tag.write().insert(frame::tag::<C>(), Arc::new(route));
     }
 
     pub fn clear(&self) {
         drop(std::mem::take(&mut *self.by_tag.write()));
         drop(self.ready.write().take());
+        drop(self.fellows.write().take());
+    }
+
+    pub fn caller(&self, key: PublicKey) -> Option<Peer> {
+        self.callers.lock().get(&key).map(|connection| Peer { key, address: connection.remote_address() })
     }
 
     /// Whether a key may make any call at all.
@@ -71,12 +79,31 @@ impl Routes {
         allowed().then_some(()).ok_or(if ready { Error::Denied } else { Error::NotReady })
     }
 
-    async fn answer(&self, caller: PublicKey, mut stream: RecvStream) -> Result<Vec<u8>, Error> {
-        let tag = timeout(REQUEST_TIME, frame::read_array(&mut stream)).await.map_err(|_| Error::TimedOut)??;
+    async fn answer(&self, mut caller: PublicKey, mut stream: RecvStream) -> Result<Vec<u8>, Error> {
+        let (mut tag, mut onward) = (in_time(frame::read_array(&mut stream)).await?, None);
+        if matches!(tag, PASS_ON | PASSED_ON) {
+            let fellows = self.fellows.read().clone().ok_or(Error::UnknownCall)?;
+            let key = PublicKey(in_time(frame::read_array(&mut stream)).await?);
+            if tag == PASS_ON {
+                onward = Some((fellows, key));
+            } else {
+                self.gate(|| (fellows.find)(&caller).is_some())?;
+                caller = key;
+            }
+            tag = in_time(frame::read_array(&mut stream)).await?;
+        }
         let route = self.by_tag.read().get(&tag).cloned().ok_or(Error::UnknownCall)?;
         route.allow.as_ref().map_or_else(|| self.admit(&caller), |allow| self.gate(|| allow(&caller)))?;
-        (route.answer)(caller, stream).await
+        let request = in_time(frame::read(&mut stream, route.max_request)).await?;
+        match onward {
+            Some((fellows, to)) => fellows.pass_on(caller, to, tag, request, route.max_reply).await,
+            None => (route.answer)(caller, request).await,
+        }
     }
+}
+
+async fn in_time<T>(reading: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(REQUEST_TIME, reading).await.map_err(|_| Error::TimedOut)?
 }
 
 pub(crate) async fn accept(endpoint: Endpoint, routes: Arc<Routes>) {
@@ -97,8 +124,13 @@ async fn serve_connection(incoming: Incoming, handshake: OwnedSemaphorePermit, r
     let Ok(Ok(connection)) = timeout(HANDSHAKE_TIME, incoming).await else { return };
     drop(handshake);
     let Some(caller) = tls::peer_key(&connection) else { return };
+    routes.callers.lock().insert(caller, connection.clone());
     while let Ok((reply, request)) = connection.accept_bi().await {
         tokio::spawn(serve_call(routes.clone(), caller, request, reply));
+    }
+    let mut callers = routes.callers.lock();
+    if callers.get(&caller).is_some_and(|newest| newest.stable_id() == connection.stable_id()) {
+        callers.remove(&caller);
     }
 }
 

@@ -58,6 +58,27 @@ async fn a_large_reply_arrives_and_the_handler_knows_the_caller() {
 }
 
 #[tokio::test]
+async fn a_call_is_passed_on_as_its_callers_but_only_among_fellows_and_past_both_gates() {
+    let [server, helper, stranger, client, unwanted] = [1, 2, 3, 4, 5].map(node);
+    let (to, fellow, refused) = (server.peer(), helper.peer(), unwanted.peer().key);
+    serve_fill(&server, move |key| *key != refused);
+    server.pass_on_among(move |key| (*key == fellow.key).then_some(fellow));
+    for between in [&helper, &stranger] {
+        serve_fill(between, |_| true);
+        between.pass_on_among(move |key| (*key == to.key).then_some(to));
+    }
+    let through = async |caller: &Node, between: &Node, key| {
+        caller.call_through(between.peer(), key, &Fill(1), PATIENCE).await.map(|(caller, _)| caller)
+    };
+    assert_eq!(through(&client, &helper, to.key).await, Ok(client.peer().key));
+    assert_eq!(through(&unwanted, &helper, to.key).await, Err(Error::Denied));
+    assert_eq!(through(&client, &stranger, to.key).await, Err(Error::Denied));
+    assert_eq!(through(&client, &helper, stranger.peer().key).await, Err(Error::NotReady));
+    let long = Junk(ByteBuf::from(vec![0; 100]));
+    assert_eq!(client.call_through(fellow, to.key, &long, PATIENCE).await, Err(Error::TooLarge));
+}
+
+#[tokio::test]
 async fn bad_calls_are_refused_with_their_cause() {
     let (server, client) = (node(1), node(2));
     serve_fill(&server, |_| true);

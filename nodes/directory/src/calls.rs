@@ -1,6 +1,7 @@
 //! What a directory replica can be asked. Every call may be repeated safely.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_records::registration::Standing;
@@ -12,15 +13,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
 use crate::view::Event;
-use crate::{Finding, Learned, Recalled, View};
+use crate::{FOLLOW_WAIT, Finding, Learned, Recalled, View};
 
 macro_rules! call {
-    ($call:ty, $name:literal, $reply:ty, $max_request:expr) => {
+    ($call:ty, $name:literal, $reply:ty, $max_request:expr $(, $more:item)?) => {
         impl Call for $call {
             const NAME: &'static str = $name;
             const MAX_REQUEST: usize = $max_request;
             const MAX_REPLY: usize = 128 << 20;
             type Reply = Result<$reply, Unavailable>;
+            $($more)?
         }
     };
 }
@@ -32,7 +34,15 @@ pub struct Follow {
     /// Whether to wait a moment first if nothing has.
     pub wait: bool,
 }
-call!(Follow, "directory.follow", Feed, 64);
+call!(
+    Follow,
+    "directory.follow",
+    Feed,
+    64,
+    fn held_for(&self) -> Duration {
+        if self.wait { FOLLOW_WAIT } else { Duration::ZERO }
+    }
+);
 
 #[derive(Serialize, Deserialize)]
 pub enum Feed {

@@ -5,6 +5,7 @@
 
 mod admin;
 pub mod calls;
+mod checkup;
 mod follower;
 mod history;
 mod listing;
@@ -18,6 +19,7 @@ mod view;
 
 pub use admin::{Admin, log_shards};
 pub use alibi_replica::GroupError as Error;
+pub use checkup::{Checkup, Examine};
 pub use follower::{Follower, Read, Update};
 pub use listing::{Application, Fault, Finding, Listing};
 pub use memory::{Learned, Recalled};

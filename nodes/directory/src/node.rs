@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::calls::{
     ChangeRoster, Feed, Follow, GetDeltas, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember, Report,
 };
+use crate::checkup::Examine;
 use crate::history::History;
 use crate::reads::Reads;
 use crate::registry;
@@ -211,6 +212,7 @@ impl Server {
         self.serve(Callers::Operator, |server, _, ChangeRoster { enrolled, removed }| async move {
             server.replica.propose(&Command::Roster { enrolled, removed }).await.map(drop)
         });
+        self.serve(Callers::Operator, |server, _, call: Examine| call.pass_on(server.node));
         self.serve(Callers::Operator, |server, _, GetStandings| async move {
             server.replica.read(|state| state.listing.standings(&state.view.roster).collect()).await
         });

@@ -5,6 +5,7 @@
 
 mod backend;
 mod caller;
+mod checkup;
 mod config;
 mod control;
 mod errands;

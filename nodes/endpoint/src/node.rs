@@ -20,7 +20,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
 
 use crate::backend::Backend;
-use crate::{Config, worker};
+use crate::{Config, checkup, worker};
 
 /// One thread for calls to the cooperative keeps up with about this many that carry circuits.
 const WORKERS_FOR_EACH_CALLER: usize = 4;
@@ -51,7 +51,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let backend = Arc::new(Backend {
             key: identity.public(),
             log: Submitter::new(node.clone(), directory.clone()),
-            planners: Planners::new(node, directory.clone()),
+            planners: Planners::new(node.clone(), directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),
             senders: Default::default(),
@@ -61,6 +61,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             contacts: Mutex::default(),
             volunteers: Mutex::default(),
         });
+        checkup::serve(&node, backend.clone(), network.directory_peers());
         tokio::spawn(backend.clone().follow_snapshots());
         let mut workers = JoinSet::new();
         for (index, socket) in sockets.into_iter().enumerate() {

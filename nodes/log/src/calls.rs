@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use alibi_base::{Hash, Signature};
 use alibi_records::receipts::{Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, Verdicts};
+use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,15 @@ impl Call for Submit {
     /// Enough for the longest context and the longest run, [`Self::MOST`] times.
     const MAX_REQUEST: usize = 6 * MIB;
     type Reply = Result<Vec<Result<Saved, NotSaved>>, Unavailable>;
+}
+
+/// From an endpoint to the leader: do all that saving a claim under this snapshot takes, but store nothing.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Trial(pub Option<SnapshotId>);
+
+impl Call for Trial {
+    const NAME: &'static str = "log.trial";
+    type Reply = Result<Result<(), NotSaved>, Unavailable>;
 }
 
 /// Why a read, or an operator's order, was not carried out.

@@ -1,12 +1,13 @@
 //! What the leader checks before a run may enter the log. Followers take its word.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
 use alibi_directory::Follower;
 use alibi_records::receipts::{Circuit, Circuits, Context, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
 use alibi_records::snapshot::SnapshotId;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
@@ -16,6 +17,10 @@ use crate::store::Snapshot;
 const MOST_FETCHES: usize = 256;
 /// As many as can be published before a follower notices that its directory replica has died.
 const MOST_AHEAD: u64 = 16;
+/// Twice the age that a follower's read reaches. Past it, a key that the roster lacks may have been enrolled since.
+pub const IN_TOUCH: Duration = Duration::from_secs(5);
+/// Any one replica of the directory can give a snapshot, even during an election, and all are soon asked.
+const SLOWEST_FETCH: Duration = Duration::from_secs(1);
 
 /// A run that passed, with its verdicts.
 pub struct Judged {
@@ -48,7 +53,8 @@ pub struct Checker {
 
 /// The follower keeps the newest snapshots. These are for claims that waited long in an outbox.
 struct OldSnapshots {
-    fetching: Mutex<HashSet<SnapshotId>>,
+    /// With when each fetch began.
+    fetching: Mutex<HashMap<SnapshotId, Instant>>,
     fetched: Cache<SnapshotId, Known>,
 }
 
@@ -60,6 +66,12 @@ impl Checker {
 
     pub fn forget_idle(&self) {
         self.circuits.forget_idle();
+    }
+
+    /// Whether runs are waiting for the directory, or soon may be.
+    pub fn is_cut_off(&self) -> bool {
+        !self.directory.is_fresher_than(IN_TOUCH)
+            || self.old.fetching.lock().values().any(|began| began.elapsed() > SLOWEST_FETCH)
     }
 
     /// Checks and judges each run, the cheap refusals first. It waits for nothing, but is heavy on the CPU.
@@ -124,13 +136,14 @@ impl Checker {
     /// A snapshot that is not at hand gives no verdict. It is fetched in the background, to be there for the retry,
     /// so one client's old claims never hold up a batch. A newer one is fetched too, since the follower may be waiting
     /// for an election or a dead replica.
-    fn snapshot(&self, id: SnapshotId) -> Known {
+    pub fn snapshot(&self, id: SnapshotId) -> Known {
         if let Some(known) = self.directory.known_snapshot(id).map(Known::Found).or_else(|| self.old.fetched.get(&id)) {
             return known;
         }
         let newest = self.directory.view().number();
         let mut fetching = self.old.fetching.lock();
-        if id.number <= newest + MOST_AHEAD && fetching.len() < MOST_FETCHES && fetching.insert(id) {
+        if id.number <= newest + MOST_AHEAD && fetching.len() < MOST_FETCHES && !fetching.contains_key(&id) {
+            fetching.insert(id, Instant::now());
             let (directory, old) = (self.directory.clone(), self.old.clone());
             tokio::spawn(async move {
                 match directory.snapshot(id.number).await {

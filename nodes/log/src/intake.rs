@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::batch::{Batcher, Pace};
-use crate::calls::Submit;
+use crate::calls::{Submit, Trial};
 use crate::check::{Checked, Checker, Judged, Known};
 use crate::machine::{Append, Command, Log, Outcome};
 use crate::store::{Snapshots, needed_snapshots};
@@ -30,6 +30,7 @@ const SNAPSHOTS_BYTES: usize = 2 << 20;
 const PACE: Pace = Pace { gather: Duration::from_millis(50), step: Duration::from_millis(2), full: FULL };
 /// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
 const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 type Answers = Vec<Result<Saved, NotSaved>>;
 
@@ -37,7 +38,7 @@ type Answers = Vec<Result<Saved, NotSaved>>;
 pub struct Intake {
     calls: Arc<Batcher<Waiting>>,
     room: Arc<Semaphore>,
-    replica: Replica<Log>,
+    worker: Arc<Worker>,
     not_saved: Arc<Mutex<BTreeMap<NotSaved, u64>>>,
 }
 
@@ -56,14 +57,15 @@ struct Worker {
 impl Intake {
     pub fn start(checker: Checker, replica: Replica<Log>) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
-        let worker = Arc::new(Worker { checker, replica: replica.clone(), cores });
+        let worker = Arc::new(Worker { checker, replica, cores });
         tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
-        let calls = Arc::new(Batcher::start(PACE, move |batch| worker.clone().handle(batch)));
-        Self { calls, room: Arc::new(Semaphore::new(MOST_WAITING)), replica, not_saved: Arc::default() }
+        let it = worker.clone();
+        let calls = Arc::new(Batcher::start(PACE, move |batch| it.clone().handle(batch)));
+        Self { calls, room: Arc::new(Semaphore::new(MOST_WAITING)), worker, not_saved: Arc::default() }
     }
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
-        self.replica.leading()?;
+        self.worker.replica.leading()?;
         let (weight, urgent) = (call.runs.len().max(call.contexts.len()).max(1), call.urgent);
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
@@ -81,6 +83,22 @@ impl Intake {
             *self.not_saved.lock().entry(*why).or_default() += 1;
         }
         Ok(answers)
+    }
+
+    pub async fn try_saving(self, Trial(snapshot): Trial) -> Result<Result<(), NotSaved>, Unavailable> {
+        self.worker.replica.leading()?;
+        if snapshot.is_some_and(|id| matches!(self.worker.checker.snapshot(id), Known::NotYet)) {
+            return Ok(Err(NotSaved::Lagging));
+        }
+        self.worker.replica.commit_nothing().await.map(Ok)
+    }
+
+    /// Keeps the lead from this replica while it could not judge a run under a new snapshot.
+    pub async fn watch_directory(self) {
+        loop {
+            self.worker.replica.set_cut_off(self.worker.checker.is_cut_off());
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
     }
 
     pub fn not_saved(&self) -> BTreeMap<NotSaved, u64> {

@@ -14,8 +14,8 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-use crate::calls::{AskScope, Consistency, GetStatus, Latest, Losses, Read, Reply, Retain, Retained, Submit};
-use crate::check::Checker;
+use crate::calls::{AskScope, Consistency, GetStatus, Latest, Losses, Read, Reply, Retain, Retained, Submit, Trial};
+use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
 use crate::machine::{Command, Log, Outcome};
@@ -26,8 +26,6 @@ use crate::{Status, upkeep};
 /// How long `--create` waits to find itself in the roster.
 const CREATE_TIME: Duration = Duration::from_secs(30);
 const ROSTER_POLL: Duration = Duration::from_millis(20);
-/// Twice the age that a follower's read reaches. Past it, a key that the roster lacks may have been enrolled since.
-const IN_TOUCH: Duration = Duration::from_secs(5);
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for a usual batch at full speed.
 const REUSED_BYTES: i32 = 4 << 20;
@@ -107,6 +105,7 @@ impl Server {
         let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
         let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone());
         let mut tasks = JoinSet::new();
+        tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
@@ -124,12 +123,14 @@ impl Drop for Server {
 }
 
 fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
-    let endpoint = with_role(&log, |role| matches!(role, Role::Endpoint { .. }));
+    let endpoint = || with_role(&log, |role| matches!(role, Role::Endpoint { .. }));
     let operators = log.network.operator_keys.clone();
     let operator = move |key: &PublicKey| operators.contains(key);
 
     let it = intake.clone();
-    node.serve(endpoint, move |_, call: Submit| it.clone().submit(call));
+    node.serve(endpoint(), move |_, call: Submit| it.clone().submit(call));
+    let it = intake.clone();
+    node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);

@@ -13,9 +13,10 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep};
 
 use crate::batch::{Batcher, Pace};
-use crate::calls::Submit;
+use crate::calls::{Submit, Trial};
 
 /// The most runs that may wait on one shard. Past it they stay in their clients' outboxes.
 const MOST_WAITING: usize = 65_536;
@@ -24,6 +25,7 @@ const CALL_TIME: Duration = Duration::from_secs(8);
 const PACE: Pace = Pace { gather: Duration::from_millis(60), step: Duration::from_millis(4), full: Submit::MOST };
 /// The waits before each new try while the log lags the directory.
 const LAG_WAITS_MS: [u64; 12] = [10, 30, 100, 100, 200, 200, 200, 200, 200, 200, 300, 300];
+const TRIAL_PAUSE: Duration = Duration::from_millis(200);
 
 /// Batches runs for each shard's leader, and tries again through changes of leader. Clones share their queues.
 #[derive(Clone)]
@@ -34,6 +36,7 @@ pub struct Submitter {
 }
 
 struct Queue {
+    shard: Arc<Shard>,
     runs: Batcher<Waiting>,
     room: Semaphore,
 }
@@ -76,12 +79,24 @@ impl Submitter {
             let (answer, answered) = oneshot::channel();
             queue.runs.push(Waiting { context: context.clone(), run: run.clone(), urgent, answer }, 1, urgent);
             match (answered.await.unwrap_or(Err(NotSaved::Unreachable)), lag_waits.next()) {
-                (Err(NotSaved::Lagging), Some(wait)) => tokio::time::sleep(Duration::from_millis(wait)).await,
+                (Err(NotSaved::Lagging), Some(wait)) => sleep(Duration::from_millis(wait)).await,
                 (Err(NotSaved::NeedContext), Some(_)) => {}
                 (outcome, _) => return outcome,
             }
             // It has gathered once. A new leader asks for every context, when its runs are a second late already.
             urgent = true;
+        }
+    }
+
+    /// Finds out whether a claim under the newest snapshot would be saved in a shard, by a write that stores nothing.
+    pub async fn try_saving(&self, shard: u16, patience: Duration) -> Result<(), NotSaved> {
+        let (group, trial) = (self.queue(shard)?.shard.group(), Trial(self.directory.view().snapshot()));
+        let deadline = Instant::now() + patience;
+        loop {
+            match group.call(&trial, deadline - Instant::now()).await.map_err(|why| not_saved(&why))? {
+                Err(NotSaved::Lagging) if Instant::now() + 2 * TRIAL_PAUSE < deadline => sleep(TRIAL_PAUSE).await,
+                outcome => return outcome,
+            }
         }
     }
 
@@ -98,8 +113,9 @@ impl Submitter {
         let group = Group::new(&self.node, &members);
         let (node, directory, sent) = (self.node.clone(), self.directory.clone(), Cache::new(REMEMBERED_CONTEXTS));
         let shard = Arc::new(Shard { number, node, directory, group: Mutex::new((members, group)), sent });
-        let runs = Batcher::start(PACE, move |batch| shard.clone().send(batch));
-        Ok(place.insert(Arc::new(Queue { runs, room: Semaphore::new(MOST_WAITING) })).clone())
+        let it = shard.clone();
+        let runs = Batcher::start(PACE, move |batch| it.clone().send(batch));
+        Ok(place.insert(Arc::new(Queue { shard, runs, room: Semaphore::new(MOST_WAITING) })).clone())
     }
 }
 

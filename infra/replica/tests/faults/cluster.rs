@@ -118,6 +118,12 @@ impl Cluster {
         self.links.cut(self.listens[host], one_way);
     }
 
+    /// Loses what the harness's own node sends to a replica, or else what it gets back.
+    pub fn cut_caller(&self, host: usize, outward: bool) {
+        let (caller, replica) = (self.node.peer().address, self.listens[host]);
+        if outward { self.links.cut_link(caller, replica) } else { self.links.cut_link(replica, caller) }
+    }
+
     pub fn heal(&self, host: usize) {
         self.links.heal(self.listens[host]);
     }

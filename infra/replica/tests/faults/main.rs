@@ -7,5 +7,6 @@ mod ledger;
 mod measure;
 mod network;
 mod operator;
+mod partial;
 mod restarts;
 mod seeded;

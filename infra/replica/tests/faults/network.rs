@@ -25,6 +25,8 @@ pub struct Links {
 struct Lost {
     from: HashSet<SocketAddr>,
     to: HashSet<SocketAddr>,
+    /// From the first port to the second.
+    between: HashSet<(u16, u16)>,
 }
 
 impl Links {
@@ -41,10 +43,15 @@ impl Links {
         }
     }
 
+    pub fn cut_link(&self, from: SocketAddr, to: SocketAddr) {
+        self.lost.lock().between.insert((from.port(), to.port()));
+    }
+
     pub fn heal(&self, node: SocketAddr) {
         let mut lost = self.lost.lock();
         lost.to.remove(&node);
         lost.from.remove(&node);
+        lost.between.retain(|&(from, to)| ![from, to].contains(&node.port()));
     }
 
     /// Returns an address that leads to `real`.
@@ -77,7 +84,9 @@ impl Links {
 
     fn due(&self, from: SocketAddr, to: SocketAddr) -> Option<Instant> {
         let lost = self.lost.lock();
-        (!lost.from.contains(&from) && !lost.to.contains(&to)).then(|| Instant::now() + self.one_way)
+        let is_lost =
+            lost.from.contains(&from) || lost.to.contains(&to) || lost.between.contains(&(from.port(), to.port()));
+        (!is_lost).then(|| Instant::now() + self.one_way)
     }
 }
 

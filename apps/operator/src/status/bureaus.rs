@@ -1,0 +1,103 @@
+//! Whether a receipt can be saved through each instance of each bureau, which the instance finds out by trying.
+
+use std::fmt;
+use std::future::ready;
+
+use alibi_base::PublicKey;
+use alibi_directory::{Checkup, Examine, View};
+use alibi_records::registration::Standing;
+use alibi_records::roster::{Member, Role};
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use serde::Serialize;
+
+use super::listing::{Standings, why_unlisted};
+use super::{Cause, GroupState, Problem};
+use crate::Session;
+
+#[derive(Serialize)]
+pub struct Instance {
+    name: String,
+    key: PublicKey,
+    answers: bool,
+    carries_payload: bool,
+    /// The shards to which its write went through.
+    saves_to: Vec<u16>,
+    #[serde(skip)]
+    checkup: Option<Checkup>,
+    #[serde(skip)]
+    unlisted: Option<(Cause, String)>,
+}
+
+impl Session {
+    pub(super) async fn instances(&self, view: &View, standings: &Standings) -> Vec<Instance> {
+        let instance = async |node: &Member| {
+            let (checkup, unlisted) = (self.examine(node.key).await, why_unlisted(&node.key, view, standings));
+            let shards = checkup.iter().flat_map(|checkup| (0..).zip(&checkup.shards));
+            Instance {
+                name: node.name.clone(),
+                key: node.key,
+                answers: checkup.is_some(),
+                carries_payload: unlisted.is_none() && checkup.as_ref().is_some_and(|checkup| checkup.in_place),
+                saves_to: shards.filter(|(_, tried)| tried.is_ok()).map(|(shard, _)| shard).collect(),
+                checkup,
+                unlisted,
+            }
+        };
+        let endpoints = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
+        let mut instances = join_all(endpoints.map(instance)).await;
+        instances.sort_by(|one, other| one.name.cmp(&other.name));
+        instances
+    }
+
+    async fn examine(&self, endpoint: PublicKey) -> Option<Checkup> {
+        let call = Examine { endpoint, nonce: rand::random() };
+        let ask = async |replica| self.node.call(replica, &call, Examine::TIMEOUT).await.ok()?.ok()?;
+        let answers: FuturesUnordered<_> = self.directory_group().members.into_iter().map(ask).collect();
+        answers.filter_map(ready).next().await
+    }
+}
+
+impl Instance {
+    fn subject(&self) -> String {
+        format!("bureau {} ({:?})", self.name, self.key)
+    }
+
+    /// Leaves out what follows from a problem of one of the groups.
+    pub fn problems(&self, groups: &[GroupState]) -> Vec<Problem> {
+        let own = |(cause, message): (Cause, String)| cause.of(self.subject(), message);
+        let Some(checkup) = &self.checkup else {
+            return vec![Cause::BureauDown.of(self.subject(), "this instance is down, or cut off from the directory")];
+        };
+        let in_doubt = (!checkup.in_place).then(|| (Cause::PlaceUnconfirmed, Standing::Unconfirmed.to_string()));
+        let unlisted = self.unlisted.clone();
+        // The directory may know why its place is in doubt.
+        let explained = unlisted.clone().filter(|(cause, _)| *cause == Cause::PlaceUnconfirmed);
+        let mut problems = Vec::from_iter(explained.or(in_doubt).or(unlisted).map(own));
+        if !checkup.reads_directory {
+            problems
+                .push(own((Cause::CutOffFromDirectory, "it cannot read the directory, so it gives no leases".into())));
+        }
+        for group in groups {
+            let tried = group.shard.and_then(|shard| checkup.shards.get(usize::from(shard)));
+            if let (Some(Err(why)), Some(_)) = (tried, group.leader) {
+                problems.push(own((Cause::CannotSave, format!("it cannot save receipts to {}: {why}", group.name))));
+            }
+            for replica in group.up().filter(|replica| checkup.unreached.contains(replica)) {
+                problems.push(
+                    Cause::CutOffFromBureau.of(group.name_of(replica), format!("cut off from {}", self.subject())),
+                );
+            }
+        }
+        problems
+    }
+}
+
+impl fmt::Display for Instance {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(checkup) = &self.checkup else { return write!(f, "{} does not answer", self.subject()) };
+        let payload = if self.carries_payload { "" } else { ", but carries no payload" };
+        write!(f, "{} saves to {} of {} shards{payload}", self.subject(), self.saves_to.len(), checkup.shards.len())
+    }
+}

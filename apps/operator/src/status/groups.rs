@@ -1,0 +1,192 @@
+//! The replicas of the directory and of each shard.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alibi_base::Peer;
+use alibi_log::calls::GetStatus;
+use alibi_replica::{Admin, Phase};
+use alibi_rpc::{Error, GetRelease};
+use futures_util::future::join_all;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use super::{Cause, Problem, TIMEOUT};
+use crate::Session;
+use crate::replicas::Group;
+
+/// A follower lags if it takes longer than this to apply what another replica has applied.
+const MOST_LAG: Duration = Duration::from_secs(2);
+const LAG_POLL: Duration = Duration::from_millis(50);
+const MB: f64 = 1e6;
+
+#[derive(Serialize)]
+pub struct GroupState {
+    pub name: String,
+    pub shard: Option<u16>,
+    /// Only one that a majority answers.
+    pub leader: Option<SocketAddr>,
+    replicas: Vec<ReplicaState>,
+    receipts: Option<Receipts>,
+}
+
+#[derive(Serialize)]
+struct ReplicaState {
+    address: SocketAddr,
+    state: String,
+    release: Option<String>,
+    /// `None` if it is down.
+    #[serde(flatten)]
+    figures: Option<Figures>,
+    #[serde(skip)]
+    faults: Vec<(Cause, String)>,
+}
+
+#[derive(Serialize)]
+struct Figures {
+    term: u64,
+    entries: u64,
+    stored_bytes: u64,
+    free_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct Receipts {
+    proved: u64,
+    unproved: BTreeMap<&'static str, u64>,
+}
+
+impl Session {
+    pub(super) async fn group_state(&self, group: Group) -> GroupState {
+        let mut answers = Admin::new(&self.node, &group.members).status().await;
+        answers.sort_by_key(|(peer, _)| peer.address);
+        let up = || answers.iter().filter_map(|(peer, answer)| Some((*peer, answer.as_ref().ok()?)));
+        let leader = up().find(|(_, own)| own.phase == Phase::Leading && own.has_quorum).map(|(peer, _)| peer);
+        let newest = up().map(|(_, own)| own.applied).max().unwrap_or(0);
+        let replicas = join_all(answers.iter().map(|(peer, answer)| self.replica_state(*peer, answer, newest))).await;
+        let receipts = match leader.filter(|_| group.shard.is_some()) {
+            Some(leader) => self.receipts(leader).await,
+            None => None,
+        };
+        GroupState {
+            name: group.to_string(),
+            shard: group.shard,
+            leader: leader.map(|it| it.address),
+            replicas,
+            receipts,
+        }
+    }
+
+    async fn replica_state(
+        &self,
+        peer: Peer,
+        answer: &Result<alibi_replica::Status, Error>,
+        newest: u64,
+    ) -> ReplicaState {
+        let release = match answer {
+            Ok(_) | Err(Error::UnknownCall | Error::Malformed) => self.node.call(peer, &GetRelease, TIMEOUT).await.ok(),
+            Err(_) => None,
+        };
+        let (state, cause) = answer
+            .as_ref()
+            .map_or_else(|error| (format!("down ({error})"), Some(Cause::ReplicaDown)), |own| describe(peer, own));
+        let mut faults = Vec::from_iter(cause.map(|cause| (cause, state.clone())));
+        if let Ok(own) = answer {
+            if cause.is_none() && own.applied < newest && !self.applies(peer, newest).await {
+                let behind = newest - own.applied;
+                faults.push((Cause::Lagging, format!("lagging: it is {behind} entries behind")));
+            }
+            let full = (Cause::DiskFull, "DISK FULL OR FAILING".to_owned());
+            let cut_off =
+                (Cause::CutOffFromDirectory, "cut off from the directory, so it leaves the lead to others".to_owned());
+            faults.extend((!own.takes_commands).then_some(full).into_iter().chain(own.cut_off.then_some(cut_off)));
+        }
+        let figures = answer.as_ref().ok().map(|own| Figures {
+            term: own.term,
+            entries: own.applied,
+            stored_bytes: own.stored_bytes,
+            free_bytes: own.free_bytes,
+        });
+        ReplicaState { address: peer.address, state, release, figures, faults }
+    }
+
+    async fn applies(&self, replica: Peer, entries: u64) -> bool {
+        let deadline = Instant::now() + MOST_LAG;
+        while Instant::now() < deadline {
+            if alibi_replica::status(&self.node, replica, MOST_LAG).await.is_ok_and(|own| own.applied >= entries) {
+                return true;
+            }
+            sleep(LAG_POLL).await;
+        }
+        false
+    }
+
+    async fn receipts(&self, leader: Peer) -> Option<Receipts> {
+        let totals = self.node.call(leader, &GetStatus, TIMEOUT).await.ok()?.ok()?.totals;
+        let unproved = totals.unproved.iter().map(|(reason, count)| (reason.name(), *count)).collect();
+        Some(Receipts { proved: totals.proved, unproved })
+    }
+}
+
+/// A replica's part in its group, and what is wrong with that.
+fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) {
+    let (state, cause) = match &own.phase {
+        Phase::Leading if own.has_quorum => ("leading", None),
+        Phase::Leading => ("leading, but cut off from the majority", Some(Cause::CutOffFromGroup)),
+        Phase::Following if !own.has_quorum => ("cut off: no leader reaches it", Some(Cause::CutOffFromGroup)),
+        Phase::Following if own.voters.contains(&peer) => ("following", None),
+        Phase::Following => ("following, with no vote yet", Some(Cause::ReplicaStarting)),
+        Phase::CatchingUp => ("catching up", Some(Cause::ReplicaStarting)),
+        Phase::Recovering { waiting_for } => {
+            let peers: Vec<String> = waiting_for.iter().map(|peer| peer.address.to_string()).collect();
+            return (
+                format!("recovering, and waiting to hear from [{}]", peers.join(", ")),
+                Some(Cause::ReplicaStarting),
+            );
+        }
+    };
+    (state.to_owned(), cause)
+}
+
+impl GroupState {
+    /// The addresses of the replicas that answered.
+    pub fn up(&self) -> impl Iterator<Item = SocketAddr> {
+        self.replicas.iter().filter(|replica| replica.figures.is_some()).map(|replica| replica.address)
+    }
+
+    pub fn name_of(&self, replica: SocketAddr) -> String {
+        format!("{} {} {replica}", self.name, if self.leader == Some(replica) { "leader" } else { "replica" })
+    }
+
+    pub fn problems(&self) -> Vec<Problem> {
+        let whole = match self.up().next() {
+            None => Cause::GroupDown.of(&self.name, "it is down: none of its replicas answers"),
+            Some(_) => Cause::NoQuorum.of(&self.name, "it has no quorum"),
+        };
+        let each = self.replicas.iter().flat_map(|replica| {
+            replica.faults.iter().map(|(cause, message)| cause.of(self.name_of(replica.address), message))
+        });
+        self.leader.is_none().then_some(whole).into_iter().chain(each).collect()
+    }
+}
+
+impl fmt::Display for GroupState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.name)?;
+        for ReplicaState { address, state, release, figures, .. } in &self.replicas {
+            write!(f, "  {address:<22} {state}")?;
+            if let Some(Figures { term, entries, stored_bytes, free_bytes }) = figures {
+                let (stored, free) = (*stored_bytes as f64 / MB, *free_bytes as f64 / MB);
+                write!(f, ", term {term}, {entries} entries, {stored:.1} MB stored, {free:.0} MB free")?;
+            }
+            release.iter().try_for_each(|release| write!(f, ", release {release}"))?;
+            writeln!(f)?;
+        }
+        let Some(Receipts { proved, unproved }) = &self.receipts else { return Ok(()) };
+        write!(f, "  receipts: {proved} Proved")?;
+        unproved.iter().try_for_each(|(reason, count)| write!(f, ", {count} Unproved ({reason})"))?;
+        writeln!(f)
+    }
+}

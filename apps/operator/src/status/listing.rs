@@ -1,0 +1,118 @@
+//! Whom the directory lists and has enrolled, and which planners answer.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+
+use alibi_base::{Peer, PublicKey};
+use alibi_directory::View;
+use alibi_records::registration::Standing;
+use alibi_records::roster::Role;
+use alibi_rpc::{Error, GetRelease};
+use futures_util::future::join_all;
+use serde::Serialize;
+
+use super::{Cause, Problem, TIMEOUT};
+use crate::Session;
+
+const RELAYS_IN_A_CIRCUIT: usize = 3;
+
+pub type Standings = BTreeMap<PublicKey, Standing>;
+
+#[derive(Serialize)]
+pub struct Listing {
+    snapshot: u64,
+    volunteers: usize,
+    landmarks: usize,
+    endpoints: usize,
+    silent: usize,
+    contradicted: usize,
+    banned: usize,
+    planners: Vec<Planner>,
+    reporters: usize,
+    editors: usize,
+    invitations: usize,
+    #[serde(skip)]
+    unlisted_landmarks: Vec<Problem>,
+}
+
+#[derive(Serialize)]
+struct Planner {
+    address: SocketAddr,
+    up: bool,
+}
+
+impl Session {
+    pub(super) async fn listing(&self, view: &View, standings: &Standings) -> Listing {
+        let unlisted = || standings.iter().filter(|(key, _)| !view.entries.contains_key(key));
+        let count = |wanted| unlisted().filter(|(_, standing)| **standing == wanted).count();
+        let people = |wanted: fn(&Role) -> bool| view.roster.members().filter(|member| wanted(&member.role)).count();
+        // Standings run ahead of the snapshot, and only what is in the snapshot can be used.
+        let anchors = view.entries.values().filter(|entry| entry.is_anchor()).count();
+        let endpoints = view.entries.values().filter(|entry| entry.endpoint_name().is_some()).count();
+        let landmarks = view.roster.nodes().filter(|node| matches!(node.role, Role::Landmark { .. }));
+        let unlisted_landmarks = landmarks.filter_map(|node| {
+            let (cause, why) = why_unlisted(&node.key, view, standings)?;
+            Some(cause.of(format!("landmark {} ({:?})", node.name, node.key), why))
+        });
+        let planner = async |planner: Peer| {
+            // A planner that refuses the operator's key has at least answered.
+            let up = matches!(self.node.call(planner, &GetRelease, TIMEOUT).await, Ok(_) | Err(Error::Denied));
+            Planner { address: planner.address, up }
+        };
+        Listing {
+            snapshot: view.number(),
+            volunteers: view.entries.len() - anchors,
+            landmarks: anchors - endpoints,
+            endpoints,
+            silent: count(Standing::Silent),
+            contradicted: count(Standing::Contradicted),
+            banned: count(Standing::Banned),
+            reporters: people(|role| *role == Role::Client),
+            editors: people(|role| matches!(role, Role::Editor { .. })),
+            invitations: people(|role| *role == Role::Invitation),
+            unlisted_landmarks: unlisted_landmarks.collect(),
+            planners: join_all(view.roster.planners().into_iter().map(planner)).await,
+        }
+    }
+}
+
+/// `None` if the newest snapshot has this anchor.
+pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> Option<(Cause, String)> {
+    view.anchors.get(anchor).is_none().then(|| match standings.get(anchor) {
+        None => (Cause::AnchorUnlisted, "it has not registered; if it is running, its log says why".to_owned()),
+        Some(standing) if standing.is_listed() => (Cause::AnchorUnlisted, "it waits for the next snapshot".to_owned()),
+        Some(standing @ (Standing::Unconfirmed | Standing::NeedsSurvey | Standing::Contradicted)) => {
+            (Cause::PlaceUnconfirmed, standing.to_string())
+        }
+        Some(standing) => (Cause::AnchorUnlisted, standing.to_string()),
+    })
+}
+
+impl Listing {
+    pub fn problems(&self) -> impl Iterator<Item = Problem> {
+        let down = self.planners.iter().filter(|planner| !planner.up);
+        let down =
+            down.map(|planner| Cause::PlannerDown.of(format!("planner {}", planner.address), "it does not answer"));
+        self.unlisted_landmarks.iter().cloned().chain(down)
+    }
+}
+
+impl fmt::Display for Listing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { snapshot, volunteers, landmarks, endpoints, silent, contradicted, banned, .. } = *self;
+        writeln!(
+            f,
+            "snapshot {snapshot}: {volunteers} volunteer relays, {landmarks} landmarks, {endpoints} endpoints"
+        )?;
+        if volunteers == 0 || volunteers + landmarks < RELAYS_IN_A_CIRCUIT {
+            writeln!(f, "  nobody can send until three relays are listed, one of them a volunteer's")?;
+        }
+        writeln!(f, "  not listed: {silent} silent, {contradicted} contradicted by timings, {banned} banned")?;
+        for Planner { address, up } in &self.planners {
+            writeln!(f, "planner {address} is {}", if *up { "up" } else { "down" })?;
+        }
+        let Self { reporters, editors, invitations, .. } = self;
+        writeln!(f, "people: {reporters} reporters, {editors} editors, {invitations} unused invitations")
+    }
+}

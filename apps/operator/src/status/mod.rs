@@ -1,0 +1,75 @@
+//! `alibi status`: one look at the whole network.
+
+mod bureaus;
+mod groups;
+mod listing;
+mod problem;
+
+use std::fmt;
+use std::time::Duration;
+
+use bureaus::Instance;
+use futures_util::future::join_all;
+use groups::GroupState;
+use listing::Listing;
+use problem::{Cause, Problem};
+use serde::Serialize;
+
+use crate::Session;
+use crate::session::GoneBack;
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What the network is doing, and what needs the operator.
+#[derive(Default, Serialize)]
+pub struct Status {
+    pub healthy: bool,
+    problems: Vec<Problem>,
+    groups: Vec<GroupState>,
+    bureaus: Vec<Instance>,
+    /// `None` if the directory cannot be read.
+    listing: Option<Listing>,
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.groups.iter().try_for_each(|group| write!(f, "{group}"))?;
+        self.bureaus.iter().try_for_each(|instance| writeln!(f, "{instance}"))?;
+        self.listing.iter().try_for_each(|listing| write!(f, "{listing}"))?;
+        self.problems.iter().try_for_each(|problem| writeln!(f, "PROBLEM: {problem}"))?;
+        if self.healthy { writeln!(f, "All is well.") } else { Ok(()) }
+    }
+}
+
+impl Session {
+    pub async fn status(&self) -> Status {
+        let (directory, rest) = tokio::join!(self.group_state(self.directory_group()), self.beyond_directory());
+        let mut status = rest.unwrap_or_else(|why| {
+            let problem = if why.is::<GoneBack>() {
+                Cause::DirectoryGoneBack.of("the directory", why)
+            } else {
+                Cause::DirectoryUnread.of("the directory", "it cannot be read, so nothing else can be found")
+            };
+            Status { problems: vec![problem], ..Status::default() }
+        });
+        status.groups.insert(0, directory);
+        let Status { problems, groups, bureaus, listing, .. } = &mut status;
+        problems.extend(groups.iter().flat_map(GroupState::problems));
+        problems.extend(bureaus.iter().flat_map(|instance| instance.problems(groups)));
+        problems.extend(listing.iter().flat_map(Listing::problems));
+        status.healthy = status.problems.is_empty();
+        status
+    }
+
+    async fn beyond_directory(&self) -> anyhow::Result<Status> {
+        let (view, shards) = (self.view().await?, self.log_groups().await?);
+        let standings = self.directory.standings().await?.into_iter().collect();
+        let saving = async {
+            // The bureaus' writes come first, so that a follower that is stuck lags even in an idle shard.
+            let bureaus = self.instances(&view, &standings).await;
+            (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
+        };
+        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings));
+        Ok(Status { groups, bureaus, listing: Some(listing), ..Status::default() })
+    }
+}

@@ -1,0 +1,46 @@
+//! What needs the operator.
+
+use std::fmt;
+
+use serde::Serialize;
+
+#[derive(Clone, Serialize)]
+pub struct Problem {
+    cause: Cause,
+    subject: String,
+    message: String,
+}
+
+/// Scripts match on these names.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    DirectoryUnread,
+    DirectoryGoneBack,
+    GroupDown,
+    NoQuorum,
+    ReplicaDown,
+    ReplicaStarting,
+    CutOffFromGroup,
+    CutOffFromDirectory,
+    CutOffFromBureau,
+    Lagging,
+    DiskFull,
+    BureauDown,
+    CannotSave,
+    PlaceUnconfirmed,
+    AnchorUnlisted,
+    PlannerDown,
+}
+
+impl Cause {
+    pub fn of(self, subject: impl ToString, message: impl ToString) -> Problem {
+        Problem { cause: self, subject: subject.to_string(), message: message.to_string() }
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.subject, self.message)
+    }
+}

@@ -1,0 +1,139 @@
+//! Links are cut and nodes die. Receipts must still be saved, and `alibi status` must name each cause.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod switch;
+
+use std::fs;
+
+use common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, THIS_BUILD, VOLUNTEERS, echo_service, eventually};
+use serde_json::Value;
+use switch::Switch;
+
+const ENDPOINT: u16 = 7400;
+
+fn start() -> (Network, Switch) {
+    let mut network = Network::empty(common::own_ip(), THIS_BUILD.into());
+    let switch = Switch::start(network.ip);
+    let (seams, faults) = (switch.clone(), network.path("faults"));
+    network.environment = Box::new(move |arguments| {
+        let home = arguments.iter().skip_while(|word| **word != "--home").nth(1);
+        let port = home.and_then(|home| home.rsplit('-').next()?.parse().ok()).unwrap_or(0);
+        let faults = format!("{}-{port}", faults.display());
+        vec![(alibi_net::seam::VARIABLE, seams.seam(port).to_string()), ("ALIBI_DISK_FAULTS", faults)]
+    });
+    let network = network.found(&format!("services.echo.address = \"{}\"", echo_service()));
+    network.join("ana");
+    (network, switch)
+}
+
+fn status(network: &Network) -> Value {
+    let ran = network.run(&["status", "--json"]);
+    let status: Value = serde_json::from_str(&ran.out).unwrap();
+    assert_eq!(ran.code, Some(i32::from(status["healthy"] == false)));
+    status
+}
+
+/// Waits for a status whose problems all have one of these causes, and of which the first names that subject.
+#[track_caller]
+fn await_problem(network: &Network, causes: &[&str], subject: &str) -> Value {
+    eventually(causes[0], || {
+        let status = status(network);
+        let mut problems = status["problems"].as_array().unwrap().iter();
+        let is_expected = problems.clone().all(|problem| causes.contains(&problem["cause"].as_str().unwrap()));
+        let is_it =
+            |problem: &Value| problem["cause"] == causes[0] && problem["subject"].as_str().unwrap().contains(subject);
+        if is_expected && problems.any(is_it) { Ok(status) } else { Err(status["problems"].to_string()) }
+    })
+}
+
+/// The port of the leader of the directory, which is group 0, or of a shard.
+fn leader(network: &Network, group: usize) -> u16 {
+    let port = |status: Value| status["groups"][group]["leader"].as_str()?.rsplit(':').next()?.parse().ok();
+    eventually("a leader", || port(status(network)).ok_or(()))
+}
+
+#[test]
+fn a_log_leader_that_the_bureau_cannot_reach_still_saves() {
+    let (network, switch) = start();
+    let leader = leader(&network, 1);
+    for (from, to) in [(ENDPOINT, leader), (leader, ENDPOINT)] {
+        switch.heal();
+        network.await_status("saves to 1 of 1 shards");
+        switch.cut(&[from], &[to]);
+        network.send("ana", "harbour", "by way of a follower").ok();
+        let status = await_problem(&network, &["cut_off_from_bureau"], &format!("leader {}", network.address(leader)));
+        assert_eq!(status["bureaus"][0]["saves_to"][0], 0);
+    }
+}
+
+#[test]
+fn a_log_leader_that_is_cut_off_from_the_directory_gives_up_the_lead_until_it_is_back() {
+    let (mut network, switch) = start();
+    let cut_off = leader(&network, 1);
+    switch.cut(&DIRECTORY_PORTS, &[cut_off]);
+    network.start_volunteer(VOLUNTEERS);
+    eventually("a snapshot that it lacks", || {
+        let listed = status(&network)["listing"]["volunteers"].take();
+        if listed == VOLUNTEERS + 1 { Ok(()) } else { Err(listed) }
+    });
+    network.send("ana", "harbour", "under a new snapshot").ok();
+    await_problem(&network, &["cut_off_from_directory"], &network.address(cut_off));
+
+    let heir = leader(&network, 1);
+    network.kill(&format!("log-{heir}"));
+    network.send("ana", "harbour", "after an election").ok();
+    assert!(![cut_off, heir].contains(&leader(&network, 1)));
+}
+
+#[test]
+fn a_directory_leader_that_the_bureau_cannot_reach_still_enrols_reporters() {
+    let (network, switch) = start();
+    let leader = leader(&network, 0);
+    switch.cut(&[ENDPOINT], &[leader]);
+    network.join("ben");
+    network.send("ben", "harbour", "newly enrolled").ok();
+    await_problem(&network, &["cut_off_from_bureau"], &format!("directory leader {}", network.address(leader)));
+}
+
+#[test]
+fn status_names_a_follower_that_is_cut_off_or_lagging_and_a_bureau_that_cannot_save() {
+    let (network, switch) = start();
+    let leader = leader(&network, 1);
+    let follower = LOG_PORTS.into_iter().find(|port| *port != leader).unwrap();
+    switch.cut(&[follower], &LOG_PORTS);
+    await_problem(&network, &["cut_off_from_group"], &network.address(follower));
+
+    switch.heal();
+    network.await_status("All is well");
+    fs::write(network.path(&format!("faults-{follower}")), "slow 5000").unwrap();
+    await_problem(&network, &["lagging"], &network.address(follower));
+    fs::write(network.path(&format!("faults-{follower}")), "").unwrap();
+
+    switch.cut(&[ENDPOINT], &LOG_PORTS);
+    await_problem(&network, &["cannot_save", "cut_off_from_bureau"], BUREAU);
+}
+
+#[test]
+fn status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_down() {
+    let (mut network, _) = start();
+    let (shard, second) = (network.address(7110), network.address(ENDPOINT + 1));
+    let site = format!(
+        "name = \"annex\"\naddress = \"{second}\"\nplace = \"{PLACE}\"\nservices.echo.address = \"{}\"",
+        echo_service()
+    );
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{shard}\"]]\n[[endpoint]]\n{site}")).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("saves to 2 of 2 shards");
+
+    network.run(&["admin", "resurvey", "annex", "45.76,4.84"]).ok();
+    let status = await_problem(&network, &["place_unconfirmed"], "annex");
+    assert_eq!([0, 1].map(|bureau| status["bureaus"][bureau]["carries_payload"] == true), [false, true]);
+
+    network.kill(&format!("endpoint-{}", ENDPOINT + 1));
+    network.kill("log-7110");
+    let status = await_problem(&network, &["bureau_down", "group_down", "replica_down"], "annex");
+    assert_eq!(status["problems"][0]["message"], "it is down: none of its replicas answers");
+    assert_eq!(status["bureaus"][1]["saves_to"], serde_json::json!([0]));
+}

@@ -1,0 +1,62 @@
+//! Keeping the lead with a replica that can do the work.
+//!
+//! An unfit leader hands over, and an unfit candidate is refused its pre-votes, but only in favour of a fit replica.
+//! Neither binds a vote, so this can cost time, but never safety.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use alibi_base::Peer;
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use crate::member::Member;
+use crate::raft::Raft;
+use crate::recovery::Ask;
+use crate::store::disk::Disk;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
+const HAND_OVER_TIME: Duration = Duration::from_secs(2);
+
+pub(crate) struct Fitness {
+    pub disk: Arc<Disk>,
+    /// Whether the service says that it cannot reach something that a leader needs.
+    pub cut_off: AtomicBool,
+}
+
+impl Fitness {
+    pub fn is_fit(&self) -> bool {
+        self.disk.takes_commands() && !self.cut_off.load(Relaxed)
+    }
+}
+
+impl Member {
+    pub async fn hand_over_when_unfit(&self, raft: &Raft) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            if raft.is_leader()
+                && !self.fitness.is_fit()
+                && let Some(heir) = self.heir().await
+            {
+                let why = if self.disk.takes_commands() { "it is cut off" } else { "its disk is full or failing" };
+                tracing::warn!(to = %heir.address, "this replica hands over the lead, since {why}");
+                let _ = raft.trigger().transfer_leader(heir.key).await;
+                sleep(HAND_OVER_TIME).await;
+            }
+        }
+    }
+
+    /// The fit voter with the longest log, if a majority's disks take commands.
+    async fn heir(&self) -> Option<Peer> {
+        let voters = self.leadership.borrow().members.clone();
+        let ask = async |peer: &Peer| Some((self.node.call(*peer, &Ask, ASK_TIMEOUT).await.ok()?, *peer));
+        let others = voters.iter().filter(|peer| peer.key != self.node.peer().key);
+        let reports: Vec<_> = join_all(others.map(ask)).await.into_iter().flatten().collect();
+        let writing = reports.iter().filter(|(report, _)| report.takes_commands).count();
+        let has_majority = 2 * (writing + usize::from(self.disk.takes_commands())) > voters.len();
+        let fit = reports.iter().filter(|(report, _)| report.is_fit).map(|(report, peer)| (report.last, *peer));
+        fit.max().map(|(_, peer)| peer).filter(|_| has_majority)
+    }
+}

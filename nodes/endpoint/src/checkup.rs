@@ -1,0 +1,67 @@
+//! Trying all that saving a receipt needs, when the operator asks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Peer, PublicKey};
+use alibi_directory::{Checkup, Examine};
+use alibi_net::clock;
+use alibi_rpc::{Error, GetRelease, Node};
+use futures_util::future::join_all;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::backend::Backend;
+
+const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+
+struct Examinee {
+    node: Node,
+    backend: Arc<Backend>,
+    directory: Vec<Peer>,
+    /// The last checkup, with the nonce that it was for.
+    last: Mutex<Option<(u64, Checkup)>>,
+}
+
+/// Answers the directory's replicas, which pass on the operator's question.
+pub fn serve(node: &Node, backend: Arc<Backend>, directory: Vec<Peer>) {
+    let examinee = Arc::new(Examinee { node: node.clone(), backend, directory, last: Mutex::default() });
+    let gate = examinee.clone();
+    let is_replica = move |key: &PublicKey| gate.directory.iter().any(|replica| replica.key == *key);
+    node.serve(is_replica, move |_, Examine { nonce, .. }| {
+        let examinee = examinee.clone();
+        async move { Ok(Some(examinee.answer(nonce).await)) }
+    });
+}
+
+impl Examinee {
+    async fn answer(&self, nonce: u64) -> Checkup {
+        let mut last = self.last.lock().await;
+        match &*last {
+            Some((asked, checkup)) if *asked == nonce => checkup.clone(),
+            _ => last.insert((nonce, self.check().await)).1.clone(),
+        }
+    }
+
+    async fn check(&self) -> Checkup {
+        let Backend { directory, log, confirmation, .. } = &*self.backend;
+        let roster = directory.view().roster.clone();
+        let shards = 0..roster.log_shards();
+        let replicas = shards.clone().flat_map(|shard| roster.log_replicas(shard)).chain(self.directory.clone());
+        let unreached = async |replica: Peer| {
+            let answer = self.node.call(replica, &GetRelease, PING_TIMEOUT).await;
+            matches!(answer, Err(Error::TimedOut | Error::Unreachable(_))).then_some(replica.address)
+        };
+        let (read, shards, unreached) = tokio::join!(
+            timeout(Examine::TRYING, directory.refresh()),
+            join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
+            join_all(replicas.map(unreached)),
+        );
+        Checkup {
+            in_place: confirmation.is_confirmed(clock::now()),
+            reads_directory: matches!(read, Ok(Ok(()))),
+            shards,
+            unreached: unreached.into_iter().flatten().collect(),
+        }
+    }
+}
