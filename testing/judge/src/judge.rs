@@ -1,5 +1,6 @@
 //! The judge of one run, or of one host's clients.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_world::{Action, FIBRE_M_PER_US, Node, World};
@@ -41,8 +42,8 @@ pub struct Judge {
 /// What a Proved receipt's terms show beside the truth of a round trip.
 struct Comparison {
     faults: Vec<Fault>,
-    /// For each leg.
-    least_rtt_us: [f64; 4],
+    /// The least true time of the whole round trip, and then of each stage.
+    least_us: Vec<f64>,
 }
 
 impl Judge {
@@ -145,11 +146,9 @@ impl Judge {
                 Some(entry) => {
                     let known = self.compared.entry((number, entry.kind));
                     let truth = known.or_insert_with(|| compare(&self.routes, terms, entry.facts));
-                    let stages = receipt.stage_rtt_us.iter().copied().zip(terms.stages());
+                    let times_us = receipt.rtt_us.iter().chain(receipt.stage_rtt_us);
                     let too_fast =
-                        receipt.rtt_us.map(|rtt_us| (rtt_us, 0..4)).into_iter().chain(stages).any(|(time_us, legs)| {
-                            f64::from(time_us) + ROUNDING_US < truth.least_rtt_us[legs].iter().sum()
-                        });
+                        times_us.zip(&truth.least_us).any(|(&us, &least)| f64::from(us) + ROUNDING_US < least);
                     faults.extend(&truth.faults);
                     faults.extend(too_fast.then_some(Fault::FasterThanFibre));
                     faults.extend((!entry.same_snapshot).then_some(Fault::OtherSnapshot));
@@ -189,6 +188,19 @@ fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
         shortest_m.is_none().then_some(Fault::RoutesMissing),
         facts.stale,
     ];
-    let least_rtt_us = shortest_m.unwrap_or_default().map(|leg_m| 2.0 * leg_m / FIBRE_M_PER_US);
-    Comparison { faults: faults.into_iter().flatten().collect(), least_rtt_us }
+    let (faults, shortest_m) = (Vec::from_iter(faults.into_iter().flatten()), shortest_m.unwrap_or_default());
+    let disc = |end: usize| {
+        [Some(terms.client)].into_iter().chain(terms.landmarks).nth(end).flatten().unwrap_or(terms.endpoint)
+    };
+    // A time is that of the worst pair. Some cell took the longest route, and its partner at least the straight way.
+    let least_us = |span: Range<usize>| {
+        let (near, far, one_way_m) = (disc(span.start), disc(span.end), shortest_m[span.clone()].iter().sum::<f64>());
+        let straight_m = near.centre.distance_m(far.centre) - f64::from(near.radius_m) - f64::from(far.radius_m);
+        let excess_m = span.map(|leg| routes.longest_m(legs, leg) - shortest_m[leg]).fold(0.0, f64::max);
+        // This is for near misses. A route that makes the receipt false is reported as that.
+        let excess_m = if faults.is_empty() { excess_m } else { 0.0 };
+        (one_way_m + one_way_m.max(excess_m + straight_m)) / FIBRE_M_PER_US
+    };
+    let least_us = std::iter::once(0..4).chain(terms.stages()).map(least_us).collect();
+    Comparison { faults, least_us }
 }

@@ -77,6 +77,15 @@ impl Routes {
         self.on(legs, leg).all(|(route, _)| route.iter().any(inside))
     }
 
+    /// The longest way over a leg that one cell surely took. A route of more points may join the ways that several
+    /// cells took through a relay which is in two places.
+    pub fn longest_m(&self, legs: &Legs, leg: usize) -> f64 {
+        self.on(legs, leg as u8)
+            .filter(|(route, _)| route.len() <= 3)
+            .map(|(_, route)| route.length_m)
+            .fold(0.0, f64::max)
+    }
+
     /// The shortest way over each leg, or none if a leg has no route.
     pub fn shortest_m(&self, legs: &Legs) -> Option<[f64; 4]> {
         let [a, b, c, d] = [0, 1, 2, 3].map(|leg| self.on(legs, leg).map(|(_, route)| route.length_m).reduce(f64::min));

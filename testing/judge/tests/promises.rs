@@ -184,6 +184,12 @@ fn each_stage_answers_for_itself_and_only_a_steady_landmark_ends_one() {
     expect(&[], &[staged(&[])], &[Fault::NeverOnceFails]);
     expect(&[], &[staged(&[6_000])], &[Fault::StagesMismatch]);
     expect(&[], &[staged(&[4_000, 22_000])], &[Fault::FasterThanFibre]);
+    // One cell went by Seville, which takes the first stage from 5 ms to 6.
+    for (first_us, faults) in [(5_500, &[Fault::FasterThanFibre][..]), (6_100, &[])] {
+        let mut record = staged(&[first_us, 12_000]);
+        record.sent.legs[1].push(vec![LISBON, Place::new(37.39, -5.99), MADRID]);
+        expect(&[], &[record], faults);
+    }
     expect(&[], &[edited(0, |r| r.stages_us = vec![17_000, 11_000])], &[Fault::StagesMismatch]);
 
     let mut unsteady = World::clone(&world());

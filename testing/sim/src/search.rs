@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Instant;
 
 use alibi_judge::WholeRun;
-use alibi_world::{Options, World, WorldError};
+use alibi_world::{Action, Event, Hijack, Options, World, WorldError};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -18,6 +18,7 @@ const KINDS: [&str; 5] = ["stages", "hostile", "seeded", "flicker", "graze"];
 const SCALES: [f64; 3] = [0.005, 0.01, 0.02];
 const OFFERED_AS_AT_SCALE: f64 = 0.1;
 const DURATION_S: f64 = 60.0;
+const FLUTTER_EVERY_S: f64 = 0.02;
 
 /// The world that a seed stands for, and its kind.
 fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
@@ -34,12 +35,33 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
     world.settings.warmup_s = 2.0;
     // Links at the speed limit leave a detour the most room to hide in.
     let network = &mut world.settings.network;
-    if one_of(&[true, false], random) {
+    if random.random() {
         (network.stretch, network.hop_ms, network.jitter_ms) = ([1.0, 1.0], 0.0, 0.0);
     }
     // The longer the hold, the more the clocks' drift counts.
     world.endpoints.iter_mut().for_each(|it| it.service_ms = one_of(&[it.service_ms, 0.0, 20.0, 2_000.0], random));
+    if random.random() {
+        flutter(&mut world, random);
+    }
     Ok((kind, world))
+}
+
+/// Has the cells of one round trip part ways: each has several, and the world's hijacks come again for moments.
+fn flutter(world: &mut World, random: &mut StdRng) {
+    for client in &mut world.clients {
+        (client.request_bytes, client.reply_bytes) = one_of(&[(1_500, 400), (400, 1_500), (1_500, 2_500)], random);
+        client.max_unproved = one_of(&[client.max_unproved, Some(1_000)], random);
+    }
+    let hijacked = |event: &Event| if let Action::Hijack(hijack) = &event.action { Some(hijack.country) } else { None };
+    let countries: Vec<_> = world.events.iter().filter_map(hijacked).collect();
+    for beat in 0..(DURATION_S / FLUTTER_EVERY_S) as u32 {
+        let (country, for_s) = (one_of(&countries, random), random.random_range(0.001..FLUTTER_EVERY_S));
+        let within_km = Some(one_of(&[500.0, 1_500.0, 4_000.0], random));
+        let hijack = Hijack { country, share: 0.3, for_s, within_km, from: None, to: None };
+        world.events.push(Event { at_s: f64::from(beat) * FLUTTER_EVERY_S, action: Action::Hijack(hijack) });
+    }
+    // A hijack's links follow from its place in the list, and reading a written world sorts that.
+    world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
 }
 
 fn one_of<T: Copy>(choices: &[T], random: &mut StdRng) -> T {
