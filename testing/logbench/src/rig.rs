@@ -40,6 +40,8 @@ pub struct Rig {
     log_key: Identity,
     node: Node,
     folder: TempDir,
+    /// The replicas of each shard.
+    each: usize,
 }
 
 /// Tries until there is an answer.
@@ -82,6 +84,11 @@ fn node_command(program: &Path, role: &str, home: &Home) -> Command {
 impl Rig {
     /// Starts the directory and shard 0 from `program`, which is `alibi`, in a new folder under `within`.
     pub async fn start(program: &Path, within: &Path, directories: usize) -> anyhow::Result<Self> {
+        Self::with_replicas(program, within, directories, REPLICAS).await
+    }
+
+    /// The same, with at most [`REPLICAS`] in each shard.
+    pub async fn with_replicas(program: &Path, within: &Path, directories: usize, each: usize) -> anyhow::Result<Self> {
         let [operator, snapshot_key, log_key] = std::array::from_fn(|_| Identity::generate());
         let (ip, replicas) = (loopback(), Vec::from_iter((0..directories).map(|_| Identity::generate())));
         let listed = |(replica, below): (&Identity, u16)| DirectoryReplica {
@@ -101,7 +108,7 @@ impl Rig {
         let node = Node::caller(&operator, network.directory[0].address)?;
         let (directory, logs, program) = (Follower::start(&node, &network), BTreeMap::new(), program.into());
         let directories = BTreeMap::new();
-        let mut rig = Self { network, operator, directory, logs, directories, program, log_key, node, folder };
+        let mut rig = Self { network, operator, directory, logs, directories, program, log_key, node, folder, each };
         for (number, replica) in replicas.iter().enumerate() {
             let home = write_home(rig.directory_home(number).path(), &rig.network, replica, Some(&snapshot_key))?;
             alibi_directory::create(&home)?;
@@ -120,6 +127,12 @@ impl Rig {
 
     pub fn path(&self) -> &Path {
         self.folder.path()
+    }
+
+    /// Has the folder outlive the rig.
+    pub fn keep(&mut self) -> &Path {
+        self.folder.disable_cleanup(true);
+        self.path()
     }
 
     /// One that has seen nothing yet.
@@ -144,7 +157,7 @@ impl Rig {
 
     pub async fn add_shard(&mut self, shard: u16) -> anyhow::Result<()> {
         let mut members = Vec::new();
-        for number in 0..REPLICAS {
+        for number in 0..self.each {
             let (identity, address) = (Identity::generate(), self.log_address(shard, number));
             write_home(self.log_home(shard, number).path(), &self.network, &identity, Some(&self.log_key))?;
             members.push(Member { key: identity.public(), name: "log".into(), role: Role::Log { shard, address } });
@@ -155,7 +168,7 @@ impl Rig {
 
     /// Formats and starts a shard's replicas, which must be enrolled, stopped and empty.
     pub async fn create_shard(&mut self, shard: u16) -> anyhow::Result<()> {
-        for number in 0..REPLICAS {
+        for number in 0..self.each {
             let home = self.log_home(shard, number);
             let created = node_command(&self.program, "log", &home).arg("--create").output()?;
             ensure!(created.status.success(), "{}", String::from_utf8_lossy(&created.stderr));

@@ -2,7 +2,9 @@
 
 mod drive;
 mod etcd;
+mod large;
 mod log;
+mod shard;
 mod workload;
 
 use std::path::PathBuf;
@@ -38,6 +40,12 @@ struct Settings {
     repeats: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Instead, grow one replica to each of these numbers of receipts, and time the audit of one story there
+    #[arg(long, value_delimiter = ',', value_name = "RECEIPTS")]
+    grow_to: Option<Vec<usize>>,
+    /// Leave that log on the disk
+    #[arg(long, requires = "grow_to")]
+    keep: bool,
 }
 
 /// `fenwater` at full size.
@@ -47,6 +55,9 @@ const LONE_WRITES: usize = 1000;
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let settings = Settings::parse();
+    if let Some(sizes) = &settings.grow_to {
+        return large::measure(&settings, sizes).await;
+    }
     println!(
         "| System | Load | Claims a run | Saved/s | In the slowest tenth | Per CPU-s | p50 ms | p99 ms | Worst ms | MB a replica | Bytes each | Audited per CPU-s |"
     );

@@ -15,12 +15,13 @@ use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, Poisson};
 use rayon::prelude::*;
 
+const STORY_REPORTERS: usize = 20;
 const UNPROVED_SHARE: f64 = 0.02;
 /// A client's circuit lasts this many claims on average.
 const CLAIMS_A_CIRCUIT: f64 = 150.0;
-/// A client lets claims gather for this long, less the time of the data cells that it keeps in hand.
-const GATHER_SECONDS: f64 = 2.1;
-const CELLS_IN_HAND: f64 = 6.0;
+/// The claims that follow a run's first within this time share its signature. That gives runs a little shorter than the
+/// shipped client's in the simulator.
+const GATHER_SECONDS: f64 = 0.2;
 
 #[derive(Clone, Copy)]
 pub enum Mix {
@@ -66,7 +67,11 @@ pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(u
     let volunteers: Vec<Hop> = (0..world.relays.len()).map(|_| Hop::Volunteer(PublicKey(rand::random()))).collect();
     let start = |(number, client)| {
         let mut rng = rng(number);
-        Some((reporter(client, listed, &volunteers, &mut rng)?, client, rng))
+        Some((
+            reporter(client, listed, &format!("story-{}", rng.random_range(0..200)), &volunteers, &mut rng)?,
+            client,
+            rng,
+        ))
     };
     let reporters: Vec<_> = world.clients.par_iter().enumerate().filter_map(start).collect();
     let seconds = receipts as f64 / reporters.iter().map(|(_, client, _)| client.per_minute / 60.0).sum::<f64>();
@@ -74,7 +79,7 @@ pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(u
     let sign = |(mut reporter, client, mut rng): (Reporter, &Client, StdRng)| {
         let (rate, mut at, mut runs) = (client.per_minute / 60.0, 0.0, Vec::new());
         loop {
-            let gathered = || Poisson::new(GATHER_SECONDS * rate - CELLS_IN_HAND).ok();
+            let gathered = || Poisson::new(GATHER_SECONDS * rate).ok();
             let length = match mix {
                 Mix::Fixed(length) => length,
                 Mix::Fenwater => MAX_CLAIMS.min(1 + gathered().map_or(0.0, |more| more.sample(&mut rng)) as usize),
@@ -96,11 +101,27 @@ pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(u
     runs.into_iter().map(|(_, endpoint, signed)| (endpoint, signed)).collect()
 }
 
+/// That many Proved receipts of one story, each in a run of its own, from several reporters in turn.
+pub fn story(world: &World, listed: &Listed, label: &str, receipts: usize) -> Vec<(usize, Signed)> {
+    let mut rng = StdRng::from_os_rng();
+    let volunteers: Vec<Hop> = (0..100).map(|_| Hop::Volunteer(PublicKey(rng.random()))).collect();
+    let start =
+        |client: &Client| Some((client.endpoint.unwrap_or(0), reporter(client, listed, label, &volunteers, &mut rng)?));
+    let mut reporters: Vec<_> = world.clients.iter().filter_map(start).take(STORY_REPORTERS).collect();
+    let sign = |number: usize| {
+        let (endpoint, reporter) = &mut reporters[number % STORY_REPORTERS];
+        if rng.random_bool(1.0 / CLAIMS_A_CIRCUIT) {
+            reporter.change(|context| context.hops[2] = *volunteers.choose(&mut rng).expect("there are relays"));
+        }
+        (*endpoint, reporter.run(listed.snapshots[listed.snapshots.len() * number / receipts], [true]))
+    };
+    (0..receipts).map(sign).collect()
+}
+
 /// A client on a circuit that can prove, with a landmark if it needs one. `None` if it would be refused.
-fn reporter(client: &Client, listed: &Listed, volunteers: &[Hop], rng: &mut StdRng) -> Option<Reporter> {
+fn reporter(client: &Client, listed: &Listed, story: &str, volunteers: &[Hop], rng: &mut StdRng) -> Option<Reporter> {
     let identity = Identity::from_seed(rng.random());
-    let story = Some(format!("story-{}", rng.random_range(0..200)));
-    let session = Session::start(identity.public(), rng.random(), 1, story);
+    let session = Session::start(identity.public(), rng.random(), 1, Some(story.into()));
     let never = client.policy.never.iter().filter_map(|country| country.to_string().parse().ok());
     let (policy, place) = (Policy::new(never, client.policy.never_twice), Disc::coarse(point(client.place)));
     let [entry, middle, exit] = volunteers.choose_multiple_array(rng)?;

@@ -1,0 +1,90 @@
+//! A new shard, in a network with `fenwater`'s anchors and an editor.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use alibi_base::Identity;
+use alibi_log::Submitter;
+use alibi_logbench::{Rig, Signed};
+use alibi_records::roster::{Member, Role};
+use alibi_records::snapshot::{Entry, SnapshotId};
+use alibi_world::{Options, World};
+use anyhow::{Context, ensure};
+
+use crate::Settings;
+use crate::workload::{Listed, point};
+
+const SNAPSHOTS: usize = 8;
+
+pub struct Shard {
+    pub rig: Rig,
+    pub world: World,
+    /// The endpoints, and then the landmarks.
+    anchors: Vec<Entry>,
+    snapshots: Vec<SnapshotId>,
+    /// One for each endpoint.
+    submitters: Vec<Submitter>,
+}
+
+impl Shard {
+    pub async fn start(settings: &Settings, seed: u64, replicas: usize) -> anyhow::Result<Self> {
+        let world = alibi_world::generate("fenwater", &Options { seed, ..Options::default() })?;
+        let (program, folder) = (settings.alibi.canonicalize().context("--alibi")?, settings.folder.canonicalize()?);
+        let rig = Rig::with_replicas(&program, &folder, 1, replicas).await?;
+        let named = world.endpoints.iter().map(|endpoint| (Some(endpoint.name.as_str()), point(endpoint.place)));
+        let places: Vec<_> = named.chain(world.landmarks().map(|landmark| (None, point(landmark.place)))).collect();
+        let (keys, anchors): (Vec<_>, Vec<_>) = rig.add_anchors(&places).await?.into_iter().unzip();
+        let mut snapshots = Vec::new();
+        while snapshots.len() < SNAPSHOTS {
+            snapshots.extend(rig.directory.view().snapshot());
+            snapshots.dedup();
+            rig.register(&Identity::generate(), places[0].1).await?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        rig.home("editor", &rig.enrol("editor", Role::Editor { stories: None }).await?)?;
+        let mut submitters = Vec::new();
+        for key in &keys[..world.endpoints.len()] {
+            submitters.push(rig.submitter(key).await?);
+        }
+        Ok(Self { rig, world, anchors, snapshots, submitters })
+    }
+
+    pub fn listed(&self) -> Listed<'_> {
+        let (endpoints, landmarks) = self.anchors.split_at(self.submitters.len());
+        Listed { endpoints, landmarks, snapshots: &self.snapshots }
+    }
+
+    /// Enrols the clients that signed these runs.
+    pub async fn enrol(&self, runs: impl IntoIterator<Item = &(usize, Signed)>) -> anyhow::Result<()> {
+        let clients: BTreeSet<_> = runs.into_iter().map(|(_, signed)| signed.context.session.client).collect();
+        let members = clients.into_iter().map(|key| Member { key, name: String::new(), role: Role::Client });
+        self.rig.admin().enrol(members.collect()).await?;
+        // The log's replicas hear of the roster a moment after it changes.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Ok(())
+    }
+
+    /// A run's number of receipts, and the write that saves it through its endpoint and checks its verdicts.
+    pub fn write(
+        &self,
+        (endpoint, signed): (usize, Signed),
+    ) -> (usize, impl Future<Output = anyhow::Result<()>> + use<>) {
+        let (Signed { context, run, verdicts }, submitter) = (signed, self.submitters[endpoint].clone());
+        (verdicts.len(), async move {
+            let saved = submitter.submit(context, run, true).await?;
+            ensure!(saved.verdicts() == verdicts, "expected {verdicts:?}, and the log said {:?}", saved.verdicts());
+            Ok(())
+        })
+    }
+
+    /// Runs `alibi audit` with these options, and returns its report.
+    pub fn audit(&self, options: &[&str]) -> anyhow::Result<serde_json::Value> {
+        let output = self.rig.command().args(["audit", "--home", "editor", "--json"]).args(options).output()?;
+        let answer = serde_json::from_slice::<serde_json::Value>(&output.stdout);
+        Ok(answer.with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())?["report"].take())
+    }
+
+    pub async fn stored_bytes(&self) -> anyhow::Result<u64> {
+        Ok(self.rig.status(0, self.rig.leader(0).await?).await.context("the leader gave no status")?.stored_bytes)
+    }
+}
