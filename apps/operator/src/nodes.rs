@@ -55,7 +55,7 @@ pub(crate) fn directory_replica(Peer { key, address }: Peer) -> DirectoryReplica
 }
 
 pub(crate) fn log_member(shard: u16, Peer { key, address }: Peer) -> Member {
-    Member { key, name: address.to_string(), role: Role::Log { shard, address } }
+    Member { key, name: address.to_string(), role: Role::Log { shard, address, full: false } }
 }
 
 fn new_keys(addresses: &[SocketAddr]) -> Vec<(Identity, Peer)> {

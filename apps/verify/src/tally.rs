@@ -238,7 +238,7 @@ mod tests {
         let (key, disc) = (PublicKey([1; 32]), |place: &str| Disc::new(place.parse().unwrap(), 1000));
         let anchor = |place| Anchor { key, circuit_key: CircuitKey([2; 32]), disc: disc(place) };
         let context = Context {
-            session: Session::start(key, [3; 16], 1, None),
+            session: Session::start(key, [3; 16], &[0], None),
             policy: never("CN"),
             borders: Borders::current().hash(),
             client: disc("38.72,-9.14"),

@@ -273,7 +273,9 @@ fn describe(role: &Role) -> String {
             format!("{}endpoint at {}", if *steady { "steady " } else { "" }, surveyed.centre)
         }
         Role::Planner { .. } => "planner".to_owned(),
-        Role::Log { shard, .. } => format!("replica of log-{shard}"),
+        Role::Log { shard, full, .. } => {
+            format!("replica of log-{shard}{}", if *full { ", which is full" } else { "" })
+        }
         Role::Banned => "banned".to_owned(),
     }
 }

@@ -78,7 +78,8 @@ pub struct Lease {
     pub head: SignedHead,
     /// At most this long had passed since the endpoint began its quorum-confirmed read, when it answered.
     pub read_age_ms: u32,
-    pub log_shards: u16,
+    /// The log shards on which a session may start.
+    pub open_shards: Vec<u16>,
     /// This endpoint's entry and the landmarks' asked for, where listed; `None` if `proven_under` is still the root.
     pub anchors: Option<Vec<ProvenAnchor>>,
     /// Those of the request's relays that the snapshot does not list.

@@ -48,6 +48,8 @@ pub enum Role {
     Log {
         shard: u16,
         address: SocketAddr,
+        /// The shard has said that it is as large as it should get.
+        full: bool,
     },
     /// A relay's key, or a relay operator's, that may not be listed.
     Banned,
@@ -112,7 +114,7 @@ impl Roster {
 
     pub fn log_replicas(&self, of_shard: u16) -> Vec<Peer> {
         self.peers(|role| match role {
-            Role::Log { shard, address } if *shard == of_shard => Some(*address),
+            Role::Log { shard, address, .. } if *shard == of_shard => Some(*address),
             _ => None,
         })
     }
@@ -120,6 +122,18 @@ impl Roster {
     /// Shards are numbered from 0, with no gap.
     pub fn log_shards(&self) -> u16 {
         (0..u16::MAX).find(|shard| self.log_replicas(*shard).is_empty()).unwrap_or(u16::MAX)
+    }
+
+    /// The shards on which sessions start: those that are not full, unless all are.
+    pub fn open_shards(&self) -> Vec<u16> {
+        let mut shards = BTreeMap::<u16, bool>::new();
+        for node in self.nodes() {
+            if let Role::Log { shard, full, .. } = node.role {
+                *shards.entry(shard).or_default() |= full;
+            }
+        }
+        let all_full = shards.values().all(|full| *full);
+        shards.into_iter().filter(|(_, full)| all_full || !full).map(|(shard, _)| shard).collect()
     }
 
     fn peers(&self, address: impl Fn(&Role) -> Option<SocketAddr>) -> Vec<Peer> {

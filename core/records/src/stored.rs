@@ -59,6 +59,7 @@ pub enum Role {
     Banned,
     SteadyLandmark { surveyed: Disc },
     SteadyEndpoint { surveyed: Disc },
+    FullLog { shard: u16, address: SocketAddr },
 }
 
 impl From<roster::Role> for Role {
@@ -72,7 +73,8 @@ impl From<roster::Role> for Role {
             roster::Role::Endpoint { surveyed, steady: false } => Self::Endpoint { surveyed },
             roster::Role::Endpoint { surveyed, steady: true } => Self::SteadyEndpoint { surveyed },
             roster::Role::Planner { address } => Self::Planner { address },
-            roster::Role::Log { shard, address } => Self::Log { shard, address },
+            roster::Role::Log { shard, address, full: false } => Self::Log { shard, address },
+            roster::Role::Log { shard, address, full: true } => Self::FullLog { shard, address },
             roster::Role::Banned => Self::Banned,
         }
     }
@@ -89,7 +91,8 @@ impl From<Role> for roster::Role {
             Role::Endpoint { surveyed } => Self::Endpoint { surveyed, steady: false },
             Role::SteadyEndpoint { surveyed } => Self::Endpoint { surveyed, steady: true },
             Role::Planner { address } => Self::Planner { address },
-            Role::Log { shard, address } => Self::Log { shard, address },
+            Role::Log { shard, address } => Self::Log { shard, address, full: false },
+            Role::FullLog { shard, address } => Self::Log { shard, address, full: true },
             Role::Banned => Self::Banned,
         }
     }

@@ -82,6 +82,11 @@ call!(Report, "directory.report", (), 4 << 20);
 pub struct Remember(pub Learned);
 call!(Remember, "directory.remember", Recalled, 1 << 20);
 
+/// From a log replica: whether its shard is full.
+#[derive(Serialize, Deserialize)]
+pub struct SetFull(pub bool);
+call!(SetFull, "directory.full", (), 64);
+
 /// From an endpoint, which checked that the client holds both keys.
 #[derive(Serialize, Deserialize)]
 pub struct Redeem {

@@ -14,7 +14,7 @@ use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{broadcast, watch};
 
-use crate::calls::{Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report};
+use crate::calls::{Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull};
 use crate::view::Event;
 use crate::{Error, Finding, Learned, Recalled, View};
 
@@ -139,6 +139,11 @@ impl Follower {
     /// For anchors: adds to the timings that confirm this one's place, and returns them all.
     pub async fn remember(&self, learned: Learned) -> Result<Recalled, Error> {
         self.0.group.call(&Remember(learned), TIMEOUT).await
+    }
+
+    /// For log replicas: has sessions start on other shards than this one's, or on it again.
+    pub async fn set_full(&self, full: bool) -> Result<(), Error> {
+        self.0.group.call(&SetFull(full), TIMEOUT).await
     }
 
     /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.

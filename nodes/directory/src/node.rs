@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::{
     ChangeRoster, Feed, Follow, GetDeltas, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember, Report,
+    SetFull,
 };
 use crate::checkup::Examine;
 use crate::history::History;
@@ -204,6 +205,9 @@ impl Server {
                 server.replica.propose(&Command::Remember { anchor, learned }).await?;
             }
             server.replica.local(|state| state.recall(&anchor))
+        });
+        self.serve(Callers::Gatekeepers, |server, replica, SetFull(full)| async move {
+            server.replica.propose(&Command::SetFull { replica, full }).await.map(drop)
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Redeem { invitation, client }).await?;

@@ -63,6 +63,11 @@ pub enum Command {
     Leap {
         start: u64,
     },
+    /// Marks every replica of this one's shard.
+    SetFull {
+        replica: PublicKey,
+        full: bool,
+    },
 }
 
 impl Machine for State {
@@ -103,6 +108,7 @@ impl Machine for State {
                 self.memory.learn(anchor, steady, learned);
             }
             Command::Remember { .. } => {}
+            Command::SetFull { replica, full } => self.set_full(&replica, full),
             Command::Recall(part) => self.recall_roster(part),
             Command::Leap { start } => {
                 self.leapt_to = start.max(self.view.position + 1);
@@ -134,6 +140,15 @@ impl State {
         removed.iter().filter(|key| self.view.roster.is_node(key)).for_each(|key| self.listing.forget(*key));
         enrolled.iter().for_each(|member| self.listing.enrolled(member));
         self.record(Event::Roster { enrolled, removed });
+    }
+
+    fn set_full(&mut self, replica: &PublicKey, full: bool) {
+        let Some(&Role::Log { shard, .. }) = self.view.roster.role(replica) else { return };
+        let mark = |Peer { key, address }| {
+            Some(Member { role: Role::Log { shard, address, full }, ..self.view.roster.get(&key)?.clone() })
+        };
+        let enrolled = self.view.roster.log_replicas(shard).into_iter().filter_map(mark).collect();
+        self.record(Event::Roster { enrolled, removed: Vec::new() });
     }
 
     fn recall_roster(&mut self, part: RosterPart) {

@@ -47,7 +47,14 @@ pub fn lease(endpoint: &PublicKey, directory: &impl Directory, request: &LeaseRe
         let anchors = (request.proven_under != Some(view.anchors.root()))
             .then(|| wanted.filter_map(|key| view.anchors.prove(key).cloned()).collect());
         let unlisted = request.relays.iter().filter(|key| !view.entries.contains_key(key)).copied().collect();
-        Some(Lease { nonce: request.nonce, head, read_age_ms, log_shards: view.roster.log_shards(), anchors, unlisted })
+        Some(Lease {
+            nonce: request.nonce,
+            head,
+            read_age_ms,
+            open_shards: view.roster.open_shards(),
+            anchors,
+            unlisted,
+        })
     };
     lease().map_or(Down::NoLease { nonce: request.nonce }, |lease| Down::Lease(Box::new(lease)))
 }

@@ -30,10 +30,27 @@ const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for a usual batch at full speed.
 const REUSED_BYTES: i32 = 4 << 20;
 
-/// A replica's shard, address and peers are in the directory's roster, so it has nothing to set.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Config {}
+/// A replica's shard, address and peers are in the directory's roster.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The size at which its shard is full, if it leads.
+    pub full_gb: f64,
+}
+
+impl Default for Config {
+    /// A new replica copies this much in 40 minutes at a gigabit a second.
+    fn default() -> Self {
+        Self { full_gb: 250.0 }
+    }
+}
+
+impl Config {
+    fn full_bytes(home: &Home) -> Result<u64, BadInput> {
+        let Self { full_gb } = home.config()?;
+        (full_gb > 0.0).then_some((full_gb * 1e9) as u64).ok_or(BadInput::new("node.toml: full_gb must be above 0"))
+    }
+}
 
 /// Formats one replica of a new shard, whose replicas must all be in the roster.
 pub fn create(home: &Home) -> anyhow::Result<()> {
@@ -70,13 +87,12 @@ struct Enrolment {
 
 impl Enrolment {
     async fn wait(home: &Home) -> anyhow::Result<Self> {
-        let Config {} = home.config()?;
         let (network, identity) = (Network::of(home)?, home.identity()?);
         let directory = Follower::start(&crate::shards::caller(&network, &identity)?, &network);
         tracing::info!(key = %identity.public(), "waiting for the directory to list this key as a log replica");
         loop {
             let role = directory.view().roster.role(&identity.public()).cloned();
-            if let Some(Role::Log { shard, address }) = role {
+            if let Some(Role::Log { shard, address, .. }) = role {
                 let (own, members) =
                     (Peer { key: identity.public(), address }, directory.view().roster.log_replicas(shard));
                 return Ok(Self { network, directory, shard, own, members });
@@ -94,7 +110,7 @@ impl Server {
     }
 
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
-        let signing_key = home.signing_key()?;
+        let (signing_key, full_bytes) = (home.signing_key()?, Config::full_bytes(home)?);
         if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
             return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
         }
@@ -107,6 +123,7 @@ impl Server {
         let mut tasks = JoinSet::new();
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
+        tasks.spawn(upkeep::report_size(replica.clone(), directory.clone(), own.key, full_bytes));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, log, intake);

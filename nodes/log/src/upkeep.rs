@@ -6,9 +6,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::Hash;
+use alibi_base::{Hash, PublicKey};
 use alibi_directory::Follower;
 use alibi_records::receipts::Circuits;
+use alibi_records::roster::Role;
 use alibi_records::snapshot::{Anchors, SnapshotId};
 use alibi_replica::{Files, Replica};
 use foldhash::HashMap;
@@ -29,6 +30,19 @@ pub async fn run(replica: Replica<Log>, directory: Follower) {
             if let Err(why) = copied.and(indexed) {
                 tracing::warn!(%why, "cannot bring every segment up to date yet");
             }
+        }
+    }
+}
+
+/// Tells the directory when the shard is full, and when pruning has emptied half of it again.
+pub async fn report_size(replica: Replica<Log>, directory: Follower, own: PublicKey, full_bytes: u64) {
+    loop {
+        tokio::time::sleep(PAUSE).await;
+        let Ok(bytes) = replica.leading().and_then(|_| replica.local(Log::stored_bytes)) else { continue };
+        let was_full = matches!(directory.view().roster.role(&own), Some(Role::Log { full: true, .. }));
+        let full = bytes >= if was_full { full_bytes / 2 } else { full_bytes };
+        if full != was_full && directory.set_full(full).await.is_ok() {
+            tracing::info!(full, bytes, "told the directory whether this shard is full");
         }
     }
 }

@@ -160,7 +160,11 @@ impl Rig {
         for number in 0..self.each {
             let (identity, address) = (Identity::generate(), self.log_address(shard, number));
             write_home(self.log_home(shard, number).path(), &self.network, &identity, Some(&self.log_key))?;
-            members.push(Member { key: identity.public(), name: "log".into(), role: Role::Log { shard, address } });
+            members.push(Member {
+                key: identity.public(),
+                name: "log".into(),
+                role: Role::Log { shard, address, full: false },
+            });
         }
         self.admin().enrol(members).await?;
         self.create_shard(shard).await

@@ -31,7 +31,7 @@ fn logged(
     let (address, circuit_key) = (([127, 0, 0, 1], 1).into(), CircuitKey([5; 32]));
     let endpoint = snapshot::Entry { key, address, circuit_key, operator: key, capacity: 1, kind };
     let mut context = Context {
-        session: Session::start(client.public(), [6; 16], 1, None),
+        session: Session::start(client.public(), [6; 16], &[0], None),
         policy: Policy::new(["CN".parse().unwrap()], false),
         borders: Borders::current().hash(),
         client: disc("52.52,13.40"),

@@ -174,12 +174,12 @@ impl Core {
             }
             _ => return Some(self.endpoint_unlisted(turn)),
         };
-        let log_shards = self.leases.current()?.log_shards;
+        let open_shards = &self.leases.current()?.open_shards;
         let Stage::Drawn { hops, choice } = &self.choosing.stage else { return None };
         let profile = &self.profile;
         let session = self.session.get_or_insert_with(|| {
             let (nonce, story) = (turn.shared.random.random(), profile.story.clone());
-            Session::new(alibi_records::receipts::Session::start(self.key, nonce, log_shards, story))
+            Session::new(alibi_records::receipts::Session::start(self.key, nonce, open_shards, story))
         });
         let borders = Borders::current();
         let context = Sealed::new(Context {

@@ -52,7 +52,7 @@ impl Freshness {
 #[derive(Debug)]
 pub struct Grant {
     pub freshness: Freshness,
-    pub log_shards: u16,
+    pub open_shards: Vec<u16>,
     head: VerifiedHead,
     /// What the snapshot is known to say of these keys: each entry was checked against its anchors root.
     anchors: Vec<(PublicKey, Option<Entry>)>,
@@ -287,7 +287,7 @@ impl Leases {
         }
         let read_age = Duration::from_millis(lease.read_age_ms.into());
         let freshness = Freshness { snapshot: head.id(), asked: ask.at, read_age };
-        Some(Grant { freshness, log_shards: lease.log_shards, head, anchors })
+        Some(Grant { freshness, open_shards: lease.open_shards, head, anchors })
     }
 
     /// Takes word that this number is on disk.

@@ -1,4 +1,4 @@
-//! Going on in a new session on another log shard, when the session's own saves nothing.
+//! Going on in a new session on another log shard, when the session's own is full or saves nothing.
 //!
 //! Payload moves over only once the new shard has saved the new session's opening, so nothing is lost by trying while
 //! the whole log is down. The old session is closed with its count, and its claims wait in the outbox for its shard.
@@ -16,10 +16,11 @@ use super::turn::Turn;
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
 impl Core {
-    /// Whether this shard has saved nothing for too long, although the endpoint is there to pass runs on.
+    /// Whether this shard is full, or has saved nothing for too long although the endpoint is there to pass runs on.
     fn wants_other_shard(&self, shard: u16, turn: &mut Turn) -> bool {
-        self.outbox.stalled_since(shard).is_some_and(|since| turn.reached(since + PATIENCE))
-            && self.control().is_some_and(|control| !self.circuits[control].health.is_silent())
+        self.leases.current().is_some_and(|grant| !grant.open_shards.contains(&shard))
+            || self.outbox.stalled_since(shard).is_some_and(|since| turn.reached(since + PATIENCE))
+                && self.control().is_some_and(|control| !self.circuits[control].health.is_silent())
     }
 
     pub(super) fn mind_shard(&mut self, turn: &mut Turn) {
@@ -38,7 +39,7 @@ impl Core {
         if !has_work || !self.wants_other_shard(ours, turn) || !self.wants_other_shard(latest, turn) {
             return;
         }
-        let shards = 0..self.leases.current().map_or(0, |grant| grant.log_shards);
+        let shards = self.leases.current().into_iter().flat_map(|grant| grant.open_shards.iter().copied());
         let untried: Vec<_> = shards.filter(|shard| self.outbox.stalled_since(*shard).is_none()).collect();
         let lane = self.circuits.iter().find_map(|circuit| circuit.lane.as_ref());
         let Some(lane) = lane.filter(|_| !untried.is_empty()) else { return };

@@ -85,9 +85,10 @@ impl Context {
 }
 
 impl Session {
-    /// Starts a session, on the client's shard of the `shards` that the log has now.
-    pub fn start(client: PublicKey, nonce: [u8; 16], shards: u16, story: Option<String>) -> Self {
-        let shard = u16::from_le_bytes([client.0[0], client.0[1]]) % shards.max(1);
+    /// Starts a session, on the client's one of the shards that are `open` now.
+    pub fn start(client: PublicKey, nonce: [u8; 16], open: &[u16], story: Option<String>) -> Self {
+        let place = usize::from(u16::from_le_bytes([client.0[0], client.0[1]])) % open.len().max(1);
+        let shard = open.get(place).copied().unwrap_or(0);
         Self { client, nonce, shard, story }
     }
 

@@ -37,6 +37,7 @@ pub struct Bureau {
     pub planner_down: bool,
     pub log_down: bool,
     pub more_shards: u16,
+    pub full_shard: Option<u16>,
     pub shards_down: Vec<u16>,
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
@@ -106,7 +107,7 @@ impl Bureau {
             nonce: request.nonce,
             head,
             read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
-            log_shards: 1 + self.more_shards,
+            open_shards: (0..=self.more_shards).filter(|shard| Some(*shard) != self.full_shard).collect(),
             anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
             unlisted: Vec::new(),
         }))

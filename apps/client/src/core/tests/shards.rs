@@ -11,7 +11,7 @@ use crate::Event;
 fn sharded(seed: u64) -> (Sim, u16) {
     let mut sim = Sim::new(seed, |_| {});
     sim.bureau.more_shards = 2;
-    let shard = alibi_records::receipts::Session::start(sim.core.key(), [0; 16], 3, None).shard;
+    let shard = alibi_records::receipts::Session::start(sim.core.key(), [0; 16], &[0, 1, 2], None).shard;
     (sim, shard)
 }
 

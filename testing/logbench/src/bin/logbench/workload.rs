@@ -121,7 +121,7 @@ pub fn story(world: &World, listed: &Listed, label: &str, receipts: usize) -> Ve
 /// A client on a circuit that can prove, with a landmark if it needs one. `None` if it would be refused.
 fn reporter(client: &Client, listed: &Listed, story: &str, volunteers: &[Hop], rng: &mut StdRng) -> Option<Reporter> {
     let identity = Identity::from_seed(rng.random());
-    let session = Session::start(identity.public(), rng.random(), 1, Some(story.into()));
+    let session = Session::start(identity.public(), rng.random(), &[0], Some(story.into()));
     let never = client.policy.never.iter().filter_map(|country| country.to_string().parse().ok());
     let (policy, place) = (Policy::new(never, client.policy.never_twice), Disc::coarse(point(client.place)));
     let [entry, middle, exit] = volunteers.choose_multiple_array(rng)?;
