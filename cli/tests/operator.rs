@@ -236,3 +236,33 @@ fn the_manuals_layout_founds_a_network_and_a_bad_one_is_refused() {
     assert!(init(layout).ok().contains("endpoint-7400"));
     init(layout).fails(2, "already exists");
 }
+
+#[test]
+fn a_full_shard_takes_no_more_sessions_once_there_is_another() {
+    let mut network = in_use();
+    for name in ["log-7100", "log-7101", "log-7102"] {
+        network.kill(name);
+        fs::write(network.home_of(name).join("node.toml"), "full_gb = 1e-7").unwrap();
+        network.start_node(name);
+    }
+    eventually("the log is full", || network.run(&["status"]).out.find("every shard is full").ok_or(()));
+    network.send("reporter", "harbour", "second").ok();
+
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7110))).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("log-0 is full");
+    for name in ["ana", "bo", "cy", "di"] {
+        network.join(name);
+        network.send(name, "harbour", "more").ok();
+    }
+    network.await_status("receipts: 4 Proved");
+
+    // It is still read, and a replica that is emptied is filled again.
+    network.kill("log-7101");
+    fs::remove_dir_all(network.home_of("log-7101").join("data")).unwrap();
+    network.start_node("log-7101");
+    network.await_status("receipts: 2 Proved");
+    network.kill("log-7100");
+    assert_eq!(audited(&network, "harbour"), 6);
+}

@@ -71,7 +71,7 @@ impl Newsroom {
     }
 
     async fn submit(&self, signed: &Signed) -> Result<Saved, NotSaved> {
-        self.submitter.submit(signed.context.clone(), signed.run.clone(), true).await
+        self.submitter.submit(signed.context.clone(), signed.run.clone()).await
     }
 
     async fn save(&self, signed: &Signed) {
@@ -109,7 +109,7 @@ impl Newsroom {
 /// Sends a run until it is saved, as a client's outbox does, and checks its verdicts.
 async fn save(submitter: &Submitter, signed: &Signed) {
     let (submitter, Signed { context, run, .. }) = (submitter.clone(), signed.clone());
-    let attempt = async move || submitter.submit(context.clone(), run.clone(), true).await.ok();
+    let attempt = async move || submitter.submit(context.clone(), run.clone()).await.ok();
     let saved = eventually("a run to be saved", attempt).await.unwrap();
     assert_eq!((saved.run(), saved.verdicts()), (signed.run.id(), signed.verdicts.as_slice()));
 }

@@ -46,7 +46,7 @@ impl Backend {
             Question::Plan { nonce, request } => Down::Plan { nonce, answer: self.plan(&request).await },
             Question::Save { context, run } => {
                 let id = run.id();
-                self.log.submit(context, run, true).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
+                self.log.submit(context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }
         })
     }

@@ -17,8 +17,6 @@ const MIB: usize = 1 << 20;
 /// From an endpoint to the leader: save these runs. The reply has one answer for each.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Submit {
-    /// Whether someone is waiting for one of them.
-    pub urgent: bool,
     /// Those of the runs' contexts that the leader may not have.
     pub contexts: Vec<Arc<Context>>,
     pub runs: Vec<Run>,

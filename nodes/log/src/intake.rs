@@ -27,7 +27,7 @@ const CLAIMS_A_RUN: usize = 16;
 const CONTEXTS_BYTES: usize = 2 << 20;
 /// The same for snapshots.
 const SNAPSHOTS_BYTES: usize = 2 << 20;
-const PACE: Pace = Pace { gather: Duration::from_millis(50), step: Duration::from_millis(2), full: FULL };
+const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: FULL };
 /// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
 const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -66,7 +66,7 @@ impl Intake {
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
         self.worker.replica.leading()?;
-        let (weight, urgent) = (call.runs.len().max(call.contexts.len()).max(1), call.urgent);
+        let weight = call.runs.len().max(call.contexts.len()).max(1);
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
         }
@@ -74,7 +74,7 @@ impl Intake {
             Ok(room) => {
                 let (answer, answered) = oneshot::channel();
                 let claims: usize = call.runs.iter().map(|run| run.claims().len()).sum();
-                self.calls.push(Waiting { call, answer, room }, weight.max(claims.div_ceil(CLAIMS_A_RUN)), urgent);
+                self.calls.push(Waiting { call, answer, room }, weight.max(claims.div_ceil(CLAIMS_A_RUN)));
                 answered.await.unwrap_or(Err(Unavailable::NoQuorum))?
             }
             Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],

@@ -22,7 +22,7 @@ use crate::calls::{Submit, Trial};
 const MOST_WAITING: usize = 65_536;
 const REMEMBERED_CONTEXTS: usize = 65_536;
 const CALL_TIME: Duration = Duration::from_secs(8);
-const PACE: Pace = Pace { gather: Duration::from_millis(60), step: Duration::from_millis(4), full: Submit::MOST };
+const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: Submit::MOST };
 /// The waits before each new try while the log lags the directory.
 const LAG_WAITS_MS: [u64; 12] = [10, 30, 100, 100, 200, 200, 200, 200, 200, 200, 300, 300];
 const TRIAL_PAUSE: Duration = Duration::from_millis(200);
@@ -44,7 +44,6 @@ struct Queue {
 struct Waiting {
     context: Arc<Context>,
     run: Run,
-    urgent: bool,
     answer: oneshot::Sender<Result<Saved, NotSaved>>,
 }
 
@@ -65,9 +64,7 @@ impl Submitter {
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
     /// again is always safe.
-    ///
-    /// A run that is not `urgent` may wait about a tenth of a second in all, to share a call and a commit.
-    pub async fn submit(&self, context: Arc<Context>, run: Run, mut urgent: bool) -> Result<Saved, NotSaved> {
+    pub async fn submit(&self, context: Arc<Context>, run: Run) -> Result<Saved, NotSaved> {
         // One oversized run would have its whole batch refused.
         if !run.is_well_formed() {
             return Err(NotSaved::Malformed);
@@ -77,14 +74,12 @@ impl Submitter {
         let mut lag_waits = LAG_WAITS_MS.into_iter();
         loop {
             let (answer, answered) = oneshot::channel();
-            queue.runs.push(Waiting { context: context.clone(), run: run.clone(), urgent, answer }, 1, urgent);
+            queue.runs.push(Waiting { context: context.clone(), run: run.clone(), answer }, 1);
             match (answered.await.unwrap_or(Err(NotSaved::Unreachable)), lag_waits.next()) {
                 (Err(NotSaved::Lagging), Some(wait)) => sleep(Duration::from_millis(wait)).await,
                 (Err(NotSaved::NeedContext), Some(_)) => {}
                 (outcome, _) => return outcome,
             }
-            // It has gathered once. A new leader asks for every context, when its runs are a second late already.
-            urgent = true;
         }
     }
 
@@ -123,8 +118,7 @@ impl Shard {
     async fn send(self: Arc<Self>, batch: Vec<Waiting>) {
         let mut call = Submit::default();
         let (mut attached, mut answers) = (HashSet::default(), Vec::with_capacity(batch.len()));
-        for Waiting { context, run, urgent, answer } in batch {
-            call.urgent |= urgent;
+        for Waiting { context, run, answer } in batch {
             if self.sent.get(&run.context).is_none() && !attached.contains(&run.context) {
                 if !context.fits() || context.hash() != run.context {
                     let _ = answer.send(Err(NotSaved::Malformed));

@@ -145,15 +145,14 @@ pub fn downs() -> Vec<Vec<u8>> {
     let volunteers = alibi_records::volunteers::Volunteers::new(RECEIPT.listing.head, ENTRIES.iter());
     let plan = Down::Plan { nonce: 1, answer: Some(alibi_protocol::Vouched::new(answer, &volunteers).into()) };
     let (head, anchors) = (RECEIPT.listing.head, Some(RECEIPT.listing.anchors.clone()));
-    let lease = Lease { nonce: 1, head, read_age_ms: 5, log_shards: 1, anchors, unlisted: Vec::new() };
+    let lease = Lease { nonce: 1, head, read_age_ms: 5, open_shards: vec![0, 1], anchors, unlisted: Vec::new() };
     [plan, Down::Lease(lease.into())].iter().map(codec::encode).collect()
 }
 
 pub fn calls() -> Vec<Vec<u8>> {
     let (contexts, runs) = (vec![RECEIPT.context.clone().into()], vec![RECEIPT.record.run.clone()]);
     let note = codec::decode(&codec::encode(&RECEIPT.checkpoint)).unwrap();
-    let calls =
-        [Call::Submit(Submit { urgent: false, contexts, runs }), Call::Checkpoint(note), Call::Survey(timings())];
+    let calls = [Call::Submit(Submit { contexts, runs }), Call::Checkpoint(note), Call::Survey(timings())];
     calls.iter().map(codec::encode).collect()
 }
 

@@ -287,7 +287,7 @@ impl Leases {
         }
         let read_age = Duration::from_millis(lease.read_age_ms.into());
         let freshness = Freshness { snapshot: head.id(), asked: ask.at, read_age };
-        Some(Grant { freshness, open_shards: lease.open_shards, head, anchors })
+        Some(Grant { freshness, open_shards: lease.open_shards.clone(), head, anchors })
     }
 
     /// Takes word that this number is on disk.

@@ -1,13 +1,13 @@
 //! Whom the directory lists and has enrolled, and which planners answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::View;
 use alibi_records::registration::Standing;
-use alibi_records::roster::Role;
+use alibi_records::roster::{Member, Role};
 use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -32,6 +32,9 @@ pub struct Listing {
     reporters: usize,
     editors: usize,
     invitations: usize,
+    full_shards: BTreeSet<u16>,
+    #[serde(skip)]
+    is_log_full: bool,
     #[serde(skip)]
     unlisted_landmarks: Vec<Problem>,
 }
@@ -60,7 +63,14 @@ impl Session {
             let up = matches!(self.node.call(planner, &GetRelease, TIMEOUT).await, Ok(_) | Err(Error::Denied));
             Planner { address: planner.address, up }
         };
+        let full_shard = |node: &Member| match node.role {
+            Role::Log { shard, full: true, .. } => Some(shard),
+            _ => None,
+        };
+        let full_shards: BTreeSet<_> = view.roster.nodes().filter_map(full_shard).collect();
         Listing {
+            is_log_full: full_shards.len() == usize::from(view.roster.log_shards()),
+            full_shards,
             snapshot: view.number(),
             volunteers: view.entries.len() - anchors,
             landmarks: anchors - endpoints,
@@ -94,7 +104,8 @@ impl Listing {
         let down = self.planners.iter().filter(|planner| !planner.up);
         let down =
             down.map(|planner| Cause::PlannerDown.of(format!("planner {}", planner.address), "it does not answer"));
-        self.unlisted_landmarks.iter().cloned().chain(down)
+        let full = self.is_log_full.then(|| Cause::LogFull.of("log", "every shard is full, and still grows: add one"));
+        self.unlisted_landmarks.iter().cloned().chain(down).chain(full)
     }
 }
 
@@ -109,6 +120,9 @@ impl fmt::Display for Listing {
             writeln!(f, "  nobody can send until three relays are listed, one of them a volunteer's")?;
         }
         writeln!(f, "  not listed: {silent} silent, {contradicted} contradicted by timings, {banned} banned")?;
+        for shard in &self.full_shards {
+            writeln!(f, "log-{shard} is full")?;
+        }
         for Planner { address, up } in &self.planners {
             writeln!(f, "planner {address} is {}", if *up { "up" } else { "down" })?;
         }

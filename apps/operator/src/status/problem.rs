@@ -26,6 +26,7 @@ pub enum Cause {
     CutOffFromBureau,
     Lagging,
     DiskFull,
+    LogFull,
     BureauDown,
     CannotSave,
     PlaceUnconfirmed,

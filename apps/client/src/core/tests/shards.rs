@@ -75,3 +75,18 @@ fn while_every_shard_is_down_payload_goes_on_and_each_is_tried_once() {
     assert!(sim.history().values().all(Trip::is_proved));
     assert_eq!(sessions_are_whole(&sim), 3);
 }
+
+#[test]
+fn she_leaves_a_shard_that_is_full_and_does_not_come_back() {
+    let (mut sim, shard) = sharded(3);
+    sim.load(5, 5.0);
+    sim.bureau.full_shard = Some(shard);
+    sim.load(30, 5.0);
+    // It would save nothing more, and is not asked to.
+    sim.bureau.shards_down = vec![shard];
+    sim.load(1, 5.0);
+    sim.core.close();
+    sim.run_s(2);
+    assert!(sim.history().values().all(Trip::is_proved) && sim.core.is_closed());
+    assert_eq!(sessions_are_whole(&sim), 2);
+}

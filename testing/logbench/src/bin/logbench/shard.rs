@@ -71,7 +71,7 @@ impl Shard {
     ) -> (usize, impl Future<Output = anyhow::Result<()>> + use<>) {
         let (Signed { context, run, verdicts }, submitter) = (signed, self.submitters[endpoint].clone());
         (verdicts.len(), async move {
-            let saved = submitter.submit(context, run, true).await?;
+            let saved = submitter.submit(context, run).await?;
             ensure!(saved.verdicts() == verdicts, "expected {verdicts:?}, and the log said {:?}", saved.verdicts());
             Ok(())
         })
