@@ -22,11 +22,15 @@ pub fn start(network: &Network, story: &str) -> (Running, String) {
 }
 
 fn request(proxy: &str, target: &[u8], port: u16) -> (TcpStream, u8) {
-    let (mut connection, mut answers) = (TcpStream::connect(proxy).unwrap(), [0; 12]);
+    request_after(proxy, &[5, 1, 0], &[5, 0], target, port)
+}
+
+fn request_after(proxy: &str, login: &[u8], welcome: &[u8], target: &[u8], port: u16) -> (TcpStream, u8) {
+    let (mut connection, mut answers) = (TcpStream::connect(proxy).unwrap(), vec![0; welcome.len() + 10]);
     connection.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
-    connection.write_all(&[&[5, 1, 0, 5, 1, 0], target, &port.to_be_bytes()].concat()).unwrap();
+    connection.write_all(&[login, &[5, 1, 0], target, &port.to_be_bytes()].concat()).unwrap();
     connection.read_exact(&mut answers).unwrap();
-    (connection, answers[3])
+    (connection, answers.strip_prefix(welcome).unwrap()[1])
 }
 
 fn by_name(proxy: &str, name: &str) -> (TcpStream, u8) {
@@ -68,6 +72,12 @@ fn listed_services_are_reached_and_all_else_is_refused_with_its_cause() {
             threads.spawn(move || assert!(echoes(&connection, &noise(seed as u64, length), || ())));
         }
     });
+
+    for name_and_password in [&b"\x03ann\x06secret"[..], b"\x03ann\x00", b"\x00\x01\xff"] {
+        let login = [&[5, 1, 2, 1], name_and_password].concat();
+        let (connection, code) = request_after(&address, &login, &[5, 2, 1, 0], b"\x03\x04echo", 80);
+        assert!(code == SUCCEEDED && echoes(&connection, b"logged in", || ()));
+    }
 
     assert_eq!(by_name(&address, "elsewhere.example").1, NOT_ALLOWED);
     assert!(proxy.says("refused elsewhere.example:80").contains("it has: dead, echo"));

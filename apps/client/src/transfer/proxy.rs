@@ -10,9 +10,10 @@ use alibi_base::BadInput;
 use alibi_protocol::service::Failure;
 use alibi_stream::{Stream, StreamError};
 use anyhow::Context;
-use fast_socks5::server::{Socks5ServerProtocol, SocksServerError};
+use fast_socks5::server::{AuthMethod, Socks5ServerProtocol, SocksServerError};
 use fast_socks5::util::target_addr::TargetAddr;
 use fast_socks5::{ReplyError, Socks5Command};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -94,7 +95,12 @@ async fn attend(mut connection: TcpStream, line: Line, mut stopping: watch::Rece
 /// Answers a program's SOCKS request. `None` if it went away without making one.
 async fn open(connection: &mut TcpStream, line: &Line) -> Result<Option<(Stream<Line>, String)>, Complaint> {
     connection.set_nodelay(true).ok();
-    let handshake = async { Socks5ServerProtocol::accept_no_auth(connection).await?.read_command().await };
+    let handshake = async {
+        let (login, connection) =
+            Socks5ServerProtocol::start(connection).negotiate_auth(&[Login::Nothing, Login::Password]).await?;
+        login.accept(connection).await.map_err(|source| SocksServerError::Io { source, context: "logging in" })?;
+        Socks5ServerProtocol::skip_auth_this_is_not_rfc_compliant(connection).read_command().await
+    };
     let (socks, command, target) = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
         Err(_) | Ok(Err(SocksServerError::Io { .. })) => return Ok(None),
         Ok(request) => request?,
@@ -120,6 +126,40 @@ async fn open(connection: &mut TcpStream, line: &Line) -> Result<Option<(Stream<
     };
     socks.reply_error(&code).await.ok();
     Err(complaint)
+}
+
+/// How a program logs in, by SOCKS's numbers. Some offer only a user name and password, which Tor ignores too.
+#[derive(Clone, Copy, PartialEq)]
+enum Login {
+    Nothing = 0,
+    Password = 2,
+}
+
+impl<T> AuthMethod<T> for Login {
+    type StartingState = (Self, T);
+
+    fn method_id(self) -> u8 {
+        self as u8
+    }
+
+    fn new(self, connection: T) -> (Self, T) {
+        (self, connection)
+    }
+}
+
+impl Login {
+    /// The library's own step refuses a name or password that is empty, or is not UTF-8.
+    async fn accept(self, connection: &mut TcpStream) -> std::io::Result<()> {
+        if self == Self::Password {
+            let version = connection.read_u8().await?;
+            for _name_then_password in 0..2 {
+                let length = connection.read_u8().await?;
+                connection.read_exact(&mut [0; 255][..length.into()]).await?;
+            }
+            connection.write_all(&[version, 0]).await?;
+        }
+        Ok(())
+    }
 }
 
 fn socks_code(cause: &StreamError<NoReply>) -> ReplyError {
