@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, codec};
-use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
 use alibi_records::Network;
 use alibi_records::registration::{Answer, Request, Ticket};
 use alibi_replica::{Group, Replica};
@@ -28,6 +28,8 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Waiting {
     from: SocketAddr,
+    /// Where it arrived, and so where its answer must come from.
+    local: Option<IpAddr>,
     nonce: u64,
     application: Application,
 }
@@ -57,8 +59,8 @@ pub fn start(
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
             for datagram in inbox.datagrams() {
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
-                if let Some(answer) = request.map_or_else(Some, |request| registry.answer(datagram.peer, request)) {
-                    outbox.push(datagram.peer, None, 0, &codec::encode(&answer));
+                if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
+                    outbox.push(datagram.peer, datagram.local, 0, &codec::encode(&answer));
                 }
             }
             socket.send(&mut outbox);
@@ -74,7 +76,8 @@ impl Registry {
     }
 
     /// The answer, if there is one at once.
-    fn answer(&self, from: SocketAddr, Request { nonce, registration }: Request) -> Option<Answer> {
+    fn answer(&self, datagram: &Datagram, Request { nonce, registration }: Request) -> Option<Answer> {
+        let (from, local) = (datagram.peer, datagram.local);
         let Some(registration) = registration else {
             let position = self.replica.local(|state| state.listing.position()).ok()?;
             return Some(Answer::Ticket { nonce, ticket: self.ticket(from.ip(), position) });
@@ -90,7 +93,7 @@ impl Registry {
         }
         let place = self.waiting.try_reserve().ok()?;
         if registration.is_signed() {
-            place.send(Waiting { from, nonce, application });
+            place.send(Waiting { from, local, nonce, application });
         }
         None
     }
@@ -101,9 +104,9 @@ async fn commit(mut queue: mpsc::Receiver<Waiting>, group: Group, socket: Arc<So
     while queue.recv_many(&mut batch, BATCH).await > 0 {
         let call = Register(batch.iter().map(|waiting| waiting.application.clone()).collect());
         let standings = group.call(&call, COMMIT_TIMEOUT).await.unwrap_or_default();
-        for (Waiting { from, nonce, .. }, standing) in batch.drain(..).zip(standings) {
+        for (Waiting { from, local, nonce, .. }, standing) in batch.drain(..).zip(standings) {
             if let Some(standing) = standing {
-                outbox.push(from, None, 0, &codec::encode(&Answer::Standing { nonce, standing }));
+                outbox.push(from, local, 0, &codec::encode(&Answer::Standing { nonce, standing }));
             }
         }
         socket.send(&mut outbox);

@@ -56,10 +56,10 @@ impl Status {
     /// Asks the relay of a home. `None` means that it is not running.
     pub fn ask(home: &Home) -> anyhow::Result<Option<Self>> {
         let (mut relay, query) = (Config::of(home)?.listen, query(&home.identity()?));
-        if relay.ip().is_unspecified() {
+        let socket = Socket::bind(SocketAddr::new(relay.ip(), 0))?;
+        if socket.local_addr().ip().is_unspecified() {
             relay.set_ip(if relay.is_ipv4() { IpAddr::from(Ipv4Addr::LOCALHOST) } else { Ipv6Addr::LOCALHOST.into() });
         }
-        let socket = Socket::bind(SocketAddr::new(relay.ip(), 0))?;
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
         for _ in 0..QUERY_ATTEMPTS {
             outbox.push(relay, None, 0, &query);

@@ -20,7 +20,7 @@ mod outbox;
 mod waker;
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -166,12 +166,24 @@ impl AsFd for Socket {
     }
 }
 
+/// The address that stands for all of this machine's, in one family.
+pub fn every_address(like: SocketAddr) -> IpAddr {
+    if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
 /// A bound socket with large buffers. `shared` lets others of this user bind the same address.
+///
+/// Behind 1:1 NAT, the address that others use is on none of the host's interfaces. The port is then taken on them all.
 pub fn open(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
     let socket = socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::DGRAM, None)?;
     socket.set_reuse_port(shared)?;
     socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
     socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
-    socket.bind(&address.into())?;
+    match socket.bind(&address.into()) {
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            socket.bind(&SocketAddr::new(every_address(address), address.port()).into())?;
+        }
+        bound => bound?,
+    }
     Ok(socket.into())
 }
