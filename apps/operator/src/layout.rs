@@ -1,7 +1,7 @@
 //! The file in which the operator says which nodes run where.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use alibi_base::{BadInput, files};
@@ -15,12 +15,12 @@ use serde::{Deserialize, Deserializer};
 pub struct Layout {
     pub name: Option<String>,
     /// Each replica also takes the next port, for registrations.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "addresses")]
     pub directory: Vec<SocketAddr>,
     /// The replicas of each shard.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "shards")]
     pub log_shards: Vec<Vec<SocketAddr>>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "addresses")]
     pub planners: Vec<SocketAddr>,
     #[serde(default, rename = "landmark")]
     pub landmarks: Vec<Site>,
@@ -33,6 +33,7 @@ pub struct Layout {
 #[serde(deny_unknown_fields)]
 pub struct Site {
     pub name: String,
+    #[serde(deserialize_with = "address")]
     pub address: SocketAddr,
     #[serde(deserialize_with = "coordinates")]
     pub place: Point,
@@ -50,6 +51,28 @@ const MAX_NAME_BYTES: usize = 64;
 
 fn coordinates<'de, D: Deserializer<'de>>(from: D) -> Result<Point, D::Error> {
     String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+}
+
+/// Reads `IP:PORT` or `NAME:PORT`. A name is looked up now and never again, and IPv4 is preferred, which most relays have.
+pub fn resolve(text: &str) -> Result<SocketAddr, BadInput> {
+    let found = text.to_socket_addrs().map_err(|why| BadInput(format!("cannot find {text:?} as HOST:PORT: {why}")))?;
+    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| BadInput(format!("{text:?} has no address")))
+}
+
+fn address<'de, D: Deserializer<'de>>(from: D) -> Result<SocketAddr, D::Error> {
+    resolve(&String::deserialize(from)?).map_err(serde::de::Error::custom)
+}
+
+fn addresses<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<SocketAddr>, D::Error> {
+    #[derive(Deserialize)]
+    struct Address(#[serde(deserialize_with = "address")] SocketAddr);
+    Ok(Vec::deserialize(from)?.into_iter().map(|Address(address)| address).collect())
+}
+
+fn shards<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vec<SocketAddr>>, D::Error> {
+    #[derive(Deserialize)]
+    struct Shard(#[serde(deserialize_with = "addresses")] Vec<SocketAddr>);
+    Ok(Vec::deserialize(from)?.into_iter().map(|Shard(replicas)| replicas).collect())
 }
 
 fn default_radius_m() -> u32 {

@@ -15,7 +15,7 @@ mod session;
 mod status;
 
 pub use folder::Folder;
-pub use layout::Layout;
+pub use layout::{Layout, resolve};
 pub use nodes::init;
 pub use session::Session;
 pub use status::Status;
