@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
 use alibi_proof::Point;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,12 +22,24 @@ pub struct Config {
     pub services: BTreeMap<String, Service>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Service {
-    pub address: SocketAddr,
+    /// `HOST:PORT`. A name may mean something only at the endpoint, so it is looked up there, for each connection.
+    #[serde(deserialize_with = "host_and_port")]
+    pub address: String,
     #[serde(default)]
     pub protocol: Protocol,
+}
+
+fn host_and_port<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    let text = String::deserialize(from)?;
+    let is_name = |host: &str| !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+    let is_named = text.split_once(':').is_some_and(|(host, port)| is_name(host) && port.parse::<u16>().is_ok());
+    match is_named || text.parse::<SocketAddr>().is_ok() {
+        true => Ok(text),
+        false => Err(serde::de::Error::custom(format!("{text:?} is not HOST:PORT"))),
+    }
 }
 
 /// How messages are told apart on a service's TCP connections.

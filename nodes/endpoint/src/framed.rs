@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::task::{Context, Poll};
 
 use alibi_base::Stamp;
@@ -22,7 +22,7 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 ///
 /// Each request is made for an asker, who is answered exactly once.
 pub struct Framed<Asker> {
-    address: SocketAddr,
+    address: String,
     state: State,
     unwritten: VecDeque<u8>,
     /// By id, and so also by the time at which each is given up.
@@ -45,7 +45,7 @@ struct Replies {
 }
 
 impl<Asker> Framed<Asker> {
-    pub fn new(address: SocketAddr) -> Self {
+    pub fn new(address: String) -> Self {
         Self { address, state: State::Apart, unwritten: VecDeque::new(), waiting: BTreeMap::new(), last_id: 0 }
     }
 
@@ -75,7 +75,7 @@ impl<Asker> Framed<Asker> {
     pub fn write(&mut self, cx: &mut Context<'_>, answer: &mut impl FnMut(Asker, Result<&[u8], Failure>)) {
         while !self.unwritten.is_empty() {
             match &mut self.state {
-                State::Apart => self.state = State::Connecting(connect(self.address).boxed_local()),
+                State::Apart => self.state = State::Connecting(connect(self.address.clone()).boxed_local()),
                 State::Connecting(connecting) => match connecting.poll_unpin(cx) {
                     Poll::Ready(Ok(stream)) => self.state = State::Connected(stream, Replies::new()),
                     Poll::Ready(Err(failure)) => self.fail(&failure, answer),
@@ -121,7 +121,7 @@ impl<Asker> Framed<Asker> {
     }
 }
 
-async fn connect(address: SocketAddr) -> Result<TcpStream, Failure> {
+async fn connect(address: String) -> Result<TcpStream, Failure> {
     services::connect(address).await?.into_std().or(Err(Failure::Unreachable))
 }
 
@@ -183,7 +183,7 @@ mod tests {
 
     fn service() -> (TcpListener, Framed<u8>) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let framed = Framed::new(listener.local_addr().unwrap());
+        let framed = Framed::new(listener.local_addr().unwrap().to_string());
         (listener, framed)
     }
 

@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
 use alibi_stream::{Bell, Streams, end_cleanly};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -34,7 +33,7 @@ struct Listed {
 impl Services {
     pub fn new(services: &BTreeMap<String, Service>, streams: Streams) -> Self {
         let listed = |service| Listed { service, room: Semaphore::new(MAX_WAITING) };
-        Self { listed: services.iter().map(|(name, service)| (name.clone(), listed(*service))).collect(), streams }
+        Self { listed: services.iter().map(|(name, service)| (name.clone(), listed(service.clone()))).collect(), streams }
     }
 
     /// Turns any request but a framed service's message into its reply. `bell_for` makes a stream's bell.
@@ -48,7 +47,9 @@ impl Services {
 
     async fn step(&self, client: PublicKey, id: u64, bell: Bell, step: Step) -> Result<Reply, Failure> {
         match step {
-            Step::Open { host, port } => self.streams.open(client, id, bell, connect(self.find(&host, port)?)).await?,
+            Step::Open { host, port } => {
+                self.streams.open(client, id, bell, connect(self.find(&host, port)?.to_owned())).await?
+            }
             Step::Exchange(exchange) => {
                 return self.streams.exchange(client, id, bell, exchange).await.map(Reply::Slice);
             }
@@ -58,9 +59,9 @@ impl Services {
     }
 
     /// The plain service listed as `host:port`, or else as `host`. Names are only compared, never resolved.
-    fn find(&self, host: &str, port: u16) -> Result<SocketAddr, Failure> {
+    fn find(&self, host: &str, port: u16) -> Result<&str, Failure> {
         let plain = self.listed.iter().filter(|(_, listed)| listed.service.protocol == Protocol::Plain);
-        let plain = plain.map(|(name, listed)| (name, listed.service.address));
+        let plain = plain.map(|(name, listed)| (name, listed.service.address.as_str()));
         let host = host.strip_suffix('.').unwrap_or(host);
         let named = |wanted: &str| plain.clone().find(|(name, _)| name.eq_ignore_ascii_case(wanted));
         let found = named(&format!("{host}:{port}")).or_else(|| named(host)).map(|(_, address)| address);
@@ -71,23 +72,22 @@ impl Services {
         let listed =
             self.listed.get(name).ok_or_else(|| Failure::Unlisted { listed: self.listed.keys().cloned().collect() })?;
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
-        timeout(REPLY_TIMEOUT, call_plain(listed.service.address, body)).await.unwrap_or(Err(Failure::NoReply))
+        timeout(REPLY_TIMEOUT, call_plain(&listed.service.address, body)).await.unwrap_or(Err(Failure::NoReply))
     }
 }
 
 /// Until [`end_cleanly`], losing the connection resets it, so a service never takes part of a message for the whole.
-pub async fn connect(address: SocketAddr) -> Result<TcpStream, Failure> {
+pub async fn connect(address: impl ToSocketAddrs) -> Result<TcpStream, Failure> {
     let connected = async {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_zero_linger()?;
-        let stream = timeout(CONNECT_TIMEOUT, socket.connect(address)).await??;
+        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        stream.set_zero_linger()?;
         stream.set_nodelay(true)?;
         io::Result::Ok(stream)
     };
     connected.await.map_err(|_| Failure::Unreachable)
 }
 
-async fn call_plain(address: SocketAddr, body: &[u8]) -> Result<Vec<u8>, Failure> {
+async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
     let mut connection = connect(address).await?;
     let (reader, mut writer) = connection.split();
     let (mut reader, mut reply) = (reader.take(MAX_BODY_BYTES as u64 + 1), Vec::new());
@@ -105,9 +105,9 @@ mod tests {
 
     use super::*;
 
-    async fn echo() -> SocketAddr {
+    async fn echo() -> String {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap();
+        let address = format!("localhost:{}", listener.local_addr().unwrap().port());
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
                 let (mut reader, mut writer) = stream.into_split();
@@ -129,12 +129,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_stream_finds_only_what_is_listed() {
-        let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let at = |port| format!("127.0.0.1:{port}");
         let listed = [("wiki", 1), ("wiki:22", 2), ("git.example:443", 3)];
         let listed = listed.map(|(name, port)| (name.into(), Service { address: at(port), protocol: Protocol::Plain }));
         let services = Services::new(&listed.into(), streams());
         let asked = [("WIKI.", 80), ("wiki", 22), ("git.example", 443), ("git.example", 80), ("127.0.0.1", 1)];
-        let found = asked.map(|(host, port)| services.find(host, port).ok());
+        let found = asked.map(|(host, port)| services.find(host, port).ok().map(str::to_owned));
         assert_eq!(found, [Some(at(1)), Some(at(2)), Some(at(3)), None, None]);
     }
 
@@ -152,13 +152,13 @@ mod tests {
     async fn only_listed_services_are_reached_and_replies_come_back_whole() {
         let address = echo().await;
         let listed = [("framed", Protocol::Framed), ("plain", Protocol::Plain)];
-        let listed = listed.map(|(name, protocol)| (name.into(), Service { address, protocol }));
+        let listed = listed.map(|(name, protocol)| (name.into(), Service { address: address.clone(), protocol }));
         let (services, large) = (Services::new(&listed.into(), streams()), vec![7; MAX_BODY_BYTES]);
         let (small_reply, large_reply) = tokio::join!(ask(&services, "plain", b"hi"), ask(&services, "plain", &large));
         assert_eq!((small_reply, large_reply), (Reply::Body(b"hi".to_vec()), Reply::Body(large)));
         let over = ask(&services, "plain", &vec![7; MAX_BODY_BYTES + 1]).await;
         assert_eq!(over, Reply::Failed(Failure::ReplyTooLarge));
         let listed = vec!["framed".to_owned(), "plain".to_owned()];
-        assert_eq!(ask(&services, &address.to_string(), b"").await, Reply::Failed(Failure::Unlisted { listed }));
+        assert_eq!(ask(&services, &address, b"").await, Reply::Failed(Failure::Unlisted { listed }));
     }
 }

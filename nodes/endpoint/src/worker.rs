@@ -62,7 +62,7 @@ pub fn run(
     let (bells, rung) = mpsc::unbounded_channel();
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone())),
-        framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address))).collect(),
+        framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
         circuits: Reception::new(backend.key, keys, &mut rand::rng())
             .sharing(backend.senders.clone())
             .serving(ServiceList::new(services.keys())),

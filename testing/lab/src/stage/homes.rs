@@ -69,9 +69,9 @@ impl Stage {
         let settings = match member.part {
             Part::Relay(index) => toml::to_string(&self.relay_config(index, claimed))?,
             Part::Endpoint(index) => {
-                let service = Service { address: member.at(SERVICE_PORT), protocol: Protocol::Framed };
+                let service = Service { address: member.at(SERVICE_PORT).to_string(), protocol: Protocol::Framed };
                 let mut services = BTreeMap::from([(echo::SERVICE.to_owned(), service)]);
-                let local = |port| Service { address: ([127, 0, 0, 1], port).into(), protocol: Protocol::Plain };
+                let local = |port| Service { address: format!("127.0.0.1:{port}"), protocol: Protocol::Plain };
                 services.extend(self.local_services.iter().map(|&(name, port)| (name.to_owned(), local(port))));
                 toml::to_string(&alibi_endpoint::Config { listen, position, threads: self.threads(index), services })?
             }
