@@ -13,7 +13,7 @@ pub type Contact = (Peer, Point);
 /// A way in for a client that has no snapshot: good for payload-free circuits only.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contacts {
-    /// The only relays that may see her address.
+    /// The only relays that may see her address. One may be named twice, with an address of each family.
     pub volunteers: Vec<Contact>,
     /// They outlast volunteers. None is an entry, unless she has agreed to find new volunteers by it.
     pub landmarks: Vec<Contact>,
@@ -46,6 +46,7 @@ impl From<MixedContacts> for Contacts {
 impl Contacts {
     /// If a twentieth leave each hour, one of this many is left after a day in all but one case in 4,000.
     const VOLUNTEERS: usize = 24;
+    const IPV6_VOLUNTEERS: usize = 12;
     const LANDMARKS: usize = 6;
 
     /// Every endpoint, and a few relays. `salt` picks which.
@@ -60,11 +61,17 @@ impl Contacts {
                 Kind::Landmark { .. } => landmarks.push(entry),
             }
         }
-        let pick = |mut relays: Vec<&Entry>, count| {
+        for relays in [&mut volunteers, &mut landmarks] {
             relays.sort_by_cached_key(|entry| Hash::of_parts(&[&salt.to_le_bytes(), &entry.key.0]));
-            relays.iter().take(count).map(|entry| (entry.peer(), entry.place())).collect()
-        };
-        Self { volunteers: pick(volunteers, Self::VOLUNTEERS), landmarks: pick(landmarks, Self::LANDMARKS), bureaus }
+        }
+        let contact = |entry: &&Entry| (entry.peer(), entry.place());
+        let second = |entry: &&Entry| Some((entry.as_entry(true).filter(|it| *it != entry.peer())?, entry.place()));
+        let seconds = volunteers.iter().filter_map(second).take(Self::IPV6_VOLUNTEERS);
+        Self {
+            volunteers: volunteers.iter().take(Self::VOLUNTEERS).map(contact).chain(seconds).collect(),
+            landmarks: landmarks.iter().take(Self::LANDMARKS).map(contact).collect(),
+            bureaus,
+        }
     }
 
     /// Whether a client could start from these alone.

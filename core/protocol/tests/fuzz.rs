@@ -86,8 +86,14 @@ fn no_changed_hello_or_registration_is_still_signed() {
     assert!(survivors(&hello).iter().all(|mutant| mutant.is_signed(b"binding") == (*mutant == hello)));
 
     let endorsement = Endorsement::new(&identity(), &identity().public());
-    let descriptor =
-        Descriptor { port: 1, circuit_key: CircuitKey([1; 32]), claimed: place(), capacity: 9, endorsement };
+    let descriptor = Descriptor {
+        port: 1,
+        ipv6: None,
+        circuit_key: CircuitKey([1; 32]),
+        claimed: place(),
+        capacity: 9,
+        endorsement,
+    };
     let ticket = Ticket { position: 3, seal: [4; 16] };
     let signed = Registration::new(&identity(), descriptor, ticket);
     let request = registration::Request { nonce: u64::MAX, registration: Some(signed.clone()) }.encode();

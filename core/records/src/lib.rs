@@ -8,9 +8,11 @@ mod network;
 pub mod receipts;
 pub mod registration;
 pub mod roster;
+mod scope;
 pub mod snapshot;
 mod stored;
 pub mod volunteers;
 
 pub use confirmation::Confirmation;
 pub use network::{DirectoryReplica, Network};
+pub use scope::Scope;

@@ -3,7 +3,7 @@
 //! It asks for a ticket, which shows that it receives at its address, and sends it back inside a signed
 //! descriptor. Requests are padded to be longer than any answer, and the padding ends with the version of cells.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use alibi_base::version::{CELLS, Mismatch};
@@ -14,7 +14,7 @@ use rand::{CryptoRng, Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::snapshot::CircuitKey;
-use crate::{Confirmation, Network};
+use crate::{Confirmation, Network, stored};
 
 /// The length of every request.
 pub const REQUEST_BYTES: usize = 400;
@@ -33,8 +33,11 @@ const REFRESH: Duration = Duration::from_secs(300);
 
 /// What a node says of itself. Its IP address is the one that its registration comes from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "stored::Descriptor", into = "stored::Descriptor")]
 pub struct Descriptor {
     pub port: u16,
+    /// A second address, with the same port.
+    pub ipv6: Option<Ipv6Addr>,
     pub circuit_key: CircuitKey,
     pub claimed: Point,
     pub capacity: u32,
@@ -219,6 +222,11 @@ impl Registrar {
         Hold { claimed: self.descriptor.claimed, run: self.descriptor.circuit_key, confirmation }
     }
 
+    /// Sets the second address of its next registration.
+    pub fn offer_ipv6(&mut self, address: Option<Ipv6Addr>) {
+        self.descriptor.ipv6 = address;
+    }
+
     /// Whether the node must ignore cells, because proofs would rest on a place that is not confirmed.
     pub fn is_held(&self, now: Stamp) -> bool {
         self.confirmation.as_ref().is_some_and(|confirmation| !confirmation.is_confirmed(now))
@@ -300,6 +308,18 @@ impl Registrar {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_descriptor_without_ipv6_keeps_the_bytes_that_earlier_releases_stored() {
+        let (node, claimed) = (Identity::from_seed([1; 32]), "1,2".parse().unwrap());
+        let (circuit_key, endorsement) = (CircuitKey([7; 32]), Endorsement::new(&node, &node.public()));
+        for port in [0, 1, 7400, u16::MAX] {
+            let plain = Descriptor { port, ipv6: None, circuit_key, claimed, capacity: 9, endorsement };
+            assert_eq!(codec::encode(&plain), codec::encode(&(port, circuit_key, claimed, 9_u32, endorsement)));
+            let both = [Descriptor { ipv6: "2001:db8::1".parse().ok(), ..plain.clone() }, plain];
+            assert_eq!(codec::decode(&codec::encode(&both)), Ok(both));
+        }
+    }
 
     #[test]
     fn a_node_of_another_version_is_told_which_side_is_older() {

@@ -3,7 +3,7 @@
 //! A head has two Merkle roots. A proof rests only on *anchors* (landmarks and endpoints), whose places were
 //! surveyed and which seldom change, so a client can follow the volunteers' churn without fetching new paths.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use alibi_base::{Hash, Identity, Peer, PublicKey, Signature, codec};
 use alibi_proof::{Disc, Point};
@@ -39,6 +39,8 @@ pub enum Kind {
     /// `claimed` is only the volunteer's word: it may guide a plan, and never enters an inequality.
     Volunteer {
         claimed: Point,
+        /// Where it also takes cells, on the same port. Only reporters who have no IPv4 use it.
+        ipv6: Option<Ipv6Addr>,
     },
     /// `steady` is the operator's statement that the host is one physical machine, which nothing pauses or migrates.
     Landmark {
@@ -57,6 +59,15 @@ impl Entry {
         Peer { key: self.key, address: self.address }
     }
 
+    /// How a client reaches it as her entry, if she can.
+    pub fn as_entry(&self, ipv6_only: bool) -> Option<Peer> {
+        match self.kind {
+            Kind::Volunteer { .. } if !ipv6_only || self.address.is_ipv6() => Some(self.peer()),
+            Kind::Volunteer { ipv6, .. } => Some(Peer { key: self.key, address: (ipv6?, self.address.port()).into() }),
+            _ => None,
+        }
+    }
+
     /// The disc that a proof may rely on. A volunteer has none.
     pub fn surveyed(&self) -> Option<Disc> {
         match self.kind {
@@ -68,7 +79,7 @@ impl Entry {
     /// Where it is said to be: for planning only.
     pub fn place(&self) -> Point {
         match self.kind {
-            Kind::Volunteer { claimed } => claimed,
+            Kind::Volunteer { claimed, .. } => claimed,
             Kind::Landmark { surveyed, .. } | Kind::Endpoint { surveyed, .. } => surveyed.centre,
         }
     }

@@ -3,14 +3,16 @@
 //! The encoding names no field, and a variant is known by its position. So what a later release adds is a further
 //! variant here, and every earlier value keeps its bytes.
 
-use std::net::SocketAddr;
+use std::marker::PhantomData;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use alibi_proof::{Disc, Point, Reason, StageTimes, Timings};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::snapshot::SnapshotId;
-use crate::{roster, snapshot};
+use crate::registration::Endorsement;
+use crate::snapshot::{CircuitKey, SnapshotId};
+use crate::{registration, roster, snapshot};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "snake_case")]
@@ -20,12 +22,14 @@ pub enum Kind {
     Endpoint { name: String, surveyed: Disc },
     SteadyLandmark { surveyed: Disc },
     SteadyEndpoint { name: String, surveyed: Disc },
+    Ipv6Volunteer { claimed: Point, ipv6: Ipv6Addr },
 }
 
 impl From<snapshot::Kind> for Kind {
     fn from(kind: snapshot::Kind) -> Self {
         match kind {
-            snapshot::Kind::Volunteer { claimed } => Self::Volunteer { claimed },
+            snapshot::Kind::Volunteer { claimed, ipv6: None } => Self::Volunteer { claimed },
+            snapshot::Kind::Volunteer { claimed, ipv6: Some(ipv6) } => Self::Ipv6Volunteer { claimed, ipv6 },
             snapshot::Kind::Landmark { surveyed, steady: false } => Self::Landmark { surveyed },
             snapshot::Kind::Landmark { surveyed, steady: true } => Self::SteadyLandmark { surveyed },
             snapshot::Kind::Endpoint { name, surveyed, steady: false } => Self::Endpoint { name, surveyed },
@@ -37,7 +41,8 @@ impl From<snapshot::Kind> for Kind {
 impl From<Kind> for snapshot::Kind {
     fn from(kind: Kind) -> Self {
         match kind {
-            Kind::Volunteer { claimed } => Self::Volunteer { claimed },
+            Kind::Volunteer { claimed } => Self::Volunteer { claimed, ipv6: None },
+            Kind::Ipv6Volunteer { claimed, ipv6 } => Self::Volunteer { claimed, ipv6: Some(ipv6) },
             Kind::Landmark { surveyed } => Self::Landmark { surveyed, steady: false },
             Kind::SteadyLandmark { surveyed } => Self::Landmark { surveyed, steady: true },
             Kind::Endpoint { name, surveyed } => Self::Endpoint { name, surveyed, steady: false },
@@ -98,6 +103,40 @@ impl From<Role> for roster::Role {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Descriptor(Listening, CircuitKey, Point, u32, Endorsement);
+
+impl From<registration::Descriptor> for Descriptor {
+    fn from(it: registration::Descriptor) -> Self {
+        Self(Listening(it.port, it.ipv6), it.circuit_key, it.claimed, it.capacity, it.endorsement)
+    }
+}
+
+impl From<Descriptor> for registration::Descriptor {
+    fn from(Descriptor(Listening(port, ipv6), circuit_key, claimed, capacity, endorsement): Descriptor) -> Self {
+        Self { port, ipv6, circuit_key, claimed, capacity, endorsement }
+    }
+}
+
+/// A bare port, or else a number that is no port, and then the port and an IPv6 address.
+struct Listening(u16, Option<Ipv6Addr>);
+
+impl Serialize for Listening {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match *self {
+            Self(port, None) => (port,).serialize(to),
+            Self(port, ipv6) => (1_u32 << 16, (port, ipv6)).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Listening {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (port, rest) = escaped(from, |number| number > u16::MAX.into())?;
+        Ok(rest.map_or(Self(port as u16, None), |(port, ipv6)| Self(port, ipv6)))
+    }
+}
+
 /// What a claim measured. Each variant with times begins with the RTT and the two legs' times.
 #[derive(Serialize, Deserialize)]
 pub enum Measured {
@@ -136,34 +175,38 @@ impl Serialize for SnapshotId {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match *self {
             Self { number: number @ 1.., hash: None } => (number,).serialize(to),
-            Self { number, hash } => (0_u64, number, hash.unwrap_or_default()).serialize(to),
+            Self { number, hash } => (0_u64, (number, hash.unwrap_or_default())).serialize(to),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for SnapshotId {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        struct Fields;
+        let (number, rest) = escaped(from, |number| number == 0)?;
+        Ok(rest.map_or(Self { number, hash: None }, |(number, hash)| Self { number, hash: Some(hash) }))
+    }
+}
 
-        impl<'de> Visitor<'de> for Fields {
-            type Value = SnapshotId;
+/// Reads a number, and if it is one that no earlier release wrote, what follows it.
+fn escaped<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+    is_escape: fn(u64) -> bool,
+) -> Result<(u64, Option<T>), D::Error> {
+    struct Fields<T>(fn(u64) -> bool, PhantomData<T>);
 
-            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-                f.write_str("a snapshot's number, or 0, its number and its hash")
-            }
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Fields<T> {
+        type Value = (u64, Option<T>);
 
-            fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<SnapshotId, A::Error> {
-                let short = || A::Error::invalid_length(0, &self);
-                Ok(match fields.next_element()?.ok_or_else(short)? {
-                    0_u64 => SnapshotId {
-                        number: fields.next_element()?.ok_or_else(short)?,
-                        hash: Some(fields.next_element()?.ok_or_else(short)?),
-                    },
-                    number => SnapshotId { number, hash: None },
-                })
-            }
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a number, or an escape and what it announces")
         }
 
-        from.deserialize_tuple(3, Fields)
+        fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+            let short = || A::Error::invalid_length(0, &self);
+            let number = fields.next_element()?.ok_or_else(short)?;
+            Ok((number, if self.0(number) { Some(fields.next_element()?.ok_or_else(short)?) } else { None }))
+        }
     }
+
+    from.deserialize_tuple(2, Fields(is_escape, PhantomData))
 }

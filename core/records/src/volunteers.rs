@@ -88,7 +88,7 @@ mod tests {
     use crate::snapshot::{CircuitKey, Head, Kind};
 
     fn volunteer(number: u8) -> Entry {
-        let (key, kind) = (PublicKey([number; 32]), Kind::Volunteer { claimed: "1,2".parse().unwrap() });
+        let (key, kind) = (PublicKey([number; 32]), Kind::Volunteer { claimed: "1,2".parse().unwrap(), ipv6: None });
         let address = ([10, 0, 0, number], 1).into();
         Entry { key, address, circuit_key: CircuitKey([0; 32]), operator: key, capacity: 1, kind }
     }

@@ -94,3 +94,17 @@ fn a_packet_that_is_read_late_arrives_soon_after_it_left_and_never_before() {
     });
     assert!(credited);
 }
+
+#[test]
+fn a_socket_bound_everywhere_answers_ipv4_from_the_address_that_was_called() {
+    let (caller, called) = (loopback(), Socket::bind_everywhere(0).unwrap());
+    let address = ([127, 3, 2, 1], called.local_addr().port()).into();
+    let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+    outbox.push(address, None, 0, b"call");
+    caller.send(&mut outbox);
+    called.receive(&mut inbox, PATIENCE).unwrap();
+    inbox.datagrams().for_each(|call| (0..2).for_each(|_| outbox.push(call.peer, call.local, 0, b"answer")));
+    called.send(&mut outbox);
+    caller.receive(&mut inbox, PATIENCE).unwrap();
+    assert_eq!(inbox.datagrams().next().map(|answer| (answer.peer, answer.bytes.len())), Some((address, 6)));
+}

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use alibi_base::{Hash, Identity, PublicKey};
-use alibi_records::merkle;
 use alibi_records::registration::{Descriptor, Standing};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::{CircuitKey, Delta, Entry, Head, Kind};
+use alibi_records::{Scope, merkle};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
@@ -212,7 +212,7 @@ impl Record {
 
     /// Its entry, or why it has none.
     fn entry(&self, key: &PublicKey, roster: &Roster) -> Result<Entry, Standing> {
-        let Descriptor { port, circuit_key, claimed, capacity, endorsement } = self.descriptor;
+        let Descriptor { port, ipv6, circuit_key, claimed, capacity, endorsement } = self.descriptor;
         if [key, &endorsement.operator].iter().any(|key| roster.role(key) == Some(&Role::Banned)) {
             return Err(Standing::Banned);
         }
@@ -229,7 +229,8 @@ impl Record {
             Some(Member { role: Role::Endpoint { surveyed, steady }, name, .. }) => {
                 Kind::Endpoint { name: name.clone(), surveyed: *surveyed, steady: *steady }
             }
-            _ => Kind::Volunteer { claimed },
+            // Nothing shows that the address is the relay's, so it must not lead into a reporter's own network.
+            _ => Kind::Volunteer { claimed, ipv6: ipv6.filter(|&ipv6| Scope::of(self.ip).allows_ipv6(ipv6)) },
         };
         let address = SocketAddr::new(self.ip, port);
         let entry = Entry { key: *key, address, circuit_key, operator: endorsement.operator, capacity, kind };

@@ -34,6 +34,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     let keys = NodeKeys::new(&identity, &mut rand::rng());
     let descriptor = Descriptor {
         port: sockets[0].local_addr().port(),
+        ipv6: None,
         circuit_key: CircuitKey(keys.circuit_key()),
         claimed: config.position,
         capacity: u32::MAX,

@@ -33,7 +33,10 @@ struct Listed {
 impl Services {
     pub fn new(services: &BTreeMap<String, Service>, streams: Streams) -> Self {
         let listed = |service| Listed { service, room: Semaphore::new(MAX_WAITING) };
-        Self { listed: services.iter().map(|(name, service)| (name.clone(), listed(service.clone()))).collect(), streams }
+        Self {
+            listed: services.iter().map(|(name, service)| (name.clone(), listed(service.clone()))).collect(),
+            streams,
+        }
     }
 
     /// Turns any request but a framed service's message into its reply. `bell_for` makes a stream's bell.

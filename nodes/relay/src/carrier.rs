@@ -5,13 +5,12 @@ use alibi_net::udp::Outbox;
 use alibi_onion::relay::Limits;
 use alibi_onion::survey::SURVEY_BYTES;
 use alibi_onion::{CELL_BYTES, Incoming, NodeKeys, Relay};
-use alibi_records::Network;
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
+use alibi_records::{Network, Scope};
 use rand::CryptoRng;
 
 use crate::hook::{Controls, Hooked};
-use crate::scope::Scope;
 use crate::uplink::Uplink;
 use crate::{Config, Hook};
 
@@ -36,6 +35,7 @@ impl<H: Hook> Carrier<H> {
         let keys = NodeKeys::new(identity, random);
         let descriptor = Descriptor {
             port: config.listen.port(),
+            ipv6: None,
             circuit_key: CircuitKey(keys.circuit_key()),
             claimed: config.position,
             capacity: config.offered_per_s(),

@@ -7,10 +7,10 @@ mod admission;
 mod carrier;
 mod config;
 mod hook;
+mod ipv6;
 mod month;
 mod node;
 mod pages;
-mod scope;
 mod status;
 mod uplink;
 

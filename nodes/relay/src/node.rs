@@ -1,5 +1,6 @@
 //! The packet loop.
 
+use std::net::Ipv6Addr;
 use std::time::Duration;
 
 use alibi_base::{Home, Identity, PublicKey, Stamp, codec};
@@ -14,7 +15,7 @@ use anyhow::Context;
 use crate::carrier::{Carrier, Heard};
 use crate::month::Month;
 use crate::status::{self, MonthStatus, UNHEARD_S};
-use crate::{Config, Hook, Status, Survey};
+use crate::{Config, Hook, Status, Survey, ipv6};
 
 /// How often a resting relay looks at the calendar.
 const REST: Duration = Duration::from_secs(60);
@@ -41,7 +42,11 @@ pub struct Node<H> {
 impl<H: Hook> Node<H> {
     pub fn start(home: &Home, hook: H, survey: Option<Survey>) -> anyhow::Result<Self> {
         let (config, identity, network) = (Config::of(home)?, home.identity()?, Network::of(home)?);
-        let socket = Socket::bind(config.listen).with_context(|| format!("cannot listen on UDP {}", config.listen))?;
+        let socket = match config.listen {
+            listen if listen.ip().is_unspecified() => Socket::bind_everywhere(listen.port()),
+            listen => Socket::bind(listen),
+        };
+        let socket = socket.with_context(|| format!("cannot listen on UDP {}", config.listen))?;
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         if config.landmark {
@@ -124,6 +129,11 @@ impl<H: Hook> Node<H> {
         }
         if self.carrier.tick(now) {
             self.registering.get_or_insert(now);
+            if self.socket.local_addr().ip() == Ipv6Addr::UNSPECIFIED {
+                let address = ipv6::own_address(self.carrier.uplink.scope);
+                self.carrier.registrar.offer_ipv6(address);
+                self.carrier.uplink.ipv6 = address.map(Into::into);
+            }
         }
     }
 

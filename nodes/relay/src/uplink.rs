@@ -10,11 +10,11 @@ use alibi_onion::client::Cause;
 use alibi_onion::relay::{Application, Host};
 use alibi_onion::survey::Load;
 use alibi_onion::{Outgoing, Pacer};
+use alibi_records::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::config::HEADER_BYTES;
-use crate::scope::Scope;
 
 /// The rate cap counts in units of this size, rounded up.
 const UNIT_BYTES: usize = 96;
@@ -41,6 +41,8 @@ pub struct Uplink {
     pub now: Stamp,
     /// The address at which the datagram in hand arrived. What it causes leaves from there.
     pub local: Option<IpAddr>,
+    /// The IPv6 address that it is listed with. A reporter's firewall takes answers from no other.
+    pub ipv6: Option<IpAddr>,
     admission: Admission,
     /// How many of the packets sent the admission rule has been told of, and the rate that it made of them.
     metered: u64,
@@ -52,7 +54,7 @@ pub struct Uplink {
     pub rise_us: u32,
     pub offered_per_s: u32,
     rate: Option<Pacer>,
-    scope: Scope,
+    pub scope: Scope,
 }
 
 impl Uplink {
@@ -63,6 +65,7 @@ impl Uplink {
             outbox: Outbox::default(),
             now: Stamp::default(),
             local: None,
+            ipv6: None,
             admission: Admission::new(config.offered_per_s()),
             metered: 0,
             packets_per_s: 0,
@@ -88,7 +91,8 @@ impl Uplink {
     pub fn push(&mut self, to: SocketAddr, tag: u64, bytes: &[u8]) {
         self.totals.packets_sent += 1;
         self.count(bytes);
-        self.outbox.push(to, self.local.filter(|local| local.is_ipv4() == to.is_ipv4()), tag, bytes);
+        let from = self.local.into_iter().chain(self.ipv6).find(|own| own.is_ipv4() == to.is_ipv4());
+        self.outbox.push(to, from, tag, bytes);
     }
 }
 

@@ -34,7 +34,7 @@ fn entry(number: u8) -> Entry {
     let (key, address) = (PublicKey([number; 32]), ([127, 0, 0, number], 9000).into());
     let kind = match number {
         ..5 => Kind::Landmark { surveyed: Disc::new(city(number), 1000), steady: false },
-        _ => Kind::Volunteer { claimed: city(number) },
+        _ => Kind::Volunteer { claimed: city(number), ipv6: None },
     };
     Entry { key, address, circuit_key: CircuitKey(key.0), operator: key, capacity: 1000, kind }
 }

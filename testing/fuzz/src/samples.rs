@@ -87,7 +87,7 @@ pub static ENTRIES: LazyLock<Vec<Entry>> = LazyLock::new(|| {
         let kind = match number {
             0 => Kind::Endpoint { name: "paris".into(), surveyed: Disc::new(place, 1000), steady: false },
             1 => Kind::Landmark { surveyed: Disc::new(place, 1000), steady: false },
-            _ => Kind::Volunteer { claimed: place },
+            _ => Kind::Volunteer { claimed: place, ipv6: None },
         };
         let address = ([192, 0, 2, number], 7400).into();
         Entry { key, address, circuit_key: CircuitKey(key.0), operator: key, capacity: 10_000, kind }
@@ -117,7 +117,7 @@ pub fn goal() -> Goal {
 pub fn registration() -> Registration {
     let identity = Identity::from_seed([9; 32]);
     let (circuit_key, endorsement) = (CircuitKey([1; 32]), Endorsement::new(&identity, &identity.public()));
-    let descriptor = Descriptor { port: 1, circuit_key, claimed: point(PARIS), capacity: 9, endorsement };
+    let descriptor = Descriptor { port: 1, ipv6: None, circuit_key, claimed: point(PARIS), capacity: 9, endorsement };
     Registration::new(&identity, descriptor, Ticket { position: 3, seal: [4; 16] })
 }
 

@@ -256,7 +256,7 @@ impl Rig {
         let socket = UdpSocket::bind((loopback(), 0)).await?;
         let (port, circuit_key) = (socket.local_addr()?.port(), CircuitKey(rand::random()));
         let endorsement = Endorsement::new(&self.operator, &identity.public());
-        let descriptor = Descriptor { port, circuit_key, claimed, capacity: 1000, endorsement };
+        let descriptor = Descriptor { port, ipv6: None, circuit_key, claimed, capacity: 1000, endorsement };
         let (mut registrar, mut answer) =
             (Registrar::new(&self.network, identity.clone(), descriptor, &mut rand::rng()), [0; 512]);
         let attempt = async || {

@@ -54,6 +54,7 @@ impl Endpoint {
         let keys = NodeKeys::new(&identity, random);
         let descriptor = Descriptor {
             port: NODE_PORT,
+            ipv6: None,
             circuit_key: CircuitKey(keys.circuit_key()),
             claimed: point(member.place),
             capacity: u32::MAX,

@@ -13,7 +13,7 @@ const DIVERTED: Ending = Ending::Stopped { explained: false };
 fn volunteer(number: u8) -> Entry {
     let (key, claimed) = (PublicKey(Hash::of("test", &number).0), "40.42,-3.7".parse().unwrap());
     let (address, circuit_key) = (([10, 0, 0, number], 9000).into(), CircuitKey(key.0));
-    Entry { key, address, circuit_key, operator: key, capacity: 10_000, kind: Kind::Volunteer { claimed } }
+    Entry { key, address, circuit_key, operator: key, capacity: 10_000, kind: Kind::Volunteer { claimed, ipv6: None } }
 }
 
 fn id(relay: &Entry) -> RelayId {

@@ -64,6 +64,8 @@ pub struct Request {
     pub may_scout: bool,
     /// The standard deviation of the RTT of its own link, or zero if that is unknown.
     pub jitter_us: u32,
+    /// It has no IPv4, so its entry and its scouts need an IPv6 address.
+    pub ipv6_only: bool,
 }
 
 impl Request {
@@ -73,7 +75,15 @@ impl Request {
     pub const MOST_PINGS: usize = 80;
 
     pub fn new(goal: Goal) -> Self {
-        Self { goal, guards: Vec::new(), shunned: Vec::new(), pings: Vec::new(), may_scout: false, jitter_us: 0 }
+        Self {
+            goal,
+            guards: Vec::new(),
+            shunned: Vec::new(),
+            pings: Vec::new(),
+            may_scout: false,
+            jitter_us: 0,
+            ipv6_only: false,
+        }
     }
 
     pub fn is_within_limits(&self) -> bool {

@@ -42,6 +42,8 @@ pub enum Cause {
     /// Circuits that should have proved did not, when they were tried.
     ProbesFail,
     NoPlanner,
+    /// A circuit would prove if the client had IPv4.
+    NoIpv6Entry,
 }
 
 impl Cause {
@@ -58,6 +60,7 @@ impl Cause {
                 "forbid less, or ask the operator for a bureau or landmark elsewhere (`alibi explain` tries places)"
             }
             Self::NoNearRelay | Self::TooFewRelays => "tell the operator where more relays are needed",
+            Self::NoIpv6Entry => "try a network that has IPv4, or tell the operator where such relays are needed",
             Self::UnknownEndpoint | Self::ProbesFail | Self::NoPlanner => {
                 "try again shortly, and tell the operator if it lasts"
             }
@@ -117,6 +120,7 @@ impl fmt::Display for Cause {
             Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
             Self::Busy => write!(out, "the relays that could prove this are full; try again shortly"),
             Self::ProbesFail => write!(out, "every circuit that was tried was too slow or broke"),
+            Self::NoIpv6Entry => write!(out, "you have only IPv6, and no relay that could be your entry has it"),
             Self::NoPlanner => write!(out, "no planner answers, and no earlier plan is left"),
         }
     }

@@ -107,7 +107,8 @@ impl Inbox {
         let stamped = meta.timestamp.filter(|_| at.len() == meta.len);
         let Some(seam) = &socket.seam else {
             let peer = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
-            return self.packets.push(Packet { peer, local: meta.dst_ip, tag: 0, at, stamped });
+            let local = meta.dst_ip.map(|ip| ip.to_canonical());
+            return self.packets.push(Packet { peer, local, tag: 0, at, stamped });
         };
         if let Some((frame, bytes)) = seam.open(meta.addr, &self.buffer[at.clone()]) {
             let (start, local) = (at.start + Frame::BYTES, Some((*frame.to.ip()).into()));

@@ -56,6 +56,16 @@ impl Socket {
         Self::bind_behind(address, Seam::current())
     }
 
+    /// Binds a port on every address, of both families unless the kernel has no IPv6.
+    pub fn bind_everywhere(port: u16) -> io::Result<Self> {
+        match Self::bind((Ipv6Addr::UNSPECIFIED, port).into()) {
+            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => {
+                Self::bind((Ipv4Addr::UNSPECIFIED, port).into())
+            }
+            bound => bound,
+        }
+    }
+
     /// Binds behind the given seam, whatever the environment says.
     pub fn bind_behind(address: SocketAddr, seam: Option<Seam>) -> io::Result<Self> {
         Self::new(open(address, false)?, seam)
@@ -176,6 +186,9 @@ pub fn every_address(like: SocketAddr) -> IpAddr {
 /// Behind 1:1 NAT, the address that others use is on none of the host's interfaces. The port is then taken on them all.
 pub fn open(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
     let socket = socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::DGRAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
     socket.set_reuse_port(shared)?;
     socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
     socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;

@@ -24,7 +24,7 @@ impl Directory {
         let key = node(number).public();
         let (claimed, endorsement) = (place.parse().unwrap(), Endorsement::new(&node(0), &key));
         let descriptor =
-            Descriptor { port: 1, circuit_key: CircuitKey([start; 32]), claimed, capacity: 1, endorsement };
+            Descriptor { port: 1, ipv6: None, circuit_key: CircuitKey([start; 32]), claimed, capacity: 1, endorsement };
         Application { key, ip: [192, 0, 2, 1].into(), descriptor, ticket_position: self.listing.position() }
     }
 
@@ -114,4 +114,17 @@ fn one_address_holds_a_bounded_number_of_relays_and_a_ban_on_their_operator_drop
     assert_eq!(directory.publish(), (limit.into(), 0));
     directory.enrol(0, Role::Banned);
     assert_eq!(directory.publish(), (0, 0));
+}
+
+#[test]
+fn a_public_relay_is_listed_with_an_ipv6_address_only_if_that_is_public_too() {
+    for address in ["2001:db8::1", "::1", "fe80::1", "fd00::1", "ff02::1", "::ffff:192.0.2.7"] {
+        let mut directory = Directory::default();
+        let mut application = directory.application(1, 1, PARIS);
+        application.descriptor.ipv6 = address.parse().ok();
+        directory.listing.register(application, &directory.view.roster);
+        directory.publish();
+        let listed = directory.view.entries[&node(1).public()].as_entry(true);
+        assert_eq!(listed.is_some(), address.starts_with("2001"), "{address}");
+    }
 }

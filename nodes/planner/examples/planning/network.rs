@@ -69,7 +69,7 @@ impl<'a> Network<'a> {
         let relays = world.relays.iter().map(|relay| {
             let kind = match relay.landmark {
                 true => Kind::Landmark { surveyed: surveyed(relay.place), steady },
-                false => Kind::Volunteer { claimed: point(relay.claimed) },
+                false => Kind::Volunteer { claimed: point(relay.claimed), ipv6: None },
             };
             (&relay.name, &relay.operator, relay.claimed_capacity, kind)
         });

@@ -20,7 +20,7 @@ pub(crate) use self::node::{Node, Traffic};
 use self::places::Places;
 pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
 use self::supply::Supplies;
-pub(crate) use self::supply::Supply;
+pub(crate) use self::supply::{Offer, Supply};
 use self::tables::Tables;
 pub(crate) use self::tables::{Onward, Toward};
 use alibi_protocol::advice::{Feedback, Heard, Outcome, RelayId, Timing};

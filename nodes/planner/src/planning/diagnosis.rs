@@ -16,19 +16,21 @@ const NOTABLE_LAST_MILE_US: f32 = 1_000.0;
 impl Planning {
     /// Why a search gave no circuit.
     pub(super) fn cause(&self, search: &Search, random: &mut impl Rng) -> Cause {
-        let setting = search.scene.setting;
-        let mut would_do = |shunned| {
-            let request = Request { shunned, ..setting.request.clone() };
+        let (setting, ipv6_only) = (search.scene.setting, search.scene.setting.request.ipv6_only);
+        let mut would_do = |shunned, ipv6_only| {
+            let request = Request { shunned, ipv6_only, ..setting.request.clone() };
             Setting::new(self, Traffic::Idle, setting.map, &request, setting.endpoint).is_ok_and(|setting| {
                 !Search::new(&Scene::new(&setting, Outlook::Sure)).routes(LEAST_SLACK, random).is_empty()
             })
         };
         let (relays, stopped): (Vec<_>, Vec<_>) =
             setting.request.shunned.iter().partition(|&&id| setting.map.node(id).is_some());
-        if (setting.supply.some_crowded() || !relays.is_empty()) && would_do(stopped.clone()) {
+        if (setting.supply.some_crowded() || !relays.is_empty()) && would_do(stopped.clone(), ipv6_only) {
             Cause::Busy
-        } else if !stopped.is_empty() && would_do(Vec::new()) {
+        } else if !stopped.is_empty() && would_do(Vec::new(), ipv6_only) {
             Cause::ProbesFail
+        } else if ipv6_only && would_do(Vec::new(), false) {
+            Cause::NoIpv6Entry
         } else {
             lasting_cause(search)
         }

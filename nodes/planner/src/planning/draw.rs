@@ -122,6 +122,7 @@ impl<'f, 'a> Begun<'f, 'a> {
 /// The volunteers that fit one hop, to be drawn by weight and none twice.
 struct Volunteers<'f, 'a> {
     field: &'f Field<'a>,
+    hop: usize,
     /// How many times a round trip waits for a relay at that hop.
     waits: i32,
     spare: i32,
@@ -144,7 +145,7 @@ impl<'f, 'a> Volunteers<'f, 'a> {
             |(number, time): (usize, Ticks)| Place { number, weight: weights[number], spent: i32::from(time) - least };
         let places = times.enumerate().filter(|&(_, time)| time <= most).map(place).collect();
         let waits = if hop == 1 { 2 } else { 1 + i32::from(field.scene.toward.crossings) };
-        Self { field, waits, spare, places, drawn: Vec::new() }
+        Self { field, hop, waits, spare, places, drawn: Vec::new() }
     }
 
     /// A volunteer that suits, and what it takes beyond the least.
@@ -157,9 +158,9 @@ impl<'f, 'a> Volunteers<'f, 'a> {
             let index =
                 self.places.iter().position(|place| lot.checked_sub(place.weight).map(|left| lot = left).is_none())?;
             let place = &mut self.places[index];
-            let least_delay = setting.supply.least_delays[place.number];
+            let least_delay = setting.least_delays(self.hop)[place.number];
             let spent = |delay: Ticks| place.spent + self.waits * i32::from(delay - least_delay);
-            let fitting = setting.supply.offers(place.number).take_while(|offer| spent(offer.delay) <= self.spare);
+            let fitting = setting.offers(self.hop, place.number).take_while(|offer| spent(offer.delay) <= self.spare);
             let offers: Vec<_> = fitting.filter(|offer| !self.drawn.contains(&offer.relay)).collect();
             let Ok(offer) = offers.choose_weighted(random, |offer| offer.weight) else {
                 self.places.swap_remove(index);

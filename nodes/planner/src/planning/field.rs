@@ -39,7 +39,7 @@ impl<'a> Field<'a> {
         let mut field =
             Self { scene, leg_limits, guard: None, ends: Default::default(), to_middle: Default::default() };
         field.ends = [0, 1].map(|end| {
-            let places = scene.outer_links(end).iter().zip(&scene.setting.supply.least_delays);
+            let places = scene.outer_links(end).iter().zip(scene.setting.least_delays(2 * end));
             places.map(|(&link, &delay)| field.end_time(end, link, delay)).collect()
         });
         field.ends[0].iter().any(|&time| time < NEVER).then_some(field)

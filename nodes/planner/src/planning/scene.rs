@@ -85,7 +85,7 @@ impl<'a> Scene<'a> {
     pub fn forecast(&self, hops: [&'a Node; 3]) -> Option<Forecast<'a>> {
         let (setting, [entry, middle, exit]) = (self.setting, hops);
         let stopped = setting.request.shunned.contains(&RelayId::of_circuit(hops.map(Node::id)));
-        if stopped || entry.entry.is_anchor() || !may_share_circuit(&hops.map(|node| &node.entry)) {
+        if stopped || !setting.may_enter(entry) || !may_share_circuit(&hops.map(|node| &node.entry)) {
             return None;
         }
         let (delays, crossings) = (hops.map(|node| self.delay(node)), i32::from(self.toward.crossings));

@@ -26,10 +26,10 @@ pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
         let spot = map.places.all()[place].spot;
         let near_us = SAME_ROUTE * setting.ends[0].floor_us(&spot);
         covered.iter().all(|other| other.area != spot.area && other.floor_us(&spot) > near_us).then_some(())?;
-        let offers = setting.supply.offers(place).filter_map(|offer| map.node(offer.relay));
+        let offers = setting.offers(0, place).filter_map(|offer| map.node(offer.relay));
         let node = offers.filter(|node| setting.allows(node)).take(MOST_SCOUTS).max_by_key(|node| node.weight())?;
         covered.push(spot);
-        Some(node.entry.peer())
+        node.entry.as_entry(setting.request.ipv6_only)
     };
     promising(sure, best.unwrap_or(0) + WORTH_SCOUTING).into_iter().filter_map(scout).take(MOST_SCOUTS).collect()
 }

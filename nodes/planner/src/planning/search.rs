@@ -62,7 +62,7 @@ impl<'a> Search<'a> {
     fn least_legs(&self) -> [i32; 2] {
         let (scene, setting) = (self.scene, self.scene.setting);
         let [entry, exit] = [0, 1].map(|end| {
-            let places = scene.outer_links(end).iter().zip(&setting.supply.least_delays);
+            let places = scene.outer_links(end).iter().zip(setting.least_delays(2 * end));
             i32::from(places.map(|(link, &delay)| link.saturating_add(delay)).fold(NEVER, Ticks::min))
         });
         [entry, setting.landmarks.iter().map(|node| scene.onward.last[node.place].into()).fold(exit, i32::min)]
@@ -101,7 +101,7 @@ impl<'a> Search<'a> {
     pub fn routes(&self, least: i32, random: &mut impl Rng) -> Vec<Forecast<'a>> {
         let setting = self.scene.setting;
         let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
-        guards.retain(|guard| !guard.entry.is_anchor() && setting.allows(guard));
+        guards.retain(|guard| setting.may_enter(guard) && setting.allows(guard));
         let (mut routes, mut best_risk) = (Vec::new(), f32::INFINITY);
         for grade in GRADES.iter().filter(|grade| grade.slack >= least) {
             let settled = routes.len() >= wanted(&routes) && guards.is_empty();

@@ -10,7 +10,7 @@ use super::Planning;
 use super::bounds::{Bounds, Leg};
 use super::scene::First;
 use super::score::{Jitter, Stages};
-use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Outlook, Spot, Supply, Ticks, Traffic, ticks};
+use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
 use alibi_protocol::advice::{Cause, Request};
 
 /// A ping is the least of a few, and the mean is this much more.
@@ -39,6 +39,7 @@ pub(super) struct Setting<'a> {
     planning: &'a Planning,
     forbidden: Regions<'a>,
     client_links_us: OnceCell<Vec<[f32; 3]>>,
+    least_ipv6_delays: OnceCell<Vec<Ticks>>,
 }
 
 impl<'a> Setting<'a> {
@@ -58,7 +59,7 @@ impl<'a> Setting<'a> {
         let (ends, supply) = (discs.map(|disc| disc.centre.into()), map.supply(traffic));
         let usable = |node: &&Node| node.is_available(traffic) && !request.shunned.contains(&node.id());
         let landmarks = map.landmarks().filter(|_| planning.settings.landmarks).filter(usable).collect();
-        let client_links_us = OnceCell::new();
+        let (client_links_us, least_ipv6_delays) = Default::default();
         Ok(Self {
             map,
             traffic,
@@ -72,6 +73,7 @@ impl<'a> Setting<'a> {
             forbidden,
             landmarks,
             client_links_us,
+            least_ipv6_delays,
         })
     }
 
@@ -135,6 +137,28 @@ impl<'a> Setting<'a> {
         node.is_available(self.traffic)
             && !self.request.shunned.contains(&node.id())
             && !self.forbidden.touches(node.entry.place().into())
+    }
+
+    /// Whether the client can send to a relay herself.
+    pub fn may_enter(&self, node: &Node) -> bool {
+        node.entry.as_entry(self.request.ipv6_only).is_some()
+    }
+
+    /// The volunteers in a place that could take a hop, the quickest first.
+    pub fn offers(&self, hop: usize, place: usize) -> impl Iterator<Item = &'a Offer> {
+        let any = hop > 0 || !self.request.ipv6_only;
+        let suits = move |offer: &&Offer| any || self.map.node(offer.relay).is_some_and(|node| self.may_enter(node));
+        self.supply.offers(place).filter(suits)
+    }
+
+    /// The least delay among those in each place.
+    pub fn least_delays(&self, hop: usize) -> &[Ticks] {
+        let (all, least) =
+            (&self.supply.least_delays, |place| self.offers(hop, place).next().map_or(NEVER, |it| it.delay));
+        match hop {
+            0 if self.request.ipv6_only => self.least_ipv6_delays.get_or_init(|| (0..all.len()).map(least).collect()),
+            _ => all,
+        }
     }
 
     /// The relays that the client pinged, each with the time of the link to it.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_proof::{Borders, Landmark, Terms};
-use alibi_records::snapshot::Entry;
+use alibi_records::snapshot::{Entry, Kind};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -59,7 +59,11 @@ fn charted_map_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Map {
 
 fn any_relay(number: u32, random: &mut StdRng) -> Entry {
     let make = [landmark, steady_landmark, volunteer][random.random_range(0..8).min(2)];
-    Entry { operator: key(random.random_range(0..9)), ..make(number, city(random)) }
+    let mut relay = Entry { operator: key(random.random_range(0..9)), ..make(number, city(random)) };
+    if let (Kind::Volunteer { ipv6, .. }, 0) = (&mut relay.kind, number % 3) {
+        *ipv6 = "2001:db8::1".parse().ok();
+    }
+    relay
 }
 
 fn any_request(random: &mut StdRng) -> Request {
@@ -96,6 +100,7 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
     let (goal, endpoint) = (&request.goal, map.node(id(ENDPOINT)).unwrap().entry.surveyed().unwrap());
     let circuit = |route: &Route| {
         let hops = plan.hops(route).expect("three operators");
+        assert!(hops[0].as_entry(request.ipv6_only).is_some());
         let landmark = |hop: &&Entry| Some(Landmark { disc: hop.surveyed()?, steady: hop.is_steady() });
         let landmarks: Vec<Landmark> = hops.iter().filter_map(landmark).collect();
         let terms = Terms::staged(Borders::current(), &goal.policy, goal.client, &landmarks, endpoint).unwrap();
@@ -112,6 +117,15 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
 
 #[test]
 fn plans_match_brute_force_over_all_triples() {
+    match_brute_force(false);
+}
+
+#[test]
+fn plans_for_a_client_with_only_ipv6_match_brute_force_too() {
+    match_brute_force(true);
+}
+
+fn match_brute_force(ipv6_only: bool) {
     let (mut refused, mut by_landmark, mut direct) = (0, 0, 0);
     for seed in 0..2000 {
         let random = &mut StdRng::seed_from_u64(seed);
@@ -119,7 +133,7 @@ fn plans_match_brute_force_over_all_triples() {
         let mut map = charted_map_of([&endpoint(ENDPOINT, "bureau", city(random))]);
         (0..random.random_range(3..20)).for_each(|number| map.list(&any_relay(number, random)));
         survey(&mut map, |entry| if entry.key.0[0] < 40 { 20 * u32::from(entry.key.0[1]) } else { 0 });
-        let request = any_request(random);
+        let request = Request { ipv6_only, ..any_request(random) };
         let mut all = brute_force(&planning, &map, &request, Outlook::Sure);
         if all.is_empty() {
             all = brute_force(&planning, &map, &request, Outlook::Hopeful);

@@ -35,7 +35,7 @@ pub(crate) fn node(number: u32, kind: Kind) -> Entry {
 }
 
 pub(crate) fn volunteer(number: u32, place: (f64, f64)) -> Entry {
-    node(number, Kind::Volunteer { claimed: point(place) })
+    node(number, Kind::Volunteer { claimed: point(place), ipv6: None })
 }
 
 pub(crate) fn landmark(number: u32, place: (f64, f64)) -> Entry {

@@ -60,7 +60,7 @@ fn no_plan_or_list_of_scouts_leads_her_to_the_cooperative() {
         |sim: &mut Sim| sim.bureau.scouts = Some(sim.bureau.listed.iter().map(|it| it.peer()).collect());
     let call_them_volunteers = |sim: &mut Sim| {
         let mut claimed = sim.bureau.listed.clone();
-        claimed.iter_mut().for_each(|entry| entry.kind = Kind::Volunteer { claimed: place("50.9,7.0") });
+        claimed.iter_mut().for_each(|entry| entry.kind = Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None });
         (sim.bureau.planned, sim.bureau.claimed) = (claimed.clone(), Some(claimed));
     };
     let change_an_address = |sim: &mut Sim| {

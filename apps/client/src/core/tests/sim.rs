@@ -119,7 +119,7 @@ impl Sim {
                     steady: false,
                 },
                 LANDMARK => Kind::Landmark { surveyed: Disc::new(place("50.11,8.68"), 1000), steady: false },
-                _ => Kind::Volunteer { claimed: place("50.9,7.0") },
+                _ => Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None },
             },
         };
         let mut bureau = Bureau::default();

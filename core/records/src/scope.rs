@@ -1,8 +1,8 @@
-//! Which next hops a relay will send to, so that nobody can use it to reach its owner's own machines.
+//! Which addresses a network may use, so that nobody can turn a relay or a client on its owner's own machines.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use alibi_records::Network;
+use crate::Network;
 
 /// How widely an address is reachable.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +26,12 @@ impl Scope {
         next.port() != 0 && Self::of(next.ip()) >= self
     }
 
-    fn of(ip: IpAddr) -> Self {
+    /// Whether a relay of this scope may have this as its second address.
+    pub fn allows_ipv6(self, address: Ipv6Addr) -> bool {
+        address.to_ipv4_mapped().is_none() && Self::of(address.into()) >= self.max(Self::Private)
+    }
+
+    pub fn of(ip: IpAddr) -> Self {
         match ip.to_canonical() {
             ip if ip.is_loopback() => Self::Loopback,
             IpAddr::V4(ip) => match ip.octets() {
@@ -47,9 +52,9 @@ impl Scope {
 #[cfg(test)]
 mod tests {
     use alibi_base::PublicKey;
-    use alibi_records::DirectoryReplica;
 
     use super::*;
+    use crate::DirectoryReplica;
 
     fn allowed(listen: &str, registry: &str) -> Vec<&'static str> {
         let at = |ip: &str| SocketAddr::new(ip.parse().unwrap(), 7400);
