@@ -1,0 +1,112 @@
+//! A network on hosts as people have them: behind NAT, known by name, or with only IPv6. It needs `ip` and `nft`.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::fs::{self, Permissions};
+use std::io::{BufRead, BufReader};
+use std::net::Ipv4Addr;
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, Command, Stdio};
+
+use common::{BUREAU, FAR, Network, PLACE, Ran, THIS_BUILD};
+
+const OPERATOR: u8 = 3;
+const IPV4_ONLY: u8 = 4;
+const BOTH: u8 = 5;
+const IPV6_ONLY: u8 = 6;
+
+struct Internet {
+    network: Network,
+    /// It ends when its input is dropped.
+    router: Child,
+}
+
+impl Internet {
+    fn start() -> Self {
+        let mut router = Command::new("unshare");
+        router.args(["--map-root-user", "--mount", "--net", "sh", "-c", include_str!("internet.sh")]);
+        let mut router = router.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        assert!(BufReader::new(router.stdout.take().unwrap()).lines().next().is_some(), "no internet was built");
+        Self { network: Network::empty(Ipv4Addr::UNSPECIFIED, THIS_BUILD.into()), router }
+    }
+
+    /// The network, whose next commands run on this host.
+    fn on(&mut self, host: u8) -> &mut Network {
+        let program = self.network.path(&format!("on-{host}"));
+        if !program.exists() {
+            let enter = format!("nsenter -t {} --user --preserve-credentials --mount --net", self.router.id());
+            fs::write(
+                &program,
+                format!("#!/bin/sh\nexec {enter} env -C \"$PWD\" ip netns exec {host} '{THIS_BUILD}' \"$@\"\n"),
+            )
+            .unwrap();
+            fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+        }
+        self.network.program = program;
+        &mut self.network
+    }
+
+    fn found(&mut self) {
+        let replicas = |port| [1, 2, 3].map(|host| format!("host{host}.test:{port}"));
+        let (directory, log) = (replicas(7000), replicas(7100));
+        let layout = format!(
+            "name = 'test'\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = ['host1.test:7200']\n\
+             [[landmark]]\nname = 'tower'\naddress = 'host1.test:7300'\nplace = '{PLACE}'\n\
+             [[endpoint]]\nname = '{BUREAU}'\naddress = '198.51.100.1:7400'\nplace = '{PLACE}'\n\
+             services.inbox.address = 'localhost:7800'\n"
+        );
+        fs::write(self.network.path("layout.toml"), layout.replace("host1.test:7200", "host1.test")).unwrap();
+        self.on(OPERATOR).run(&["init", "layout.toml"]).fails(2, "cannot find \"host1.test\" as HOST:PORT");
+        fs::write(self.network.path("layout.toml"), layout).unwrap();
+        for home in self.on(OPERATOR).run(&["init", "layout.toml"]).ok().lines().filter_map(|it| it.strip_prefix("  ")) {
+            let (host, node) = home.split_once("198.51.100.").unwrap().1.split_once('/').unwrap();
+            let program = node.split_once('-').unwrap().0;
+            self.on(host.parse().unwrap()).spawn(&format!("{host}-{node}"), &[program, "--home", home]);
+        }
+        self.on(1).spawn("inbox", &["inbox", "--folder", "inbox"]);
+    }
+
+    fn start_volunteer(&mut self, host: u8, listen: &str) {
+        let options = ["--network", "alibi-network/network.toml", "--place", PLACE, "--listen", listen];
+        let name = format!("volunteer-{host}-{listen}");
+        self.on(host).spawn(&name, &[&["relay", "--home", &name], &options[..]].concat());
+        self.network.run(&["relay", "status", "--home", &name, "--wait", "60"]).ok();
+    }
+
+    fn join(&mut self, host: u8, name: &str) -> Ran {
+        let invitation = self.on(OPERATOR).invite(name);
+        let options = ["--at", PLACE, "--fixed", "--bureau", BUREAU, "--never", FAR];
+        self.on(host).run(&[&["join", &invitation, "--home", name], &options[..]].concat())
+    }
+
+    fn send(&mut self, host: u8, name: &str) {
+        let sent = self.on(host).run(&["send", "--home", name, "news"]);
+        assert!(sent.code == Some(0) && sent.err.contains("Proved and saved"), "{sent:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+fn every_role_runs_behind_nat_and_a_reporter_with_only_ipv6_is_served() {
+    let mut internet = Internet::start();
+    internet.found();
+    for listen in ["0.0.0.0:7400", "0.0.0.0:7401", "198.51.100.4:7402"] {
+        internet.start_volunteer(IPV4_ONLY, listen);
+    }
+    internet.on(OPERATOR).await_status("3 volunteer relays");
+    internet.join(2, "ann").ok();
+    internet.send(2, "ann");
+    internet.join(IPV6_ONLY, "early").fails(1, "this network has only IPv6");
+
+    internet.start_volunteer(BOTH, "0.0.0.0:7400");
+    internet.on(OPERATOR).await_status("4 volunteer relays");
+    internet.join(IPV6_ONLY, "bea").ok();
+    (0..3).for_each(|_| internet.send(IPV6_ONLY, "bea"));
+
+    // Ann has a plan and contacts that she got over IPv4, and travels.
+    internet.send(2, "ann");
+    internet.on(IPV6_ONLY).run(&["send", "--home", "ann", "news"]).fails(1, "another network");
+    internet.on(IPV6_ONLY).run(&["confirm", "--home", "ann"]).ok();
+    internet.send(IPV6_ONLY, "ann");
+}
