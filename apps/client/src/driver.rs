@@ -57,8 +57,9 @@ struct Seat {
 enum Source {
     /// One of the many addresses that the socket serves.
     Given(IpAddr),
-    /// Whichever address the machine uses toward this relay.
-    Machine { toward: Option<SocketAddr>, looked: Stamp },
+    /// Whichever address the machine uses toward a relay. The family is chosen only as a position is given: a link that
+    /// is coming back often has IPv6 first, and would seem to be another network.
+    Machine { relay: Option<SocketAddr>, toward: Option<SocketAddr>, looked: Stamp },
 }
 
 impl Driver {
@@ -91,11 +92,15 @@ impl Driver {
     /// Starts a client, with whatever its key had kept. It dials at the next [`Self::poll`].
     pub fn add(&mut self, profile: Profile) -> ClientId {
         let (id, now) = (ClientId(self.seats.len() as u32), clock::now());
-        let toward = profile.contacts.an_address();
+        let relay = profile.contacts.an_address();
         let (source, link) = match profile.local_ip {
             Some(address) => (Source::Given(address), address.into()),
             None => {
-                (Source::Machine { toward, looked: Stamp::default() }, toward.map(machine::link).unwrap_or_default())
+                let toward = relay.map(machine::toward);
+                (
+                    Source::Machine { relay, toward, looked: Stamp::default() },
+                    toward.map(machine::link).unwrap_or_default(),
+                )
             }
         };
         let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
@@ -137,6 +142,9 @@ impl Driver {
 
     pub fn confirm_position(&mut self, client: ClientId, position: Position) {
         // She may have confirmed it on a network that the client has not looked at yet.
+        if let Source::Machine { relay, toward, looked } = &mut self.seats[client.0 as usize].source {
+            (*toward, *looked) = (relay.map(machine::toward), Stamp::default());
+        }
         self.turn(client);
         self.order(client, |core, now, shared| core.confirm_position(position, now, shared));
     }
@@ -225,7 +233,7 @@ impl Driver {
         let now = clock::now();
         let local = match source {
             Source::Given(address) => Some(*address),
-            Source::Machine { toward, looked } => {
+            Source::Machine { toward, looked, .. } => {
                 if let Some(toward) = toward.filter(|_| now.at_most_since(*looked) >= LINK_LOOK_EVERY) {
                     let link = machine::link(toward);
                     // A new network's router shows only once a packet has passed it, so look again after each.

@@ -14,7 +14,7 @@ use anyhow::Context;
 use foldhash::HashMap;
 use tokio::sync::{broadcast, oneshot, watch};
 
-use crate::{ClientId, Driver, Event, Offer, Outlook, Profile, Refusal, Reporter, machine};
+use crate::{ClientId, Driver, Event, Offer, Outlook, Profile, Refusal, Reporter};
 
 /// How soon a running client notices that the reporter has set her position again.
 const POSITION_POLL: Duration = Duration::from_millis(500);
@@ -108,8 +108,8 @@ impl Client {
     pub fn start(reporter: &Reporter, mut profile: Profile) -> anyhow::Result<Self> {
         // She may have typed, hashed a file or slept for long since the profile was made.
         profile.position = reporter.position()?.0;
-        let relay = profile.contacts.an_address().context("no relay is known; join with a new invitation")?;
-        let socket = Socket::bind(machine::wildcard(relay))?;
+        profile.contacts.an_address().context("no relay is known; join with a new invitation")?;
+        let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));
         let (waker, serial) = (driver.waker()?, profile.position.serial);

@@ -57,6 +57,9 @@ pub fn find_volunteers(contacts: &Contacts) -> anyhow::Result<Contacts> {
         (Err(Refusal::NoRelayAnswers), _) => {
             anyhow::bail!("no landmark answers either, so this network is down or blocks UDP; try another")
         }
+        (Err(Refusal::NoIpv6Relay), _) => {
+            anyhow::bail!("this network has only IPv6, and landmarks are reached over IPv4; try another")
+        }
         (Ok(()) | Err(Refusal::Dismissed(Dismissal::NotEnrolled)), _) => {
             anyhow::bail!("the network has no volunteer's relay in service; tell the operator")
         }
@@ -78,11 +81,12 @@ fn knock(
     identity: Identity,
     redemption: Option<Redemption>,
 ) -> anyhow::Result<(Result<(), Refusal>, Vec<Contact>)> {
-    let socket =
-        Socket::bind(machine::wildcard(contacts.an_address().context("no relay is known; ask for a new invitation")?))?;
+    let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
+    let (socket, link) = (Socket::bind_everywhere(0)?, machine::link(machine::toward(relay)));
     let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
     let mut shared = Shared::new(Vec::new(), StdRng::from_os_rng());
-    let mut knock = Knock::new(identity, Arc::new(contacts.clone()), redemption, clock::now() + PATIENCE);
+    let mut knock =
+        Knock::new(identity, Arc::new(contacts.clone()), redemption, link.is_ipv6(), clock::now() + PATIENCE);
     loop {
         let now = clock::now();
         let due = knock.advance(now, &mut shared, &mut |packet| outbox.push(packet.to, None, 0, packet.bytes));

@@ -8,6 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Link;
 
+/// Stands for the whole of IPv6's Internet, in asking for a route.
+const ANY_IPV6: SocketAddr = SocketAddr::new(IpAddr::V6(Ipv6Addr::new(0x2000, 0, 0, 0, 0, 0, 0, 1)), 1);
+
+/// Where to ask [`link`] about: this relay, unless the machine has no route to it and has one over IPv6.
+pub fn toward(relay: SocketAddr) -> SocketAddr {
+    [relay, ANY_IPV6].into_iter().find(|&address| source(address).is_some()).unwrap_or(relay)
+}
+
 /// The network on which packets to `relay` would leave. Nothing is sent.
 pub fn link(relay: SocketAddr) -> Link {
     let read = |path: &str| std::fs::read_to_string(path).unwrap_or_default();
@@ -16,13 +24,8 @@ pub fn link(relay: SocketAddr) -> Link {
     Link { source: source(relay), router: router(&read("/proc/net/route"), &read("/proc/net/arp"), is_tunnel) }
 }
 
-/// The address that stands for all of this machine's, in `peer`'s family.
-pub fn wildcard(peer: SocketAddr) -> SocketAddr {
-    (if peer.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() }, 0).into()
-}
-
 fn source(relay: SocketAddr) -> Option<IpAddr> {
-    let socket = UdpSocket::bind(wildcard(relay)).ok()?;
+    let socket = UdpSocket::bind((alibi_net::udp::every_address(relay), 0)).ok()?;
     socket.connect(relay).ok()?;
     Some(match socket.local_addr().ok()?.ip() {
         // The lower half of an IPv6 address changes daily, for privacy.

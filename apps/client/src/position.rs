@@ -112,6 +112,11 @@ impl From<IpAddr> for Link {
 }
 
 impl Link {
+    /// Whether she reaches the network over IPv6, which she does only for want of IPv4.
+    pub fn is_ipv6(&self) -> bool {
+        self.source.is_some_and(|source| source.is_ipv6())
+    }
+
     /// Whether `now` is another network. Being offline, or having forgotten the router, shows nothing.
     pub fn is_left_for(&self, now: &Self) -> bool {
         let other_router = self.router.zip(now.router).is_some_and(|(then, now)| then != now);

@@ -29,6 +29,13 @@ pub enum Refusal {
          ones, and shows your address, but not your key, to the cooperative"
     )]
     NoRelayAnswers,
+    #[error(
+        "this network has only IPv6, and none of the volunteers' relays that you know has it; try a network with IPv4, \
+         or ask the operator for a new invitation once some do"
+    )]
+    NoIpv6Relay,
+    #[error("the volunteers' relays that you know have only IPv6, and this machine has no route to them")]
+    NoIpv6Route,
     #[error("relays answer but the bureau does not; try again later, or choose another bureau")]
     BureauSilent,
     #[error("no circuit opens, and a relay says that it {0}; ask the network's operator which release to run")]

@@ -166,7 +166,7 @@ impl Reporter {
     }
 
     fn link(&self) -> Link {
-        self.contacts.an_address().map(machine::link).unwrap_or_default()
+        self.contacts.an_address().map(machine::toward).map(machine::link).unwrap_or_default()
     }
 
     fn position_path(&self) -> PathBuf {

@@ -9,8 +9,9 @@ echo '127.0.0.1 localhost' > /run/hosts
 mount --bind /run/hosts /etc/hosts
 sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0 \
     net.ipv4.conf.all.send_redirects=0 net.ipv4.conf.default.send_redirects=0
-nft 'add table nat; add chain nat in { type filter hook prerouting priority -300; }; add rule nat in ip daddr 10.0.0.0/8 drop'
-nft 'add chain nat out { type filter hook postrouting priority 100; }'
+nft 'add table nat; add chain nat private { type filter hook prerouting priority -300; ip daddr 10.0.0.0/8 drop; }'
+nft 'add chain nat in { type nat hook prerouting priority -100; }'
+nft 'add chain nat out { type nat hook postrouting priority 100; }'
 
 for n in 1 2 3 4 5 6; do
     ip netns add "$n"
@@ -23,8 +24,8 @@ for n in 1 2 3 4 5; do
     ip address add "10.0.$n.1/24" dev "to$n"
     ip -n "$n" address add "10.0.$n.2/24" dev eth0
     ip -n "$n" route add default via "10.0.$n.1"
-    nft add rule nat in ip daddr "198.51.100.$n" ip daddr set "10.0.$n.2"
-    nft add rule nat out ip saddr "10.0.$n.2" ip saddr set "198.51.100.$n"
+    nft add rule nat in ip daddr "198.51.100.$n" dnat to "10.0.$n.2"
+    nft add rule nat out ip saddr "10.0.$n.2" snat to "198.51.100.$n"
     echo "198.51.100.$n host$n.test" >> /run/hosts
 done
 for n in 5 6; do

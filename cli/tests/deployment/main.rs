@@ -59,7 +59,8 @@ impl Internet {
         fs::write(self.network.path("layout.toml"), layout.replace("host1.test:7200", "host1.test")).unwrap();
         self.on(OPERATOR).run(&["init", "layout.toml"]).fails(2, "cannot find \"host1.test\" as HOST:PORT");
         fs::write(self.network.path("layout.toml"), layout).unwrap();
-        for home in self.on(OPERATOR).run(&["init", "layout.toml"]).ok().lines().filter_map(|it| it.strip_prefix("  ")) {
+        for home in self.on(OPERATOR).run(&["init", "layout.toml"]).ok().lines().filter_map(|it| it.strip_prefix("  "))
+        {
             let (host, node) = home.split_once("198.51.100.").unwrap().1.split_once('/').unwrap();
             let program = node.split_once('-').unwrap().0;
             self.on(host.parse().unwrap()).spawn(&format!("{host}-{node}"), &[program, "--home", home]);

@@ -286,6 +286,7 @@ impl Chooser {
             pings: self.pings.clone(),
             may_scout,
             jitter_us: self.jitter_us(standpoint),
+            ipv6_only: standpoint.ipv6_only,
         }
     }
 
@@ -307,7 +308,12 @@ impl Chooser {
             let circuit = RelayId::of_circuit(relays);
             fresh && !self.stopped.contains(&circuit) && standpoint.holds.map(RelayId::of_circuit) != Some(circuit)
         };
-        self.planned().into_iter().filter(allowed).collect()
+        // The plan may have been made on another network.
+        let in_reach = |(_, route): &(Triple, Route)| {
+            let hops = self.memory.plan.as_ref().and_then(|plan| plan.hops(route));
+            hops.is_some_and(|[entry, ..]| entry.as_entry(standpoint.ipv6_only).is_some())
+        };
+        self.planned().into_iter().filter(allowed).filter(in_reach).collect()
     }
 
     /// Returns whether the next request rules out more circuits than the last.

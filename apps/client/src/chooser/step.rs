@@ -64,6 +64,7 @@ pub struct Standpoint {
     pub cut_off: bool,
     /// The standard deviation of its slack, once a circuit has shown that.
     pub jitter_us: Option<u32>,
+    pub ipv6_only: bool,
 }
 
 /// Why a circuit ended. Hops count from 0 at the entry.

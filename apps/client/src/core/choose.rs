@@ -58,6 +58,7 @@ impl Core {
             holds: lane.map(|lane| lane.choice.relays),
             cut_off,
             jitter_us: self.own_link.slack.deviation_us(),
+            ipv6_only: self.link.is_ipv6(),
         }
     }
 
@@ -201,6 +202,7 @@ impl Core {
         let nodes = [&hops[0], &hops[1], &hops[2], &endpoint];
         let hop = |node: &Entry| Hop { key: node.key, address: node.address, circuit_key: Some(node.circuit_key.0) };
         let mut route = Route::new(nodes.map(hop));
+        route.hops[0].address = hops[0].as_entry(self.link.is_ipv6()).map_or(hops[0].address, |entry| entry.address);
         (route.time_legs, route.expected_rtt) = (policy.never_twice, choice.predicted_rtt());
         route.stamping = [hops[1].is_steady(), hops[2].is_steady()];
         route.tolerant = choice.is_tolerant();

@@ -274,7 +274,8 @@ impl Core {
     fn dial(&mut self, turn: &mut Turn) {
         let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| circuit.relays);
         let (policy, bureaus) = (&self.profile.policy, &self.ranked_bureaus(turn.now));
-        let call = Call { from: Some(self.watch.position().disc.centre), policy, bureaus };
+        let call =
+            Call { from: Some(self.watch.position().disc.centre), policy, bureaus, ipv6_only: self.link.is_ipv6() };
         // A client that asks for nothing has no use for the network.
         let needed = policy.check().is_ok() || !self.outbox.is_empty();
         if needed

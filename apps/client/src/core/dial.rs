@@ -37,6 +37,7 @@ pub struct Call<'a> {
     pub policy: &'a Policy,
     /// The instances that she may send to, the most promising first.
     pub bureaus: &'a [PublicKey],
+    pub ipv6_only: bool,
 }
 
 pub struct Dialer {
@@ -106,7 +107,7 @@ impl Dialer {
         racing: impl Iterator<Item = [PublicKey; RELAYS]>,
         turn: &mut Turn,
     ) -> Option<Route> {
-        let volunteers = known(&self.cached, &self.invited, |contacts| &contacts.volunteers);
+        let volunteers = entries(&self.cached, &self.invited, call.ipv6_only);
         self.roll_call.advance(volunteers.map(|(relay, _)| relay), turn);
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| self.roll_call.is_absent(relay)));
         if hopeful.count() >= RACERS || !turn.reached(self.next_at) {
@@ -120,14 +121,15 @@ impl Dialer {
             bureaus = self.bureaus().collect();
         }
         let bureau = bureaus.get((self.attempts - 1).checked_rem(bureaus.len())?)?;
-        let (endpoint, to) = (bureau.peer, bureau.place.centre);
-        let [entry, middle, exit] = self.draw(call, to, &mut turn.shared.random)?;
+        let endpoint = bureau.peer;
+        let [entry, middle, exit] = self.draw(call, bureau, &mut turn.shared.random)?;
         [entry, middle, exit].iter().for_each(|relay| self.penalise(relay.key, TRIED_M));
         Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
     }
 
     /// Three relays that lie near the way, in order along it. If fewer are known, the last of them is used again.
-    fn draw(&self, call: &Call, to: Point, random: &mut impl Rng) -> Option<[Peer; RELAYS]> {
+    fn draw(&self, call: &Call, bureau: &Bureau, random: &mut impl Rng) -> Option<[Peer; RELAYS]> {
+        let to = bureau.place.centre;
         let from = call.from.unwrap_or(to);
         let regions = Borders::current().regions(call.policy).ok();
         let mut cost_m = |&(peer, place): &Contact| {
@@ -136,9 +138,11 @@ impl Dialer {
             let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
             (way_m + penalty_m + f64::from(forbidden) * SHUNNED_M + random.random_range(0.0..CHANCE_M)) as u64
         };
-        let volunteers = known(&self.cached, &self.invited, |contacts| &contacts.volunteers);
-        let mut relays: Vec<_> = volunteers.filter(|(relay, _)| !self.roll_call.is_absent(&relay.key)).collect();
-        let entry = *relays.iter().min_by_key(|relay| cost_m(relay) + from.approx_distance_m(relay.1) as u64 / 2)?;
+        let entry = entries(&self.cached, &self.invited, call.ipv6_only)
+            .filter(|(relay, _)| !self.roll_call.is_absent(&relay.key))
+            .min_by_key(|relay| cost_m(relay) + from.approx_distance_m(relay.1) as u64 / 2)?;
+        // Beyond the entry, relays reach each other in the family that the cooperative uses.
+        let mut relays: Vec<_> = entries(&self.cached, &self.invited, bureau.peer.address.is_ipv6()).collect();
         relays.extend(known(&self.cached, &self.invited, |contacts| &contacts.landmarks));
         relays.retain(|(relay, _)| relay.key != entry.0.key && !self.roll_call.is_absent(&relay.key));
         relays.sort_by_cached_key(cost_m);
@@ -181,14 +185,29 @@ impl Dialer {
         }
     }
 
+    /// The cause, if every volunteer that she knows is in the other family of addresses.
+    pub fn out_of_reach(&self, ipv6_only: bool) -> Option<Refusal> {
+        let knows = |ipv6| entries(&self.cached, &self.invited, ipv6).next().is_some();
+        (!knows(ipv6_only) && knows(!ipv6_only)).then_some(if ipv6_only {
+            Refusal::NoIpv6Relay
+        } else {
+            Refusal::NoIpv6Route
+        })
+    }
+
     /// Why no circuit is open.
-    pub fn trouble(&self) -> Refusal {
+    pub fn trouble(&self, ipv6_only: bool) -> Refusal {
         let silence = if self.roll_call.is_answered() { Refusal::BureauSilent } else { Refusal::NoRelayAnswers };
-        self.trouble.clone().unwrap_or(silence)
+        self.out_of_reach(ipv6_only).or(self.trouble.clone()).unwrap_or(silence)
     }
 }
 
-/// The relays of one kind, each once. If the cached contacts name a relay, theirs is the last word on it.
+/// The volunteers that have an address of one family.
+fn entries<'a>(cached: &'a Option<Contacts>, invited: &'a Contacts, ipv6: bool) -> impl Iterator<Item = Contact> + 'a {
+    known(cached, invited, |contacts| &contacts.volunteers).filter(move |(relay, _)| relay.address.is_ipv6() == ipv6)
+}
+
+/// The relays of one kind. If the cached contacts name a relay, theirs is the last word on it.
 fn known<'a>(
     cached: &'a Option<Contacts>,
     invited: &'a Contacts,

@@ -23,6 +23,7 @@ pub struct Knock {
     identity: Identity,
     redemption: Option<Redemption>,
     dialer: Dialer,
+    ipv6_only: bool,
     circuits: Vec<Circuit>,
     ask_at: Stamp,
     until: Stamp,
@@ -33,18 +34,25 @@ pub struct Knock {
 }
 
 impl Knock {
-    pub fn new(identity: Identity, contacts: Arc<Contacts>, redemption: Option<Redemption>, until: Stamp) -> Self {
+    pub fn new(
+        identity: Identity,
+        contacts: Arc<Contacts>,
+        redemption: Option<Redemption>,
+        ipv6_only: bool,
+        until: Stamp,
+    ) -> Self {
         let (dialer, circuits) = (Dialer::new(contacts, None, STAGGER), Vec::new());
         Self {
             identity,
             redemption,
-            dialer,
+            ipv6_only,
             circuits,
             ask_at: Stamp::default(),
             until,
             dismissals: 0,
             volunteers: Vec::new(),
-            outcome: None,
+            outcome: dialer.out_of_reach(ipv6_only).map(Err),
+            dialer,
         }
     }
 
@@ -84,14 +92,18 @@ impl Knock {
         if self.dismissals >= DISMISSALS {
             self.outcome.get_or_insert(Err(not_enrolled));
         } else if turn.reached(self.until) {
-            self.outcome.get_or_insert(Err(if open.is_some() { Refusal::NoLease } else { self.dialer.trouble() }));
+            self.outcome.get_or_insert(Err(if open.is_some() {
+                Refusal::NoLease
+            } else {
+                self.dialer.trouble(self.ipv6_only)
+            }));
         } else if let Some(circuit) = open {
             if let Some(redemption) = self.redemption.filter(|_| turn.reached(self.ask_at)) {
                 circuit.say(&Up::Redeem(redemption), now);
                 self.ask_at = turn.after(ANSWER_WAIT + 2 * circuit.rtt());
             }
         } else {
-            let call = Call { from: None, policy: &Policy::default(), bureaus: &[] };
+            let call = Call { from: None, policy: &Policy::default(), bureaus: &[], ipv6_only: self.ipv6_only };
             let under_way = self.circuits.iter().map(|circuit| circuit.relays);
             let route = self.dialer.dial(&call, under_way, turn);
             self.circuits.extend(route.and_then(|route| Circuit::build(&route, None, &self.identity, turn)));

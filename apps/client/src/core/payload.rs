@@ -57,7 +57,7 @@ impl Core {
 
     /// The circuit on which payload may leave now, or what is being waited for.
     fn clearance(&self, turn: &Turn) -> Result<usize, Refusal> {
-        self.control().ok_or_else(|| self.dialer.trouble())?;
+        self.control().ok_or_else(|| self.dialer.trouble(self.link.is_ipv6()))?;
         let no_lease = || self.leases.trouble(turn.shared.store_failing);
         if !self.leases.allow_payload(turn.now) {
             return Err(no_lease());

@@ -123,3 +123,10 @@ impl Iberia {
         (0..2000).map(|_| hits()).sum::<usize>() as f64 / 6000.0
     }
 }
+
+#[test]
+fn a_client_with_only_ipv6_is_told_when_no_entry_has_it() {
+    let request = Request { ipv6_only: true, may_scout: true, ..Request::new(Iberia::goal()) };
+    let answer = Iberia::new(|_, _| ()).answer(&request);
+    assert_eq!(answer, Answer::Refused(Cause::NoIpv6Entry.into()));
+}
