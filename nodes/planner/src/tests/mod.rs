@@ -128,5 +128,5 @@ impl Iberia {
 fn a_client_with_only_ipv6_is_told_when_no_entry_has_it() {
     let request = Request { ipv6_only: true, may_scout: true, ..Request::new(Iberia::goal()) };
     let answer = Iberia::new(|_, _| ()).answer(&request);
-    assert_eq!(answer, Answer::Refused(Cause::NoIpv6Entry.into()));
+    assert_eq!(answer, Answer::Refused(alibi_protocol::advice::Cause::NoIpv6Entry.into()));
 }
