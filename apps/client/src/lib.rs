@@ -3,6 +3,12 @@
 //! The `core` module decides everything for one client, with no I/O. A [`Driver`] runs any number of those on one
 //! socket and one thread, and a [`Client`] runs one for async code.
 //! Verdicts are left to `alibi-proof`, cells to `alibi-onion` and draws to [`chooser`].
+//!
+//! # Example
+//!
+//! ```no_run
+#![doc = include_str!("../examples/send.rs")]
+//! ```
 
 pub mod chooser;
 pub mod core;

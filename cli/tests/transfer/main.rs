@@ -4,6 +4,7 @@ mod bureaus;
 #[path = "../common/mod.rs"]
 mod common;
 mod files;
+mod json;
 mod programs;
 mod proxy;
 

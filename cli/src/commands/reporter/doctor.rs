@@ -6,41 +6,64 @@ use std::time::Duration;
 
 use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
 use alibi_places::{describe, describe_area};
+use serde_json::{Value, json};
 
+use super::json::Json;
 use super::{SessionArgs, setup};
 
 /// How long to wait for receipts that earlier commands left unsaved.
 const SAVE_PATIENCE: Duration = Duration::from_secs(5);
 
-pub async fn run(session: SessionArgs) -> anyhow::Result<ExitCode> {
-    let (reporter, profile) = session.profile()?;
-    line("Network", &reporter.network.name)?;
-    line("Position", &setup::in_words(&profile.position, &reporter.position()?.1))?;
-    line("Policy", &describe(&profile.policy))?;
-    describe_area(&profile.policy).map(|area| line("Area", &area)).transpose()?;
-    line("Bureau", &profile.bureaus.to_string())?;
+#[derive(clap::Args)]
+pub struct Doctor {
+    #[command(flatten)]
+    session: SessionArgs,
+    #[command(flatten)]
+    pub json: Json,
+}
 
-    match session.way_in.enter(reporter, profile, examine).await {
-        Err(error) if error.is::<Refusal>() => Ok(ExitCode::FAILURE),
+pub async fn run(Doctor { session, json }: &Doctor) -> anyhow::Result<ExitCode> {
+    let (reporter, profile) = session.profile()?;
+    line(json, "Network", &reporter.network.name)?;
+    line(json, "Position", &setup::in_words(&profile.position, &reporter.position()?.1))?;
+    line(json, "Policy", &describe(&profile.policy))?;
+    describe_area(&profile.policy).map(|area| line(json, "Area", &area)).transpose()?;
+    line(json, "Bureau", &profile.bureaus.to_string())?;
+
+    match session
+        .way_in
+        .enter(reporter, profile, async |reporter, profile| examine(reporter, profile, json).await)
+        .await
+    {
+        Err(error) if error.is::<Refusal>() && !json.wanted => Ok(ExitCode::FAILURE),
         outcome => outcome,
     }
 }
 
-fn line(name: &str, text: &str) -> std::io::Result<()> {
-    writeln!(stdout(), "{:10}{text}", format!("{name}:"))
+fn line(json: &Json, name: &str, text: &str) -> std::io::Result<()> {
+    json.note(json!({ name.to_lowercase(): text }));
+    if json.wanted { Ok(()) } else { writeln!(stdout(), "{:10}{text}", format!("{name}:")) }
 }
 
-async fn examine(reporter: &Reporter, profile: Profile) -> anyhow::Result<ExitCode> {
+async fn examine(reporter: &Reporter, profile: Profile, json: &Json) -> anyhow::Result<ExitCode> {
     let client = Client::start(reporter, profile)?;
     let outlook = client.ready().await;
     match &outlook {
-        Ok(outlook) => line("Circuit", &in_words(outlook))?,
-        Err(cause) => line("Problem", &cause.to_string())?,
+        Ok(outlook) => line(json, "Circuit", &in_words(outlook))?,
+        Err(cause) => line(json, "Problem", &cause.to_string())?,
     }
     let closed = client.close(SAVE_PATIENCE).await;
-    line("Receipts", &closed.as_ref().map_or_else(ToString::to_string, |()| "none waiting to be saved".to_owned()))?;
+    let receipts = closed.as_ref().map_or_else(ToString::to_string, |()| "none waiting to be saved".to_owned());
+    line(json, "Receipts", &receipts)?;
+    let (circuit, problem) = (outlook.as_ref().ok().map(in_json), outlook.as_ref().err().map(ToString::to_string));
+    json.note(json!({ "circuit": circuit, "problem": problem, "saved": closed.is_ok() }));
     outlook?;
     Ok(if closed.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+pub fn in_json(outlook: &Outlook) -> Value {
+    let (rtt_us, max_rtt_us) = (outlook.rtt.as_micros(), outlook.max_rtt.map(|limit| limit.as_micros()));
+    json!({ "bureau": outlook.bureau, "rtt_us": rtt_us, "max_rtt_us": max_rtt_us, "landmarks": outlook.landmarks })
 }
 
 pub fn in_words(outlook: &Outlook) -> String {

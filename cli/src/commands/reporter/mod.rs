@@ -1,6 +1,7 @@
 //! The reporter's commands.
 
 mod doctor;
+mod json;
 mod proxy;
 mod running;
 mod send;
@@ -33,7 +34,7 @@ pub enum Command {
     /// Run a SOCKS5 proxy to the bureau's services, for curl, git, ssh or a browser
     Proxy(proxy::Proxy),
     /// Check whether you can send, and say what would work if not
-    Doctor(SessionArgs),
+    Doctor(doctor::Doctor),
 }
 
 #[derive(clap::Args)]
@@ -117,10 +118,10 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Position(asked) => setup::position(asked),
         Command::Confirm(asked) => setup::confirm(&asked),
         Command::Settings(asked) => setup::settings(asked),
-        Command::Send(asked) => block_on(send::run(asked)),
-        Command::SendFile(asked) => block_on(send_file::run(asked)),
+        Command::Send(asked) => asked.json.finish(block_on(send::run(&asked))),
+        Command::SendFile(asked) => asked.json.finish(block_on(send_file::run(&asked))),
         Command::Proxy(asked) => block_on(proxy::run(asked)),
-        Command::Doctor(session) => block_on(doctor::run(session)),
+        Command::Doctor(asked) => asked.json.finish(block_on(doctor::run(&asked))),
     }
 }
 

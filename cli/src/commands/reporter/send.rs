@@ -4,13 +4,15 @@ use std::io::{Read, Write};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use alibi_base::BadInput;
+use alibi_base::{BadInput, codec};
 use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip};
 use alibi_proof::{Reason, Verdict};
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
 use anyhow::{Context, anyhow, bail};
+use serde_json::json;
 
 use super::SessionArgs;
+use super::json::Json;
 
 /// How long to wait for the log after the reply.
 const SAVE_PATIENCE: Duration = Duration::from_secs(15);
@@ -25,30 +27,34 @@ pub struct Send {
     service: String,
     #[command(flatten)]
     session: SessionArgs,
+    #[command(flatten)]
+    pub json: Json,
 }
 
 /// Writes the reply to standard output, and what became of the message to standard error.
-pub async fn run(asked: Send) -> anyhow::Result<ExitCode> {
+pub async fn run(asked: &Send) -> anyhow::Result<ExitCode> {
+    asked.json.note(json!({ "delivery": "not_sent", "saved": false }));
     // Every option is checked before standard input is read, since that can be read only once.
     let (reporter, profile) = asked.session.profile()?;
     if let Some(cause) = profile.position.expired {
         return Err(NoReply::Refused(Refusal::Position(cause)).into());
     }
-    let request = Request::Message { service: asked.service, body: read_message(asked.message)? };
+    let request = Request::Message { service: asked.service.clone(), body: read_message(asked.message.clone())? };
     asked
         .session
         .way_in
-        .enter(reporter, profile, async |reporter, profile| send(reporter, profile, request.clone()).await)
+        .enter(reporter, profile, async |reporter, profile| send(reporter, profile, request.clone(), &asked.json).await)
         .await
 }
 
-async fn send(reporter: &Reporter, profile: Profile, request: Request) -> anyhow::Result<ExitCode> {
+async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Json) -> anyhow::Result<ExitCode> {
     let stop = crate::signals::stop_signal()?;
     let (has_choice, client) = (!profile.bureaus.is_one(), Client::start(reporter, profile)?);
     let trip = client.round_trip(request);
     client.finish();
+    json.note(json!({ "delivery": "unknown" }));
     tokio::select! {
-        outcome = follow(reporter, &client, trip, has_choice) => outcome.map(|()| ExitCode::SUCCESS),
+        outcome = follow(reporter, &client, trip, has_choice, json) => outcome.map(|()| ExitCode::SUCCESS),
         () = stop => {
             client.close(INTERRUPTED_PATIENCE).await.unwrap_or_else(|unfinished| eprintln!("alibi: {unfinished}"));
             bail!("interrupted; the message may have been sent")
@@ -68,14 +74,29 @@ fn read_message(typed: Option<String>) -> Result<Vec<u8>, BadInput> {
     }
 }
 
-async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bool) -> anyhow::Result<()> {
-    let delivered = match trip.reply.await {
+async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bool, json: &Json) -> anyhow::Result<()> {
+    let reply = trip.reply.await;
+    let delivery = match &reply {
+        Ok(Ok(Reply::Body(_))) => "delivered",
+        Ok(Ok(Reply::Failed(failure))) => fate(failure).0,
+        Ok(Err(NoReply::Refused(_))) => "not_sent",
+        _ => "unknown",
+    };
+    json.note(json!({ "delivery": delivery, "bureau": client.last_bureau() }));
+    let delivered = match reply {
+        Ok(Ok(Reply::Body(body))) if json.wanted => {
+            json.note(match String::from_utf8(body) {
+                Ok(text) => json!({ "reply": text }),
+                Err(bytes) => json!({ "reply_hex": codec::to_hex(bytes.as_bytes()) }),
+            });
+            Ok(())
+        }
         Ok(Ok(Reply::Body(body))) => {
             let mut out = std::io::stdout();
             out.write_all(&body).and_then(|()| out.flush()).context("delivered, but the reply could not be written")
         }
         Ok(Ok(Reply::Done | Reply::Slice(_))) => Err(anyhow!("the endpoint's reply makes no sense")),
-        Ok(Ok(Reply::Failed(failure))) => Err(anyhow!("{}: {failure}", fate(&failure))),
+        Ok(Ok(Reply::Failed(failure))) => Err(anyhow!("{}: {failure}", fate(&failure).1)),
         Ok(Err(NoReply::Refused(cause @ Refusal::UnknownBureau { .. }))) => Err(BadInput::new(cause).into()),
         Ok(Err(no_reply)) => Err(no_reply.into()),
         Err(_) => Err(anyhow!("the client stopped")),
@@ -85,6 +106,11 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
     let verdict = trip.verdict.await.ok().map(|(verdict, _)| verdict);
     let closed = client.close(if verdict.is_some() { SAVE_PATIENCE } else { INTERRUPTED_PATIENCE }).await;
     let saved = trip.saved.await.ok();
+    if let Some(verdict) = saved.map(|(_, verdict)| verdict).or(verdict) {
+        let (word, receipt) =
+            (if verdict.is_proved() { "proved" } else { "unproved" }, saved.map(|(id, _)| id.to_string()));
+        json.note(json!({ "verdict": word, "reason": verdict.reason(), "saved": saved.is_some(), "receipt": receipt }));
+    }
     match (saved, &closed) {
         (Some((id, Verdict::Proved)), _) => eprintln!("Proved and saved: receipt {id}"),
         (Some((id, Verdict::Unproved(reason))), _) => eprintln!("Unproved and saved: receipt {id} ({reason})"),
@@ -110,11 +136,13 @@ fn advice(reporter: &Reporter, reason: Reason) -> Option<String> {
     Some(format!("; your disc has grown to {km} km, so `alibi confirm` would help if you have not moved"))
 }
 
-/// `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
-fn fate(failure: &Failure) -> &'static str {
+/// A word for programs, and some for her. `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
+fn fate(failure: &Failure) -> (&'static str, &'static str) {
     match failure {
-        Failure::Malformed | Failure::Unlisted { .. } | Failure::Unreachable | Failure::Busy => "not delivered",
-        Failure::NoReply | Failure::StreamGone => "the message may have arrived",
-        Failure::ReplyTooLarge => "delivered, but no reply can be shown",
+        Failure::Malformed | Failure::Unlisted { .. } | Failure::Unreachable | Failure::Busy => {
+            ("not_delivered", "not delivered")
+        }
+        Failure::NoReply | Failure::StreamGone => ("unknown", "the message may have arrived"),
+        Failure::ReplyTooLarge => ("delivered", "delivered, but no reply can be shown"),
     }
 }

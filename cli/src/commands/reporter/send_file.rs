@@ -10,7 +10,9 @@ use alibi_client::transfer::upload::{Progress, Upload};
 use alibi_client::transfer::{Account, Line};
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
+use serde_json::json;
 
+use super::json::Json;
 use super::{SessionArgs, doctor, running};
 
 const BAR: &str = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left; {msg}";
@@ -29,15 +31,21 @@ pub struct SendFile {
     service: String,
     #[command(flatten)]
     session: SessionArgs,
+    #[command(flatten)]
+    pub json: Json,
 }
 
 /// Writes where the file was stored to standard output, and the rest to standard error.
-pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
+pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, mut profile) = asked.session.profile()?;
-    let upload = Upload::prepare(&asked.file, &reporter, &mut profile, asked.service)?;
+    let upload = Upload::prepare(&asked.file, &reporter, &mut profile, asked.service.clone())?;
+    let (json, manifest) = (&asked.json, upload.manifest());
+    json.note(json!({ "size": manifest.size, "sha256": manifest.sha256.to_string() }));
     let (line, outlook) =
         asked.session.way_in.enter(reporter, profile, running::connect).await.context("nothing was sent")?;
     forecast(&upload, &outlook);
+    let forecast_s = upload.forecast(&outlook).map(|time| time.as_secs_f64());
+    json.note(json!({ "circuit": doctor::in_json(&outlook), "forecast_s": forecast_s }));
     if asked.forecast {
         running::close(&line).await;
         return Ok(ExitCode::SUCCESS);
@@ -49,7 +57,9 @@ pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
     };
     meter.bar.finish_and_clear();
     let (tally, saved) = running::close(&line).await;
-    let Account { unproved, unknown, .. } = upload.settle(&tally)?;
+    json.note(json!({ "stored_as": stored.as_ref().ok(), "bureau": line.client().last_bureau(), "saved": saved }));
+    let account @ Account { unproved, unknown, .. } = upload.settle(&tally)?;
+    json.note(json!({ "bytes": account }));
     eprintln!("{}", running::in_words(&tally));
     eprintln!("Over all attempts at this file, {} bytes went Unproved", HumanCount(unproved));
     if unknown > 0 {
@@ -57,7 +67,9 @@ pub async fn run(asked: SendFile) -> anyhow::Result<ExitCode> {
     }
     line.client().last_bureau().iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
     let path = stored.context("the file is not delivered yet; the same command resumes it")?;
-    writeln!(stdout(), "Stored as {path}, and its hash is checked")?;
+    if !json.wanted {
+        writeln!(stdout(), "Stored as {path}, and its hash is checked")?;
+    }
     if unproved > 0 {
         eprintln!(
             "Those bytes were encrypted, and may or may not have crossed a forbidden country. Sending the file again \
