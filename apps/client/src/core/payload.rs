@@ -48,7 +48,7 @@ impl Core {
             match self.choosing.refusal.clone()? {
                 // Circuits that break say less than why none at all will open.
                 Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {
-                    Some(self.dialer.trouble())
+                    Some(self.dialer.trouble(self.link.is_ipv6()))
                 }
                 refusal => Some(self.with_growth(refusal)),
             }
