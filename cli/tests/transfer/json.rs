@@ -23,7 +23,8 @@ fn each_command_prints_one_object_whatever_happens() {
     let bureau = Bureau::start();
     fs::write(bureau.network.path("bytes"), [0xff, 0, 7]).unwrap();
 
-    let proved = json!({ "delivery": "delivered", "reply": "héllo", "bureau": "paris", "verdict": "proved", "saved": true });
+    let proved =
+        json!({ "delivery": "delivered", "reply": "héllo", "bureau": "paris", "verdict": "proved", "saved": true });
     assert!(tells(&bureau, &["send", "--service", "echo", "héllo"], 0, &proved)["receipt"].is_string());
     tells(&bureau, &["send", "--service", "echo"], 0, &json!({ "reply": null, "reply_hex": "ff0007" }));
     tells(&bureau, &["send", "--service", "none", "hello"], 1, &json!({ "delivery": "not_delivered" }));

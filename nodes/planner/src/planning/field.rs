@@ -79,7 +79,7 @@ impl<'a> Field<'a> {
                 let pairs = middles.flat_map(|middle| exits.iter().map(move |&exit| (middle, exit)));
                 let joined = |&(middle, exit): &(&Node, &Node)| {
                     middle.id() != exit.id()
-                        && i32::from(self.scene.row(middle.place)[exit.place]) < setting.between(middle, exit).limit()
+                        && i32::from(self.scene.row(middle.place)[exit.place]) <= setting.between(middle, exit).limit()
                 };
                 pairs.filter(joined).map(|(middle, exit)| [Some(middle), Some(exit)]).collect()
             }

@@ -105,7 +105,7 @@ impl<'a> Setting<'a> {
 
     /// Whether the leg between an end and a landmark could prove in this time.
     pub fn may_join(&self, end: usize, landmark: &Node, time: Ticks) -> bool {
-        time < NEVER && i32::from(time) < self.leg(self.discs[end], disc(landmark)).limit()
+        time < NEVER && i32::from(time) <= self.leg(self.discs[end], disc(landmark)).limit()
     }
 
     pub fn between(&self, one: &Node, other: &Node) -> Leg {
