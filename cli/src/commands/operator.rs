@@ -110,6 +110,7 @@ pub enum Action {
     /// Add a replica to a group
     AddReplica {
         /// The address of any replica of that group
+        #[arg(value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
         beside: SocketAddr,
         #[command(flatten)]
         new: NewReplica,
@@ -147,7 +148,7 @@ pub struct Stories {
 #[derive(clap::Args)]
 pub struct OldReplica {
     /// The address of the replica to take out
-    #[arg(value_name = "IP:PORT")]
+    #[arg(value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
     old: SocketAddr,
     /// The other replicas restarted and are waiting for it: let them go on without its word
     #[arg(long)]
@@ -157,7 +158,7 @@ pub struct OldReplica {
 #[derive(clap::Args)]
 pub struct NewReplica {
     /// The new replica's address
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
     new: SocketAddr,
     /// How long to wait for it to be started and filled
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
