@@ -65,6 +65,7 @@ pub enum Event {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Outlook {
     pub bureau: String,
+    pub relays: Vec<PublicKey>,
     pub rtt: Duration,
     /// That RTT and what its tightest stage has to spare under never-once, if the policy asks for it.
     pub max_rtt: Option<Duration>,

@@ -119,6 +119,7 @@ impl Lane {
         let max_rtt_us = |last: Timings| Some(last.rtt_us.saturating_add_signed(self.terms.tightest(&last)?.1 as i32));
         Outlook {
             bureau: self.context.context.endpoint_name.clone(),
+            relays: self.context.relays().to_vec(),
             rtt: time(self.least_rtt_us),
             max_rtt: self.last.and_then(max_rtt_us).map(time),
             landmarks,

@@ -161,9 +161,12 @@ impl Line {
     }
 
     async fn follow_circuits(self) {
-        let mut status = self.0.client.status();
+        let (mut status, mut relays) = (self.0.client.status(), Vec::new());
         loop {
-            if let Status::Ready(outlook) = &*status.borrow_and_update() {
+            if let Status::Ready(outlook) = &*status.borrow_and_update()
+                && outlook.relays != relays
+            {
+                relays.clone_from(&outlook.relays);
                 self.change_pace(|pace| pace.change_circuit(outlook, Instant::now()));
             }
             if status.changed().await.is_err() {

@@ -47,11 +47,18 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
 async fn tell_of_circuits(line: &Line) {
     let mut status = line.client().status();
     status.mark_unchanged();
+    let mut told = line.client().ready().await.map(|outlook| outlook.relays).unwrap_or_default();
     while status.changed().await.is_ok() {
         match &*status.borrow() {
-            Status::Ready(outlook) => eprintln!("Circuit: {}", doctor::in_words(outlook)),
-            Status::Blocked(cause) => eprintln!("alibi: nothing can be sent: {cause}"),
-            Status::Starting | Status::Stopped(_) => {}
+            Status::Ready(outlook) if outlook.relays != told => {
+                told.clone_from(&outlook.relays);
+                eprintln!("Circuit: {}", doctor::in_words(outlook));
+            }
+            Status::Blocked(cause) => {
+                told.clear();
+                eprintln!("alibi: nothing can be sent: {cause}");
+            }
+            Status::Ready(_) | Status::Starting | Status::Stopped(_) => {}
         }
     }
 }
