@@ -1,5 +1,7 @@
 # Where the ceiling's last tenth goes
 
+This is of one RTT for the whole circuit; [staged-search.md](staged-search.md) has what came after.
+
 **Problem.** `fenwater` proved 86% to 88% of [the ceiling](../docs/judge.md#the-ceiling), and the aim is 92%. Nobody knew how much of the gap could be closed.
 
 ## The account
