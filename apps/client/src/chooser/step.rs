@@ -44,6 +44,10 @@ pub struct Choice {
 }
 
 impl Choice {
+    pub fn is_crowded(&self) -> bool {
+        self.route.crowded
+    }
+
     pub fn predicted_rtt(&self) -> Duration {
         Duration::from_micros(self.route.rtt_us.into())
     }

@@ -23,6 +23,8 @@ pub const CAPACITY: usize = 4096;
 /// The aim from a reply to its saved notice, and the time that claims may gather however far away the log is.
 const SAVE_WITHIN: Duration = Duration::from_millis(480);
 const LEAST_GATHER: Duration = Duration::from_millis(50);
+/// In a crowd, a run's packets would take the room of somebody's round trip, so claims gather for this long.
+const GATHER_IN_A_CROWD: Duration = Duration::from_secs(2);
 /// How long saving is expected to take, until it has been timed.
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Claims gather until this many offers in a row have each found every receipt saved.
@@ -127,6 +129,8 @@ pub struct Chance {
     pub closing: bool,
     /// A data cell is about to leave.
     pub riding: bool,
+    /// A relay of the circuit is busy.
+    pub crowded: bool,
 }
 
 impl Outbox {
@@ -223,6 +227,7 @@ impl Outbox {
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
         let longest = SAVE_WITHIN.saturating_sub(self.saving.unwrap_or(FIRST_SAVING)).max(LEAST_GATHER);
+        let longest = if chance.crowded { GATHER_IN_A_CROWD } else { longest };
         let gather = match chance {
             Chance { idle: true, closing, .. } if closing || self.gathering == 0 => Duration::ZERO,
             Chance { riding: true, .. } => longest * 2 / 3,
