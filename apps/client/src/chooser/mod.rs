@@ -36,6 +36,8 @@ const LONGEST_QUIET_WAIT: Duration = Duration::from_secs(2);
 const FIRST_REFUSAL: Duration = Duration::from_millis(1500);
 const LONGEST_REFUSAL: Duration = Duration::from_secs(90);
 const LASTING_REFUSAL: Duration = Duration::from_secs(600);
+/// No change of load makes up this much.
+const FAR_TOO_SLOW_US: u32 = 5_000;
 const SCOUTING_ROUNDS: u32 = 3;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
 /// The few that came from circuits alone are forgotten after each.
@@ -383,6 +385,7 @@ impl Chooser {
             Cause::UnknownEndpoint | Cause::NoPlanner => doubled(self.refusals.min(1)),
             // Only a new landmark or relay could help.
             Cause::NoWayAround => doubled(self.refusals + 4),
+            Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. } | Cause::NoNearRelay => doubled(3 * self.refusals),
             _ => doubled(self.refusals),
         };
         self.refusals += u32::from(refusal.cause != Cause::Busy);

@@ -32,6 +32,8 @@ pub(crate) struct Onward {
     pub last: Vec<Ticks>,
     /// The least time from there, by way of a volunteer as the exit.
     pub after_middle: Vec<Ticks>,
+    /// The same, by way of one more as the middle.
+    pub after_entry: Vec<Ticks>,
 }
 
 impl Toward {
@@ -50,7 +52,9 @@ impl Map {
             let last: Vec<Ticks> = self.links_from(&endpoint.spot).into_iter().map(link).collect();
             let exits = last.iter().zip(&self.supply(toward.traffic).least_delays);
             let after_middle = self.extend(toward.outlook, exits.map(|(&link, &delay)| toward.end_time(link, delay)));
-            Arc::new(Onward { last, after_middle })
+            let middles = after_middle.iter().zip(&self.supply(toward.traffic).least_delays);
+            let middles = middles.map(|(after, &delay)| after.saturating_add(delay).saturating_add(delay));
+            Arc::new(Onward { after_entry: self.extend(toward.outlook, middles), last, after_middle })
         };
         slot.get_or_init(make).clone()
     }

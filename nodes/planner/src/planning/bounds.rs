@@ -11,6 +11,8 @@ use alibi_protocol::advice::{Cause, Goal};
 
 /// The limit of a time that the policy does not limit.
 pub(super) const UNLIMITED: i32 = 1 << 20;
+/// More than a cell of the border set is wide, by which a gap and a detour may disagree.
+const CELL_M: f32 = 20_000.0;
 /// Each takes a few hundred bytes at most, however long its policy is.
 const KEPT_GOALS: usize = 100_000;
 const KEPT_LEGS: usize = 1_000_000;
@@ -29,6 +31,9 @@ pub(super) struct Bounds {
     pub hopeless: Option<Cause>,
     /// On the RTT of a circuit with no landmark.
     pub direct: i32,
+    /// For the client and the endpoint, what going to the nearest forbidden region and back adds. No leg from there has
+    /// more room.
+    pub most_extras: [i32; 2],
     /// The ways to meet never-twice, each a limit on the entry leg and on the exit leg.
     pub ways: Vec<[i32; 2]>,
     /// Of all in its policy that a leg depends on.
@@ -80,8 +85,11 @@ impl Geometry {
                 .or(ways.is_empty().then_some(Cause::SameCountry));
             let metres_per_tick = policy.check()?.reach(1_000_000).metres() as f32 / 1e6 * TICK_US as f32;
             let direct = terms.max_rtt_us().map_or(UNLIMITED, limit);
+            let regions = Borders::current().regions(policy)?;
+            let most_extra = |end: Disc| 2.0 * (regions.gap(end.centre).metres() as f32 + CELL_M) / metres_per_tick;
+            let most_extras = [*client, endpoint].map(|end| (most_extra(end) as i32).min(UNLIMITED));
             let forbidden = Hash::of("alibi plan regions", &(&policy.never, &policy.areas, policy.margin_ppm));
-            Ok(Arc::new(Bounds { hopeless, direct, ways, forbidden, metres_per_tick }))
+            Ok(Arc::new(Bounds { hopeless, direct, most_extras, ways, forbidden, metres_per_tick }))
         })
     }
 

@@ -4,7 +4,7 @@ use rand::Rng;
 
 use super::Planning;
 use super::scene::Scene;
-use super::score::LEAST_SLACK;
+use super::score::{FAIR_SLACK, LEAST_SLACK};
 use super::search::Search;
 use super::setting::Setting;
 use crate::map::{Outlook, TICK_US, Traffic};
@@ -17,19 +17,22 @@ impl Planning {
     /// Why a search gave no circuit.
     pub(super) fn cause(&self, search: &Search, random: &mut impl Rng) -> Cause {
         let (setting, ipv6_only) = (search.scene.setting, search.scene.setting.request.ipv6_only);
-        let mut would_do = |shunned, ipv6_only| {
+        let mut would_do = |shunned, ipv6_only, least| {
             let request = Request { shunned, ipv6_only, ..setting.request.clone() };
             Setting::new(self, Traffic::Idle, setting.map, &request, setting.endpoint).is_ok_and(|setting| {
-                !Search::new(&Scene::new(&setting, Outlook::Sure)).routes(LEAST_SLACK, random).is_empty()
+                let scene = Scene::new(&setting, Outlook::Sure);
+                let search = Search::new(&scene);
+                search.promise() >= least && !search.routes(least, random).is_empty()
             })
         };
         let (relays, stopped): (Vec<_>, Vec<_>) =
             setting.request.shunned.iter().partition(|&&id| setting.map.node(id).is_some());
-        if (setting.supply.some_crowded() || !relays.is_empty()) && would_do(stopped.clone(), ipv6_only) {
+        // If even idle relays would barely do, waiting for the crowd to go would not help her.
+        if (setting.supply.some_crowded() || !relays.is_empty()) && would_do(stopped.clone(), ipv6_only, FAIR_SLACK) {
             Cause::Busy
-        } else if !stopped.is_empty() && would_do(Vec::new(), ipv6_only) {
+        } else if !stopped.is_empty() && would_do(Vec::new(), ipv6_only, LEAST_SLACK) {
             Cause::ProbesFail
-        } else if ipv6_only && would_do(Vec::new(), false) {
+        } else if ipv6_only && would_do(Vec::new(), false, LEAST_SLACK) {
             Cause::NoIpv6Entry
         } else {
             lasting_cause(search)

@@ -96,6 +96,11 @@ impl<'a> Field<'a> {
                     exit.map_or_else(|| self.least_by_volunteer(1, middle), |exit| scene.row(middle.place)[exit.place]);
                 [self.least_by_volunteer(0, middle), onward].map(|time| capped_sum(time, scene.delay(middle)))
             }
+            // Many requests share this table, where the next arm makes one of its own.
+            None if exit.is_none() && self.leg_limits[1] == capped(UNLIMITED) => {
+                let entries = self.ends[0].iter().zip(&scene.onward.after_entry);
+                [entries.map(|(time, &after)| time.saturating_add(after)).fold(NEVER, Ticks::min), 0]
+            }
             None => [self.by_middles(exit).fold(NEVER, Ticks::min), 0],
         };
         (head.max(bridge) < NEVER).then_some(())?;

@@ -69,7 +69,8 @@ impl Planning {
         })
     }
 
-    /// Tries what is sure, then what a few pings could make sure, then what might work if the links between volunteers are fast.
+    /// Tries what is sure, then what a few pings could make sure, then, among few relays, what might work if the links
+    /// between volunteers are fast.
     fn advise(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Result<Answer, Cause> {
         if !request.is_within_limits() {
             return Err(Cause::BadPolicy(Reason::PastLimits));
@@ -88,6 +89,9 @@ impl Planning {
         }
         if !routes.is_empty() {
             return Ok(Answer::Plan(assemble(&sure, &routes)));
+        }
+        if !setting.is_sparse() {
+            return Err(self.cause(&search, random));
         }
         let hopeful = Scene::from(setting, Outlook::Hopeful, setting.first_links(Outlook::Sure));
         let routes = Search::new(&hopeful).routes(FAIR_SLACK, random);

@@ -41,7 +41,8 @@ fn promising(sure: &Scene, slack: i32) -> Vec<(f32, usize)> {
     let (search, mut rooms) = (Search::new(&lucky), vec![i32::MIN; lucky.first.len()]);
     let never_once = sure.setting.request.goal.policy.never_once();
     // Under never-twice alone the middle is free, so a landmark there adds nothing.
-    let classes = Class::ALL.into_iter().filter(|class| never_once || matches!(class, Class::Direct | Class::Exit));
+    let classes =
+        sure.setting.likely_classes().filter(|class| never_once || matches!(class, Class::Direct | Class::Exit));
     for class in classes {
         search.fitting(class, slack, |shapes| {
             shapes.chunk_by(|a, b| std::ptr::eq(a.0, b.0)).for_each(|shapes| widen(&mut rooms, shapes, slack));

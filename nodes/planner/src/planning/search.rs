@@ -42,7 +42,7 @@ impl<'a> Search<'a> {
         let by_way = |way: &[i32; 2]| jitters[0].weigh(way[0] - least[0]).min(jitters[1].weigh(way[1] - least[1]));
         let most = self.scene.setting.bounds.ways.iter().map(by_way).max().unwrap_or(i32::MIN).min(SAFE_SLACK);
         let mut best = i32::MIN;
-        for class in Class::ALL.into_iter().take_while(|_| most >= LEAST_SLACK) {
+        for class in self.scene.setting.likely_classes().take_while(|_| most >= LEAST_SLACK) {
             best = self.shapes(class).iter().map(|shape| shape.weighed_slack).fold(best, i32::max);
             if best >= most {
                 break;
@@ -53,9 +53,16 @@ impl<'a> Search<'a> {
 
     /// By about how much the best circuit misses never-once. Those with a landmark as the exit are left out.
     pub fn shortfall(&self) -> Option<i32> {
-        let (field, middles) = (self.field.as_ref()?, self.scene.setting.landmarks.iter().copied().map(Some));
-        let shapes = middles.chain([None]).filter_map(|middle| field.shape([middle, None]));
-        shapes.filter_map(|shape| shape.stages.slacks(shape.least).map(|(slack, _)| -slack).max()).min()
+        let (field, setting) = (self.field.as_ref()?, self.scene.setting);
+        let short = |middle| {
+            let shape = field.shape([middle, None])?;
+            shape.stages.slacks(shape.least).map(|(slack, _)| -slack).max()
+        };
+        let lessen = |least: i32, &middle: &&'a Node| {
+            let surely_short = i32::from(field.least_by_volunteer(0, middle)) - setting.most_limit(0, middle);
+            if surely_short < least { short(Some(middle)).map_or(least, |it| it.min(least)) } else { least }
+        };
+        Some(setting.landmarks.iter().fold(short(None)?, lessen))
     }
 
     /// The least that the entry leg and the exit leg could take.

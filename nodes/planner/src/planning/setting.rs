@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use super::Planning;
 use super::bounds::{Bounds, Leg};
 use super::scene::First;
-use super::score::{Jitter, Stages};
+use super::score::{Class, Jitter, Stages};
 use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
 use alibi_protocol::advice::{Cause, Request};
 
@@ -22,6 +22,8 @@ const OWN_JITTER_UNSEEN: f32 = 0.75;
 const BELIEVED_DELAY_US: f32 = 300.0;
 /// Slow pings into fewer areas than this may only have met slow links, so others are still worth a ping.
 const TELLING_AREAS: usize = 8;
+
+const FEW_PLACES: usize = 256;
 
 /// Times are in ticks, unless their names say otherwise.
 pub(super) struct Setting<'a> {
@@ -105,7 +107,24 @@ impl<'a> Setting<'a> {
 
     /// Whether the leg between an end and a landmark could prove in this time.
     pub fn may_join(&self, end: usize, landmark: &Node, time: Ticks) -> bool {
-        time < NEVER && i32::from(time) <= self.leg(self.discs[end], disc(landmark)).limit()
+        let within = |limit: i32| time < NEVER && i32::from(time) <= limit;
+        within(self.most_limit(end, landmark)) && within(self.leg(self.discs[end], disc(landmark)).limit())
+    }
+
+    /// The limit on that leg is no more than this, which takes no geometry.
+    pub fn most_limit(&self, end: usize, landmark: &Node) -> i32 {
+        i32::from(floor(&self.ends[end], &landmark.spot)) + self.bounds.most_extras[end]
+    }
+
+    /// Whether relays are in so few places that the rarer kinds of circuit are worth seeking.
+    pub fn is_sparse(&self) -> bool {
+        self.map.places.all().len() < FEW_PLACES
+    }
+
+    /// The classes that an estimate looks at. A landmark as the only exit is the costliest, and seldom the only way.
+    pub fn likely_classes(&self) -> impl Iterator<Item = Class> {
+        let all = self.is_sparse() || !self.request.goal.policy.never_once();
+        Class::ALL.into_iter().filter(move |&class| all || class != Class::Exit)
     }
 
     pub fn between(&self, one: &Node, other: &Node) -> Leg {
