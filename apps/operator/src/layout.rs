@@ -116,6 +116,10 @@ impl Layout {
         replicas.chain(self.log_shards.iter().flatten().chain(&self.planners).copied()).chain(sites)
     }
 
+    pub(crate) fn instances(&self) -> Vec<crate::instances::Instance<'_>> {
+        self.endpoints.iter().map(|site| (&*site.name, site.address, &site.services)).collect()
+    }
+
     fn check(&self) -> Result<(), BadInput> {
         let mut seen = BTreeSet::new();
         for address in self.addresses() {

@@ -5,6 +5,7 @@
 
 mod backups;
 mod folder;
+mod instances;
 mod layout;
 mod nodes;
 mod orders;

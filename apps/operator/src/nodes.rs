@@ -9,6 +9,7 @@ use alibi_records::roster::{Member, Role};
 use alibi_records::{DirectoryReplica, Network};
 
 use crate::folder::Program;
+use crate::instances::check_one_inbox;
 use crate::layout::registry_of;
 use crate::{Folder, Layout, Session};
 
@@ -34,6 +35,7 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
     if let Some((_, missing)) = needs.iter().find(|(missing, _)| *missing) {
         return Err(BadInput(format!("a new network's layout needs `{missing}`")).into());
     }
+    check_one_inbox(&layout.instances(), &[])?;
     let replicas = new_keys(&layout.directory);
     let directory = replicas.iter().map(|(_, peer)| directory_replica(*peer)).collect();
     let name = layout.name.clone().unwrap_or_default();
@@ -117,8 +119,15 @@ impl Session {
             return Err(BadInput::new("list only the new nodes; `add-replica` adds to the directory").into());
         }
         layout.addresses().try_for_each(|address| self.folder.check_free(address))?;
-        let shards = self.view().await?.roster.log_shards();
-        let Made { members, homes } = make(&self.folder, layout, shards)?;
+        let (roster, mut running) = (self.view().await?.roster, Vec::new());
+        for node in roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. })) {
+            if let Some(home) = self.folder.find_home(&node.key)? {
+                running.push((&*node.name, home.config::<alibi_endpoint::Config>()?));
+            }
+        }
+        let running: Vec<_> = running.iter().map(|(name, config)| (*name, config.listen, &config.services)).collect();
+        check_one_inbox(&layout.instances(), &running)?;
+        let Made { members, homes } = make(&self.folder, layout, roster.log_shards())?;
         self.enrol(members).await?;
         Ok(homes)
     }

@@ -67,6 +67,10 @@ fn a_file_stays_with_the_bureau_that_it_began_at() {
 fn an_upload_goes_on_at_another_instance_within_three_seconds() {
     let (mut bureau, bytes) = (Bureau::start(), noise(4, 40_000_000));
     fs::write(bureau.network.path("film"), &bytes).unwrap();
+    let site = format!("name = \"paris\"\naddress = \"{}\"\nplace = \"{PLACE}\"", bureau.network.address(7401));
+    fs::write(bureau.network.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.inbox.address = \"own:1\""))
+        .unwrap();
+    bureau.network.run(&["admin", "add", "more.toml"]).fails(2, "would not share an inbox");
     let inbox = format!("services.inbox.address = \"{}\"", bureau.inbox_address);
     add_endpoint(&mut bureau.network, "paris", 2, &inbox);
 
