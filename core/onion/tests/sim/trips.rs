@@ -149,7 +149,7 @@ fn limits_are_refusals() {
     assert!(matches!(too_long, Err(SendError::TooLong { .. })));
     (0..WINDOW).for_each(|_| _ = net.send(Vec::new(), 1));
     assert_eq!(net.client.send(now, vec![], 1, TIMEOUT), Err(SendError::Full));
-    net.run(ms(200));
+    net.run(ms(200) * (WINDOW / 256));
     assert!((0..WINDOW).all(|trip| net.outcome(trip).is_ok() && net.reply(trip) == Some(&vec![])));
     assert!(net.trip(MAX_MESSAGE_BYTES, MAX_MESSAGE_BYTES as u32).is_ok());
 
