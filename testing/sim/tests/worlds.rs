@@ -1,0 +1,74 @@
+//! Whole worlds on virtual time.
+
+use std::fs;
+
+use alibi_judge::Report;
+use alibi_world::{Action, Event, Node, Options, Which, World};
+
+fn small(name: &str) -> World {
+    alibi_world::generate(name, &Options { scale: 0.004, seed: 3, short: true, ..Options::default() }).unwrap()
+}
+
+/// The history and the receipts, byte for byte.
+fn output(world: &World) -> [String; 2] {
+    let folder = tempfile::tempdir().unwrap();
+    let findings = alibi_sim::simulate(world, Some((folder.path(), 1.0))).unwrap();
+    assert_eq!(findings.summary.broken_promises(), [""; 0]);
+    ["history.jsonl", "receipts.jsonl"].map(|name| fs::read_to_string(folder.path().join(name)).unwrap())
+}
+
+/// If this fails, some core reads a clock, draws from a generator of its own, or follows a hash table's order.
+#[test]
+fn a_seed_replays_exactly_and_another_does_not() {
+    for mut world in ["fenwater", "stages"].map(small) {
+        let (first, second) = (output(&world), output(&world));
+        assert!(first[0].matches(r#""outcome":"proved""#).count() > 100);
+        for (first, second) in first.iter().zip(&second) {
+            assert_eq!(first.lines().zip(second.lines()).find(|(first, second)| first != second), None);
+            assert_eq!(first.len(), second.len());
+        }
+        world.settings.seed += 1;
+        assert!(output(&world)[0] != first[0]);
+    }
+}
+
+/// A calm minute, but for these events. Every promise must hold.
+fn calm_but_for(events: impl IntoIterator<Item = (f64, Action)>) -> Report {
+    let mut world = small("leader-loss");
+    world.settings.duration_s = 60.0;
+    world.events = events.into_iter().map(|(at_s, action)| Event { at_s, action }).collect();
+    let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
+    assert_eq!(report.broken_promises, [""; 0]);
+    report
+}
+
+/// Of what was offered in those seconds.
+fn share_proved(report: &Report, seconds: std::ops::Range<usize>) -> f64 {
+    let sum = |by_second: &[u64]| by_second[seconds.clone()].iter().sum::<u64>() as f64;
+    sum(&report.proved_saved_by_second) / sum(&report.offered_by_second)
+}
+
+#[test]
+fn proofs_last_one_lease_without_the_directory_and_come_back_with_it() {
+    let directory = Node::Directory(Which::All);
+    let report = calm_but_for([(0.0, Action::Kill(directory)), (45.0, Action::Start(directory))]);
+    assert!(share_proved(&report, 0..20) > 0.5 && share_proved(&report, 55..60) > 0.5);
+    assert_eq!(share_proved(&report, 31..35), 0.0);
+}
+
+#[test]
+fn nothing_is_saved_without_a_majority_of_the_log() {
+    let two = [0, 1].map(|number| Node::Log(Which::Number(number)));
+    let (paused, resumed) = (two.map(|node| (10.0, Action::Pause(node))), two.map(|node| (15.0, Action::Resume(node))));
+    let report = calm_but_for(paused.into_iter().chain(resumed));
+    assert!(report.longest_saving_gap_ms > Some(5_000.0) && share_proved(&report, 25..60) > 0.5);
+}
+
+#[test]
+fn a_network_whose_relays_all_restart_proves_again() {
+    let relays = || (0..small("leader-loss").relays.len()).map(Node::Relay);
+    let report =
+        calm_but_for(relays().map(|it| (10.0, Action::Kill(it))).chain(relays().map(|it| (25.0, Action::Start(it)))));
+    assert_eq!(share_proved(&report, 11..14), 0.0);
+    assert!(share_proved(&report, 50..60) > 0.5);
+}
