@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
-use alibi_base::{PublicKey, Stamp, codec};
+use alibi_base::{Private, PublicKey, Stamp, codec};
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket, Waker};
 use alibi_onion::LinkId;
@@ -94,7 +94,7 @@ impl Driver {
         let (id, now) = (ClientId(self.seats.len() as u32), clock::now());
         let relay = profile.contacts.an_address();
         let (source, link) = match profile.local_ip {
-            Some(address) => (Source::Given(address), address.into()),
+            Some(Private(address)) => (Source::Given(address), address.into()),
             None => {
                 let toward = relay.map(machine::toward);
                 (

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
+use alibi_base::Private;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,8 @@ pub fn link(relay: SocketAddr) -> Link {
     let read = |path: &str| std::fs::read_to_string(path).unwrap_or_default();
     // A tunnel's hardware address is a blank line.
     let is_tunnel = |device: &str| read(&format!("/sys/class/net/{device}/address")) == "\n";
-    Link { source: source(relay), router: router(&read("/proc/net/route"), &read("/proc/net/arp"), is_tunnel) }
+    let router = router(&read("/proc/net/route"), &read("/proc/net/arp"), is_tunnel);
+    Link { source: source(relay).map(Private), router: router.map(Private) }
 }
 
 fn source(relay: SocketAddr) -> Option<IpAddr> {

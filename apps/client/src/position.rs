@@ -7,7 +7,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use alibi_base::Stamp;
+use alibi_base::{Private, Stamp};
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ const LEAST_STEP_KM: u32 = 10;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Position {
     /// The coarse disc that held her then.
-    pub disc: Disc,
+    pub disc: Private<Disc>,
     /// The machine never moves, so its disc does not grow, and does not expire with age alone.
     pub fixed: bool,
     /// The network that the machine was on when she confirmed it.
@@ -44,9 +44,9 @@ pub struct Position {
 #[serde(deny_unknown_fields)]
 pub struct Link {
     /// The address that its packets leave from. `None` while it has no route.
-    pub source: Option<IpAddr>,
+    pub source: Option<Private<IpAddr>>,
     /// The router's hardware address, where known. Two homes often hand out the same private address.
-    pub router: Option<[u8; 6]>,
+    pub router: Option<Private<[u8; 6]>>,
 }
 
 /// Why a position no longer holds.
@@ -66,7 +66,7 @@ impl Position {
     /// An exact place, confirmed just now by a machine with this address.
     pub fn exact(place: Point, address: IpAddr) -> Self {
         Self {
-            disc: Disc::coarse(place),
+            disc: Disc::coarse(place).into(),
             fixed: false,
             link: address.into(),
             age: Duration::ZERO,
@@ -107,7 +107,7 @@ fn growth_km(age: Duration) -> u32 {
 
 impl From<IpAddr> for Link {
     fn from(source: IpAddr) -> Self {
-        Self { source: Some(source), router: None }
+        Self { source: Some(source.into()), router: None }
     }
 }
 
@@ -227,7 +227,7 @@ mod tests {
     #[test]
     fn a_router_that_was_unknown_at_first_is_learned_and_then_missed() {
         let mut watch = Watch::new(warsaw(), Stamp::default());
-        let behind = |router| Link { router: Some([router; 6]), ..warsaw().link };
+        let behind = |router| Link { router: Some([router; 6].into()), ..warsaw().link };
         assert_eq!([1, 1, 2].map(|router| watch.see_link(&behind(router))), [false, false, true]);
     }
 }

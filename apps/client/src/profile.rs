@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use alibi_base::{BadInput, Identity};
+use alibi_base::{BadInput, Identity, Private};
 use alibi_proof::Policy;
 use alibi_protocol::{Bureau, Contacts};
 
@@ -27,7 +27,7 @@ pub struct Profile {
     pub stop_after: Option<u32>,
     pub story: Option<String>,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
-    pub local_ip: Option<IpAddr>,
+    pub local_ip: Option<Private<IpAddr>>,
 }
 
 /// Where her payload may go. Of several, the client takes one that can be proved and that has the service.

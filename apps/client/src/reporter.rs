@@ -131,7 +131,7 @@ impl Reporter {
             Some((age, _)) => (!fixed && age >= LIFETIME).then_some(Expiry::TooOld),
         };
         let age = passed.map(|(age, _)| age).unwrap_or_default();
-        Ok((Position { disc, fixed, link, age, date, serial: serial.into(), expired }, name))
+        Ok((Position { disc: disc.into(), fixed, link, age, date, serial: serial.into(), expired }, name))
     }
 
     /// Why a position has expired, counting what clients saw while they ran, such as a time that contradicts it.

@@ -241,7 +241,7 @@ mod tests {
             session: Session::start(key, [3; 16], &[0], None),
             policy: never("CN"),
             borders: Borders::current().hash(),
-            client: disc("38.72,-9.14"),
+            client: disc("38.72,-9.14").into(),
             endpoint_name: "warsaw".into(),
             endpoint: anchor("52.23,21.01"),
             hops: [Hop::Volunteer(key), Hop::SteadyLandmark(anchor("48.86,2.35")), Hop::Volunteer(key)],

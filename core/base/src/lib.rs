@@ -9,12 +9,14 @@ mod hash;
 mod home;
 mod keys;
 pub mod planted;
+mod private;
 mod stamp;
 pub mod version;
 
 pub use hash::Hash;
 pub use home::Home;
 pub use keys::{Identity, Peer, PublicKey, Signature};
+pub use private::Private;
 pub use stamp::Stamp;
 
 /// The user's mistake, as opposed to the network's or ours. The command line exits 2 on it.

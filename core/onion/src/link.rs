@@ -6,6 +6,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use alibi_base::Private;
 use aws_lc_rs::hkdf;
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +58,8 @@ impl Signal {
 /// One neighbour's side of a link.
 pub struct Link {
     pub id: LinkId,
-    pub peer: SocketAddr,
+    /// At an entry relay, a reporter's address.
+    pub peer: Private<SocketAddr>,
     salt: Salt,
     channel: Channel,
 }
@@ -68,7 +70,7 @@ impl Link {
         let extracted = hkdf::Salt::new(hkdf::HKDF_SHA256, &salt).extract(secret);
         let expanded = extracted.expand(&[b"alibi link 1"], hkdf::HKDF_SHA256);
         expanded.and_then(|expanded| expanded.fill(&mut key)).expect("the key is one hash long");
-        Self { id, peer, salt, channel: Channel::new(&key, sends) }
+        Self { id, peer: Private(peer), salt, channel: Channel::new(&key, sends) }
     }
 
     /// Seals a cell whose layers are in place, and sends it.
@@ -89,7 +91,7 @@ impl Link {
         put(&mut cell[SIGNAL], &signal);
         let (clear, span) = cell.split_at_mut(HEADER_BYTES);
         if self.channel.seal(clear, span).is_some() {
-            out(Outgoing { to: self.peer, bytes: cell, tag, purpose });
+            out(Outgoing { to: *self.peer, bytes: cell, tag, purpose });
         }
     }
 
@@ -114,7 +116,7 @@ impl Link {
         cell[SALT].copy_from_slice(&self.salt);
         let (clear, span) = cell.split_at_mut(SALT.end);
         if self.channel.seal(clear, span).is_some() {
-            out(Outgoing::untagged(self.peer, cell, Purpose::Setup));
+            out(Outgoing::untagged(*self.peer, cell, Purpose::Setup));
         }
     }
 

@@ -30,8 +30,8 @@ pub struct Incoming<'a> {
     pub tag: u64,
 }
 
-/// A datagram to send.
-#[derive(Debug, Clone, Copy)]
+/// A datagram to send. It may be to a reporter, so it has no `Debug`.
+#[derive(Clone, Copy)]
 pub struct Outgoing<'a> {
     pub to: SocketAddr,
     pub bytes: &'a [u8],

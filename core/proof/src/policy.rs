@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Country, Disc, LEAST_MARGIN_PPM, Margin, Reason};
 
 /// An avoidance policy. The default asks for nothing, and so proves nothing.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Policy {
     /// Countries that no payload may touch.
@@ -27,6 +27,13 @@ pub struct Policy {
 pub struct Alliance {
     pub name: String,
     pub members: BTreeSet<Country>,
+}
+
+/// Every policy is some reporter's, and can identify her, so none prints.
+impl std::fmt::Debug for Policy {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        alibi_base::Private(self).fmt(out)
+    }
 }
 
 impl Default for Policy {

@@ -142,7 +142,7 @@ mod tests {
         let mut shares = [0; 4];
         for radius_m in 0..4000 {
             let client = Disc::new(Point::from_degrees(50.0, 8.0).unwrap(), radius_m);
-            let goal = Goal { client, endpoint: PublicKey([9; 32]), policy: Policy::new([], true) };
+            let goal = Goal { client: client.into(), endpoint: PublicKey([9; 32]), policy: Policy::new([], true) };
             let (before, after) = (ranked(&goal, four.clone()), ranked(&goal, four[..3].to_vec()));
             shares[usize::from(before[0].key.0[0])] += 1;
             assert_eq!(after[0], before[usize::from(before[0] == four[3])]);

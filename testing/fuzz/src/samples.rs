@@ -111,7 +111,7 @@ pub fn map() -> Map {
 
 pub fn goal() -> Goal {
     let policy = Policy::new(["RU".parse().unwrap()], false);
-    Goal { client: Disc::coarse(point(MADRID)), endpoint: ENTRIES[0].key, policy }
+    Goal { client: Disc::coarse(point(MADRID)).into(), endpoint: ENTRIES[0].key, policy }
 }
 
 pub fn registration() -> Registration {

@@ -41,7 +41,8 @@ impl Reporter {
     ) -> Option<Self> {
         let (borders, endpoint_name) = (Borders::current(), endpoint.endpoint_name()?.to_owned());
         let endpoint = Anchor::of(endpoint)?;
-        let context = Context { session, policy, borders: borders.hash(), client, endpoint_name, endpoint, hops };
+        let context =
+            Context { session, policy, borders: borders.hash(), client: client.into(), endpoint_name, endpoint, hops };
         let landmarks: Vec<Disc> = context.landmarks().map(|landmark| landmark.disc).collect();
         let terms = Terms::new(borders, &context.policy, client, &landmarks, endpoint.disc).ok()?;
         let legs = terms.leg_limits().and_then(|ways| ways.get(ways.len() / 2));

@@ -34,7 +34,7 @@ fn logged(
         session: Session::start(client.public(), [6; 16], &[0], None),
         policy: Policy::new(["CN".parse().unwrap()], false),
         borders: Borders::current().hash(),
-        client: disc("52.52,13.40"),
+        client: disc("52.52,13.40").into(),
         endpoint_name: "paris".into(),
         endpoint: Anchor::of(&endpoint).unwrap(),
         hops: [7, 8, 9].map(|key| Hop::Volunteer(PublicKey([key; 32]))),
@@ -95,7 +95,7 @@ fn superseded_borders_prove_only_what_the_newest_would() {
     for newest_proves in [true, false] {
         let timed = |context: &mut Context| {
             // From Sabang, the nearest of Malaysia is Pulau Perak, which the second set lacks.
-            context.client = Disc::new("5.89,95.32".parse().unwrap(), 1000);
+            context.client = Disc::new("5.89,95.32".parse().unwrap(), 1000).into();
             (context.borders, context.policy) = (second.hash(), Policy::new(["MY".parse().unwrap()], false));
             let terms = context.terms(if newest_proves { Borders::current() } else { second }, &context.policy);
             let rtt_us = terms.unwrap().max_rtt_us().unwrap();

@@ -48,7 +48,7 @@ impl Details {
             held_to: alibi_places::describe(policy),
             regions: policy.never.iter().copied().collect(),
             areas: policy.areas.clone(),
-            client: context.client,
+            client: *context.client,
             endpoint: context.endpoint.disc,
             relays: context.hops.map(|hop| Relay {
                 key: format!("{:?}", hop.key()),

@@ -109,7 +109,7 @@ impl Chooser {
 
     /// Takes the client's disc after it has grown. The next circuit comes from a plan for that.
     pub fn widen(&mut self, client: alibi_proof::Disc) {
-        (self.goal.client, self.tries_left) = (client, 0);
+        (self.goal.client, self.tries_left) = (client.into(), 0);
     }
 
     /// Plans for another endpoint from now on. Her guards, her pings and any wait stay as they are.

@@ -34,7 +34,8 @@ impl Client {
         let (client, policy) =
             (Disc::coarse("38.72,-9.14".parse().unwrap()), Policy::new(["CN".parse().unwrap()], false));
         let mut random = StdRng::seed_from_u64(seed);
-        let chooser = Chooser::new(Goal { client, endpoint: volunteer(200).key, policy }, memory, &mut random);
+        let chooser =
+            Chooser::new(Goal { client: client.into(), endpoint: volunteer(200).key, policy }, memory, &mut random);
         let (volunteers, standpoint) = ((0..100).map(volunteer).collect(), Standpoint::default());
         Self { chooser, random, volunteers, planner_answers: true, standpoint, now: Stamp::default() }
     }

@@ -81,7 +81,7 @@ impl Core {
         if self.choosing.chooser.is_none() {
             let goal = self.goal(turn.now)?;
             let endpoint = goal.endpoint;
-            self.choosing.pursue(goal, self.watch.position().disc, &mut turn.shared.random);
+            self.choosing.pursue(goal, *self.watch.position().disc, &mut turn.shared.random);
             // The plan that was kept may be for a bureau to which she turned later.
             let is_for_this_place = self.profile.bureaus.is_one();
             self.choosing.chooser()?.turn_to(endpoint, is_for_this_place);
@@ -141,7 +141,7 @@ impl Core {
             self.choosing.refusal = self.dialer.is_current.then_some(Refusal::UnknownBureau { known });
             return None;
         };
-        Some(Goal { client: self.watch.disc(), endpoint, policy })
+        Some(Goal { client: self.watch.disc().into(), endpoint, policy })
     }
 
     fn ask_for_plan(&mut self, turn: &mut Turn) -> Option<Stage> {
@@ -187,7 +187,7 @@ impl Core {
             session: session.record.clone(),
             policy: profile.policy.clone(),
             borders: borders.hash(),
-            client: self.watch.disc(),
+            client: self.watch.disc().into(),
             endpoint_name: endpoint.endpoint_name()?.to_owned(),
             endpoint: Anchor::of(&endpoint)?,
             hops: hops.each_ref().map(alibi_records::receipts::Hop::of),

@@ -72,7 +72,7 @@ impl Choosing {
     /// Takes up a goal, with the guards and plan that were kept for it. They go by the disc that she confirmed, so
     /// that its growth brings no new guards.
     pub fn pursue(&mut self, goal: Goal, confirmed: Disc, random: &mut impl CryptoRng) {
-        let goal_name = *self.name.insert(Hash::of("alibi goal 1", &Goal { client: confirmed, ..goal.clone() }));
+        let goal_name = *self.name.insert(Hash::of("alibi goal 1", &Goal { client: confirmed.into(), ..goal.clone() }));
         let known = self.memories.iter().position(|(name, _)| *name == goal_name);
         let memory = known.map(|index| self.memories.remove(index).1).unwrap_or_default();
         self.chooser = Some(Box::new(Chooser::new(goal, memory, random)));

@@ -29,7 +29,8 @@ impl Core {
         for (index, circuit) in self.circuits.iter_mut().enumerate() {
             let Some(lane) = &mut circuit.lane else { continue };
             let last_slack_us = |lane: &Lane| slack_us(&lane.terms, &lane.last?);
-            let (before_us, context) = (last_slack_us(lane), Context { client, ..lane.context.context.clone() });
+            let (before_us, context) =
+                (last_slack_us(lane), Context { client: client.into(), ..lane.context.context.clone() });
             lane.terms = context.terms(Borders::current(), &context.policy).expect("no radius makes a policy wrong");
             lane.context = Sealed::new(context);
             let Some((before_us, after_us)) = before_us.zip(last_slack_us(lane)) else { continue };
@@ -45,7 +46,7 @@ impl Core {
         let Refusal::Plan(plan) = &refusal else { return refusal };
         let Some(within_km) = self.watch.grown_km() else { return refusal };
         let regions = Borders::current().regions(&self.profile.policy);
-        let inside_anyway = regions.is_ok_and(|regions| regions.touches(self.watch.position().disc));
+        let inside_anyway = regions.is_ok_and(|regions| regions.touches(*self.watch.position().disc));
         let for_want_of_room = matches!(
             plan.cause,
             Cause::ClientInside(_)

@@ -113,7 +113,7 @@ fn set_position(reporter: &Reporter, Location { point, disc, name }: Location, f
 pub fn confirm(asked: &Confirm) -> anyhow::Result<ExitCode> {
     let reporter = asked.home.reporter()?;
     let (position, name) = reporter.position()?;
-    reporter.set_position(position.disc, name, position.fixed || asked.fixed)?;
+    reporter.set_position(*position.disc, name, position.fixed || asked.fixed)?;
     show_position(&reporter)
 }
 

@@ -3,7 +3,7 @@
 pub mod queue;
 mod refusal;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::{Peer, Private, PublicKey};
 use alibi_proof::{Disc, Policy};
 use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
@@ -35,19 +35,12 @@ impl RelayId {
 }
 
 /// What a plan is for. Clients in one coarse disc share it. Its disc and countries decide which planner answers.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Goal {
-    pub client: Disc,
+    pub client: Private<Disc>,
     /// The key of one of the endpoint's instances.
     pub endpoint: PublicKey,
     pub policy: Policy,
-}
-
-/// A place and a policy can identify a reporter, so neither is ever printed.
-impl std::fmt::Debug for Goal {
-    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        out.write_str("Goal(..)")
-    }
 }
 
 /// A client's request for a plan.

@@ -1,7 +1,7 @@
 //! What all the round trips on one circuit have in common.
 
 use crate::snapshot::{CircuitKey, Entry};
-use alibi_base::{Hash, PublicKey};
+use alibi_base::{Hash, Private, PublicKey};
 use alibi_proof::{Borders, Disc, Landmark, Policy, Reason, Terms};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub struct Context {
     /// The border set in which the policy's countries are looked up.
     pub borders: Hash,
     /// The coarse disc that holds the client.
-    pub client: Disc,
+    pub client: Private<Disc>,
     pub endpoint_name: String,
     pub endpoint: Anchor,
     /// Entry, middle and exit.
@@ -73,7 +73,7 @@ impl Context {
     pub fn terms(&self, borders: &Borders, policy: &Policy) -> Result<Terms, Reason> {
         let landmark = |hop: &Hop| Some(Landmark { disc: hop.landmark()?.disc, steady: hop.is_steady() });
         let landmarks: Vec<Landmark> = self.hops.iter().filter_map(landmark).collect();
-        Terms::staged(borders, policy, self.client, &landmarks, self.endpoint.disc)
+        Terms::staged(borders, policy, *self.client, &landmarks, self.endpoint.disc)
     }
 
     /// Whether it is within the limits on size.

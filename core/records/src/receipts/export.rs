@@ -255,7 +255,7 @@ impl Receipt {
             id: ClaimId { session: circuit.session(), seq: claim.seq }.to_string(),
             verdict: if verdict.is_proved() { "proved" } else { "unproved" }.into(),
             reason: verdict.reason(),
-            client: (*client).into(),
+            client: (**client).into(),
             endpoint: Endpoint { name: endpoint_name.clone(), lat, lon, radius_m },
             circuit: hops.map(|hop| Relay {
                 relay: hop.key().to_string(),

@@ -16,8 +16,7 @@ pub(super) const SLOTS: usize = 32;
 /// The kernel may join a peer's packets up to this length. Pages that it never writes take no memory.
 const SLOT_BYTES: usize = 1 << 16;
 
-/// A received packet.
-#[derive(Debug)]
+/// A received packet. It may be from a reporter, so it has no `Debug`.
 pub struct Datagram<'a> {
     pub peer: SocketAddr,
     /// The address that it was sent to, which an answer should come from.

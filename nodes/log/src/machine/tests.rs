@@ -58,7 +58,7 @@ fn context(client: u8, exit: u8) -> Context {
         session: Session { client: PublicKey([client; 32]), nonce: [client; 16], shard: 0, story },
         policy: Policy::new(["RU".parse().unwrap()], client.is_multiple_of(4)),
         borders: Borders::current().hash(),
-        client: disc("52.5,13.4"),
+        client: disc("52.5,13.4").into(),
         endpoint_name: "paris".into(),
         endpoint: Anchor { key: PublicKey([0; 32]), circuit_key: CircuitKey([0; 32]), disc: disc("48.9,2.4") },
         hops: [client, 255, exit].map(|key| Hop::Volunteer(PublicKey([key; 32]))),

@@ -5,7 +5,7 @@
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use alibi_base::{Hash, codec};
+use alibi_base::{Hash, Private, codec};
 use alibi_proof::{Disc, Policy};
 use alibi_records::receipts::{Anchor, Context, Hop, Session};
 use alibi_replica::Files;
@@ -27,7 +27,7 @@ pub enum Part {
     Rule(Box<(Policy, Hash)>),
     Endpoint(Box<(String, Anchor)>),
     Hop(Box<Hop>),
-    Context { session: u32, rule: u32, client: Disc, endpoint: u32, hops: [u32; 3] },
+    Context { session: u32, rule: u32, client: Private<Disc>, endpoint: u32, hops: [u32; 3] },
 }
 
 /// The reading side: parts by number.

@@ -81,7 +81,7 @@ impl<'a> Best<'a> {
     pub fn ways(&self, client: &Client) -> Vec<Way> {
         let (network, endpoint) = (self.network, self.network.endpoint_of(client));
         let (goal, far_end) = (network.goal(client), network.entries[endpoint].surveyed().expect("it is an anchor"));
-        let Ok(terms) = Terms::new(Borders::current(), &goal.policy, goal.client, &[], far_end) else {
+        let Ok(terms) = Terms::new(Borders::current(), &goal.policy, *goal.client, &[], far_end) else {
             return Vec::new();
         };
         let mut outer_us = [client.place, network.place(endpoint)].map(|end| network.mean_links_us(end, &self.sites));
@@ -125,12 +125,12 @@ impl<'a> Best<'a> {
         let by_one = outer_us.each_ref().map(onward);
         let by_two = onward(&by_one[0]);
         let [starts, finishes] =
-            [goal.client, far_end].map(|end| Vec::from_iter(self.landmarks.iter().map(|&it| leg(policy, end, it))));
+            [*goal.client, far_end].map(|end| Vec::from_iter(self.landmarks.iter().map(|&it| leg(policy, end, it))));
         let way = |landmarks: [Option<usize>; 2], legs: &[Timed]| Way {
             landmarks: landmarks.map(|landmark| landmark.map(|it| it as u16)),
             share: self.share_of(client, legs) as f32,
         };
-        let direct = (leg(policy, goal.client, far_end), 4, least_sum(&by_one[0][..first], &by_one[1]));
+        let direct = (leg(policy, *goal.client, far_end), 4, least_sum(&by_one[0][..first], &by_one[1]));
         let mut ways = vec![way([None; 2], &[direct])];
         for one in (0..count).take(if ways[0].share < AMPLE_SHARE { count } else { 0 }) {
             let site = first + one;

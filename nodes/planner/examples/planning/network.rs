@@ -103,7 +103,11 @@ impl<'a> Network<'a> {
     pub fn goal(&self, client: &Client) -> Goal {
         let never = client.policy.never.iter().map(|country| country.to_string().parse().expect("an ISO code"));
         let policy = Policy::new(never, client.policy.never_twice);
-        Goal { client: Disc::coarse(point(client.place)), endpoint: self.entries[self.endpoint_of(client)].key, policy }
+        Goal {
+            client: Disc::coarse(point(client.place)).into(),
+            endpoint: self.entries[self.endpoint_of(client)].key,
+            policy,
+        }
     }
 
     /// A node's true place.

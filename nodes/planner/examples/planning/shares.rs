@@ -128,7 +128,7 @@ fn share(network: &Network, client: &Client, hops: [&Entry; 3]) -> f64 {
         (network.goal(client), network.endpoint_of(client), hops.map(|hop| number(hop.address)));
     let landmark = |hop: &&Entry| Some(Landmark { disc: hop.surveyed()?, steady: hop.is_steady() });
     let (landmarks, far_end) = (Vec::from_iter(hops.iter().filter_map(landmark)), network.entries[endpoint].surveyed());
-    let terms = Terms::staged(Borders::current(), &goal.policy, goal.client, &landmarks, far_end.expect("an anchor"));
+    let terms = Terms::staged(Borders::current(), &goal.policy, *goal.client, &landmarks, far_end.expect("an anchor"));
     let terms = terms.expect("it was planned");
 
     let places = [

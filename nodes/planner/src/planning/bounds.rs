@@ -74,20 +74,20 @@ impl Geometry {
     pub fn bounds(&self, goal: &Goal, endpoint: Disc) -> Result<Arc<Bounds>, Reason> {
         let Goal { client, policy, .. } = goal;
         let hash = Hash::of("alibi plan policy", policy);
-        self.goals.get_or_insert_with(&(hash, *client, endpoint), || {
-            let terms = Terms::new(Borders::current(), policy, *client, &[], endpoint)?;
+        self.goals.get_or_insert_with(&(hash, **client, endpoint), || {
+            let terms = Terms::new(Borders::current(), policy, **client, &[], endpoint)?;
             let ways: Vec<[i32; 2]> = match terms.leg_limits() {
                 Some(ways) => ways.iter().map(|way| [way.entry_rtt_us, way.exit_rtt_us].map(limit)).collect(),
                 None => vec![[UNLIMITED; 2]],
             };
-            let hopeless = (inside(policy, *client)?.map(Cause::ClientInside))
+            let hopeless = (inside(policy, **client)?.map(Cause::ClientInside))
                 .or(inside(policy, endpoint)?.map(Cause::EndpointInside))
                 .or(ways.is_empty().then_some(Cause::SameCountry));
             let metres_per_tick = policy.check()?.reach(1_000_000).metres() as f32 / 1e6 * TICK_US as f32;
             let direct = terms.max_rtt_us().map_or(UNLIMITED, limit);
             let regions = Borders::current().regions(policy)?;
             let most_extra = |end: Disc| 2.0 * (regions.gap(end.centre).metres() as f32 + CELL_M) / metres_per_tick;
-            let most_extras = [*client, endpoint].map(|end| (most_extra(end) as i32).min(UNLIMITED));
+            let most_extras = [**client, endpoint].map(|end| (most_extra(end) as i32).min(UNLIMITED));
             let forbidden = Hash::of("alibi plan regions", &(&policy.never, &policy.areas, policy.margin_ppm));
             Ok(Arc::new(Bounds { hopeless, direct, most_extras, ways, forbidden, metres_per_tick }))
         })

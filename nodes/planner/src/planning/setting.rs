@@ -54,7 +54,7 @@ impl<'a> Setting<'a> {
         endpoint: &'a Node,
     ) -> Result<Self, Cause> {
         let goal = &request.goal;
-        let discs = [goal.client, disc(endpoint)];
+        let discs = [*goal.client, disc(endpoint)];
         let bounds = planning.geometry.bounds(goal, discs[1]).map_err(Cause::BadPolicy)?;
         bounds.hopeless.clone().map_or(Ok(()), Err)?;
         let forbidden = Borders::current().regions(&goal.policy).map_err(Cause::BadPolicy)?;

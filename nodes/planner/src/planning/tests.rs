@@ -103,7 +103,7 @@ fn planned(planning: &Planning, map: &Map, request: &Request, random: &mut StdRn
         assert!(hops[0].as_entry(request.ipv6_only).is_some());
         let landmark = |hop: &&Entry| Some(Landmark { disc: hop.surveyed()?, steady: hop.is_steady() });
         let landmarks: Vec<Landmark> = hops.iter().filter_map(landmark).collect();
-        let terms = Terms::staged(Borders::current(), &goal.policy, goal.client, &landmarks, endpoint).unwrap();
+        let terms = Terms::staged(Borders::current(), &goal.policy, *goal.client, &landmarks, endpoint).unwrap();
         let setting = Setting::new(planning, Traffic::Present, map, request, map.node(id(ENDPOINT)).unwrap()).unwrap();
         let stages = setting.stages([1, 2].map(|hop| map.find(&hops[hop].key).filter(|it| it.entry.is_anchor())));
         assert!(terms.attainable() && stages.slacks([0; 3]).count() == terms.stages().len());

@@ -52,7 +52,7 @@ pub(crate) fn endpoint(number: u32, name: &str, place: (f64, f64)) -> Entry {
 
 pub(crate) fn goal(client: (f64, f64), never: &[&str], never_twice: bool) -> Goal {
     let policy = Policy::new(never.iter().map(|code| code.parse().unwrap()), never_twice);
-    Goal { client: Disc::coarse(point(client)), endpoint: key(ENDPOINT), policy }
+    Goal { client: Disc::coarse(point(client)).into(), endpoint: key(ENDPOINT), policy }
 }
 
 pub(crate) fn map_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Map {

@@ -45,7 +45,7 @@ impl Reporter {
             max_unproved: self.max_unproved,
             stop_after: None,
             story: None,
-            local_ip: Some(self.address.into()),
+            local_ip: Some(alibi_base::Private(self.address.into())),
         }
     }
 

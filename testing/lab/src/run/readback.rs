@@ -75,7 +75,7 @@ fn terms(context: &Context) -> Terms {
     };
     let policy = &context.policy;
     Terms {
-        client: disc(context.client),
+        client: disc(*context.client),
         landmarks: context.hops.map(|hop| hop.landmark().map(|anchor| disc(anchor.disc))),
         steady: context.hops.map(|hop| hop.is_steady()),
         endpoint: disc(context.endpoint.disc),

@@ -145,7 +145,7 @@ impl Bureau {
             _ => {}
         }
         let landmarks: Vec<_> = context.landmarks().map(|landmark| landmark.disc).collect();
-        let terms = Terms::new(Borders::current(), &context.policy, context.client, &landmarks, context.endpoint.disc);
+        let terms = Terms::new(Borders::current(), &context.policy, *context.client, &landmarks, context.endpoint.disc);
         let judge = |claim: &Claim| {
             let verdict = match claim.measured {
                 _ if self.log_rejects => Verdict::Unproved(Reason::AnchorsNotInSnapshot),

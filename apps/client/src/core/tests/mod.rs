@@ -4,6 +4,7 @@ mod bureau;
 mod entries;
 mod growth;
 mod history;
+mod printing;
 mod shards;
 mod sim;
 mod trouble;
@@ -36,7 +37,7 @@ fn working_with(seed: u64, adjust: impl FnOnce(&mut Profile)) -> Sim {
 /// Berlin is too near Paris for never-twice.
 fn ask_twice(profile: &mut Profile, never_twice: bool) {
     if never_twice {
-        (profile.policy.never_twice, profile.position.disc) = (true, Disc::coarse(place("50.45,30.52")));
+        (profile.policy.never_twice, profile.position.disc) = (true, Disc::coarse(place("50.45,30.52")).into());
     }
 }
 
@@ -272,7 +273,7 @@ fn a_position_lasts_a_day_unless_it_is_fixed() {
 
 #[test]
 fn a_position_that_the_probes_contradict_carries_no_payload() {
-    let mut sim = Sim::new(15, |profile| profile.position.disc = Disc::coarse(place("40.71,-74.01")));
+    let mut sim = Sim::new(15, |profile| profile.position.disc = Disc::coarse(place("40.71,-74.01")).into());
     assert_eq!(sim.try_one().refused, Some(Refusal::Position(Expiry::Contradicted)));
 }
 

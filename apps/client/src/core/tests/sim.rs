@@ -136,7 +136,7 @@ impl Sim {
             max_unproved: Some(3),
             stop_after: None,
             story: None,
-            local_ip: Some(address(CLIENT).ip()),
+            local_ip: Some(address(CLIENT).ip().into()),
         };
         adjust(&mut profile);
         let now = Stamp::default() + Duration::from_secs(1000);
