@@ -62,4 +62,27 @@ vote is a vote for a key that nobody has. That also stops openraft resuming its 
 write different entries under the same ids. The floor is checked before a vote request reaches the library, and elections are switched off until
 the replica's own log reaches it. A leader that remembers a follower's old match index is harmless, since it reported that entry itself.
 
-A joining node cannot tell that it is not an emptied voter, so it too must hear from every voter. That is why a replacement removes the dead peer first.
+A joining node cannot tell that it is not an emptied voter, so it follows the same rule.
+
+## Not waiting for a dead peer
+
+**Problem.** With one of five dead, each restarted replica waited for it, so two restarts in turn stopped a group with four running. In the lab, saving paused for 11 s, until the dead one was started.
+
+| Rule | Result |
+|---|---|
+| Remove the replica, and add it under a new id | Not built. A replica's id is its key, so every stored membership would change. Its safety comes from the entry that a majority commits without the replica, and any entry will do. |
+| Take the leader's word | Loses a committed entry, even with three replicas. |
+| Have the leader confirm a read with a majority of the others | Loses a committed entry. The peer that seems dead is a candidate with the forgotten vote, and the others' logs are no better than its own, so it still wins. |
+| **Have the leader commit a new entry without the replica** | Safe in every search below. In the same run of the lab the longest pause was 0.42 s. |
+
+The real processes' tests fail under both weakened rules too. A survey runs beside the new rule, and is still what brings back a group with no leader.
+
+| Replicas | Restarts | Also | States |
+|---|---|---|---|
+| 3 | 2 | | 1.1 million |
+| 5 | 1 | | 2.0 million |
+| 5 | 1 | three entries, and a survey is one step | 1.4 million |
+| 5 | 2 | a survey is one step | 2.5 million |
+| 5 | 5 | six terms, late messages and rollbacks | a random walk of 20 million steps |
+
+Two replicas that restart together while a third is dead still wait for it. They may both have lost their disks, and it may hold the only copy of an entry.

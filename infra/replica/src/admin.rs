@@ -112,13 +112,11 @@ impl Admin {
     }
 
     /// Fills a node that runs on an empty folder, then gives it a vote. It can be called again after a timeout.
-    ///
-    /// Like any starting replica, the new one must hear from every voter. So remove a dead one first.
     pub async fn add(&self, new: Peer, timeout: Duration) -> Result<(), AdminError> {
         let deadline = Instant::now() + timeout;
         while !self.change(Change::Add(new)).await? {
             if Instant::now() > deadline {
-                let why = "has not caught up yet, and has no vote: is it running, and is every voter up?";
+                let why = "has not caught up yet, and has no vote: is it running?";
                 return Err(AdminError::Refused(format!("{} {why}", new.address)));
             }
         }

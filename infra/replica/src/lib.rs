@@ -17,6 +17,7 @@ mod peers;
 mod process;
 mod raft;
 mod recovery;
+mod rejoining;
 mod replica;
 mod state;
 mod status;

@@ -45,7 +45,7 @@ pub(crate) struct Member {
     pub fitness: Arc<Fitness>,
     /// When a leader last reached this replica.
     pub heard: Mutex<Instant>,
-    /// Unset until all the others have been asked.
+    /// Unset until the recovery rule has been followed.
     raft: OnceLock<Raft>,
     /// No log behind this gets a vote. It is dropped once this replica's own log has reached it.
     floor: Mutex<Option<LogId>>,
@@ -121,19 +121,27 @@ impl Member {
         blocking(move || state.adopt(Arc::default()).and_then(|()| state.open())).await
     }
 
-    /// Follows the recovery rule, and only then starts Raft.
+    /// Rejoins through the leader or asks all the others, whichever ends first, and only then starts Raft.
     pub async fn recover(&self) -> io::Result<&Raft> {
-        let survey = if planted(Fault::EmptyVote) {
+        let (term, floor) = if planted(Fault::EmptyVote) {
             // Even this replica must know whom to listen to.
             let _ = timeout(READ_TIMEOUT, self.roll.survey(&self.node)).await;
-            Survey::default()
+            (0, None)
         } else {
-            self.roll.survey(&self.node).await
+            tokio::select! {
+                survey = self.roll.survey(&self.node) => {
+                    tracing::info!(term = survey.term, "all the other replicas have answered");
+                    (survey.term, survey.last)
+                }
+                entry = self.rejoin() => {
+                    tracing::info!(%entry, "a majority has committed a new entry without this replica");
+                    (raft::term_of(entry), Some(entry))
+                }
+            }
         };
-        let term = survey.term.max(self.wal.suffix().term());
+        let term = term.max(self.wal.suffix().term());
         self.wal.write(vec![Record::Vote(raft::spent_vote(term))]).await?;
-        *self.floor.lock() = survey.last;
-        tracing::info!(term, "all the other replicas have answered");
+        *self.floor.lock() = floor;
         let (own, config) = (self.node.peer().key, Arc::new(raft::config()));
         let network = Network { node: self.node.clone(), backing: self.backing.clone(), fitness: self.fitness.clone() };
         let raft = Raft::new(own, config, network, self.wal.clone(), self.state.clone()).await;

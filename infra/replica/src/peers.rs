@@ -23,6 +23,7 @@ use crate::leadership::Watch;
 use crate::member::Member;
 use crate::raft::{self, Types, Vote};
 use crate::recovery::Ask;
+use crate::rejoining::Rejoin;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::store::wal::BATCH_BYTES;
 use crate::transfer::{Copy, Fetch};
@@ -103,6 +104,7 @@ impl Member {
         self.serve(members, async |member, _, canvass| member.vote(canvass).await);
         self.serve(members, async |member, caller, install| member.install(caller, install).await);
         self.serve(members, async |member, _, HandOver(request)| member.take_over(request).await);
+        self.serve(members, async |member, _, Rejoin| member.let_rejoin().await);
         self.serve(members, async |member, _, ReadIndex| member.read_index().await);
         self.serve(
             |member, key| member.roll.member(key).is_some() || *key == member.operator,

@@ -81,6 +81,10 @@ pub(crate) fn log_id(term: u64, index: u64) -> LogId {
     LogId::new(term.into(), index)
 }
 
+pub(crate) fn term_of(id: LogId) -> u64 {
+    id.leader_id.term
+}
+
 /// A vote in `term` that yields to that term's elected leader, and to none of its candidates.
 pub(crate) fn spent_vote(term: u64) -> Vote {
     Vote::new(term, NOBODY)

@@ -1,6 +1,6 @@
 //! The rule that makes an old or empty disk safe. A replica cannot tell that it has one, so every start follows it.
 //!
-//! Before it takes part, a replica asks *all* the other voters for their term and last log id. Then:
+//! Unless it can [rejoin through a leader](crate::rejoining), a replica asks *all* the other voters for their term and last log id. Then:
 //!
 //! - It adopts the highest term with its vote spent. Whoever it voted for or followed still knows that term, so it
 //!   cannot vote twice in it, help a deposed leader, or lead again in a term of its own.
@@ -61,7 +61,6 @@ struct Answer {
 }
 
 /// What all the others reported: the highest term and log, and how many are sound.
-#[derive(Default)]
 pub(crate) struct Survey {
     pub term: u64,
     pub last: Option<LogId>,

@@ -43,7 +43,8 @@ pub struct Status {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
-    /// It takes no part until these peers have answered. With none listed, it has found no replica of the group yet.
+    /// It takes no part until these peers have answered, or a leader has committed an entry without it. With none
+    /// listed, it has found no replica of the group yet.
     Recovering {
         waiting_for: Vec<Peer>,
     },

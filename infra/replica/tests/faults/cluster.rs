@@ -118,6 +118,11 @@ impl Cluster {
         self.links.cut(self.listens[host], one_way);
     }
 
+    pub fn cut_between(&self, one: usize, other: usize) {
+        self.links.cut_link(self.listens[one], self.listens[other]);
+        self.links.cut_link(self.listens[other], self.listens[one]);
+    }
+
     /// Loses what the harness's own node sends to a replica, or else what it gets back.
     pub fn cut_caller(&self, host: usize, outward: bool) {
         let (caller, replica) = (self.node.peer().address, self.listens[host]);

@@ -50,15 +50,27 @@ async fn a_live_leader_is_removed_under_load_and_removing_it_again_is_harmless()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_waiting_replica_goes_on_once_the_majority_removes_the_dead_peer() {
+async fn a_waiting_replica_stops_waiting_for_a_dead_peer_that_the_majority_removes() {
     let (mut cluster, history) = (Cluster::new(5).await, History::default());
     history.fill(&cluster.group(), 3, 1).await;
-    cluster.kill(4);
-    cluster.wipe(3);
-    let waiting = Phase::Recovering { waiting_for: vec![cluster.peers[4]] };
-    cluster.wait_for(3, "waiting", |status| status.phase == waiting).await;
-    cluster.admin().remove(cluster.peers[4].key).await.unwrap();
-    history.check(&cluster, 0..4).await;
+    let leader = cluster.settle(0..5).await;
+    let (dead, wiped) = ((leader + 1) % 5, (leader + 2) % 5);
+    cluster.kill(dead);
+    // So it cannot rejoin through the leader.
+    cluster.cut_between(leader, wiped);
+    cluster.wipe(wiped);
+    let waits_for = |hosts: &[usize]| {
+        let mut waiting_for: Vec<_> = hosts.iter().map(|&host| cluster.peers[host]).collect();
+        waiting_for.sort();
+        cluster.wait_for(wiped, "waiting", move |status| {
+            status.phase == Phase::Recovering { waiting_for: waiting_for.clone() }
+        })
+    };
+    waits_for(&[leader, dead]).await;
+    cluster.admin().remove(cluster.peers[dead].key).await.unwrap();
+    waits_for(&[leader]).await;
+    cluster.heal(wiped);
+    history.check(&cluster, (0..5).filter(|&host| host != dead)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

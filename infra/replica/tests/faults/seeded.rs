@@ -48,17 +48,24 @@ const FAULTS: [Fault; 16] = [
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_replicas_lose_nothing() {
-    run(3).await;
+    run(3, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn five_replicas_lose_nothing() {
-    run(5).await;
+    run(5, 0).await;
 }
 
-async fn run(size: usize) {
+/// The fifth is cut off and alive, and is another replica each round.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn five_replicas_lose_nothing_while_one_is_away() {
+    run(5, 1).await;
+}
+
+/// In each round, `away` replicas are cut off from before the fault until the others have got over it.
+async fn run(size: usize, away: usize) {
     let setting = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
-    let mut rng = StdRng::seed_from_u64(setting("FAULT_SEED", 1) * 10 + size as u64);
+    let mut rng = StdRng::seed_from_u64(setting("FAULT_SEED", 1) * 10 + (size + away) as u64);
     let (mut cluster, history) = (Cluster::new(size).await, History::default());
     (0..size).for_each(|host| cluster.back_up(host));
     let load = history.load(&cluster);
@@ -72,8 +79,11 @@ async fn run(size: usize) {
         history.fill(&cluster.group(), 1, 1).await;
         cluster.back_up(rng.random_range(0..size));
         let first = if rng.random() { 0 } else { rng.random_range(1..size) };
-        let victims: Vec<_> = (0..size / 2).map(|next| (leader + first + next) % size).collect();
-        println!("round {round}: {fault:?} on {victims:?}, with {leader} leading");
+        let mut victims: Vec<_> = (0..size / 2).map(|next| (leader + first + next) % size).collect();
+        // After a power loss, all must be there.
+        let absent: Vec<_> = if let Fault::PowerLoss = fault { Vec::new() } else { victims.drain(..away).collect() };
+        absent.iter().for_each(|&host| cluster.cut(host, false));
+        println!("round {round}: {fault:?} on {victims:?}, with {leader} leading and {absent:?} away");
         for &host in &victims {
             begin(&mut cluster, host, fault, rng.random());
         }
@@ -86,6 +96,10 @@ async fn run(size: usize) {
             (0..size).filter(|host| !victims.contains(host)).for_each(|host| restart(&mut cluster, host));
         }
         victims.iter().for_each(|&host| end(&mut cluster, host, fault));
+        if !absent.is_empty() {
+            cluster.settle((0..size).filter(|host| !absent.contains(host))).await;
+            absent.iter().for_each(|&host| cluster.heal(host));
+        }
     }
     cluster.settle(0..size).await;
     drop(load);

@@ -6,7 +6,7 @@ mod model;
 
 use std::collections::BTreeSet;
 
-use model::{COMES_BACK, Group, KEEPS_COMMITTED, ONE_LEADER, State, Step};
+use model::{COMES_BACK, Group, KEEPS_COMMITTED, ONE_LEADER, Rejoining, State, Step};
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, StateRecorder, UniformChooser};
 
 const THREE: Group = Group {
@@ -14,12 +14,14 @@ const THREE: Group = Group {
     asks: 2,
     asks_again: true,
     asks_at_one_moment: true,
+    rejoining: Rejoining::NewEntry,
     candidates: 3,
     terms: 2,
     entries: 1,
     restarts: 2,
     held_messages: 0,
     backups: false,
+    instant_surveys: false,
 };
 const FIVE: Group = Group { size: 5, asks: 4, candidates: 2, restarts: 1, ..THREE };
 
@@ -40,7 +42,7 @@ fn assert_breaks(group: Group, property: &'static str) {
 }
 
 #[test]
-fn three_replicas_that_ask_everyone_lose_nothing_and_come_back() {
+fn three_replicas_lose_nothing_and_come_back() {
     assert_holds(THREE);
 }
 
@@ -50,10 +52,24 @@ fn deep_five_replicas() {
     assert_holds(FIVE);
 }
 
+/// With an entry before the one by which a replica rejoins, or after it.
+#[test]
+#[ignore = "takes minutes"]
+fn deep_five_replicas_and_more_entries() {
+    assert_holds(Group { entries: 3, instant_surveys: true, ..FIVE });
+    assert_holds(Group { entries: 2, restarts: 2, instant_surveys: true, ..FIVE });
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn deep_five_replicas_and_two_restarts() {
     assert_holds(Group { restarts: 2, ..FIVE });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_five_replicas_and_three_restarts() {
+    assert_holds(Group { restarts: 3, instant_surveys: true, ..FIVE });
 }
 
 /// Sorting may skip only states that are renumberings of others.
@@ -85,7 +101,7 @@ fn asking_only_a_majority_is_unsafe() {
 #[test]
 #[ignore = "takes minutes"]
 fn deep_asking_three_of_four_others_is_unsafe() {
-    assert_breaks(Group { asks: 3, ..FIVE }, KEEPS_COMMITTED);
+    assert_breaks(Group { asks: 3, rejoining: Rejoining::Never, ..FIVE }, KEEPS_COMMITTED);
 }
 
 /// The search of five replicas and two restarts takes minutes to find such a schedule.
@@ -99,6 +115,36 @@ fn answers_from_different_moments_are_unsafe() {
     let steps = [&a_vote_is_forgotten[..], &an_older_term_begins, &the_vote_is_used, &the_older_term_commits].concat();
     assert!(Group { asks_at_one_moment: false, ..FIVE }.loses_by(&steps));
     assert!(!FIVE.loses_by(&steps));
+}
+
+/// Replica 0 leads term 1, and all hold its entry.
+const SETTLED: &[Step] = {
+    use Step::*;
+    &[Stand(0), Send(0, 1), Send(0, 2), Win(0), Send(0, 1), Send(0, 2), Send(0, 3), Send(0, 4), Commit(0)]
+};
+
+#[test]
+fn with_one_of_five_dead_two_more_lose_their_disks_in_turn_and_the_group_goes_on() {
+    use Step::*;
+    let in_turn =
+        |at, other| [Lose(at, 0), Mark(at, 0), Send(0, other), Send(0, 3), Commit(0), Rejoin(at), Send(0, at)];
+    let without_the_third = [Propose(0), Send(0, 1), Send(0, 2), Commit(0)];
+    let steps = [SETTLED, &in_turn(1, 2), &in_turn(2, 1), &without_the_third].concat();
+    assert_eq!(FIVE.commits_by(&steps), Some(4));
+}
+
+#[test]
+fn rejoining_before_the_entry_is_committed_is_unsafe() {
+    assert_breaks(Group { rejoining: Rejoining::Uncommitted, ..THREE }, KEEPS_COMMITTED);
+}
+
+/// The replica that seems dead is a candidate, and holds the forgotten vote.
+#[test]
+fn rejoining_by_a_confirmed_read_is_unsafe() {
+    assert_breaks(
+        Group { rejoining: Rejoining::ConfirmedRead, entries: 2, instant_surveys: true, ..FIVE },
+        KEEPS_COMMITTED,
+    );
 }
 
 #[test]

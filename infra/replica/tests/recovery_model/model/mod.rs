@@ -27,6 +27,7 @@ pub struct Group {
     pub asks_again: bool,
     /// Whether all the answers must come from processes that ran before any of them was asked.
     pub asks_at_one_moment: bool,
+    pub rejoining: Rejoining,
     /// The search's bounds. Only `candidates` different replicas ever stand.
     pub candidates: usize,
     pub terms: u8,
@@ -34,6 +35,29 @@ pub struct Group {
     pub restarts: u8,
     pub held_messages: u8,
     pub backups: bool,
+    /// Whether a survey is one step, which leaves room to search more of the rest.
+    pub instant_surveys: bool,
+}
+
+/// What lets a starting replica in without a survey.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rejoining {
+    Never,
+    /// The real rule: a leader makes an entry after the start, and commits it in the same term.
+    NewEntry,
+    /// A leader makes one.
+    Uncommitted,
+    /// A majority confirms a leader after the start, as for a read.
+    ConfirmedRead,
+}
+
+/// The entry by which a starting replica may rejoin.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+enum Mark {
+    #[default]
+    None,
+    Made(LogId),
+    Committed(LogId),
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -43,6 +67,7 @@ struct Replica {
     log: Log,
     role: Role,
     floor: LogId,
+    mark: Mark,
     /// Known to the checker only. Set by an old disk, and cleared when the log reaches the floor.
     lost: bool,
     /// Known to the checker only.
@@ -105,7 +130,12 @@ pub enum Step {
     BackUp(usize),
     RollBack(usize),
     Ask(usize, usize),
+    AskAll(usize),
     AskAgain(usize),
+    /// A starting replica has a leader make an entry.
+    Mark(usize, usize),
+    /// It hears, however much later, that the entry is committed.
+    Rejoin(usize),
 }
 
 fn last(log: &Log) -> LogId {
@@ -142,6 +172,11 @@ impl Replica {
         true
     }
 
+    fn follow(&mut self) {
+        (self.role, self.mark) = (Role::Follower, Mark::None);
+        self.drop_reached_floor();
+    }
+
     fn drop_reached_floor(&mut self) {
         if last(&self.log) >= self.floor {
             (self.floor, self.lost) = Default::default();
@@ -154,6 +189,12 @@ impl Group {
     pub fn loses_by(&self, steps: &[Step]) -> bool {
         let next = |state: State, step: &Step| self.next_state(&state, *step).unwrap_or(state);
         steps.iter().fold(self.init_states().remove(0), next).lost_committed
+    }
+
+    /// How many entries are committed after these steps, if every one can be taken.
+    pub fn commits_by(&self, steps: &[Step]) -> Option<usize> {
+        let end = steps.iter().try_fold(self.init_states().remove(0), |state, step| self.next_state(&state, *step))?;
+        Some(end.committed.len())
     }
 
     fn is_majority(&self, count: usize) -> bool {
@@ -205,10 +246,19 @@ impl Group {
                     state.lost_committed |= !agreed.starts_with(&state.committed);
                     state.committed = agreed.into();
                 }
+                let newest = (*term, agreed.len());
+                for other in &mut state.replicas {
+                    if let Mark::Made(id) = other.mark
+                        && id.0 == newest.0
+                        && id <= newest
+                    {
+                        other.mark = Mark::Committed(id);
+                    }
+                }
             }
             Step::Restart(at) => {
                 let replica = &mut state.replicas[at];
-                (replica.role, replica.floor) = (Role::Recovering(Survey::default()), (0, 0));
+                (replica.role, replica.floor, replica.mark) = (Role::Recovering(Survey::default()), (0, 0), Mark::None);
                 state.restarts += 1;
                 self.finish_survey(replica);
                 for other in &mut state.replicas {
@@ -233,6 +283,32 @@ impl Group {
                 let replica = &mut state.replicas[at];
                 (self.asks_again && replica.role == Role::Follower && replica.floor != (0, 0)).then_some(())?;
                 replica.role = Role::AskingAgain(Survey::default());
+            }
+            Step::Mark(at, leader) => {
+                let (own, term) = (&state.replicas[at], state.replicas[leader].term);
+                // Of several tries only one counts, and the others are proposals like any other.
+                let is_asking = matches!(own.role, Role::Recovering(_)) && own.mark == Mark::None;
+                (self.rejoining != Rejoining::Never && is_asking).then_some(())?;
+                let Replica { role: Role::Leader(held), log, .. } = &mut state.replicas[leader] else { return None };
+                if self.rejoining == Rejoining::ConfirmedRead {
+                    held.fill(0)
+                } else {
+                    log.push(term)
+                }
+                let mark = if self.rejoining == Rejoining::Uncommitted { Mark::Committed } else { Mark::Made };
+                state.replicas[at].mark = mark(last(log));
+            }
+            Step::Rejoin(at) => {
+                let replica = &mut state.replicas[at];
+                let Mark::Committed(id) = replica.mark else { return None };
+                (replica.term, replica.voted, replica.floor) = (replica.term.max(id.0), true, id);
+                replica.follow();
+            }
+            Step::AskAll(at) => {
+                self.take(state, Step::AskAgain(at));
+                (0..self.size)
+                    .filter(|&other| other != at)
+                    .try_for_each(|other| self.take(state, Step::Ask(at, other)))?;
             }
             Step::Ask(at, other) => {
                 let (term, other_last) = (state.replicas[other].term, last(&state.replicas[other].log));
@@ -268,8 +344,7 @@ impl Group {
             Role::AskingAgain(survey) if is_complete(survey) => replica.floor = replica.floor.min(survey.last),
             _ => return,
         }
-        replica.role = Role::Follower;
-        replica.drop_reached_floor();
+        replica.follow();
     }
 
     /// Plays a schedule without faults: everyone asks, twice, then one replica stands and replicates.
@@ -302,8 +377,13 @@ impl Model for Group {
         let any_may_stand = state.replicas.iter().filter(|replica| replica.has_stood).count() < self.candidates;
         for (at, replica) in state.replicas.iter().enumerate() {
             let others = (0..self.size).filter(|&other| other != at);
-            steps.extend(others.flat_map(|other| [Step::Send(at, other), Step::Ask(at, other)]));
-            steps.extend([Step::Deliver(at), Step::Win(at), Step::Commit(at), Step::AskAgain(at)]);
+            steps.extend(others.clone().flat_map(|other| [Step::Send(at, other), Step::Mark(at, other)]));
+            steps.extend([Step::Deliver(at), Step::Win(at), Step::Commit(at), Step::Rejoin(at)]);
+            if self.instant_surveys {
+                steps.push(Step::AskAll(at));
+            } else {
+                steps.extend(others.map(|other| Step::Ask(at, other)).chain([Step::AskAgain(at)]));
+            }
             steps
                 .extend(((any_may_stand || replica.has_stood) && replica.term < self.terms).then_some(Step::Stand(at)));
             steps.extend((replica.log.len() < self.entries).then_some(Step::Propose(at)));

@@ -1,0 +1,61 @@
+//! The other way back into the group, which waits for no dead peer.
+//!
+//! A starting replica asks the leader to commit a new entry, and takes no part until that is done. So a majority
+//! committed it without this replica, and everything that the replica promised before it started is now void:
+//!
+//! - Any log that it voted for lacks the entry, so no candidate of a later term can win with that vote.
+//! - Any entry that it acknowledged, and that can still be committed, comes before the new one.
+//!
+//! It then adopts the entry's term with its vote spent, and the entry as its floor, as after a [survey](crate::recovery).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use alibi_rpc::Call;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::Unavailable;
+use crate::member::{COMMIT_TIMEOUT, Member};
+use crate::raft::{self, LogId};
+
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+
+/// Asks a leader for the id of an entry that it made after this call arrived, and committed in the same term.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Rejoin;
+
+impl Call for Rejoin {
+    const NAME: &'static str = "replica.rejoin";
+    type Reply = Result<LogId, Unavailable>;
+}
+
+impl Member {
+    /// Asks each member that is known by then, since any may lead. Raft must not have started here.
+    pub async fn rejoin(&self) -> LogId {
+        let ask = async |peer| loop {
+            if let Ok(Ok(entry)) = self.node.call(peer, &Rejoin, COMMIT_TIMEOUT).await {
+                return entry;
+            }
+            sleep(ASK_AGAIN).await;
+        };
+        let (mut asking, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            calls.extend(self.roll.others().into_iter().filter(|peer| asking.insert(*peer)).map(ask));
+            tokio::select! {
+                Some(entry) = calls.next() => return entry,
+                () = sleep(ASK_AGAIN) => {}
+            }
+        }
+    }
+
+    /// The caller adopts the entry's term, so that must be the term in which the majority took it.
+    pub async fn let_rejoin(&self) -> <Rejoin as Call>::Reply {
+        let term = self.wal.suffix().term();
+        let entry = self.commit_blank().await?;
+        let is_one_term = raft::term_of(entry) == term && self.wal.suffix().term() == term;
+        is_one_term.then_some(entry).ok_or(Unavailable::NoQuorum)
+    }
+}
