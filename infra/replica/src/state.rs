@@ -44,9 +44,9 @@ pub(crate) type Receiving = tokio::sync::OwnedMutexGuard<()>;
 
 /// Clones share one machine.
 #[derive(Clone)]
-pub(crate) struct State(Arc<Shared>);
+pub(crate) struct State(Arc<Kept>);
 
-struct Shared {
+struct Kept {
     disk: Arc<Disk>,
     wal: Wal,
     files: Files,
@@ -67,7 +67,7 @@ impl State {
     /// The files can be read at once, and the machine after [`State::open`].
     pub fn new(disk: Arc<Disk>, wal: Wal, files: Files, opener: Opener, saved: Manifest) -> Self {
         files.reset(&saved);
-        Self(Arc::new(Shared {
+        Self(Arc::new(Kept {
             position: (saved.applied, saved.members.clone()).into(),
             saved: Arc::new(saved).into(),
             disk,

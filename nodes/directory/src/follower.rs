@@ -26,7 +26,7 @@ const WAITING_UPDATES: usize = 1024;
 
 /// Clones share one copy, which never moves backwards. It stops following when the last is dropped.
 #[derive(Clone)]
-pub struct Follower(Arc<Shared>);
+pub struct Follower(Arc<Following>);
 
 /// How the view changed. It may already have changed again. A receiver that lagged should act as on `Reset`.
 #[derive(Debug, Clone)]
@@ -42,7 +42,7 @@ pub struct Read {
     pub begun: Stamp,
 }
 
-struct Shared {
+struct Following {
     group: Group,
     view: RwLock<View>,
     read: watch::Sender<Option<Read>>,
@@ -58,7 +58,7 @@ struct Shared {
 impl Follower {
     /// Starts following, inside a tokio runtime.
     pub fn start(node: &Node, network: &Network) -> Self {
-        let follower = Self(Arc::new(Shared {
+        let follower = Self(Arc::new(Following {
             group: Group::new(node, &network.directory_peers()),
             view: RwLock::default(),
             read: watch::Sender::new(None),
@@ -153,11 +153,11 @@ impl Follower {
     }
 }
 
-async fn follow(shared: Weak<Shared>) {
+async fn follow(following: Weak<Following>) {
     let mut failing = false;
-    while let Some(shared) = shared.upgrade() {
-        let known = shared.read.borrow().is_some();
-        let outcome = shared.catch_up(known).await;
+    while let Some(following) = following.upgrade() {
+        let known = following.read.borrow().is_some();
+        let outcome = following.catch_up(known).await;
         if let Err(error) = &outcome {
             if !failing {
                 tracing::warn!(%error, "cannot read the directory");
@@ -168,7 +168,7 @@ async fn follow(shared: Weak<Shared>) {
     }
 }
 
-impl Shared {
+impl Following {
     async fn catch_up(&self, wait: bool) -> Result<(), Error> {
         let read = Read { begun: clock::now() };
         let (seen, newest) = {

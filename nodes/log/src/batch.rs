@@ -22,11 +22,11 @@ pub struct Pace {
 
 /// The sending side of a queue. When it is dropped, so are the batches under way.
 pub struct Batcher<T> {
-    shared: Arc<Shared<T>>,
+    queue: Arc<Queue<T>>,
     task: tokio::task::AbortHandle,
 }
 
-struct Shared<T> {
+struct Queue<T> {
     pace: Pace,
     open: Mutex<Open<T>>,
     /// Rung only when the time to leave may have changed, so that most items wake nobody.
@@ -46,23 +46,23 @@ impl<T: Send + 'static> Batcher<T> {
         F: Future<Output = ()> + Send + 'static,
     {
         let open = Mutex::new(Open { full: Vec::new(), items: Vec::new(), weight: 0 });
-        let shared = Arc::new(Shared { pace, open, changed: Notify::new() });
-        Self { task: tokio::spawn(shared.clone().run(handle)).abort_handle(), shared }
+        let queue = Arc::new(Queue { pace, open, changed: Notify::new() });
+        Self { task: tokio::spawn(queue.clone().run(handle)).abort_handle(), queue }
     }
 
     pub fn push(&self, item: T, weight: usize) {
-        let mut open = self.shared.open.lock();
+        let mut open = self.queue.open.lock();
         let mut changed = open.items.is_empty();
         open.items.push(item);
         open.weight += weight;
-        if open.weight >= self.shared.pace.full {
+        if open.weight >= self.queue.pace.full {
             let batch = open.take();
             open.full.push(batch);
             changed = true;
         }
         drop(open);
         if changed {
-            self.shared.changed.notify_one();
+            self.queue.changed.notify_one();
         }
     }
 }
@@ -80,7 +80,7 @@ impl<T> Open<T> {
     }
 }
 
-impl<T> Shared<T> {
+impl<T> Queue<T> {
     async fn run<F: Future<Output = ()> + Send + 'static>(self: Arc<Self>, handle: impl Fn(Vec<T>) -> F) {
         let (mut under_way, mut due) = (JoinSet::new(), Instant::now());
         loop {

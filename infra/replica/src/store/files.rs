@@ -20,9 +20,9 @@ pub(crate) type Donor = Box<dyn Fn(&str, Range<u64>) -> Option<Piece> + Send + S
 ///
 /// Appended bytes wait in memory until the next save. Until then the write-ahead log holds the commands that made them.
 #[derive(Clone)]
-pub struct Files(Arc<Shared>);
+pub struct Files(Arc<Folder>);
 
-struct Shared {
+struct Folder {
     disk: Arc<Disk>,
     donor: Donor,
     table: RwLock<BTreeMap<String, OpenFile>>,
@@ -96,7 +96,7 @@ impl Files {
 
     pub(crate) fn new(disk: Arc<Disk>, donor: Donor) -> Self {
         let (table, repaired_reads, failed_reads) = Default::default();
-        Self(Arc::new(Shared { disk, donor, table, repaired_reads, failed_reads }))
+        Self(Arc::new(Folder { disk, donor, table, repaired_reads, failed_reads }))
     }
 
     /// Shows the files as they were at a save.

@@ -13,8 +13,8 @@ use alibi_rpc::Node;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::ledger::{self, Setup};
 use crate::network::Links;
+use crate::table::{self, Setup};
 
 /// Only a hang takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -54,7 +54,7 @@ impl Cluster {
             listens.push(listen);
         }
         let mut cluster = Self {
-            node: Node::caller(&ledger::operator(), listens[0]).unwrap(),
+            node: Node::caller(&table::operator(), listens[0]).unwrap(),
             hints: peers[..size].into(),
             processes: peers.iter().map(|_| None).collect(),
             folder: TempDir::new().unwrap(),
@@ -92,8 +92,8 @@ impl Cluster {
         let setup = Setup { seed: host as u8, listen, data: self.data(host), members, eager: self.eager };
         let log = File::options().create(true).append(true).open(self.path(&format!("log-{host}"))).unwrap();
         let mut command = Command::new(std::env::current_exe().unwrap());
-        command.args(["ledger::process", "--exact", "--ignored", "--nocapture"]);
-        command.env(ledger::SETUP_VARIABLE, serde_json::to_string(&setup).unwrap());
+        command.args(["table::process", "--exact", "--ignored", "--nocapture"]);
+        command.env(table::SETUP_VARIABLE, serde_json::to_string(&setup).unwrap());
         command.env("ALIBI_DISK_FAULTS", self.path(&format!("disk-{host}")));
         let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn().unwrap();
         assert!(self.processes[host].replace(child).is_none());

@@ -6,8 +6,8 @@ use alibi_replica::{MAX_COMMAND, Unavailable};
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
 use crate::history::{History, read_file};
-use crate::ledger::{Count, ROWS_PER_FILE, Write, file_name};
 use crate::restarts::A_WHILE;
+use crate::table::{Count, ROWS_PER_FILE, Write, file_name};
 
 /// A group of three that has saved a file and a half.
 pub async fn filled() -> (Cluster, History) {

@@ -12,13 +12,13 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, PATIENCE};
-use crate::ledger::{Count, ROW_BYTES, ROWS_PER_FILE, ReadFile, Write, row};
+use crate::table::{Count, ROW_BYTES, ROWS_PER_FILE, ReadFile, Write, row};
 
 #[derive(Clone, Default)]
-pub struct History(Arc<Shared>);
+pub struct History(Arc<Told>);
 
 #[derive(Default)]
-struct Shared {
+struct Told {
     next_id: AtomicU64,
     /// For the first place of each confirmed write, its first id and its number of rows.
     confirmed: Mutex<BTreeMap<u64, (u64, u64)>>,

@@ -3,10 +3,10 @@
 mod cluster;
 mod disks;
 mod history;
-mod ledger;
 mod measure;
 mod network;
 mod operator;
 mod partial;
 mod restarts;
 mod seeded;
+mod table;

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, PATIENCE};
 use crate::history::History;
-use crate::ledger::ROW_BYTES;
+use crate::table::ROW_BYTES;
 
 /// 200 batches a second of 100 kB each.
 const BATCH_ROWS: u64 = 500;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use crate::cluster::Cluster;
 use crate::history::History;
-use crate::ledger::Count;
+use crate::table::Count;
 
 /// The most that such a cut may cost. A connection takes longer than this to notice it.
 const IN_TIME: Duration = Duration::from_secs(3);

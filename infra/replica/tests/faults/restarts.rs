@@ -6,7 +6,7 @@ use alibi_replica::{Group, Phase, Unavailable};
 
 use crate::cluster::{Cluster, PATIENCE};
 use crate::history::History;
-use crate::ledger::Count;
+use crate::table::Count;
 
 /// Several election timeouts.
 pub const A_WHILE: Duration = Duration::from_secs(4);

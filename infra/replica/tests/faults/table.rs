@@ -1,4 +1,4 @@
-//! A small service on the replica crate, run as its own process: a ledger of numbered rows.
+//! A small service on the replica crate, run as its own process: a table of numbered rows.
 
 use std::io;
 use std::net::SocketAddr;
@@ -11,7 +11,7 @@ use alibi_rpc::{Call, Node};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub const SETUP_VARIABLE: &str = "LEDGER_SETUP";
+pub const SETUP_VARIABLE: &str = "TABLE_SETUP";
 pub const ROW_BYTES: usize = 200;
 pub const ROWS_PER_FILE: u64 = 20_000;
 
@@ -42,7 +42,7 @@ pub enum Write {
 }
 
 impl Call for Write {
-    const NAME: &'static str = "ledger.write";
+    const NAME: &'static str = "table.write";
     const MAX_REQUEST: usize = 32 << 20;
     type Reply = Result<u64, Unavailable>;
 }
@@ -54,7 +54,7 @@ pub struct Count {
 }
 
 impl Call for Count {
-    const NAME: &'static str = "ledger.count";
+    const NAME: &'static str = "table.count";
     type Reply = Result<u64, Unavailable>;
 }
 
@@ -63,17 +63,17 @@ impl Call for Count {
 pub struct ReadFile(pub u64);
 
 impl Call for ReadFile {
-    const NAME: &'static str = "ledger.read";
+    const NAME: &'static str = "table.read";
     const MAX_REPLY: usize = 8 << 20;
     type Reply = Result<Result<Bytes, String>, Unavailable>;
 }
 
-struct Ledger {
+struct Table {
     files: Files,
     rows: u64,
 }
 
-impl Ledger {
+impl Table {
     /// Reads the last row, so that opening and applying can both meet damage.
     fn touch(&self) -> io::Result<()> {
         let Some(last) = self.rows.checked_sub(1) else { return Ok(()) };
@@ -85,14 +85,14 @@ pub fn file_name(file: u64) -> String {
     format!("rows-{file}")
 }
 
-impl Machine for Ledger {
+impl Machine for Table {
     type Config = ();
     type Command = Write;
     type Outcome = u64;
 
     fn open(_: &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let ledger = Self { files, rows: saved.map_or(0, |blob| codec::decode(blob).unwrap()) };
-        ledger.touch().map(|()| ledger)
+        let table = Self { files, rows: saved.map_or(0, |blob| codec::decode(blob).unwrap()) };
+        table.touch().map(|()| table)
     }
 
     fn apply(&mut self, command: Write) -> io::Result<u64> {
@@ -143,17 +143,17 @@ async fn process() {
     std::future::pending().await
 }
 
-fn serve(node: &Node, replica: Replica<Ledger>) {
+fn serve(node: &Node, replica: Replica<Table>) {
     let (writer, counter) = (replica.clone(), replica.clone());
     node.serve(|_| true, move |_, write: Write| writer.propose(&write));
     node.serve_admitted(move |_, Count { confirmed }| {
         let replica = counter.clone();
-        async move { if confirmed { replica.read(|ledger| ledger.rows).await } else { replica.local(|ledger| ledger.rows) } }
+        async move { if confirmed { replica.read(|table| table.rows).await } else { replica.local(|table| table.rows) } }
     });
     node.serve_admitted(move |_, ReadFile(file)| {
         let (replica, name) = (replica.clone(), file_name(file));
         async move {
-            let files = replica.read(|ledger| ledger.files.clone()).await?;
+            let files = replica.read(|table| table.files.clone()).await?;
             let read = tokio::task::spawn_blocking(move || files.read(&name, 0, files.len(&name) as usize));
             Ok(read.await.unwrap().map(Bytes::from).map_err(|why| why.to_string()))
         }
