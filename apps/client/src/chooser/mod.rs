@@ -223,6 +223,8 @@ impl Chooser {
     /// Takes the end of a circuit.
     pub fn ended(&mut self, now: Stamp, choice: &Choice, ending: Ending) {
         let Choice { relays, route, ample, .. } = *choice;
+        let entry_excess_us =
+            choice.pings_us[0].zip(self.least_ping_us()).map_or(0, |(us, least)| us.saturating_sub(least));
         let mut avoid = |hop: u8, time| self.avoided.extend(relays.get(usize::from(hop)).map(|&id| (id, now + time)));
         let blame = |spoiled| Some(if spoiled { Outcome::Spoiled } else { Outcome::Tight });
         // A sign of congestion counts as several tries, since each takes a little more from those who have room.
@@ -241,6 +243,11 @@ impl Chooser {
                 // The relay is alive, so a new plan may name it. After an upgrade, every relay has restarted.
                 self.tries_left = 0;
                 (1.0, blame(true), Cause::ProbesFail)
+            }
+            // No later hop can make the entry's own answer slow, so this leads to no fresh entry at their will.
+            Ending::Late { by_us, far: true } if entry_excess_us >= by_us => {
+                avoid(0, AVOID_DEAD);
+                (1.0, blame(false), Cause::ProbesFail)
             }
             Ending::Late { far: true, .. } if route.crowded => (3.0, blame(ample), Cause::Busy),
             Ending::Late { by_us, far } => (1.0 + f32::from(far && ample), blame(ample && far), self.why_late(by_us)),
@@ -273,10 +280,22 @@ impl Chooser {
             let way_us = self.goal.client.centre.approx_distance_m(relay.place()) / 1000.0 * ORDINARY_US_PER_KM;
             Some(ping.rtt_us.saturating_sub(way_us as u32))
         };
-        match self.memory.plan.iter().flat_map(|plan| &plan.relays).filter_map(excess_us).min() {
+        match self
+            .memory
+            .plan
+            .iter()
+            .flat_map(|plan| &plan.relays)
+            .filter_map(excess_us)
+            .min()
+            .min(self.least_ping_us())
+        {
             Some(adds_us) if adds_us >= by_us.max(NOTABLE_LAST_MILE_US) => Cause::SlowLastMile { adds_us },
             _ => Cause::TooSlow { by_us },
         }
+    }
+
+    fn least_ping_us(&self) -> Option<u32> {
+        self.pings.iter().map(|ping| ping.rtt_us).min()
     }
 
     fn request(&self, may_scout: bool, standpoint: Standpoint) -> Request {
@@ -353,7 +372,7 @@ impl Chooser {
         self.tries_left = self.tries_left.saturating_sub(1);
         let ample = route.slack_us >= enough_us.saturating_add(GOOD_US as u32);
         // Pings would only add to a crowd's queue. Otherwise they show the planner which link it is wrong about.
-        let ping = !route.crowded && (!ample || self.trouble.is_some());
+        let ping = self.trouble.as_ref().map_or(!ample && !route.crowded, |cause| *cause != Cause::Busy);
         Some(Step::Build { hops, choice: Choice { relays, route, ping, late_stage: None, pings_us: [None; 3], ample } })
     }
 

@@ -71,11 +71,6 @@ impl Slack {
     pub fn is_convincing(&self, slack_us: i32) -> bool {
         slack_us as f32 >= self.reach_us() / 2.0
     }
-
-    /// Whether jitter alone costs this circuit proofs, and would cost the other clearly fewer.
-    pub fn is_worse_than(&self, other: &Self) -> bool {
-        self.mean_us < self.reach_us() && other.mean_us > self.mean_us + self.jitter_us
-    }
 }
 
 /// How much slower a round trip's tightest part could have been, and still have proved. `None` if it was impossibly fast.

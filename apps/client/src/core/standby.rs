@@ -1,4 +1,4 @@
-//! A second, probed circuit, which takes over the moment that the first fails or turns out the worse.
+//! A second, probed circuit, which takes over the moment that the first fails.
 
 use std::time::Duration;
 
@@ -74,8 +74,7 @@ impl Core {
             // Most doubts come of one stall or lost packet, and end with the first probe.
             Some(since) => turn.reached(since + active.wire.timeout()),
             None if turn.reached(heard + PROBE_EVERY) => return standby.health.doubt(turn),
-            // A circuit under load has less slack than it would have idle.
-            None => !active.has_flights() && active.health.slack.is_worse_than(&standby.health.slack),
+            None => false,
         };
         if takes_over {
             (active.role, standby.role) = (Role::Standby, Role::Active);
