@@ -34,7 +34,7 @@ const AVOID_DEAD: Duration = Duration::from_secs(30);
 const LONGEST_QUIET_WAIT: Duration = Duration::from_secs(2);
 /// How long a planner's refusal stands: at first, at most, and if only the reporter can mend it.
 const FIRST_REFUSAL: Duration = Duration::from_millis(1500);
-const LONGEST_REFUSAL: Duration = Duration::from_secs(90);
+const LONGEST_REFUSAL: Duration = Duration::from_secs(300);
 const LASTING_REFUSAL: Duration = Duration::from_secs(600);
 /// No change of load makes up this much.
 const FAR_TOO_SLOW_US: u32 = 5_000;
@@ -250,7 +250,9 @@ impl Chooser {
                 (1.0, blame(false), Cause::ProbesFail)
             }
             Ending::Late { far: true, .. } if route.crowded => (3.0, blame(ample), Cause::Busy),
-            Ending::Late { by_us, far } => (1.0 + f32::from(far && ample), blame(ample && far), self.why_late(by_us)),
+            Ending::Late { by_us, far } => {
+                (if far && ample { 2.5 } else { 1.0 }, blame(ample && far), self.why_late(by_us))
+            }
             Ending::Stopped { explained } => {
                 self.stopped.insert(RelayId::of_circuit(relays));
                 (1.0 + f32::from(!explained), blame(ample && !explained), Cause::ProbesFail)
@@ -401,11 +403,13 @@ impl Chooser {
         let wait = match &refusal.cause {
             cause if cause.is_lasting() => LASTING_REFUSAL,
             Cause::Busy => self.budget.spend(3.0, now).max(FIRST_REFUSAL),
-            Cause::UnknownEndpoint | Cause::NoPlanner => doubled(self.refusals.min(1)),
+            Cause::UnknownEndpoint => doubled(self.refusals.min(1)),
+            Cause::NoPlanner => doubled(self.refusals.min(4)),
             // Only a new landmark or relay could help.
             Cause::NoWayAround => doubled(self.refusals + 4),
             Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. } | Cause::NoNearRelay => doubled(3 * self.refusals),
-            _ => doubled(self.refusals),
+            Cause::TooSlow { .. } | Cause::SlowLastMile { .. } => doubled(2 * self.refusals),
+            _ => doubled(self.refusals.min(6)),
         };
         self.refusals += u32::from(refusal.cause != Cause::Busy);
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });

@@ -25,9 +25,9 @@ use super::session::Session;
 use super::turn::{Action, Turn};
 use crate::{Expiry, Refusal, bureau_names};
 
-/// The time that a planner gets at each ask. The first repeat is for a lost cell, and the rest let an endpoint try more
-/// than one planner.
-const PLANNER_WAITS_MS: [u64; 3] = [250, 1_000, 1_500];
+/// The time that a planner gets at each ask. A busy one has turned the first away before it is repeated, and the
+/// second lets an endpoint try more than one.
+const PLANNER_WAITS_MS: [u64; 2] = [700, 2_000];
 const SCOUT_WAIT: Duration = Duration::from_millis(500);
 const CHALLENGES: usize = 2;
 /// Feedback waits this long for a cell to ride on.
@@ -153,7 +153,7 @@ impl Core {
             return None;
         }
         let circuit = &mut self.circuits[control];
-        if *asks > 1 {
+        if *asks > 0 {
             circuit.answer_overdue(turn);
         }
         let Some(&wait_ms) = PLANNER_WAITS_MS.get(usize::from(*asks)) else {
@@ -203,7 +203,7 @@ impl Core {
         let hop = |node: &Entry| Hop { key: node.key, address: node.address, circuit_key: Some(node.circuit_key.0) };
         let mut route = Route::new(nodes.map(hop));
         route.hops[0].address = hops[0].as_entry(self.link.is_ipv6()).map_or(hops[0].address, |entry| entry.address);
-        (route.time_legs, route.expected_rtt) = (policy.never_twice, choice.predicted_rtt());
+        (route.time_legs, route.expected_rtt) = (policy.never_twice, choice.predicted_rtt() + self.lateness.get());
         route.stamping = [hops[1].is_steady(), hops[2].is_steady()];
         route.tolerant = choice.is_tolerant();
 

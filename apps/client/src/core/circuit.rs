@@ -22,6 +22,8 @@ use super::turn::{Action, Turn};
 use crate::Outlook;
 use crate::chooser::Choice;
 
+/// The first probes of a new circuit, beside which its hops may be pinged.
+const PINGED_PROBES: u32 = 2;
 const JUST_HEARD: Duration = Duration::from_secs(1);
 /// The packets that a cell costs on a timed leg.
 const TIMED_PACKETS: u32 = 3;
@@ -215,13 +217,15 @@ impl Circuit {
     }
 
     /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
-    pub fn probe(&mut self, any_heard: Stamp, turn: &mut Turn) -> Option<usize> {
+    pub fn probe(&mut self, any_heard: Stamp, lateness: Duration, turn: &mut Turn) -> Option<usize> {
         self.is_open().then_some(())?;
-        match self.health.duty(self.wire.timeout(), any_heard, turn)? {
+        match self.health.duty(self.wire.timeout() + lateness, any_heard, turn)? {
             Duty::Dead { hop } => return Some(hop),
             Duty::Probe { ping } => {
                 self.wire.probe(turn.now).ok();
-                let curious = self.role == Role::Trying && self.lane.as_ref().is_some_and(|lane| lane.choice.ping);
+                let curious = self.role == Role::Trying
+                    && self.health.probes <= PINGED_PROBES
+                    && self.lane.as_ref().is_some_and(|lane| lane.choice.ping);
                 (0..RELAYS).filter(|_| ping || curious).for_each(|hop| self.wire.ping(hop));
             }
         }

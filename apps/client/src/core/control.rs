@@ -49,6 +49,7 @@ impl Core {
             WireEvent::Ready { welcome } => {
                 self.prospects.welcomed(circuit.endpoint, ServiceList(welcome));
                 self.dialer.connected(turn);
+                self.lateness.in_time();
             }
             WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
             WireEvent::Unanswered => circuit.health.unanswered(turn),
@@ -140,6 +141,9 @@ impl Core {
     }
 
     fn closed(&mut self, index: usize, ending: &Ending, turn: &mut Turn) {
+        if matches!(ending, Ending::Hop { cause: Cause::Silent, .. }) {
+            self.lateness.timed_out();
+        }
         let circuit = &self.circuits[index];
         if circuit.lane.is_none() || matches!(ending, Ending::Endpoint { .. }) {
             self.dialer.failed(circuit.relays, ending);
@@ -175,7 +179,7 @@ impl Core {
         self.mind_standby(turn);
         for index in 0..self.circuits.len() {
             let circuit = &mut self.circuits[index];
-            if let Some(hop) = circuit.probe(self.last_heard, turn) {
+            if let Some(hop) = circuit.probe(self.last_heard, self.lateness.get(), turn) {
                 circuit.wire.close();
                 self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             } else if circuit.is_chosen()
@@ -237,7 +241,7 @@ impl Core {
             relays: &chosen().flat_map(|circuit| circuit.relays).collect::<Vec<_>>(),
             due,
             riding,
-            timeout: self.circuits[control].wire.timeout(),
+            timeout: self.circuits[control].wire.timeout() + self.lateness.get(),
         };
         let overdue = self.leases.is_overdue(turn.now);
         if let Some(request) = self.leases.request(&needs, turn) {
@@ -282,8 +286,10 @@ impl Core {
         let needed = policy.check().is_ok() || !self.outbox.is_empty();
         if needed
             && self.phase != Phase::Closed
-            && let Some(route) = self.dialer.dial(&call, racing, turn)
+            && let Some(mut route) = self.dialer.dial(&call, racing, turn)
         {
+            route.expected_rtt += self.lateness.get();
+            self.dialer.delay(2 * self.lateness.get());
             self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));
         }
     }

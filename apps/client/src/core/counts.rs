@@ -52,6 +52,9 @@ struct Count {
     guessed: u32,
     last_unproved: Stamp,
     stopped: bool,
+    /// The first order of its relays, and whether another shares the count, which then never fades.
+    order: Option<[RelayId; 3]>,
+    mixed: bool,
 }
 
 /// An Unproved round trip that was counted before it ended.
@@ -63,9 +66,13 @@ pub struct Counted {
 /// The relays in order, so that neither a rebuild nor another order of them starts a new count. A session keeps every
 /// count, so names are short: two circuits that shared one would only stop sooner.
 fn name(relays: [PublicKey; 3]) -> [RelayId; 3] {
-    let mut name = relays.each_ref().map(RelayId::from);
+    let mut name = ids(relays);
     name.sort_unstable();
     name
+}
+
+fn ids(relays: [PublicKey; 3]) -> [RelayId; 3] {
+    relays.each_ref().map(RelayId::from)
 }
 
 impl Count {
@@ -124,6 +131,8 @@ impl Counts {
         (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);
         let count = self.circuits.entry(name(relays)).or_default();
         count.parts += WHOLE;
+        count.mixed |= *count.order.get_or_insert(ids(relays)) != ids(relays);
+        count.rounded_up |= count.mixed;
         (count.unfinished, count.guessed, count.last_unproved) = (count.unfinished + 1, count.guessed.max(cells), now);
         let counted = Counted { faded: count.faded };
         self.check(relays, now);
@@ -163,6 +172,9 @@ impl Counts {
             && !self.never_twice
             && self.stops[1].is_some_and(|stop| replied.at_most_since(stop) < FADING);
         let Some(count) = self.circuits.get_mut(&name(relays)).filter(|count| fades && count.parts > 0) else { return };
+        if count.mixed || count.order != Some(ids(relays)) {
+            return;
+        }
         // A reply earns nothing against what was counted at or after its own moment.
         if replied.at_least_since(count.last_unproved.max(self.stops[0].unwrap_or_default())).as_micros() == 0 {
             return count.rounded_up = true;

@@ -22,6 +22,8 @@ const RACERS: usize = 3;
 /// The wait before a second circuit races the first.
 pub const STAGGER: Duration = Duration::from_millis(120);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// When relays answer and no circuit opens, the network may be full of other clients' tries.
+const LONGEST_WAIT_IF_HEARD: Duration = Duration::from_secs(20);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
 /// region; for each circuit already tried through it; and at most by chance.
 const SHUNNED_M: f64 = 4e7;
@@ -93,6 +95,11 @@ impl Dialer {
         }
     }
 
+    /// Puts the next attempt off.
+    pub fn delay(&mut self, by: Duration) {
+        self.next_at = self.next_at + by;
+    }
+
     /// Takes a datagram that is no circuit's.
     pub fn receive(&mut self, datagram: &[u8]) {
         if self.roll_call.receive(datagram) {
@@ -113,7 +120,8 @@ impl Dialer {
         if hopeful.count() >= RACERS || !turn.reached(self.next_at) {
             return None;
         }
-        self.next_at = turn.back_off(self.stagger, self.attempts as u32, LONGEST_WAIT);
+        let longest = if self.trouble == Some(Refusal::BureauSilent) { LONGEST_WAIT_IF_HEARD } else { LONGEST_WAIT };
+        self.next_at = turn.back_off(self.stagger, self.attempts as u32, longest);
         self.attempts += 1;
         let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
         let mut bureaus: Vec<_> = call.bureaus.iter().filter_map(find).collect();

@@ -27,6 +27,8 @@ const QUEUE_PATIENCE_S: std::ops::Range<f32> = 3.0..6.0;
 /// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
 const WITNESSED: u8 = 2;
 const LEAST_SILENCE: Duration = Duration::from_millis(300);
+/// An endpoint gets longer, since all its clients would come back at once if it was only slow.
+const ENDPOINT_SILENCE: Duration = Duration::from_millis(800);
 /// While nothing at all is heard, it is dead after this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 
@@ -39,7 +41,7 @@ pub struct Health {
     last_miss_us: Option<i32>,
     /// When it was last fit, and the probes since.
     doubted: Stamp,
-    probes: u32,
+    pub probes: u32,
     /// When the next probe leaves. If one is `awaited`, it is overdue then.
     probe_at: Stamp,
     awaited: bool,
@@ -204,9 +206,13 @@ impl Health {
             let silence = self.fall_silent(turn.now);
             silence.lost += 1;
             silence.witnessed += u8::from(any_heard > silence.since);
-            let longest = if silence.witnessed >= WITNESSED { LEAST_SILENCE } else { LONGEST_SILENCE };
+            let hop = silence.answered.iter().rposition(|&answered| answered).map_or(0, |hop| hop + 1);
+            let longest = match hop {
+                _ if silence.witnessed < WITNESSED => LONGEST_SILENCE,
+                RELAYS => ENDPOINT_SILENCE,
+                _ => LEAST_SILENCE,
+            };
             if silence.lost > WITNESSED.into() && silence.since + longest <= turn.now {
-                let hop = silence.answered.iter().rposition(|&answered| answered).map_or(0, |hop| hop + 1);
                 return Some(Duty::Dead { hop });
             }
         }

@@ -15,6 +15,7 @@ mod flight;
 mod growth;
 mod health;
 mod knock;
+mod lateness;
 mod lease;
 mod outbox;
 mod outcome;
@@ -68,6 +69,7 @@ pub struct Core {
     own_link: service::OwnLink,
     /// When any circuit last took a datagram.
     last_heard: Stamp,
+    lateness: lateness::Lateness,
     standby: standby::Search,
     dialer: Dialer,
     prospects: prospects::Prospects,
@@ -128,6 +130,7 @@ impl Core {
             counts: counts::Counts::new(&profile),
             own_link: service::OwnLink::default(),
             last_heard: now,
+            lateness: lateness::Lateness::default(),
             standby: standby::Search::default(),
             dialer,
             prospects: prospects::Prospects::default(),

@@ -110,6 +110,7 @@ impl Core {
             self.counts.ended(relays, counted, cells, turn.now);
         } else {
             lane.service.proved += 1;
+            self.lateness.in_time();
             self.prospects.proved(circuit.endpoint);
             self.counts.proved(relays, cells, replied.unwrap_or(turn.now));
             self.choosing.chooser().into_iter().for_each(|it| it.proved(&lane.choice, lane.service.proved, cells));

@@ -11,6 +11,8 @@ use crate::chooser::Ending;
 
 /// A session that has sent no more than this may be a lone message, which needs no standby.
 const FEW_ROUND_TRIPS: u64 = 1;
+/// Clients that start together need the network for their first circuits.
+const AFTER_START: Duration = Duration::from_secs(10);
 /// The waits between tries at a standby. Some clients have only one circuit that works.
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
@@ -21,12 +23,13 @@ const PROBE_EVERY: Duration = Duration::from_secs(120);
 #[derive(Default)]
 pub struct Search {
     tries: u32,
-    next_at: Stamp,
+    /// `None` until she has had a circuit.
+    next_at: Option<Stamp>,
 }
 
 impl Search {
     pub fn tried(&mut self, turn: &mut Turn) {
-        self.next_at = turn.back_off(FIRST_WAIT, self.tries, LONGEST_WAIT);
+        self.next_at = Some(turn.back_off(FIRST_WAIT, self.tries, LONGEST_WAIT));
         self.tries += 1;
     }
 }
@@ -44,12 +47,13 @@ impl Core {
             && standby.is_none()
             && self.session.as_ref().is_some_and(|session| session.sent() > FEW_ROUND_TRIPS)
             && self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now))
-            && turn.reached(self.standby.next_at)
+            && self.standby.next_at.is_some_and(|at| turn.reached(at))
     }
 
     /// Gives a role to a circuit that has passed its probes. Of three, it leaves the one that is least likely to work.
     pub(super) fn take_on(&mut self, index: usize, turn: &mut Turn) {
         self.standby.tries = 0;
+        self.standby.next_at.get_or_insert_with(|| turn.back_off(AFTER_START, 0, AFTER_START));
         match self.in_role(Role::Standby) {
             Some(standby) if self.circuits[standby].health.is_fit() => return self.leave(index, Ending::Closed, turn),
             Some(standby) => self.leave(standby, Ending::Closed, turn),

@@ -15,7 +15,7 @@ use crate::packet::{Cell, get, put};
 use crate::{Binding, LinkId, MAX_HELLO_BYTES, Outgoing, Purpose, RELAYS, SendError, keys};
 
 /// What each attempt allows, beside the way, for four handshakes on ever busier machines.
-const SLACKS_MS: [u64; 3] = [40, 100, 300];
+const SLACKS_MS: [u64; 3] = [60, 140, 300];
 
 pub struct Builder {
     create: Cell,
@@ -88,12 +88,12 @@ impl Builder {
         Ok(())
     }
 
-    /// A repeat also sends a copy that turns back at each relay that has not been heard from.
+    /// The last repeat also sends a copy that turns back at each relay that has not been heard from.
     pub fn transmit(&mut self, now: Stamp, entry: &Onward, layers: &[Channel], out: &mut impl FnMut(Outgoing<'_>)) {
         if !std::mem::take(&mut self.ready) {
             return;
         }
-        let nearest = if self.attempts == 0 { RELAYS } else { layers.len().min(RELAYS) };
+        let nearest = if self.attempts + 1 < SLACKS_MS.len() { RELAYS } else { layers.len().min(RELAYS) };
         for stop in (nearest..=RELAYS).rev() {
             self.create[STOP] = stop as u8;
             out(Outgoing::untagged(entry.peer, &self.create, Purpose::Setup));

@@ -1,0 +1,27 @@
+//! How much later than predicted a client expects its answers to be.
+//!
+//! Time-outs are short, so that a lost packet or a dead relay costs little. On an overloaded network that would have
+//! every client abandon work that was only slow, and start more. So each circuit that falls silent lengthens them all.
+
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(60);
+const MOST: Duration = Duration::from_millis(1_500);
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Lateness(Duration);
+
+impl Lateness {
+    pub fn get(self) -> Duration {
+        self.0
+    }
+
+    pub fn timed_out(&mut self) {
+        self.0 = (2 * self.0 + STEP).min(MOST);
+    }
+
+    /// A circuit has opened, or a round trip was Proved.
+    pub fn in_time(&mut self) {
+        self.0 = self.0 * 2 / 3;
+    }
+}
