@@ -104,6 +104,11 @@ impl Counts {
         self.circuits.values_mut().for_each(|count| count.rounded_up = true);
     }
 
+    /// Whether a count has faded, in a session that has not asked for never-twice.
+    pub fn has_faded(&self) -> bool {
+        !self.never_twice && self.circuits.values().any(|count| count.faded > 0)
+    }
+
     /// From now on no count fades.
     pub fn ask_never_twice(&mut self) {
         self.never_twice = true;

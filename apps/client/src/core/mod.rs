@@ -198,7 +198,13 @@ impl Core {
     pub fn set_policy(&mut self, policy: Policy, now: Stamp, shared: &mut Shared) {
         if policy != self.profile.policy {
             self.profile.policy = policy;
-            self.start_over(&mut Turn::new(now, shared));
+            let turn = &mut Turn::new(now, shared);
+            self.start_over(turn);
+            // No count of a never-twice session may ever have faded.
+            if self.profile.policy.never_twice && self.counts.has_faded() {
+                [self.session.take(), self.next_session.take()].into_iter().for_each(|old| self.end_session(old, turn));
+                self.counts.new_session(std::iter::empty());
+            }
         }
     }
 

@@ -86,7 +86,7 @@ impl Core {
     fn open_session(&mut self, now: Stamp) {
         if !self.waiting.is_empty()
             && let Some(session) = &mut self.session
-            && let Some(lane) = self.circuits.iter().find_map(|circuit| circuit.lane.as_ref())
+            && let Some(lane) = self.circuits.iter().filter(|it| it.is_chosen()).find_map(|it| it.lane.as_ref())
             && let Some(run) = session.open(&self.profile.identity, &lane.context, now)
         {
             self.outbox.open_session(lane.context.clone(), run);

@@ -195,3 +195,20 @@ fn a_session_sends_nothing_after_the_unproved_round_trips_that_she_allows_it() {
     assert_eq!(sim.try_one().refused, Some(Refusal::Stopped { unproved: 2, last: Reason::TooSlow }));
     assert_eq!(sim.payload_cells.len(), 3);
 }
+
+#[test]
+fn a_session_whose_count_has_faded_ends_when_she_asks_for_never_twice() {
+    let mut sim = working_with(310, |profile| {
+        ask_twice(profile, true);
+        (profile.max_unproved, profile.policy.never_twice) = (None, false);
+    });
+    sim.last_mile.0 = 0.02;
+    sim.load(60, 10.0);
+    sim.last_mile.0 = 0.0;
+    let policy = alibi_proof::Policy { never_twice: true, ..sim.profile.policy.clone() };
+    sim.core.set_policy(policy, sim.now, &mut sim.shared);
+    let (last, first) = (sim.try_one(), sim.history()[&1].sent.unwrap().id.session);
+    assert!(last.is_proved() && last.sent.unwrap().id.session != first);
+    let receipts = sim.bureau.receipts.keys().filter(|id| id.session == first).count();
+    assert_eq!(sim.bureau.counts[&first], receipts as u64);
+}
