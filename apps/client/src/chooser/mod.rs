@@ -32,6 +32,8 @@ const AVOID_FULL: Duration = Duration::from_secs(3);
 const AVOID_DEAD: Duration = Duration::from_secs(30);
 /// Payload is held through a wait this short, and refused during a longer one.
 const LONGEST_QUIET_WAIT: Duration = Duration::from_secs(2);
+/// Quicker tries take so much room that relays shed those who had some.
+const LEAST_WAIT_IN_A_CROWD: Duration = Duration::from_secs(2);
 /// How long a planner's refusal stands: at first, at most, and if only the reporter can mend it.
 const FIRST_REFUSAL: Duration = Duration::from_millis(1500);
 const LONGEST_REFUSAL: Duration = Duration::from_secs(300);
@@ -233,7 +235,7 @@ impl Chooser {
                 avoid(hop, AVOID_FULL);
                 // Whatever the plan says, there is a crowd now.
                 self.memory.plan.iter_mut().flat_map(|plan| &mut plan.routes).for_each(|route| route.crowded = true);
-                (3.0, None, Cause::Busy)
+                (2.0, None, Cause::Busy)
             }
             Ending::Broken { hop } => {
                 hop.into_iter().for_each(|hop| avoid(hop, AVOID_DEAD));
@@ -262,7 +264,8 @@ impl Chooser {
         // Even a full next hop may be the entry's lie, to be tried again with another.
         self.memory.guards.strike(relays[0]);
         outcome.into_iter().for_each(|outcome| self.report(choice, outcome));
-        let wait = self.budget.spend(tries, now);
+        let in_a_crowd = cause == Cause::Busy && (route.crowded || self.trouble == Some(Cause::Busy));
+        let wait = self.budget.spend(tries, now).max(if in_a_crowd { LEAST_WAIT_IN_A_CROWD } else { Duration::ZERO });
         let (until, refusal) = (now + self.jittered(wait), cause.clone().into());
         self.pending =
             Some(if wait <= LONGEST_QUIET_WAIT { Step::Wait(until) } else { Step::Refuse { refusal, until } });

@@ -76,11 +76,6 @@ impl<'a> Scene<'a> {
         node.delay(self.toward.traffic).into()
     }
 
-    /// Of the entry leg and the exit leg, which never-twice limits.
-    pub fn leg_jitters(&self) -> [Jitter; 2] {
-        [Jitter::of(1, self.setting.own_jitter_us()), Jitter::of(1, 0.0)]
-    }
-
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.
     pub fn forecast(&self, hops: [&'a Node; 3]) -> Option<Forecast<'a>> {
         let (setting, [entry, middle, exit]) = (self.setting, hops);
@@ -94,10 +89,10 @@ impl<'a> Scene<'a> {
         let inner = |end: &Node| i32::from(self.row(middle.place)[end.place]) + self.delay(end) + delays[1];
         let parts = [crossings * legs[0] + inner(entry), inner(exit), crossings * legs[1]];
 
-        let jitters = self.leg_jitters();
+        let jitters = setting.leg_jitters();
         let by_way = |way: &[i32; 2]| [0, 1].map(|end| (way[end] - legs[end], jitters[end]));
         let weigh = |(slack, jitter): (i32, Jitter)| jitter.weigh(slack);
-        let way = setting.bounds.ways.iter().map(by_way).max_by_key(|way| weigh(way[0]).min(weigh(way[1])))?;
+        let way = setting.ways.iter().map(by_way).max_by_key(|way| weigh(way[0]).min(weigh(way[1])))?;
         let stages = setting.stages([middle, exit].map(|node| node.entry.is_anchor().then_some(node)));
         let weighed_slack = stages.slacks(parts).chain(way).map(weigh).min()?;
         Some(Forecast { hops, rtt: parts.iter().sum(), weighed_slack })

@@ -38,9 +38,9 @@ impl<'a> Search<'a> {
     /// The most weighed slack that the least times promise, or [`SAFE_SLACK`] if more. It draws no relays, and takes
     /// never-once and never-twice apart, so no circuit may keep the promise.
     pub fn promise(&self) -> i32 {
-        let (jitters, least) = (self.scene.leg_jitters(), self.least_legs());
+        let (jitters, least) = (self.scene.setting.leg_jitters(), self.least_legs());
         let by_way = |way: &[i32; 2]| jitters[0].weigh(way[0] - least[0]).min(jitters[1].weigh(way[1] - least[1]));
-        let most = self.scene.setting.bounds.ways.iter().map(by_way).max().unwrap_or(i32::MIN).min(SAFE_SLACK);
+        let most = self.scene.setting.ways.iter().map(by_way).max().unwrap_or(i32::MIN).min(SAFE_SLACK);
         let mut best = i32::MIN;
         for class in self.scene.setting.likely_classes().take_while(|_| most >= LEAST_SLACK) {
             best = self.shapes(class).iter().map(|shape| shape.weighed_slack).fold(best, i32::max);
@@ -77,15 +77,9 @@ impl<'a> Search<'a> {
 
     /// The limits on the outer legs that leave this weighed slack, for each way to meet never-twice that some relays could.
     fn leg_limits(&self, slack: i32) -> impl Iterator<Item = [i32; 2]> {
-        let (jitters, least) = (self.scene.leg_jitters(), self.least_legs());
+        let (jitters, least) = (self.scene.setting.leg_jitters(), self.least_legs());
         let limits = move |way: &[i32; 2]| [0, 1].map(|end| way[end] - jitters[end].needs(slack));
-        self.scene
-            .setting
-            .bounds
-            .ways
-            .iter()
-            .map(limits)
-            .filter(move |limits| (0..2).all(|end| least[end] <= limits[end]))
+        self.scene.setting.ways.iter().map(limits).filter(move |limits| (0..2).all(|end| least[end] <= limits[end]))
     }
 
     /// Calls `with` on the shapes of a class that could have this weighed slack, each in its field.

@@ -10,7 +10,7 @@ use super::Planning;
 use super::bounds::{Bounds, Leg};
 use super::scene::First;
 use super::score::{Class, Jitter, Stages};
-use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
+use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, TICK_US, Ticks, Traffic, ticks};
 use alibi_protocol::advice::{Cause, Request};
 
 /// A ping is the least of a few, and the mean is this much more.
@@ -23,6 +23,9 @@ const BELIEVED_DELAY_US: f32 = 300.0;
 /// Slow pings into fewer areas than this may only have met slow links, so others are still worth a ping.
 const TELLING_AREAS: usize = 8;
 
+/// The weighed slack that a leg needs before it is worth offering. Its time is the worst of several exchanges, and a
+/// never-twice session's count never fades, so with less she would wait for a new circuit every few round trips.
+const LEG_RESERVE: i32 = 650 / TICK_US;
 const FEW_PLACES: usize = 256;
 
 /// Times are in ticks, unless their names say otherwise.
@@ -32,6 +35,8 @@ pub(super) struct Setting<'a> {
     pub request: &'a Request,
     pub endpoint: &'a Node,
     pub bounds: Arc<Bounds>,
+    /// The limits on the outer legs for each way to meet never-twice, less [`LEG_RESERVE`].
+    pub ways: Vec<[i32; 2]>,
     /// The client, then the endpoint.
     pub ends: [Spot; 2],
     pub supply: &'a Supply,
@@ -62,12 +67,15 @@ impl<'a> Setting<'a> {
         let usable = |node: &&Node| node.is_available(traffic) && !request.shunned.contains(&node.id());
         let landmarks = map.landmarks().filter(|_| planning.settings.landmarks).filter(usable).collect();
         let (client_links_us, least_ipv6_delays) = Default::default();
+        let reserves = leg_jitters(request).map(|jitter| jitter.needs(LEG_RESERVE));
+        let ways = bounds.ways.iter().map(|way| [0, 1].map(|end| way[end] - reserves[end])).collect();
         Ok(Self {
             map,
             traffic,
             request,
             endpoint,
             bounds,
+            ways,
             ends,
             supply,
             discs,
@@ -86,6 +94,10 @@ impl<'a> Setting<'a> {
 
     pub fn own_jitter_us(&self) -> f32 {
         self.request.jitter_us as f32
+    }
+
+    pub fn leg_jitters(&self) -> [Jitter; 2] {
+        leg_jitters(self.request)
     }
 
     /// The slack with which a circuit of one stage would be as safe, for this client.
@@ -249,6 +261,11 @@ impl<'a> Setting<'a> {
         }
         First::new(first)
     }
+}
+
+/// Of the entry leg and the exit leg, which never-twice limits.
+fn leg_jitters(request: &Request) -> [Jitter; 2] {
+    [Jitter::of(1, request.jitter_us as f32), Jitter::of(1, 0.0)]
 }
 
 /// No link between two spots is faster than this.
