@@ -311,6 +311,7 @@ impl Chooser {
             shunned: relays.chain(self.reoffered.iter().copied()).collect(),
             pings: self.pings.clone(),
             may_scout,
+            any_bureau: standpoint.any_bureau,
             jitter_us: self.jitter_us(standpoint),
             ipv6_only: standpoint.ipv6_only,
         }

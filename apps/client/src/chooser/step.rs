@@ -69,6 +69,8 @@ pub struct Standpoint {
     /// The standard deviation of its slack, once a circuit has shown that.
     pub jitter_us: Option<u32>,
     pub ipv6_only: bool,
+    /// It may send to more than one bureau.
+    pub any_bureau: bool,
 }
 
 /// Why a circuit ended. Hops count from 0 at the entry.

@@ -57,6 +57,7 @@ impl Core {
         Standpoint {
             holds: lane.map(|lane| lane.choice.relays),
             cut_off,
+            any_bureau: !matches!(&self.profile.bureaus, crate::Bureaus::Named(names) if names.len() == 1),
             jitter_us: self.own_link.slack.deviation_us(),
             ipv6_only: self.link.is_ipv6(),
         }

@@ -57,6 +57,8 @@ pub struct Request {
     pub may_scout: bool,
     /// The standard deviation of the RTT of its own link, or zero if that is unknown.
     pub jitter_us: u32,
+    /// Whether it would go on to a bureau that a refusal names.
+    pub any_bureau: bool,
     /// It has no IPv4, so its entry and its scouts need an IPv6 address.
     pub ipv6_only: bool,
 }
@@ -75,6 +77,7 @@ impl Request {
             pings: Vec::new(),
             may_scout: false,
             jitter_us: 0,
+            any_bureau: false,
             ipv6_only: false,
         }
     }

@@ -17,7 +17,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::network::{Network, key};
 
-const SURVEY_S: u64 = 30;
+const SURVEY_S: u64 = 15;
 const BATCHES: usize = 300;
 const CHANGES: u32 = 200_000;
 

@@ -83,7 +83,7 @@ fn play(network: &Network, planning: &Planning, client: &Client, random: &mut St
         (Request::new(network.goal(client)), Outcome { clients: 1.0, ..Outcome::default() });
     let (mut rounds, mut plans, LastMile { delay_ms, jitter_ms, .. }) = (0, 0, client.last_mile);
     while plans < PLANS && outcome.planned < CONTENT {
-        request.may_scout = rounds < ROUNDS;
+        (request.may_scout, request.any_bureau) = (rounds < ROUNDS, true);
         let pinged: Vec<usize> = match planning.answer(&network.map, &request, random) {
             Answer::Scout(relays) => {
                 (rounds, outcome.pings) = (rounds + 1, outcome.pings + relays.len() as f64);

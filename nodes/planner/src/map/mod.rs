@@ -22,7 +22,7 @@ pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
 use self::supply::Supplies;
 pub(crate) use self::supply::{Offer, Supply};
 use self::tables::Tables;
-pub(crate) use self::tables::{Onward, Toward};
+pub(crate) use self::tables::{MANY_PLACES, Onward, SOME_PLACES, Toward};
 use alibi_protocol::advice::{Feedback, Heard, Outcome, RelayId, Timing};
 
 /// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.
@@ -35,6 +35,7 @@ const CLEAN_DELAY_US: f32 = 1_000.0;
 
 /// The suspicion that even a blameless relay starts with, when blame is shared out.
 const BASE_SUSPICION: f32 = 0.05;
+const FEW_PLACES: usize = 256;
 const REFIT_EVERY_S: u32 = 3;
 
 /// A change costs the same however many relays there are. Requests between two changes share some work, so it pays to
@@ -186,6 +187,15 @@ impl Map {
             self.supplies.recount(node);
         }
         silent
+    }
+
+    /// Whether relays are in so few places that each may matter, and the rarer kinds of circuit are worth seeking.
+    pub(crate) fn is_sparse(&self) -> bool {
+        self.places.all().len() < FEW_PLACES
+    }
+
+    pub(crate) fn now_s(&self) -> u32 {
+        self.now_s
     }
 
     pub(crate) fn node(&self, id: RelayId) -> Option<&Node> {

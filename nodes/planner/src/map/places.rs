@@ -40,13 +40,23 @@ pub(crate) struct Places {
     by_area: HashMap<Area, Vec<usize>>,
     hopeful: Vec<Ticks>,
     sure: Vec<Ticks>,
+    /// The diagonals of those two.
+    within: [Vec<Ticks>; 2],
 }
 
 impl Default for Places {
     fn default() -> Self {
         let table = || vec![0; MOST_PLACES * MOST_PLACES];
         let (by_cell, by_area) = Default::default();
-        Self { all: Vec::new(), emptied: Vec::new(), by_cell, by_area, hopeful: table(), sure: table() }
+        Self {
+            all: Vec::new(),
+            emptied: Vec::new(),
+            by_cell,
+            by_area,
+            hopeful: table(),
+            sure: table(),
+            within: [(); 2].map(|()| vec![0; MOST_PLACES]),
+        }
     }
 }
 
@@ -63,6 +73,11 @@ impl Places {
     pub fn row(&self, place: usize, outlook: Outlook) -> &[Ticks] {
         let table = if outlook == Outlook::Sure { &self.sure } else { &self.hopeful };
         &table[place * MOST_PLACES..][..self.all.len()]
+    }
+
+    /// The RTT between two relays of one place, for each.
+    pub fn within(&self, outlook: Outlook) -> &[Ticks] {
+        &self.within[usize::from(outlook == Outlook::Sure)][..self.all.len()]
     }
 
     /// Counts a relay in, and returns its place.
@@ -99,8 +114,19 @@ impl Places {
 
     pub fn rewrite_all(&mut self, links: &Links) {
         for from in 0..self.all.len() {
-            (0..=from).for_each(|to| self.rewrite(from, to, links));
+            for (to, rtts_us) in self.links_from(&self.all[from].spot, links).into_iter().enumerate() {
+                self.write(from, to, rtts_us);
+            }
         }
+    }
+
+    /// The predicted RTT from a spot to each place, under each outlook.
+    pub fn links_from(&self, from: &Spot, links: &Links) -> Vec<[f32; 3]> {
+        let mut rtts_us: Vec<[f32; 3]> = self.all.iter().map(|place| links.usual_us(from, &place.spot)).collect();
+        for &place in links.measured_from(from.area).flat_map(|area| self.in_area(area)) {
+            rtts_us[place] = links.rtts_us(from, &self.all[place].spot);
+        }
+        rtts_us
     }
 
     fn open(&mut self, cell: Cell, links: &Links) -> usize {
@@ -128,9 +154,16 @@ impl Places {
     }
 
     fn rewrite(&mut self, from: usize, to: usize, links: &Links) {
-        let [_, hopeful, sure] = links.rtts_us(&self.all[from].spot, &self.all[to].spot).map(ticks);
-        for index in [from * MOST_PLACES + to, to * MOST_PLACES + from] {
-            (self.hopeful[index], self.sure[index]) = (hopeful, sure);
+        let rtts_us = links.rtts_us(&self.all[from].spot, &self.all[to].spot);
+        self.write(from, to, rtts_us);
+        self.write(to, from, rtts_us);
+    }
+
+    fn write(&mut self, from: usize, to: usize, rtts_us: [f32; 3]) {
+        let ([_, hopeful, sure], index) = (rtts_us.map(ticks), from * MOST_PLACES + to);
+        (self.hopeful[index], self.sure[index]) = (hopeful, sure);
+        if from == to {
+            (self.within[0][from], self.within[1][from]) = (hopeful, sure);
         }
     }
 }

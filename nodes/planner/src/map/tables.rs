@@ -11,6 +11,11 @@ use parking_lot::Mutex;
 use super::{Map, NEVER, Node, Outlook, Ticks, Traffic, ticks};
 use alibi_protocol::advice::RelayId;
 
+/// How many places [`Map::extend`] goes by way of: for one request, and where there is a place for each landmark or the
+/// result is shared.
+pub(crate) const SOME_PLACES: usize = 24;
+pub(crate) const MANY_PLACES: usize = 96;
+
 #[derive(Debug, Default)]
 pub(super) struct Tables {
     onward: Mutex<HashMap<Toward, Arc<OnceLock<Arc<Onward>>>>>,
@@ -32,8 +37,6 @@ pub(crate) struct Onward {
     pub last: Vec<Ticks>,
     /// The least time from there, by way of a volunteer as the exit.
     pub after_middle: Vec<Ticks>,
-    /// The same, by way of one more as the middle.
-    pub after_entry: Vec<Ticks>,
 }
 
 impl Toward {
@@ -49,34 +52,31 @@ impl Map {
         let make = || {
             let endpoint: &Node = &self.nodes[&toward.endpoint];
             let link = |rtts_us: [f32; 3]| ticks(rtts_us[toward.outlook as usize]);
-            let last: Vec<Ticks> = self.links_from(&endpoint.spot).into_iter().map(link).collect();
+            let last: Vec<Ticks> = self.places.links_from(&endpoint.spot, &self.links).into_iter().map(link).collect();
             let exits = last.iter().zip(&self.supply(toward.traffic).least_delays);
-            let after_middle = self.extend(toward.outlook, exits.map(|(&link, &delay)| toward.end_time(link, delay)));
-            let middles = after_middle.iter().zip(&self.supply(toward.traffic).least_delays);
-            let middles = middles.map(|(after, &delay)| after.saturating_add(delay).saturating_add(delay));
-            Arc::new(Onward { after_entry: self.extend(toward.outlook, middles), last, after_middle })
+            let exits: Vec<Ticks> = exits.map(|(&link, &delay)| toward.end_time(link, delay)).collect();
+            let after_middle = self.extend(toward.outlook, &exits, MANY_PLACES);
+            Arc::new(Onward { last, after_middle })
         };
         slot.get_or_init(make).clone()
     }
 
     /// Takes the time from each place to somewhere, and gives the least from each place by way of one more link.
-    pub(crate) fn extend(&self, outlook: Outlook, times: impl Iterator<Item = Ticks>) -> Vec<Ticks> {
-        let mut least = vec![NEVER; self.places.all().len()];
-        for (place, time) in times.enumerate().filter(|&(_, time)| time < NEVER) {
-            for (least, link) in least.iter_mut().zip(self.places.row(place, outlook)) {
+    ///
+    /// That link stays within the place, or leads to one of the `best` few. A long link between two volunteers is never
+    /// known to be fast, so the rest of the table would add next to nothing, at fifty times the cost.
+    pub(crate) fn extend(&self, outlook: Outlook, times: &[Ticks], best: usize) -> Vec<Ticks> {
+        let within = self.places.within(outlook);
+        let mut least: Vec<Ticks> = times.iter().zip(within).map(|(time, &link)| time.saturating_add(link)).collect();
+        let mut sources: Vec<(Ticks, u16)> = times.iter().copied().zip(0..).filter(|it| it.0 < NEVER).collect();
+        if sources.len() > best {
+            sources.select_nth_unstable(best);
+        }
+        for &(time, place) in sources.iter().take(best) {
+            for (least, link) in least.iter_mut().zip(self.places.row(place.into(), outlook)) {
                 *least = (*least).min(link.saturating_add(time));
             }
         }
         least
-    }
-
-    /// The predicted RTT from a spot to each place, under each outlook.
-    pub(crate) fn links_from(&self, from: &super::Spot) -> Vec<[f32; 3]> {
-        let places = self.places.all();
-        let mut links: Vec<[f32; 3]> = places.iter().map(|place| self.links.usual_us(from, &place.spot)).collect();
-        for &place in self.links.measured_from(from.area).flat_map(|area| self.places.in_area(area)) {
-            links[place] = self.links.rtts_us(from, &places[place].spot);
-        }
-        links
     }
 }

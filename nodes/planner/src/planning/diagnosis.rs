@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use super::Planning;
-use super::scene::Scene;
+use super::scene::{First, Scene};
 use super::score::{FAIR_SLACK, LEAST_SLACK};
 use super::search::Search;
 use super::setting::Setting;
@@ -20,7 +20,7 @@ impl Planning {
         let mut would_do = |shunned, ipv6_only, least| {
             let request = Request { shunned, ipv6_only, ..setting.request.clone() };
             Setting::new(self, Traffic::Idle, setting.map, &request, setting.endpoint).is_ok_and(|setting| {
-                let scene = Scene::new(&setting, Outlook::Sure);
+                let scene = Scene::from(&setting, Outlook::Sure, First::new(search.scene.first.to_vec()));
                 let search = Search::new(&scene);
                 search.promise() >= least && !search.routes(least, random).is_empty()
             })

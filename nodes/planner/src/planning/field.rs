@@ -7,7 +7,10 @@ use std::cell::OnceCell;
 use super::bounds::{UNLIMITED, capped};
 use super::scene::Scene;
 use super::score::{Class, Parts, Stages};
-use crate::map::{NEVER, Node, Ticks};
+use crate::map::{NEVER, Node, SOME_PLACES, Ticks};
+
+/// For each class, the first landmarks that one search weighs.
+const MOST_LANDMARKS: usize = 12;
 
 /// A scene under one pair of limits on the outer legs.
 pub(super) struct Field<'a> {
@@ -62,29 +65,49 @@ impl<'a> Field<'a> {
     /// The shapes of a class, less those that are surely too slow.
     pub fn shapes(&self, class: Class) -> Vec<Shape<'a>> {
         let setting = self.scene.setting;
-        // Geometry is costly, so each leg is worked out only if the times so far allow. No leg can make up for another.
-        let starts = |middle: &&'a Node| setting.may_join(0, middle, self.least_by_volunteer(0, middle));
+        // No leg can make up for another. Those from an anchor are known, but the client's each take a search of the
+        // borders, so she is sent only by the landmarks that she reaches with the least delay.
         let finishes = |exit: &&'a Node| setting.may_join(1, exit, self.scene.onward.last[exit.place]);
         let landmarks = || setting.landmarks.iter().copied();
         let seatings: Vec<[Option<&Node>; 2]> = match class {
             Class::Direct => vec![[None; 2]],
             Class::Middle => {
                 let finishes = |middle: &&'a Node| setting.may_join(1, middle, self.least_by_volunteer(1, middle));
-                landmarks().filter(finishes).filter(starts).map(|middle| [Some(middle), None]).collect()
+                let middles = self.nearest().into_iter().filter(|it| finishes(&it.1)).take(MOST_LANDMARKS);
+                middles.filter(|it| setting.may_join(0, it.1, it.0)).map(|it| [Some(it.1), None]).collect()
             }
-            Class::Exit => landmarks().filter(finishes).map(|exit| [None, Some(exit)]).collect(),
+            Class::Exit => {
+                let timed = |exit| (self.by_middles(Some(exit)).fold(NEVER, Ticks::min), exit);
+                let exits = self.by_delay(landmarks().filter(finishes).map(timed)).into_iter().take(MOST_LANDMARKS);
+                exits.map(|(_, exit)| [None, Some(exit)]).collect()
+            }
             Class::Pair => {
                 let exits: Vec<&Node> = landmarks().filter(finishes).collect();
-                let middles = landmarks().take_while(|_| !exits.is_empty()).filter(starts);
-                let pairs = middles.flat_map(|middle| exits.iter().map(move |&exit| (middle, exit)));
-                let joined = |&(middle, exit): &(&Node, &Node)| {
+                let joined = |middle: &Node, exit: &Node| {
                     middle.id() != exit.id()
                         && i32::from(self.scene.row(middle.place)[exit.place]) <= setting.between(middle, exit).limit()
                 };
-                pairs.filter(joined).map(|(middle, exit)| [Some(middle), Some(exit)]).collect()
+                let middles = self.nearest().into_iter().filter(|it| exits.iter().any(|exit| joined(it.1, exit)));
+                let middles = middles.take(MOST_LANDMARKS).filter(|it| setting.may_join(0, it.1, it.0));
+                let pairs = middles.flat_map(|it| exits.iter().map(move |&exit| (it.1, exit)));
+                pairs.filter(|it| joined(it.0, it.1)).map(|(middle, exit)| [Some(middle), Some(exit)]).collect()
             }
         };
         seatings.into_iter().filter_map(|landmarks| self.shape(landmarks)).collect()
+    }
+
+    /// The landmarks that the client might reach in time by way of an entry, each with that time.
+    pub fn nearest(&self) -> Vec<(Ticks, &'a Node)> {
+        self.by_delay(self.scene.setting.landmarks.iter().map(|&middle| (self.least_by_volunteer(0, middle), middle)))
+    }
+
+    /// Sorts landmarks by how much later than straight fibre she reaches them, and drops those that are surely too late.
+    fn by_delay(&self, timed: impl Iterator<Item = (Ticks, &'a Node)>) -> Vec<(Ticks, &'a Node)> {
+        let over = |&(time, landmark): &(Ticks, &Node)| i32::from(time) - self.scene.setting.most_limit(0, landmark);
+        let mut timed: Vec<_> =
+            timed.map(|it| (over(&it), it)).filter(|&(over, it)| over <= 0 && it.0 < NEVER).collect();
+        timed.sort_by_key(|it| it.0);
+        timed.into_iter().map(|it| it.1).collect()
     }
 
     pub fn shape(&self, landmarks: [Option<&'a Node>; 2]) -> Option<Shape<'a>> {
@@ -95,11 +118,6 @@ impl<'a> Field<'a> {
                 let onward =
                     exit.map_or_else(|| self.least_by_volunteer(1, middle), |exit| scene.row(middle.place)[exit.place]);
                 [self.least_by_volunteer(0, middle), onward].map(|time| capped_sum(time, scene.delay(middle)))
-            }
-            // Many requests share this table, where the next arm makes one of its own.
-            None if exit.is_none() && self.leg_limits[1] == capped(UNLIMITED) => {
-                let entries = self.ends[0].iter().zip(&scene.onward.after_entry);
-                [entries.map(|(time, &after)| time.saturating_add(after)).fold(NEVER, Ticks::min), 0]
             }
             None => [self.by_middles(exit).fold(NEVER, Ticks::min), 0],
         };
@@ -136,7 +154,7 @@ impl<'a> Field<'a> {
     }
 
     fn to_middle(&self, end: usize) -> &[Ticks] {
-        let extend = || self.scene.setting.map.extend(self.scene.toward.outlook, self.ends[end].iter().copied());
+        let extend = || self.scene.setting.map.extend(self.scene.toward.outlook, &self.ends[end], SOME_PLACES);
         match end {
             _ if self.leg_limits[end] < capped(UNLIMITED) => self.to_middle[end].get_or_init(extend),
             0 if self.guard.is_some() => self.to_middle[end].get_or_init(extend),

@@ -15,8 +15,11 @@ mod scouting;
 mod search;
 mod setting;
 
+use alibi_base::Hash;
 use alibi_proof::Reason;
 use foldhash::HashSet;
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use rand::CryptoRng;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -32,6 +35,12 @@ use alibi_protocol::advice::{Answer, Cause, Plan, Refusal, Request, Route};
 /// These two keep a plan under 3 KB.
 const MOST_RELAYS: usize = 18;
 const MOST_ROUTES: usize = 32;
+/// A large network changes too slowly to mend a refusal that load had no part in, so the same request gets it again.
+const KEPT_REFUSALS: usize = 100_000;
+const REFUSAL_KEPT_S: u32 = 30;
+/// Naming other bureaus costs more than the refusal itself. A client who cannot move to one by herself is told of them
+/// only while the planner makes fewer than this many such refusals a second.
+const ADVISED_PER_S: u32 = 10;
 
 /// A planner's settings.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -54,19 +63,36 @@ impl Default for Settings {
 pub struct Planning {
     settings: Settings,
     geometry: Geometry,
+    /// By the request, and the period in which it came.
+    refusals: Cache<(Hash, u32), Cause>,
+    /// The present second, and the refusals in it that named other bureaus only as advice.
+    advised: Mutex<(u32, u32)>,
 }
 
 impl Planning {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, geometry: Geometry::new() }
+        Self { settings, geometry: Geometry::new(), refusals: Cache::new(KEPT_REFUSALS), advised: Mutex::default() }
     }
 
     pub fn answer(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Answer {
-        self.advise(map, request, random).unwrap_or_else(|cause| {
-            let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_));
-            let bureaus = if elsewhere { self.other_bureaus(map, request, random) } else { Vec::new() };
-            Answer::Refused(Refusal { cause, bureaus })
-        })
+        let key = (Hash::of("alibi plan request", request), map.now_s() / REFUSAL_KEPT_S);
+        let cause = match self.refusals.get(&key).map_or_else(|| self.advise(map, request, random), Err) {
+            Ok(answer) => return answer,
+            Err(cause) => cause,
+        };
+        if !map.is_sparse() && matches!(cause, Cause::TooSlow { .. } | Cause::NoNearRelay) {
+            self.refusals.insert(key, cause.clone());
+        }
+        let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_));
+        let wanted = elsewhere && (request.any_bureau || self.has_time_to_advise(map.now_s()));
+        let bureaus = if wanted { self.other_bureaus(map, request, random) } else { Vec::new() };
+        Answer::Refused(Refusal { cause, bureaus })
+    }
+
+    fn has_time_to_advise(&self, now_s: u32) -> bool {
+        let mut advised = self.advised.lock();
+        *advised = (now_s, if advised.0 == now_s { advised.1.saturating_add(1) } else { 0 });
+        advised.1 < ADVISED_PER_S
     }
 
     /// Tries what is sure, then what a few pings could make sure, then, among few relays, what might work if the links
@@ -90,7 +116,7 @@ impl Planning {
         if !routes.is_empty() {
             return Ok(Answer::Plan(assemble(&sure, &routes)));
         }
-        if !setting.is_sparse() {
+        if !map.is_sparse() {
             return Err(self.cause(&search, random));
         }
         let hopeful = Scene::from(setting, Outlook::Hopeful, setting.first_links(Outlook::Sure));

@@ -7,7 +7,7 @@ use super::field::{Field, Shape};
 use super::scene::Scene;
 use super::score::Class;
 use super::search::Search;
-use crate::map::{NEVER, Outlook, Spot, TICK_US, Ticks};
+use crate::map::{MANY_PLACES, NEVER, Outlook, Spot, TICK_US, Ticks};
 use alibi_protocol::advice::GOOD_US;
 
 const MOST_SCOUTS: usize = 16;
@@ -78,7 +78,7 @@ fn widen(rooms: &mut [i32], shapes: &[(&Field, Shape)], slack: i32) {
             }
         }
     }
-    let after_entry = scene.setting.map.extend(scene.toward.outlook, onward.into_iter());
+    let after_entry = scene.setting.map.extend(scene.toward.outlook, &onward, MANY_PLACES);
     for (place, room) in rooms.iter_mut().enumerate().filter(|&(place, _)| field.ends[0][place] < NEVER) {
         let in_stage = -(i32::from(field.ends[0][place]) + i32::from(after_entry[place]));
         let in_leg = i32::from(field.leg_limits[0]) - i32::from(scene.first[place]);

@@ -17,6 +17,8 @@ const WANTED_TIGHT_ROUTES: usize = 16;
 /// With this many, more are not worth this much more risk.
 const ENOUGH_ROUTES: (usize, f32) = (2, 0.002);
 
+const LIKELY_LANDMARKS: usize = 4;
+
 /// The shapes of a scene, each class worked out when first wanted.
 pub(super) struct Search<'a> {
     pub scene: &'a Scene<'a>,
@@ -51,18 +53,16 @@ impl<'a> Search<'a> {
         best.min(most)
     }
 
-    /// By about how much the best circuit misses never-once. Those with a landmark as the exit are left out.
+    /// By about how much never-once is missed, directly or by one of a few likely landmarks.
     pub fn shortfall(&self) -> Option<i32> {
         let (field, setting) = (self.field.as_ref()?, self.scene.setting);
         let short = |middle| {
             let shape = field.shape([middle, None])?;
             shape.stages.slacks(shape.least).map(|(slack, _)| -slack).max()
         };
-        let lessen = |least: i32, &middle: &&'a Node| {
-            let surely_short = i32::from(field.least_by_volunteer(0, middle)) - setting.most_limit(0, middle);
-            if surely_short < least { short(Some(middle)).map_or(least, |it| it.min(least)) } else { least }
-        };
-        Some(setting.landmarks.iter().fold(short(None)?, lessen))
+        let nearest = setting.landmarks.iter().copied().min_by_key(|node| setting.ends[0].nearness(&node.spot));
+        let quickest = field.nearest().into_iter().take(LIKELY_LANDMARKS).map(|(_, middle)| Some(middle));
+        quickest.chain([None, nearest]).filter_map(short).min()
     }
 
     /// The least that the entry leg and the exit leg could take.

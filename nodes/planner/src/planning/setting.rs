@@ -26,7 +26,6 @@ const TELLING_AREAS: usize = 8;
 /// The weighed slack that a leg needs before it is worth offering. Its time is the worst of several exchanges, and a
 /// never-twice session's count never fades, so with less she would wait for a new circuit every few round trips.
 const LEG_RESERVE: i32 = 650 / TICK_US;
-const FEW_PLACES: usize = 256;
 
 /// Times are in ticks, unless their names say otherwise.
 pub(super) struct Setting<'a> {
@@ -128,14 +127,9 @@ impl<'a> Setting<'a> {
         i32::from(floor(&self.ends[end], &landmark.spot)) + self.bounds.most_extras[end]
     }
 
-    /// Whether relays are in so few places that the rarer kinds of circuit are worth seeking.
-    pub fn is_sparse(&self) -> bool {
-        self.map.places.all().len() < FEW_PLACES
-    }
-
     /// The classes that an estimate looks at. A landmark as the only exit is the costliest, and seldom the only way.
     pub fn likely_classes(&self) -> impl Iterator<Item = Class> {
-        let all = self.is_sparse() || !self.request.goal.policy.never_once();
+        let all = self.map.is_sparse() || !self.request.goal.policy.never_once();
         Class::ALL.into_iter().filter(move |&class| all || class != Class::Exit)
     }
 
@@ -235,7 +229,7 @@ impl<'a> Setting<'a> {
 
     /// The RTT from the client to each place, if its own connection adds this much.
     fn unpinged_links(&self, outlook: Outlook, adds_us: f32) -> Vec<Ticks> {
-        let links = self.client_links_us.get_or_init(|| self.map.links_from(&self.ends[0]));
+        let links = self.client_links_us.get_or_init(|| self.map.places.links_from(&self.ends[0], &self.map.links));
         links.iter().map(|rtts_us| ticks(rtts_us[outlook as usize] + adds_us)).collect()
     }
 

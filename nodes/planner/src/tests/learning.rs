@@ -191,3 +191,16 @@ fn tiny_relays_are_drawn_only_when_no_others_fit() {
     (90..100).for_each(|number| network.map.unlist(&key(number)));
     assert!(!network.plan().routes.is_empty());
 }
+
+#[test]
+fn a_busy_planner_names_other_bureaus_only_to_those_who_can_move() {
+    let mut network = Iberia::new(|_, _| {});
+    network.map.list(&endpoint(300, "lisbon", LISBON));
+    network.map.list(&volunteer(301, LISBON));
+    let request = Request::new(goal((38.6, -8.9), &["FR"], false));
+    let told = (0..100).filter(|_| !refusal(network.answer(&request)).bureaus.is_empty()).count();
+    assert!((1..50).contains(&told), "{told}");
+    assert_eq!(refusal(network.answer(&Request { any_bureau: true, ..request.clone() })).bureaus, ["lisbon"]);
+    network.map.tick();
+    assert_eq!(refusal(network.answer(&request)).bureaus, ["lisbon"]);
+}
