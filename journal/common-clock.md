@@ -76,7 +76,7 @@ Clients and relays grow in step with the load. Endpoints, planners and the log g
 - Every instance of an endpoint holds the whole roster. It had 27 MiB at scale 1 and 132 at scale 10.
 
 The first two grow with the square of the scale, and would cap the next tenfold. Shards that belong to groups of instances, and feedback that is summed before it is passed on, are the
-likely remedies. Neither was built.
+likely remedies. See [below](#instances-and-shards) for the first.
 
 ### Where the share goes
 
@@ -88,3 +88,10 @@ The wire was later on a hundred hosts. The median host delivered 3% of its packe
 The rest is not explained. `ProbesFail` refused 11.3% of all offers, against 2.0% at scale 3, evenly on all hosts, and landmarks carried 8.9% of hops, against 11.5%.
 `NoWayAround` fell from 6.1% to 0.9%, although it was 6.0% for the first 30,000 of the same clients on ten hosts. So planners probably offered circuits to clients
 who have none. One suspect is a link's time taken from the difference of two pings, which a stall on the nearer makes too short.
+
+### Instances and shards
+
+A client's shard and her instance of a bureau were drawn independently, so every instance sent to every shard. Now both are the same fraction of her key, scaled to each count.
+Ten instances and sixteen shards then make 24 pairs where they made 160, for every bureau, with no new message or setting. Her second choice is still drawn at random, so a dead instance's
+clients spread over all the others. Having each instance offer its own few shards in its leases would have ended a session at each change of bureau. The pairs are counted in a unit test;
+what this saves at ten times the load has not been measured.

@@ -11,6 +11,7 @@ use alibi_proof::{Borders, Disc, Policy, Terms};
 use alibi_protocol::Bureau;
 use alibi_protocol::advice::{Cause, LEG_WORTH, Plan, Refusal};
 use alibi_protocol::service::{Request, ServiceList};
+use alibi_records::receipts::Session;
 
 /// Slack that even a mobile link's jitter seldom uses up.
 const AMPLE_US: f32 = 25_000.0;
@@ -90,6 +91,22 @@ impl Prospects {
             };
             self.all.push(earlier.extract_if(.., |it| it.bureau == *bureau).next().unwrap_or_else(new));
         }
+        self.favour_own_instances(client);
+    }
+
+    /// Of a bureau's instances, she likes best the one in her slot. Her shard is picked the same way, so each instance
+    /// sends to few shards, and its batches stay large however many there are of both.
+    fn favour_own_instances(&mut self, client: &PublicKey) {
+        self.all.sort_by_cached_key(|it| (it.bureau.name.clone(), it.bureau.peer.key));
+        for instances in self.all.chunk_by_mut(|one, other| one.bureau.name == other.bureau.name) {
+            let own = Session::slot(client, instances.len());
+            for other in 0..instances.len() {
+                if instances[other].whim_us > instances[own].whim_us {
+                    (instances[own].whim_us, instances[other].whim_us) =
+                        (instances[other].whim_us, instances[own].whim_us);
+                }
+            }
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -129,7 +146,7 @@ impl Prospects {
         let rank = |it: &Prospect| {
             let (is_current, is_passed) = (Some(it.bureau.peer.key) == errand.current, errand.now < it.passed_until);
             let score_us = it.score_us() + if is_current { LOYALTY_US } else { 0.0 };
-            (is_passed, !(is_current && (stays || is_passed)), -score_us as i64)
+            (is_passed, !(is_current && (stays || is_passed)), (-score_us * 1e3) as i64)
         };
         let mut ranked: Vec<_> = self.eligible(errand).collect();
         ranked.sort_by_key(|it| rank(it));
@@ -223,4 +240,38 @@ fn likely_slack_us(from: Disc, to: Disc, policy: &Policy) -> f32 {
         limit_us.map_or(-AMPLE_US, |limit_us| LEG_WORTH as f32 * (limit_us as f32 - USUAL_END_US))
     });
     once_us.min(twice_us)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use alibi_base::Peer;
+
+    use super::*;
+
+    #[test]
+    fn each_instance_gets_its_share_of_clients_on_few_shards_and_a_dead_ones_spread() {
+        const INSTANCES: u8 = 10;
+        let (place, shards) = (Disc::new("48.85,2.35".parse().unwrap(), 0), Vec::from_iter(0..16));
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() };
+        let known =
+            Vec::from_iter((0..INSTANCES).map(|number| Bureau { name: "paris".into(), peer: peer(number), place }));
+        let errand = Errand { now: Stamp::default(), current: None, request: None, has_streams: false };
+        let mut clients = BTreeMap::<PublicKey, Vec<(u16, PublicKey)>>::new();
+        for number in 0..2000u32 {
+            let (client, mut prospects) = (PublicKey(Hash::of_parts(&[&number.to_le_bytes()]).0), Prospects::default());
+            prospects.list(known.iter(), &client, place, &Policy::new([], true));
+            let (ranked, shard) = (prospects.ranked(errand), Session::start(client, [0; 16], &shards, None).shard);
+            clients.entry(ranked[0].peer.key).or_default().push((shard, ranked[1].peer.key));
+        }
+        let mut pairs = 0;
+        for own in clients.values() {
+            let (shards, fallbacks): (BTreeSet<_>, BTreeSet<_>) = own.iter().copied().unzip();
+            assert!((150..250).contains(&own.len()) && fallbacks.len() == usize::from(INSTANCES - 1));
+            pairs += shards.len();
+        }
+        println!("{pairs} pairs of an instance and a shard");
+        assert!(pairs < usize::from(INSTANCES) + shards.len());
+    }
 }

@@ -87,9 +87,13 @@ impl Context {
 impl Session {
     /// Starts a session, on the client's one of the shards that are `open` now.
     pub fn start(client: PublicKey, nonce: [u8; 16], open: &[u16], story: Option<String>) -> Self {
-        let place = usize::from(u16::from_le_bytes([client.0[0], client.0[1]])) % open.len().max(1);
-        let shard = open.get(place).copied().unwrap_or(0);
+        let shard = open.get(Self::slot(&client, open.len())).copied().unwrap_or(0);
         Self { client, nonce, shard, story }
+    }
+
+    /// Which of so many is this client's. Clients that share a slot for one count have neighbouring ones for any other.
+    pub fn slot(client: &PublicKey, count: usize) -> usize {
+        (usize::from(u16::from_le_bytes([client.0[0], client.0[1]])) * count) >> u16::BITS
     }
 
     pub fn id(&self) -> SessionId {
