@@ -190,6 +190,11 @@ impl Watch {
         self.age = self.age.max(self.position.age + now.at_most_since(self.since));
         (!self.position.fixed && self.age >= LIFETIME).then_some(Expiry::TooOld)
     }
+
+    /// How long after the last look it grows too old, unless it is fixed or has expired.
+    pub fn time_left(&self) -> Option<Duration> {
+        LIFETIME.checked_sub(self.age).filter(|_| !self.position.fixed && self.expired().is_none())
+    }
 }
 
 #[cfg(test)]

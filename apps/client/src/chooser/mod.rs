@@ -239,13 +239,14 @@ impl Chooser {
             }
             Ending::Broken { hop } => {
                 hop.into_iter().for_each(|hop| avoid(hop, AVOID_DEAD));
-                (1.0, hop.and(blame(true)), Cause::ProbesFail)
+                (1.5, hop.and(blame(true)), Cause::ProbesFail)
             }
             Ending::Outdated => {
                 // The relay is alive, so a new plan may name it. After an upgrade, every relay has restarted.
                 self.tries_left = 0;
                 (1.0, blame(true), Cause::ProbesFail)
             }
+            Ending::Queued => (4.0, blame(false), Cause::Busy),
             // No later hop can make the entry's own answer slow, so this leads to no fresh entry at their will.
             Ending::Late { by_us, far: true } if entry_excess_us >= by_us => {
                 avoid(0, AVOID_DEAD);

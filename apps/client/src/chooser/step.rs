@@ -84,6 +84,8 @@ pub enum Ending {
     Outdated,
     /// Its probes missed the limit, by about this much. `far` if jitter does not explain that.
     Late { by_us: u32, far: bool },
+    /// Its probes missed the limit by widely varying amounts.
+    Queued,
     /// It passed its count of Unproved round trips. These three relays are never drawn together again. `explained` if
     /// the loss and jitter that the client has measured account for that.
     Stopped { explained: bool },

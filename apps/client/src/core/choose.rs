@@ -235,8 +235,8 @@ impl Core {
             return self.expire_position(Expiry::Contradicted, turn);
         }
         let slack_us = timings.and_then(|timings| lane.timed(timings));
-        if let Err(TooLate { by_us, far }) = circuit.health.probed(slack_us, turn) {
-            self.leave(index, Ending::Late { by_us, far }, turn);
+        if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
+            self.leave(index, if queued { Ending::Queued } else { Ending::Late { by_us, far } }, turn);
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {
             self.choosing.chooser().into_iter().for_each(|chooser| chooser.accepted(&lane.choice));
             self.choosing.refusal = None;

@@ -21,6 +21,8 @@ impl Core {
             None if self.watch.disc() != before => self.widen(turn),
             None => {}
         }
+        // A refusal that stands until the next turn must not outlast its cause.
+        self.watch.time_left().map(|left| turn.after(left));
     }
 
     /// Puts the larger disc into every circuit, for round trips in flight too, and leaves those that it makes tight.

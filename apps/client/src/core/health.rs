@@ -20,6 +20,8 @@ const PASS: i8 = 2;
 const FAIL: i8 = -3;
 /// From this many on, a majority of one decides.
 const MANY_PROBES: u32 = 5;
+/// Two misses this far apart are a queue's, and no last mile's.
+const QUEUED_US: u32 = 20_000;
 /// The gaps between probes of a queue double from the first, and the circuit is left after a time from the range.
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
@@ -72,6 +74,7 @@ pub enum Duty {
 pub struct TooLate {
     pub by_us: u32,
     pub far: bool,
+    pub queued: bool,
 }
 
 impl Health {
@@ -169,6 +172,8 @@ impl Health {
             return Ok(());
         }
         let far = slack_us.is_some_and(|slack_us| self.slack.is_surprise(slack_us));
+        let queued =
+            slack_us.zip(self.last_miss_us).is_some_and(|(us, before)| us < 0 && us.abs_diff(before) > QUEUED_US);
         self.score += match slack_us {
             Some(slack_us) if self.slack.is_convincing(slack_us) && self.score >= 0 => PASS,
             Some(0..) => 1,
@@ -191,8 +196,8 @@ impl Health {
             self.score = if self.score > 0 { PASS } else { FAIL };
         }
         self.passed |= self.score >= PASS;
-        if self.score <= FAIL || far && self.passed && self.give_up_at <= turn.now {
-            return Err(TooLate { by_us: self.last_miss_us.map_or(0, i32::unsigned_abs), far });
+        if self.score <= FAIL || if self.passed { far && self.give_up_at <= turn.now } else { queued } {
+            return Err(TooLate { by_us: self.last_miss_us.map_or(0, i32::unsigned_abs), far, queued });
         }
         Ok(())
     }

@@ -212,3 +212,32 @@ fn a_session_whose_count_has_faded_ends_when_she_asks_for_never_twice() {
     let receipts = sim.bureau.receipts.keys().filter(|id| id.session == first).count();
     assert_eq!(sim.bureau.counts[&first], receipts as u64);
 }
+
+#[test]
+fn a_client_of_an_overloaded_network_soon_sends_little() {
+    // The endpoint's delay, her link's, and whether the planners and the directory answer.
+    for (endpoint_ms, jitter_ms, answered) in [
+        (20..=80, 0, true),
+        (300..=900, 0, true),
+        (2_000..=6_000, 0, true),
+        (0..=0, 400, true),
+        (0..=0, 1_500, true),
+        (0..=0, 0, false),
+        (300..=900, 0, false),
+    ] {
+        let mut packets = [0; 3];
+        for seed in 320..330 {
+            let mut sim = Sim::new(seed, |_| {});
+            (sim.slow, sim.last_mile.1) = (Some((ENDPOINT, endpoint_ms.clone())), Duration::from_millis(jitter_ms));
+            (sim.bureau.planner_down, sim.bureau.cut_off_since) = (!answered, (!answered).then_some(sim.now));
+            for packets in &mut packets {
+                let before = sim.packet_count;
+                sim.load(20, 1.0);
+                *packets += sim.packet_count - before;
+            }
+        }
+        // One that is served makes 14 a second.
+        let rates = packets.map(|packets| packets / 200);
+        assert!(rates[0] < 25 && rates[1].max(rates[2]) < 8, "{endpoint_ms:?} {jitter_ms}: {rates:?} a second");
+    }
+}
