@@ -19,9 +19,12 @@ use crate::Refusal;
 
 /// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
 const RACERS: usize = 3;
-/// The wait before a second circuit races the first.
+/// The wait before a second circuit races the first, and what each kilometre to the bureau adds to it.
 pub const STAGGER: Duration = Duration::from_millis(120);
+const STAGGER_PER_KM: Duration = Duration::from_micros(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// The wait between circuits while volunteers answer only late. It may be her own link that is so slow.
+const SLOW_WAIT: Duration = Duration::from_secs(30);
 /// When relays answer and no circuit opens, the network may be full of other clients' tries.
 const LONGEST_WAIT_IF_HEARD: Duration = Duration::from_secs(20);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
@@ -48,6 +51,7 @@ pub struct Dialer {
     /// The wait before a second circuit races the first.
     stagger: Duration,
     next_at: Stamp,
+    last_dialled: Stamp,
     /// Since a circuit was last open.
     attempts: usize,
     penalties: Vec<(PublicKey, f64)>,
@@ -67,6 +71,7 @@ impl Dialer {
             cached,
             stagger,
             next_at,
+            last_dialled: next_at,
             attempts: 0,
             penalties,
             roll_call: RollCall::default(),
@@ -101,8 +106,8 @@ impl Dialer {
     }
 
     /// Takes a datagram that is no circuit's.
-    pub fn receive(&mut self, datagram: &[u8]) {
-        if self.roll_call.receive(datagram) {
+    pub fn receive(&mut self, datagram: &[u8], now: Stamp) {
+        if self.roll_call.receive(datagram, now) {
             self.next_at = Stamp::default();
         }
     }
@@ -117,11 +122,15 @@ impl Dialer {
         let volunteers = entries(&self.cached, &self.invited, call.ipv6_only);
         self.roll_call.advance(volunteers.map(|(relay, _)| relay), turn);
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| self.roll_call.is_absent(relay)));
-        if hopeful.count() >= RACERS || !turn.reached(self.next_at) {
+        let is_clear = self.roll_call.is_clear() || turn.reached(self.last_dialled + SLOW_WAIT);
+        if hopeful.count() >= RACERS || !is_clear || !turn.reached(self.next_at) {
             return None;
         }
         let longest = if self.trouble == Some(Refusal::BureauSilent) { LONGEST_WAIT_IF_HEARD } else { LONGEST_WAIT };
-        self.next_at = turn.back_off(self.stagger, self.attempts as u32, longest);
+        let first = call.bureaus.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
+        let way_m = call.from.zip(first).map_or(0.0, |(from, to)| from.approx_distance_m(to.place.centre));
+        let stagger = self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3);
+        (self.next_at, self.last_dialled) = (turn.back_off(stagger, self.attempts as u32, longest), turn.now);
         self.attempts += 1;
         let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
         let mut bureaus: Vec<_> = call.bureaus.iter().filter_map(find).collect();

@@ -60,7 +60,7 @@ impl Knock {
         if let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) {
             circuit.wire.receive(now, datagram);
         } else {
-            self.dialer.receive(datagram);
+            self.dialer.receive(datagram, now);
         }
     }
 
@@ -112,7 +112,7 @@ impl Knock {
             self.circuits.iter_mut().for_each(Circuit::close);
         }
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
-        self.dialer.roll_call.transmit(out);
+        self.dialer.roll_call.transmit(now, out);
         self.circuits.retain(|circuit| circuit.role != Role::Gone);
         let wake = if self.circuits.len() < racing { now } else { turn.wake };
         self.circuits.iter().filter_map(|circuit| circuit.wire.deadline()).fold(wake, Stamp::min)

@@ -270,7 +270,7 @@ impl Core {
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) else {
             self.choosing.scout_answered(datagram, now);
-            self.dialer.receive(datagram);
+            self.dialer.receive(datagram, now);
             return false;
         };
         let taken = circuit.wire.receive(now, datagram);
@@ -305,7 +305,7 @@ impl Core {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
         self.choosing.send_challenges(now, out);
-        self.dialer.roll_call.transmit(out);
+        self.dialer.roll_call.transmit(now, out);
         let again = self.drain(turn);
         for gone in self.circuits.extract_if(.., |circuit| circuit.role == Role::Gone && !circuit.has_flights()) {
             turn.act(Action::Forget(gone.id()));

@@ -1,7 +1,8 @@
-//! Finding out which of the volunteers that a client knows are still there.
+//! Finding out whether a bootstrap circuit is worth trying, and through which volunteers.
 //!
-//! A dead entry takes seconds to give up on, and after a day away most are dead. A challenge takes one round trip.
-//! It shows her address to every one of them, so it is sent only when circuits do not open.
+//! One that fails costs seconds and some fifty packets, and a challenge costs two. After a day away most of her
+//! volunteers are gone, and only those that answer are tried. In an overloaded network they answer late, and clients
+//! that went on dialling would keep it overloaded. A challenge shows her address, so none is sent while circuits open.
 
 use std::time::Duration;
 
@@ -12,21 +13,30 @@ use rand::Rng;
 
 use super::turn::{Action, Turn};
 
-/// How long circuits may try before the first call. Each later call waits twice as long.
+/// How long circuits may try before the first call. The wait between calls doubles from it.
 const FIRST_WAIT: Duration = Duration::from_millis(900);
-const LONGEST_WAIT: Duration = Duration::from_secs(8);
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// How many are called first. If none answers, the next call is to all the rest, and each later one is to two.
+const FIRST_CALLED: usize = 12;
+/// If one link takes longer than this, there and back, a circuit's four will not open in time.
+const PROMPT: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub struct RollCall {
-    called: Vec<Called>,
+    /// The one that was called longest ago comes first.
+    roll: Vec<Called>,
     calls: u32,
     next_at: Option<Stamp>,
-    unsent: bool,
+    /// Whether a prompt answer has come since the call before the latest.
+    prompt: [bool; 2],
 }
 
 struct Called {
     relay: Peer,
     nonce: u64,
+    due: bool,
+    /// When its latest challenge left, until that is answered.
+    sent: Option<Stamp>,
     answered: bool,
 }
 
@@ -38,48 +48,68 @@ impl RollCall {
             return;
         }
         if self.calls == 0 {
-            for relay in volunteers {
-                let nonce = turn.shared.random.random();
-                turn.act(Action::Listen(LinkId(nonce)));
-                self.called.push(Called { relay, nonce, answered: false });
-            }
+            self.roll = volunteers.map(|relay| Called::new(relay, turn)).collect();
         }
-        (self.next_at, self.unsent) = (Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT)), true);
-        self.calls += 1;
+        let strangers = match self.calls {
+            0 => FIRST_CALLED,
+            1 if !self.is_answered() => self.roll.len().saturating_sub(FIRST_CALLED).max(FIRST_CALLED),
+            _ => 2 - usize::from(self.is_answered()),
+        };
+        for (answered, count) in [(false, strangers), (true, 1)] {
+            self.roll.iter_mut().filter(|it| it.answered == answered).take(count).for_each(|it| it.due = true);
+        }
+        self.roll.sort_by_key(|called| called.due);
+        self.next_at = Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT));
+        (self.calls, self.prompt) = (self.calls + 1, [false, self.prompt[0]]);
     }
 
     /// Forgets who has answered.
     pub fn end(&mut self, turn: &mut Turn) {
-        std::mem::take(self).called.iter().for_each(|called| turn.act(Action::Forget(LinkId(called.nonce))));
+        std::mem::take(self).roll.iter().for_each(|called| turn.act(Action::Forget(LinkId(called.nonce))));
     }
 
-    pub fn transmit(&mut self, out: &mut impl FnMut(Outgoing<'_>)) {
-        if std::mem::take(&mut self.unsent) {
-            for Called { relay, nonce, .. } in self.called.iter().filter(|called| !called.answered) {
-                let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
-                out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
-            }
+    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        for called in self.roll.iter_mut().filter(|called| called.due) {
+            let bytes = Challenge { node: called.relay.key, nonce: called.nonce }.encode();
+            out(Outgoing { to: called.relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
+            (called.due, called.sent) = (false, Some(now));
         }
     }
 
     /// Returns whether it is the first answer that any relay has given.
-    pub fn receive(&mut self, datagram: &[u8]) -> bool {
+    pub fn receive(&mut self, datagram: &[u8], now: Stamp) -> bool {
         let (nonce, was_silent) = (Answer::decode(datagram).map(|answer| answer.nonce), !self.is_answered());
-        self.called.iter_mut().filter(|called| Some(called.nonce) == nonce).for_each(|called| called.answered = true);
+        if let Some(called) = self.roll.iter_mut().find(|called| Some(called.nonce) == nonce) {
+            self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + PROMPT);
+            called.answered = true;
+        }
         was_silent && self.is_answered()
     }
 
-    /// Calls a relay again, since a circuit has failed at it.
+    /// Has a relay answer again, since a circuit has failed at it.
     pub fn doubt(&mut self, relay: &PublicKey) {
-        self.called.iter_mut().filter(|called| called.relay.key == *relay).for_each(|called| called.answered = false);
+        self.roll.iter_mut().filter(|called| called.relay.key == *relay).for_each(|called| called.answered = false);
+    }
+
+    /// Whether nothing suggests that the network is too slow for a circuit.
+    pub fn is_clear(&self) -> bool {
+        self.calls == 0 || self.prompt.contains(&true)
     }
 
     pub fn is_answered(&self) -> bool {
-        self.called.iter().any(|called| called.answered)
+        self.roll.iter().any(|called| called.answered)
     }
 
-    /// Whether it was called, and has not answered.
+    /// Whether it is on the roll, and has not answered.
     pub fn is_absent(&self, relay: &PublicKey) -> bool {
-        self.called.iter().any(|called| called.relay.key == *relay && !called.answered)
+        self.roll.iter().any(|called| called.relay.key == *relay && !called.answered)
+    }
+}
+
+impl Called {
+    fn new(relay: Peer, turn: &mut Turn) -> Self {
+        let nonce = turn.shared.random.random();
+        turn.act(Action::Listen(LinkId(nonce)));
+        Self { relay, nonce, due: false, sent: None, answered: false }
     }
 }

@@ -41,6 +41,19 @@ fn with_every_volunteer_gone_she_is_told_so_and_no_landmark_is_tried() {
 }
 
 #[test]
+fn in_a_network_too_slow_for_circuits_she_sends_little_and_is_back_soon_after() {
+    let mut sim = Sim::new(1, |_| {});
+    sim.queue = Duration::from_secs(1);
+    sim.run_s(10);
+    let before = sim.packet_count;
+    sim.run_s(120);
+    assert!(sim.packet_count - before < 4 * 120, "{} packets", sim.packet_count - before);
+    sim.queue = Duration::ZERO;
+    sim.run_s(5);
+    assert!(sim.core.leases.current().is_some());
+}
+
+#[test]
 fn contacts_of_an_earlier_release_lead_in_by_a_volunteer() {
     for seed in 0..8 {
         let mut sim = Sim::new(seed, |_| {});

@@ -86,6 +86,8 @@ pub struct Sim {
     pub packet_count: u64,
     pub request_bytes: usize,
     pub loss: f64,
+    /// Added to every packet.
+    pub queue: Duration,
     /// The share of packets that her own link loses, and the mean of its jitter, each way.
     pub last_mile: (f64, Duration),
     /// Added to payload cells only, as by someone who can tell them from probes.
@@ -161,6 +163,7 @@ impl Sim {
             packet_count: 0,
             request_bytes: 400,
             loss: 0.0,
+            queue: Duration::ZERO,
             last_mile: Default::default(),
             diversion: Duration::ZERO,
             slow: None,
@@ -288,7 +291,7 @@ impl Sim {
     fn post(&mut self, from: usize, sent: Sent) {
         for (to, bytes, tag) in sent.0 {
             self.packet_count += 1;
-            let delay = LINK + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
+            let delay = LINK + self.queue + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
             let slow = self.slow.clone().filter(|(relay, _)| *relay == to);
             let delay = delay + Duration::from_millis(slow.map_or(0, |(_, ms)| self.random.random_range(ms)));
             let (loss, jitter) = if from == CLIENT || to == CLIENT { self.last_mile } else { Default::default() };
