@@ -105,3 +105,6 @@ Compared cell by cell, 43 regions gain 6,289 cells and none loses any. The file 
 the same region there. The outlying land gives the same result as before. The gains and the other checks above were measured before this change.
 
 **A wrong guess.** That adding land can only add cells. Naming Upper Zakum in `claims.csv` made it no longer doubtful, and the Emirates lost 734 cells of the sea around it.
+
+In the third set, all 16,721 points of outlying land lie in their regions but 51. Those are labelled South Africa and lie inside Lesotho,
+more than 30 km from its border.

@@ -80,3 +80,10 @@ directions would make round trips exact, but one direction early, so it was not 
 
 A packet costs 25 to 32 µs in all. About an eighth of that is the interrupt for a client or endpoint, which run on other cores. Lanes
 carry 31,000 packets a second each when full, and past that the whole network collapses, because late probes make clients build more circuits.
+
+## How the cores are shared
+
+A light run has one Earth thread, which takes real-time priority if the user may have it. From 800 round trips a second, on five cores or
+more, the Earth takes up to 9 in 16 of the cores and polls on them. Each relay shares one of those cores with the thread that delivers its
+packets, and is moved if that core is fuller than the others. Any idle thread may deliver to a client or an endpoint. On the remaining cores, planners and replicas give way to all else, and
+clients, endpoints and their services go first if the user may raise a priority, but are kept off a sixth of those cores.

@@ -99,7 +99,7 @@ Neither mend changes the product, and each costs a little.
   second, whose route is not written down. A stand-in also hides the next cell on every later link in that direction, not only on one. A hidden cell
   still pays its true delay, so the judge can miss only a product bug that shows in no other round trip. Asking the ends which cell they accepted would close this.
 
-This check says nothing of [the one objection that is left](copies.md#the-one-that-is-left), and is too small to meet one so rare.
+This check says nothing of [the one objection that is left](copies.md#fourth-rule-the-first-that-the-end-did-not-decline), and is too small to meet one so rare.
 
 ### Other changed tests
 
