@@ -74,7 +74,7 @@ All ran on 8-core virtual machines, with new seeds. No promise broke. Real power
 | `d13e757` | `run` three times, and four larger `hostile` worlds | 34,680 (231) | 967,453 | 967,049 | 40,644 |
 | `7ae9307` | `run` four times | 50,381 (303) | 628,969 | 628,473 | 18,712 |
 
-`routes.py` and a second reference checker passed a sample of one `hostile` run: 15,089 Proved round trips, and 479 others that broke their policy.
+`routes.py` and a second checker, which is not in this repository, passed a sample of one `hostile` run: 15,089 Proved round trips, and 479 others that broke their policy.
 
 ### The forty-three objections
 
@@ -90,7 +90,7 @@ The [diagnosis](copies.md) is sound. The 43 themselves left no history, so both 
 
 So the objections need a second copy of a cell. With no replays, 185,962 round trips had a cell that skipped the middle, and none was Proved.
 With replays, 119,810 such were Proved. Each also had a whole route through the middle, and an RTT no shorter than that route takes. With the
-skipping cell's route left out, the reference checker's objections to the first seed's run all went.
+skipping cell's route left out, the second checker's objections to the first seed's run all went.
 
 Neither mend changes the product, and each costs a little.
 
@@ -269,7 +269,7 @@ figures for small moves among the new landmarks, and a leader's death at the ful
 | The three worlds of `run` | Their own | 148,653 sent. `routes.py` saw 140,974 Proved and 1,341 that broke their policy. | 0 |
 | `graze` on four hosts | Its own | 145,389 sent, 2,177 detoured | 0 |
 
-The second reference checker passed that `hostile` run, and one host's part of the split `graze`. There each of 33,519 Proved RTTs was at least 0.38 ms longer than light takes on its true route.
+The second checker passed that `hostile` run, and one host's part of the split `graze`. There each of 33,519 Proved RTTs was at least 0.38 ms longer than light takes on its true route.
 
 The log's leader was killed 81 times on 8 cores, with 5,000 or 9,000 round trips offered a second. No run went 4 ms without a reply.
 
@@ -316,7 +316,7 @@ It ran on `5e9bb42`, with seeds from 500, on virtual machines of 2 to 8 cores, w
 | The black box and `revoked.py`, three times each | 348 of replicas, and 12 of every node at once | 34,225 commands. The revoked tried 836 audits and 240 messages, and all were refused. | 0 |
 
 A first control, with no `sync`, counted nothing: its directory never came back. `cut_short.py` passed. `routes.py` saw 152,153 Proved round trips and 2,299 that broke their
-policy, and none was both. The second reference checker passed 179,650 Proved receipts.
+policy, and none was both. The second checker passed 179,650 Proved receipts.
 
 The log's leader was killed 21 times on 8 cores, 10 of them with the directory's, at 8,000 offered a second and with a relay restarting every second. Saving resumed in 0.99 to 1.24 s,
 with a median of 1.09 s, and the longest time without a reply was 13 ms. Eleven deaths in the `replicas` worlds took at most 1.16 s.
