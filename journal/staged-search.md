@@ -34,15 +34,56 @@ client would want 120 ms before she gave up a landmark.
 | Tried | Effect on `fenwater-internet` | Kept |
 |---|---|---|
 | The search as first written | 32.4% of 32.9%; never-twice 35.7% of 39.0% | |
-| No gambles on links between volunteers | Nothing at scales 1 and 0.1. With 60 relays it loses 0.7, and with 180 and no landmark 0.6. | Gambles stay, but no longer on her first link, which she can ping. A quarter fewer circuits are built. |
+| No gambles on links between volunteers | Nothing at scales 1 and 0.1. With 60 relays it loses 0.7, and with 180 and no landmark 0.6. | Gambles stay in small networks, but no longer on her first link, which she can ping. A quarter fewer circuits are built. |
 | Skip areas within a tenth of their distance of one that is pinged; a fifth | 2.4 pings for 3.4, and the same share; 1.8, and 0.1 less | A tenth |
 | Never take a lone volunteer's slow links for its own delay, and want eight slow areas before blaming her last mile | Never-twice +3.2, +0.9 and +0.2 on three worlds | Yes. A lone relay that does add delay now shows only in its links, and 3% more circuits are built. |
-| Name other bureaus by the same search, in place of a cautious guess at a direct circuit | Following the three names gives 49.3%, where the best of all 15 gives 52.3%. It nearly doubles the cost of a refusal. | Yes |
+| Name other bureaus by the same search, in place of a cautious guess at a direct circuit | Following the three names gives 49.3%, where the best of all 15 gives 52.3% | Yes |
+
+## What it costs
+
+The first run with real processes at full scale proved nothing more than before: 20,000 refused clients kept asking, the planners had 1.6 cores, and most offers were refused
+for want of one. The guess had been that 60 CPU-s for all plans would do, as it does where most requests get a plan and never come back.
+
+| All 30,000 first answers of `fenwater-internet`, without link-time optimisation | CPU-s |
+|---|---|
+| The search as first written, naming other bureaus in every refusal | 77, on a busy machine |
+| Fewer passes over the table of places in a refusal, and no detour worked out to a landmark that the nearest border already rules out | 41, likewise |
+| Passes by way of the 24 best places only; twelve landmarks a class; refusals kept for 30 s; bureaus only for those who can move, and ten others a second | 16, on quiet cores |
+
+The last row lost about half a point on seed 21, which is about what one run varies by. Weighing 64, 12 and 6 landmarks gave 33.8%, 34.3% and 33.6%.
+
+## Who waits
+
+In the simulator at scale 0.5, the reply overhead was 130 ms at p99 with no cell lost. Tiny relays were not the cause, since a relay's size now counts in its risk. Most held offers
+belonged to a few never-twice clients on Wi-Fi or mobile links, whose legs were late a third of the time, and who were stopped every few round trips.
+
+| Least weighed slack offered: never-once, never-twice | Never-once | Never-twice | Overhead at p99: all, with no cell lost |
+|---|---|---|---|
+| 0, 0 | 30.7% | 29.3% | 218 ms, 14 ms |
+| 0.4, 0.65 ms | 30.2% | 29.0% | 80 ms, 11 ms |
+| 0.65, 1.2 ms | 29.7% | 28.4% | 54 ms, 10 ms |
+
+Those are single runs at scale 0.2. Never-twice got 0.65 ms and never-once none, since its count fades. On near-perfect links that costs never-twice about two points.
+`Busy` was from 0.2% to 0.6% of offers. In the worst run most of it was in west Africa, where the only entry could send 149 packets a second and was truly full.
+
+## The crowd
+
+A client that saves promptly spends a cell each way on every few claims, which doubled the packets of `surge`. These are simulated, on seed 421, with the story's last 24 or 30 s.
+
+| | The story's share | Its worst 10 s, of what the relays could carry |
+|---|---|---|
+| At first | 56% | 43% |
+| Claims gather for 2 s on a crowded route | 72% | 61% |
+| And no standby there | 70%, in a shorter run | 57% |
+| And a full relay counts as two tries and not three, with at least 2 s before the next | 80% | 76% |
+
+With claims that always gathered for 2 s, real processes had proved 90%. What is left is churn: 140 circuits a second are still replaced. The price is paid only in a crowd, where a receipt
+takes 2.5 s to be saved at p99, and held offers wait up to 8 s.
 
 ## Never-twice
 
 Stages cannot help it: its two legs were always timed alone. What limits it is her last mile, which counts in full against the distance to the next border, and
-whether a volunteer is near her. The same clients reach 54% with no last mile, and 39% with. Its gains are the fourth row above, and any bureau (78%), since
+whether a volunteer is near her. The same clients reach 54% with no last mile, and 39% with. Its gains are from reading slow links rightly (above), and any bureau (78%), since
 a bureau on another continent leaves either leg ample room.
 
 ## The sites

@@ -1,7 +1,7 @@
 //! Answering a request from the map.
 //!
 //! The costly part, geometry, depends only on the ends, the policy and the landmarks, and is kept. The part that
-//! depends on volunteers is a few passes over the table of places, cheap enough to do afresh for every request. So no
+//! depends on volunteers is a few passes over the places, cheap enough to do afresh for every request. So no
 //! plan is ever stale, and each client gets a draw of its own.
 
 mod bounds;

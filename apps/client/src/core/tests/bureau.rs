@@ -35,6 +35,7 @@ pub struct Bureau {
     pub forges_heads: bool,
     pub lease_delay: Duration,
     pub planner_down: bool,
+    pub crowded: bool,
     pub log_down: bool,
     pub more_shards: u16,
     pub full_shard: Option<u16>,
@@ -114,8 +115,11 @@ impl Bureau {
     }
 
     fn plan(&self) -> Option<Box<Vouched>> {
-        let routes =
-            self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: false }).collect();
+        let routes = self
+            .routes
+            .iter()
+            .map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: self.crowded })
+            .collect();
         let plan = Plan { relays: self.planned.clone(), routes };
         let answer = self.scouts.clone().map_or(Answer::Plan(plan), Answer::Scout);
         let volunteers =

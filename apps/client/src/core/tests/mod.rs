@@ -80,6 +80,20 @@ fn claims_cost_few_packets_and_are_saved_promptly() {
 }
 
 #[test]
+fn in_a_crowd_claims_gather_for_longer() {
+    let [quiet, crowded] = [false, true].map(|crowded| {
+        let mut sim = Sim::new(2, |_| {});
+        sim.bureau.crowded = crowded;
+        assert!(sim.try_one().is_proved());
+        sim.load(100, 5.0);
+        sim.run_s(3);
+        assert!(sim.history().values().all(history::Trip::is_proved));
+        sim.bureau.runs
+    });
+    assert!(2 * crowded < quiet, "{crowded} {quiet}");
+}
+
+#[test]
 fn offers_that_waited_for_a_circuit_leave_one_by_one() {
     let mut sim = Sim::new(1, |_| {});
     (0..20).for_each(|_| _ = sim.offer());
