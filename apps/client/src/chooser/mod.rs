@@ -44,6 +44,8 @@ const SCOUTING_ROUNDS: u32 = 3;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
 /// The few that came from circuits alone are forgotten after each.
 const REFUSALS_PER_SCOUTING: u32 = 4;
+/// Pings that differ by more than this met queues, so a refusal that rests on them stands no longer than a crowd.
+const MOST_OWN_JITTER_US: u32 = 8_000;
 /// Proved round trips after which a circuit's entry is forgiven its earlier failures.
 const GOOD_SPELL: u32 = 20;
 /// A ping's time for each kilometre on an ordinary route, and the least on top of that which is put down to the last mile.
@@ -405,9 +407,11 @@ impl Chooser {
     /// A refusal stands for as long as its cause is likely to last.
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
         let doubled = |times: u32| (FIRST_REFUSAL * (1 << times.min(16))).min(LONGEST_REFUSAL);
+        let (apart_us, pairs) = self.scouts_apart_us;
+        let pings_met_queues = apart_us > pairs.saturating_mul(MOST_OWN_JITTER_US);
         let wait = match &refusal.cause {
             cause if cause.is_lasting() => LASTING_REFUSAL,
-            Cause::Busy => self.budget.spend(3.0, now).max(FIRST_REFUSAL),
+            cause if *cause == Cause::Busy || pings_met_queues => self.budget.spend(3.0, now).max(FIRST_REFUSAL),
             Cause::UnknownEndpoint => doubled(self.refusals.min(1)),
             Cause::NoPlanner => doubled(self.refusals.min(4)),
             // Only a new landmark or relay could help.
@@ -416,10 +420,12 @@ impl Chooser {
             Cause::TooSlow { .. } | Cause::SlowLastMile { .. } => doubled(2 * self.refusals),
             _ => doubled(self.refusals.min(6)),
         };
-        self.refusals += u32::from(refusal.cause != Cause::Busy);
+        self.refusals += u32::from(refusal.cause != Cause::Busy && !pings_met_queues);
+        let rests_on_pings =
+            pings_met_queues || matches!(refusal.cause, Cause::SlowLastMile { .. }) && self.refusals > 1;
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
-        if self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
-            (self.pings, self.scouting_rounds) = (Vec::new(), 0);
+        if rests_on_pings || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
+            (self.pings, self.scouting_rounds, self.scouts_apart_us) = Default::default();
         }
         self.tries_left = 0;
     }

@@ -167,3 +167,27 @@ fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {
     let caught = (0..10_000).filter(|&seed| settle(seed)).count();
     assert!((50..160).contains(&caught), "{caught} in 10,000, where chance alone gives 100");
 }
+
+#[test]
+fn a_refusal_stands_for_minutes_unless_it_rests_on_pings_that_met_queues() {
+    for (second_ping_us, asks) in [(21_000, 4..10), (60_000, 40..100)] {
+        let (mut client, mut asked) = (Client::new(Memory::default(), 1), 0);
+        let scout = Peer { key: client.volunteers[0].key, address: client.volunteers[0].address };
+        while client.now < Stamp::default() + Duration::from_secs(600) {
+            match client.chooser.next(client.now, client.standpoint) {
+                Step::Ask(request) => {
+                    let refusal = Answer::Refused(Cause::TooSlow { by_us: 9_000 }.into());
+                    let answer = if request.pings.is_empty() { Answer::Scout(vec![scout]) } else { refusal };
+                    client.chooser.answered(client.now, Some(answer), client.standpoint);
+                    asked += 1;
+                }
+                Step::Scout(_) => {
+                    [20_000, second_ping_us].into_iter().for_each(|us| client.chooser.scouted(scout.address, us))
+                }
+                Step::Refuse { until, .. } => client.now = until,
+                other => panic!("{other:?}"),
+            }
+        }
+        assert!(asks.contains(&asked), "{asked}");
+    }
+}
