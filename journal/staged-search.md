@@ -97,5 +97,8 @@ Kinshasa, Tromsø and Porto gave way to Amsterdam, Hong Kong and Istanbul.
 | `fenwater-internet`, 21 and 22 | 31.8%, 32.5% | 34.8%, 35.7% |
 | `fenwater`, 23 | 87.7% | 88.0% |
 
+Four of the moves were then undone, which by the search's own count gives up under 0.2 points. Anchors witness each other's places, and without Punta Arenas, Harare, Port Louis and
+Perth, of 536 moves each of 500, 700, 1,000 and 2,000 km, 30, 10, 3 and 1 went unseen. Now 24, 5, 1 and none do, where the earlier list had 22, 5, 1 and none.
+
 A seed changes the relays and the clients, but all pinged worlds share one set of pings. So the list is fitted to those routes, and on another Internet it would gain
 less. No host was checked for any city.

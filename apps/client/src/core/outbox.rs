@@ -226,7 +226,9 @@ impl Outbox {
 
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
-        let longest = SAVE_WITHIN.saturating_sub(self.saving.unwrap_or(FIRST_SAVING)).max(LEAST_GATHER);
+        // Far from the log, runs must not be signed faster than the window lets them leave.
+        let saving = self.saving.unwrap_or(FIRST_SAVING);
+        let longest = SAVE_WITHIN.saturating_sub(saving).max(LEAST_GATHER).max(saving * 2 / WINDOW as u32);
         let longest = if chance.crowded { GATHER_IN_A_CROWD } else { longest };
         let gather = match chance {
             Chance { idle: true, closing, .. } if closing || self.gathering == 0 => Duration::ZERO,
