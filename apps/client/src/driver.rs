@@ -16,7 +16,7 @@ use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::core::{Action, Core, Shared};
+use crate::core::{Action, Core, DriverState};
 use crate::store::{Kept, Slot, Store};
 use crate::timers::Timers;
 use crate::{Event, Link, Offer, Position, Profile, machine};
@@ -35,7 +35,7 @@ pub struct Driver {
     inbox: Inbox,
     arrivals: Arrivals,
     outbox: Outbox,
-    shared: Shared,
+    shared: DriverState,
     seats: Vec<Seat>,
     listeners: HashMap<LinkId, ClientId>,
     timers: Timers,
@@ -72,7 +72,7 @@ impl Driver {
             inbox: Inbox::default(),
             arrivals: Arrivals::new()?,
             outbox: Outbox::default(),
-            shared: Shared::new(network.snapshot_keys, StdRng::from_os_rng()),
+            shared: DriverState::new(network.snapshot_keys, StdRng::from_os_rng()),
             seats: Vec::new(),
             listeners: HashMap::default(),
             timers: Timers::default(),
@@ -221,7 +221,7 @@ impl Driver {
         Ok(())
     }
 
-    fn order(&mut self, client: ClientId, order: impl FnOnce(&mut Core, Stamp, &mut Shared)) {
+    fn order(&mut self, client: ClientId, order: impl FnOnce(&mut Core, Stamp, &mut DriverState)) {
         let seat = &mut self.seats[client.0 as usize];
         order(&mut seat.core, clock::now(), &mut self.shared);
         self.turn(client);

@@ -12,7 +12,7 @@ use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::core::{Knock, Shared};
+use crate::core::{DriverState, Knock};
 use crate::reporter::make_folder;
 use crate::{Refusal, Reporter, machine};
 
@@ -84,7 +84,7 @@ fn knock(
     let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
     let (socket, link) = (Socket::bind_everywhere(0)?, machine::link(machine::toward(relay)));
     let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
-    let mut shared = Shared::new(Vec::new(), StdRng::from_os_rng());
+    let mut shared = DriverState::new(Vec::new(), StdRng::from_os_rng());
     let mut knock =
         Knock::new(identity, Arc::new(contacts.clone()), redemption, link.is_ipv6(), clock::now() + PATIENCE);
     loop {

@@ -20,10 +20,10 @@ const MOST_UNFINISHED: usize = 4096;
 
 /// Every sender that one endpoint process knows. Its threads share it, and look in it only when a circuit opens.
 #[derive(Clone, Default)]
-pub struct Senders(Arc<Shared>);
+pub struct Senders(Arc<Table>);
 
 #[derive(Default)]
-struct Shared {
+struct Table {
     known: Mutex<Known>,
     bytes: Arc<AtomicUsize>,
 }

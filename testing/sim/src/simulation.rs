@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_client::Kept;
-use alibi_client::core::Shared;
+use alibi_client::core::DriverState;
 use alibi_directory::PUBLISH_INTERVAL;
 use alibi_earth::{Courier, NodeId};
 use alibi_lab::parts::{Arrivals, Cue, News, Part, Recorder, Scenery, Timeline, What};
@@ -74,7 +74,7 @@ pub struct Simulation<'a> {
 
     /// By client.
     pub homes: Vec<Home>,
-    pub shared: Shared,
+    pub shared: DriverState,
     pub contacts: Vec<Arc<Contacts>>,
     pub arrivals: Arrivals,
     offers: u64,
@@ -111,7 +111,7 @@ impl<'a> Simulation<'a> {
             deposed: HashMap::default(),
             frozen: Vec::new(),
             homes: (0..world.clients.len()).map(home).collect(),
-            shared: Shared::new(scenery.network.snapshot_keys.clone(), StdRng::from_rng(&mut random)),
+            shared: DriverState::new(scenery.network.snapshot_keys.clone(), StdRng::from_rng(&mut random)),
             contacts: Vec::new(),
             arrivals: Arrivals::new(world.clients.len(), random.random()),
             offers: 0,

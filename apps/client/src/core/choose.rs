@@ -15,7 +15,7 @@ use rand::Rng;
 
 use super::Core;
 use super::choosing::{Scouted, Stage};
-use super::circuit::{Circuit, Lane, Role};
+use super::circuit::{Circuit, Prover, Role};
 use super::dial;
 use super::health::TooLate;
 use super::lease::Listing;
@@ -52,10 +52,10 @@ impl Core {
     }
 
     pub(super) fn standpoint(&self) -> Standpoint {
-        let lane = self.in_role(Role::Active).and_then(|active| self.circuits[active].lane.as_ref());
+        let prover = self.in_role(Role::Active).and_then(|active| self.circuits[active].prover.as_ref());
         let cut_off = self.circuits.iter().all(|circuit| !circuit.is_open() || circuit.health.is_silent());
         Standpoint {
-            holds: lane.map(|lane| lane.choice.relays),
+            holds: prover.map(|prover| prover.choice.relays),
             cut_off,
             any_bureau: !matches!(&self.profile.bureaus, crate::Bureaus::Named(names) if names.len() == 1),
             jitter_us: self.own_link.slack.deviation_us(),
@@ -208,10 +208,10 @@ impl Core {
         route.stamping = [hops[1].is_steady(), hops[2].is_steady()];
         route.tolerant = choice.is_tolerant();
 
-        let lane = terms
+        let prover = terms
             .filter(|_| !stopped)
-            .map(|terms| (Lane::new(context.clone(), terms, nodes, *choice), self.own_link.slack.inherit()));
-        let Some(mut circuit) = lane.and_then(|lane| Circuit::build(&route, Some(lane), &profile.identity, turn))
+            .map(|terms| (Prover::new(context.clone(), terms, nodes, *choice), self.own_link.slack.inherit()));
+        let Some(mut circuit) = prover.and_then(|prover| Circuit::build(&route, Some(prover), &profile.identity, turn))
         else {
             let ending = if stopped { Ending::Stopped { explained: true } } else { Ending::Broken { hop: None } };
             let choice = *choice;
@@ -227,18 +227,18 @@ impl Core {
     /// Takes a probe's timings, or `None` if it came back without.
     pub(super) fn probed(&mut self, index: usize, timings: Option<Timings>, turn: &mut Turn) {
         let Some(circuit) = Some(&mut self.circuits[index]).filter(|circuit| circuit.is_chosen()) else { return };
-        let Some(lane) = &mut circuit.lane else { return };
+        let Some(prover) = &mut circuit.prover else { return };
         // Until the snapshot vouches for the landmarks, the fault may be the plan's and not the position's.
-        if timings.is_some_and(|timings| timings.rtt_us < lane.terms.least_rtt_us())
-            && lane.vouched(&self.leases) == Some(true)
+        if timings.is_some_and(|timings| timings.rtt_us < prover.terms.least_rtt_us())
+            && prover.vouched(&self.leases) == Some(true)
         {
             return self.expire_position(Expiry::Contradicted, turn);
         }
-        let slack_us = timings.and_then(|timings| lane.timed(timings));
+        let slack_us = timings.and_then(|timings| prover.timed(timings));
         if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
             self.leave(index, if queued { Ending::Queued } else { Ending::Late { by_us, far } }, turn);
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {
-            self.choosing.chooser().into_iter().for_each(|chooser| chooser.accepted(&lane.choice));
+            self.choosing.chooser().into_iter().for_each(|chooser| chooser.accepted(&prover.choice));
             self.choosing.refusal = None;
             self.choosing.enter(Stage::Free);
             self.choosing.keep(turn);
@@ -249,7 +249,7 @@ impl Core {
     /// Ends a circuit's payload, if it was chosen for any.
     pub(super) fn leave(&mut self, index: usize, ending: Ending, turn: &mut Turn) {
         let Some(circuit) = Some(&mut self.circuits[index]).filter(|circuit| circuit.is_chosen()) else { return };
-        let Some(&Lane { choice, mut service, .. }) = circuit.lane.as_deref() else { return };
+        let Some(&Prover { choice, mut service, .. }) = circuit.prover.as_deref() else { return };
         if circuit.role == Role::Trying || matches!(self.choosing.stage, Stage::Until(_)) {
             self.choosing.enter(Stage::Free);
         }

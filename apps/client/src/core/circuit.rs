@@ -49,7 +49,7 @@ pub struct Circuit {
     pub relays: [PublicKey; RELAYS],
     pub endpoint: PublicKey,
     /// `None` on a bootstrap circuit.
-    pub lane: Option<Box<Lane>>,
+    pub prover: Option<Box<Prover>>,
     pub health: Health,
     pub built: Stamp,
     /// The context that the endpoint is known to hold for this circuit.
@@ -57,7 +57,7 @@ pub struct Circuit {
 }
 
 /// What a circuit needs in order to prove.
-pub struct Lane {
+pub struct Prover {
     pub context: Arc<Sealed>,
     pub terms: Terms,
     /// The landmarks and the endpoint, which the snapshot in use must list just so.
@@ -77,7 +77,7 @@ pub struct Lane {
     pub last: Option<Timings>,
 }
 
-impl Lane {
+impl Prover {
     pub fn new(context: Arc<Sealed>, terms: Terms, nodes: [&Entry; RELAYS + 1], choice: Choice) -> Box<Self> {
         let anchors = nodes.into_iter().filter(|node| node.is_anchor()).cloned().collect();
         let capacity = nodes[..RELAYS].iter().fold(u32::MAX, |least, relay| least.min(relay.capacity));
@@ -134,7 +134,7 @@ impl Circuit {
     /// `None` if a hop's key is no key.
     pub fn build(
         route: &Route,
-        lane: Option<(Box<Lane>, Slack)>,
+        prover: Option<(Box<Prover>, Slack)>,
         identity: &Identity,
         turn: &mut Turn,
     ) -> Option<Self> {
@@ -142,16 +142,16 @@ impl Circuit {
         let hello = |binding: &alibi_onion::Binding| Hello::new(identity, &binding.0, sender).encode();
         let wire = ClientCircuit::new(turn.now, &mut turn.shared.random, route, hello).ok()?;
         turn.act(Action::Listen(wire.id()));
-        let (lane, slack) = lane.unzip();
-        let health = Health::new(slack.unwrap_or_default(), lane.is_some(), turn.now);
-        let role = if lane.is_some() { Role::Trying } else { Role::Spare };
+        let (prover, slack) = prover.unzip();
+        let health = Health::new(slack.unwrap_or_default(), prover.is_some(), turn.now);
+        let role = if prover.is_some() { Role::Trying } else { Role::Spare };
         let relays = std::array::from_fn(|hop| route.hops[hop].key);
         Some(Self {
             wire,
             role,
             relays,
             endpoint: route.hops[RELAYS].key,
-            lane,
+            prover,
             health,
             built: turn.now,
             carried: None,
@@ -176,7 +176,7 @@ impl Circuit {
     }
 
     pub fn has_flights(&self) -> bool {
-        self.lane.as_ref().is_some_and(|lane| !lane.flights.is_empty())
+        self.prover.as_ref().is_some_and(|prover| !prover.flights.is_empty())
     }
 
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.
@@ -225,7 +225,7 @@ impl Circuit {
                 self.wire.probe(turn.now).ok();
                 let curious = self.role == Role::Trying
                     && self.health.probes <= PINGED_PROBES
-                    && self.lane.as_ref().is_some_and(|lane| lane.choice.ping);
+                    && self.prover.as_ref().is_some_and(|prover| prover.choice.ping);
                 (0..RELAYS).filter(|_| ping || curious).for_each(|hop| self.wire.ping(hop));
             }
         }

@@ -69,10 +69,10 @@ impl Core {
                 // A relay that answers shows that the silence is not her own connection's.
                 self.last_heard = turn.now;
                 circuit.health.heard_relay(hop);
-                if let (Role::Trying, Some(lane), Some(chooser)) =
-                    (circuit.role, &mut circuit.lane, self.choosing.chooser())
+                if let (Role::Trying, Some(prover), Some(chooser)) =
+                    (circuit.role, &mut circuit.prover, self.choosing.chooser())
                 {
-                    chooser.pinged(&mut lane.choice, hop, micros(rtt));
+                    chooser.pinged(&mut prover.choice, hop, micros(rtt));
                 }
             }
             WireEvent::Crowded { hop } => self.leave(index, Left::Full { hop: hop as u8 }, turn),
@@ -145,7 +145,7 @@ impl Core {
             self.lateness.timed_out();
         }
         let circuit = &self.circuits[index];
-        if circuit.lane.is_none() || matches!(ending, Ending::Endpoint { .. }) {
+        if circuit.prover.is_none() || matches!(ending, Ending::Endpoint { .. }) {
             self.dialer.failed(circuit.relays, ending);
         }
         if circuit.is_chosen() {
@@ -183,7 +183,7 @@ impl Core {
                 circuit.wire.close();
                 self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             } else if circuit.is_chosen()
-                && circuit.lane.as_ref().and_then(|it| it.vouched(&self.leases)) == Some(false)
+                && circuit.prover.as_ref().and_then(|it| it.vouched(&self.leases)) == Some(false)
             {
                 // Either the plan or the lease is behind the other.
                 self.leases.doubt();
@@ -196,8 +196,8 @@ impl Core {
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
         let identity = &self.profile.identity;
-        let lane = control.and_then(|control| self.circuits[control].lane.as_ref());
-        let crowded = lane.is_some_and(|lane| lane.choice.is_crowded());
+        let prover = control.and_then(|control| self.circuits[control].prover.as_ref());
+        let crowded = prover.is_some_and(|prover| prover.choice.is_crowded());
         self.outbox.sign(identity, Chance { idle, closing, riding, crowded }, turn);
         if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|it| it.close()) {
             self.outbox.close_session(identity, context, count, turn);
@@ -224,16 +224,16 @@ impl Core {
     pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
         let Some(control) = self.control() else { return };
         let chosen = || self.circuits.iter().filter(|circuit| circuit.is_chosen());
-        let lanes = || chosen().filter_map(|circuit| circuit.lane.as_ref());
+        let provers = || chosen().filter_map(|circuit| circuit.prover.as_ref());
         let for_payload = self.choosing.goal().is_some() && self.choosing.refusal.is_none();
         // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.
         let queueing = self.choosing.refusal.as_ref().is_some_and(Refusal::is_busy);
         let due = if queueing { self.leases.is_doubted() } else { self.leases.is_due(for_payload, riding, turn) };
-        let all_asked = lanes().map(|lane| lane.vouched(&self.leases).is_some()).min() == Some(true);
+        let all_asked = provers().map(|prover| prover.vouched(&self.leases).is_some()).min() == Some(true);
         if !due && all_asked && self.choosing.drawn().is_empty() {
             return self.leases.suffices();
         }
-        let entries = lanes().flat_map(|lane| &lane.anchors).chain(self.choosing.drawn());
+        let entries = provers().flat_map(|prover| &prover.anchors).chain(self.choosing.drawn());
         let landmarks = entries.filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.choosing.goal().map(|goal| goal.endpoint);
         let needs = Needs {

@@ -5,7 +5,7 @@ use alibi_protocol::advice::{Cause, GOOD_US};
 use alibi_records::receipts::Context;
 
 use super::Core;
-use super::circuit::Lane;
+use super::circuit::Prover;
 use super::outbox::Sealed;
 use super::slack::slack_us;
 use super::turn::Turn;
@@ -29,13 +29,13 @@ impl Core {
     fn widen(&mut self, turn: &mut Turn) {
         let (client, mut tight) = (self.watch.disc(), Vec::new());
         for (index, circuit) in self.circuits.iter_mut().enumerate() {
-            let Some(lane) = &mut circuit.lane else { continue };
-            let last_slack_us = |lane: &Lane| slack_us(&lane.terms, &lane.last?);
+            let Some(prover) = &mut circuit.prover else { continue };
+            let last_slack_us = |prover: &Prover| slack_us(&prover.terms, &prover.last?);
             let (before_us, context) =
-                (last_slack_us(lane), Context { client: client.into(), ..lane.context.context.clone() });
-            lane.terms = context.terms(Borders::current(), &context.policy).expect("no radius makes a policy wrong");
-            lane.context = Sealed::new(context);
-            let Some((before_us, after_us)) = before_us.zip(last_slack_us(lane)) else { continue };
+                (last_slack_us(prover), Context { client: client.into(), ..prover.context.context.clone() });
+            prover.terms = context.terms(Borders::current(), &context.policy).expect("no radius makes a policy wrong");
+            prover.context = Sealed::new(context);
+            let Some((before_us, after_us)) = before_us.zip(last_slack_us(prover)) else { continue };
             circuit.health.slack.shift(after_us - before_us);
             tight.extend((after_us < GOOD_US).then_some(index));
         }

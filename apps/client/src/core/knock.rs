@@ -11,7 +11,7 @@ use alibi_protocol::{Contact, Contacts, Dismissal, Down, Redemption, Up};
 
 use super::circuit::{Circuit, Role};
 use super::dial::{Call, Dialer, rejection};
-use super::turn::{Shared, Turn};
+use super::turn::{DriverState, Turn};
 use crate::Refusal;
 
 const STAGGER: Duration = Duration::from_millis(300);
@@ -65,7 +65,7 @@ impl Knock {
     }
 
     /// Hands out the packets to send, and returns when to call it again.
-    pub fn advance(&mut self, now: Stamp, shared: &mut Shared, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
+    pub fn advance(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
         let (turn, not_enrolled) = (&mut Turn::new(now, shared), Refusal::Dismissed(Dismissal::NotEnrolled));
         for circuit in &mut self.circuits {
             circuit.wire.tick(now);

@@ -47,7 +47,7 @@ use outbox::Outbox;
 use serde::de::DeserializeOwned;
 use session::Session;
 use turn::Turn;
-pub use turn::{Action, Shared};
+pub use turn::{Action, DriverState};
 
 use crate::position::Watch;
 use crate::store::{Kept, Slot};
@@ -114,7 +114,7 @@ fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
 }
 
 impl Core {
-    pub fn new(profile: Profile, kept: &Kept, link: Link, now: Stamp, shared: &mut Shared) -> Self {
+    pub fn new(profile: Profile, kept: &Kept, link: Link, now: Stamp, shared: &mut DriverState) -> Self {
         let mixed = || recall::<MixedContacts>(kept, Slot::MixedContacts).map(Contacts::from);
         let cached = recall(kept, Slot::Contacts).or_else(mixed);
         let mut dialer = Dialer::new(profile.contacts.clone(), cached, dial::STAGGER);
@@ -195,7 +195,7 @@ impl Core {
     }
 
     /// Round trips that have left finish under the old policy; the rest take the new one.
-    pub fn set_policy(&mut self, policy: Policy, now: Stamp, shared: &mut Shared) {
+    pub fn set_policy(&mut self, policy: Policy, now: Stamp, shared: &mut DriverState) {
         if policy != self.profile.policy {
             self.profile.policy = policy;
             let turn = &mut Turn::new(now, shared);
@@ -213,7 +213,7 @@ impl Core {
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.set_pace(gap));
     }
 
-    pub fn confirm_position(&mut self, position: Position, now: Stamp, shared: &mut Shared) {
+    pub fn confirm_position(&mut self, position: Position, now: Stamp, shared: &mut DriverState) {
         // Round trips in flight name the old disc, and must not finish under the new confirmation.
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().filter(|circuit| circuit.has_flights()).for_each(Circuit::close);
@@ -228,7 +228,7 @@ impl Core {
     }
 
     /// Takes the network that the machine is on. Call it between receiving replies and [`Self::advance`].
-    pub fn see_link(&mut self, link: Link, now: Stamp, shared: &mut Shared) {
+    pub fn see_link(&mut self, link: Link, now: Stamp, shared: &mut DriverState) {
         if self.link.is_left_for(&link) {
             // Entry relays still answer to the old address.
             self.circuits.iter_mut().for_each(Circuit::close);
@@ -279,7 +279,7 @@ impl Core {
     }
 
     /// Decides all that there is to decide. No packet leaves.
-    pub fn advance(&mut self, now: Stamp, shared: &mut Shared) {
+    pub fn advance(&mut self, now: Stamp, shared: &mut DriverState) {
         let turn = &mut Turn::new(now, shared);
         self.look_at_position(turn);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
@@ -301,7 +301,7 @@ impl Core {
     }
 
     /// Hands out the packets to send, and returns when the next turn is due. They must leave after `now` was read.
-    pub fn transmit(&mut self, now: Stamp, shared: &mut Shared, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
+    pub fn transmit(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
         self.choosing.send_challenges(now, out);

@@ -24,17 +24,17 @@ fn reason(flaw: Flaw) -> Reason {
 
 impl Core {
     pub(super) fn payload_sent(&mut self, index: usize, trip: Trip, at: Stamp, turn: &mut Turn) {
-        let lane = self.circuits[index].lane.as_mut().expect("payload leaves on a lane");
-        let Some(flight) = lane.flights.get_mut(&trip) else { return };
+        let prover = self.circuits[index].prover.as_mut().expect("payload leaves only where there is a prover");
+        let Some(flight) = prover.flights.get_mut(&trip) else { return };
         if let Some(left) = &mut flight.left {
             return left.last_payload = at;
         }
-        let (tag, relays) = (flight.attempt.offer.tag, lane.context.relays());
-        let id = self.session.as_mut().expect("a lane has a session").number(&lane.context);
+        let (tag, relays) = (flight.attempt.offer.tag, prover.context.relays());
+        let id = self.session.as_mut().expect("a prover has a session").number(&prover.context);
         let under = self.leases.current().expect("payload was cleared under a lease").freshness;
         flight.left = Some(Left {
             id,
-            context: lane.context.clone(),
+            context: prover.context.clone(),
             under,
             first_payload: at,
             last_payload: at,
@@ -43,28 +43,34 @@ impl Core {
         });
         turn.act(Action::Tell(
             at,
-            Event::Sent { tag, id, relays, snapshot: under.snapshot.number, shard: lane.context.context.session.shard },
+            Event::Sent {
+                tag,
+                id,
+                relays,
+                snapshot: under.snapshot.number,
+                shard: prover.context.context.session.shard,
+            },
         ));
     }
 
     pub(super) fn spoiled(&mut self, index: usize, trip: Trip, flaw: Flaw, turn: &mut Turn) {
-        let Some(lane) = &mut self.circuits[index].lane else { return };
+        let Some(prover) = &mut self.circuits[index].prover else { return };
         if let Some(Flight { attempt, cells, left: Some(left @ Left { counted: None, .. }) }) =
-            lane.flights.get_mut(&trip)
+            prover.flights.get_mut(&trip)
         {
-            let cells = *cells + if left.replied.is_some() { 0 } else { lane.reply_cells };
-            left.counted = Some(self.counts.unproved(lane.context.relays(), reason(flaw), cells, turn.now));
-            lane.service.lost += 1;
+            let cells = *cells + if left.replied.is_some() { 0 } else { prover.reply_cells };
+            left.counted = Some(self.counts.unproved(prover.context.relays(), reason(flaw), cells, turn.now));
+            prover.service.lost += 1;
             turn.tell(Event::Counted { tag: attempt.offer.tag });
             self.heed_counts(turn);
         }
     }
 
     pub(super) fn replied(&mut self, index: usize, trip: Trip, reply: &[u8], turn: &mut Turn) {
-        let Some(lane) = &mut self.circuits[index].lane else { return };
-        if let Some(Flight { attempt, cells: all, left: Some(left) }) = lane.flights.get_mut(&trip) {
-            (left.replied, lane.reply_cells) = (Some(turn.now), cells(reply));
-            *all += lane.reply_cells;
+        let Some(prover) = &mut self.circuits[index].prover else { return };
+        if let Some(Flight { attempt, cells: all, left: Some(left) }) = prover.flights.get_mut(&trip) {
+            (left.replied, prover.reply_cells) = (Some(turn.now), cells(reply));
+            *all += prover.reply_cells;
             let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
             self.streams.replied(&attempt.offer.request, &reply);
             turn.tell(Event::Replied { tag: attempt.offer.tag, reply });
@@ -73,8 +79,8 @@ impl Core {
 
     pub(super) fn finished(&mut self, index: usize, trip: Trip, outcome: Result<Timings, Flaw>, turn: &mut Turn) {
         let circuit = &mut self.circuits[index];
-        let Some(lane) = &mut circuit.lane else { return };
-        let Some(Flight { attempt, cells, left }) = lane.flights.remove(&trip) else { return };
+        let Some(prover) = &mut circuit.prover else { return };
+        let Some(Flight { attempt, cells, left }) = prover.flights.remove(&trip) else { return };
         let Some(Left { id, context, under, first_payload, last_payload, replied, counted }) = left else {
             return self.wait_again(attempt);
         };
@@ -85,39 +91,44 @@ impl Core {
             None => outcome.map_err(reason),
         };
         let (tag, relays, lease_age_ms) = (attempt.offer.tag, circuit.relays, self.leases.age_ms(under, turn.now));
-        let verdict = measured.map_or_else(Verdict::Unproved, |timings| lane.terms.judge(&timings, lease_age_ms));
+        let verdict = measured.map_or_else(Verdict::Unproved, |timings| prover.terms.judge(&timings, lease_age_ms));
         let claim = Claim { seq: id.seq, snapshot: under.snapshot, lease_age_ms, measured };
         let mark = Mark { id, tag, cells, counted: !verdict.is_proved() };
-        self.outbox.push(&lane.context.in_session(&context.context.session), claim, mark, replied.unwrap_or(turn.now));
+        self.outbox.push(
+            &prover.context.in_session(&context.context.session),
+            claim,
+            mark,
+            replied.unwrap_or(turn.now),
+        );
 
-        let slack_us = measured.ok().and_then(|timings| lane.timed(timings));
+        let slack_us = measured.ok().and_then(|timings| prover.timed(timings));
         let is_held = matches!(circuit.role, Role::Active | Role::Standby);
         let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| circuit.health.timed(slack_us, turn));
         if is_held {
             self.own_link.slack = circuit.health.slack;
         }
-        lane.service.cells += cells;
+        prover.service.cells += cells;
         if let Verdict::Unproved(reason) = verdict {
             let counted = counted.unwrap_or_else(|| {
                 *match outcome {
-                    Ok(_) if slack_us.is_some_and(i32::is_negative) && !surprise => &mut lane.service.narrow,
-                    Ok(_) | Err(Flaw::TimedOut | Flaw::Closed) => &mut lane.service.unexplained,
-                    Err(_) => &mut lane.service.lost,
+                    Ok(_) if slack_us.is_some_and(i32::is_negative) && !surprise => &mut prover.service.narrow,
+                    Ok(_) | Err(Flaw::TimedOut | Flaw::Closed) => &mut prover.service.unexplained,
+                    Err(_) => &mut prover.service.lost,
                 } += 1;
                 turn.tell(Event::Counted { tag });
                 self.counts.unproved(relays, reason, cells, turn.now)
             });
             self.counts.ended(relays, counted, cells, turn.now);
         } else {
-            lane.service.proved += 1;
+            prover.service.proved += 1;
             self.lateness.in_time();
             self.prospects.proved(circuit.endpoint);
             self.counts.proved(relays, cells, replied.unwrap_or(turn.now));
-            self.choosing.chooser().into_iter().for_each(|it| it.proved(&lane.choice, lane.service.proved, cells));
+            self.choosing.chooser().into_iter().for_each(|it| it.proved(&prover.choice, prover.service.proved, cells));
         }
 
         let wanted = replied.is_none() && !self.abandoned;
-        let again = attempt.again(first_payload, lane.process, turn.now).filter(|_| wanted);
+        let again = attempt.again(first_payload, prover.process, turn.now).filter(|_| wanted);
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
         turn.tell(Event::Ended { tag, id, verdict, timings: measured.ok(), last_payload, cells, retry });
         again.into_iter().for_each(|attempt| self.wait_again(attempt));

@@ -9,7 +9,7 @@ use alibi_protocol::service::MessageId;
 
 use super::circuit::Role;
 use super::flight::{Attempt, Flight, cells};
-use super::turn::{Action, Shared, Turn};
+use super::turn::{Action, DriverState, Turn};
 use super::{Core, Phase, Status, backlog};
 use crate::{Event, Offer, Refusal};
 
@@ -24,7 +24,7 @@ const MOST_WAITING: usize = 1024;
 
 impl Core {
     /// Returns whether the offer was taken in, and so calls for a turn.
-    pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut Shared) -> bool {
+    pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut DriverState) -> bool {
         self.streams.offered(&offer.request, now);
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
@@ -71,7 +71,7 @@ impl Core {
         if !circuit.health.is_fit() {
             return Err(if circuit.health.is_silent() { Refusal::NoCircuit } else { Cause::Busy.into() });
         }
-        if circuit.lane.as_ref().and_then(|lane| lane.vouched(&self.leases)) != Some(true) {
+        if circuit.prover.as_ref().and_then(|prover| prover.vouched(&self.leases)) != Some(true) {
             return Err(no_lease());
         }
         if !self.waiting.is_empty() && !self.session.as_ref().is_some_and(|session| session.is_open(turn.now)) {
@@ -86,10 +86,10 @@ impl Core {
     fn open_session(&mut self, now: Stamp) {
         if !self.waiting.is_empty()
             && let Some(session) = &mut self.session
-            && let Some(lane) = self.circuits.iter().filter(|it| it.is_chosen()).find_map(|it| it.lane.as_ref())
-            && let Some(run) = session.open(&self.profile.identity, &lane.context, now)
+            && let Some(prover) = self.circuits.iter().filter(|it| it.is_chosen()).find_map(|it| it.prover.as_ref())
+            && let Some(run) = session.open(&self.profile.identity, &prover.context, now)
         {
-            self.outbox.open_session(lane.context.clone(), run);
+            self.outbox.open_session(prover.context.clone(), run);
         }
     }
 
@@ -132,19 +132,19 @@ impl Core {
     /// Hands an attempt to a circuit, or gives it back with the reason.
     fn send(&mut self, index: usize, attempt: Attempt, turn: &mut Turn) -> Option<(Attempt, Refusal)> {
         let id = attempt.is_message().then(|| {
-            let lanes = self.circuits.iter().filter_map(|circuit| circuit.lane.as_ref());
+            let provers = self.circuits.iter().filter_map(|circuit| circuit.prover.as_ref());
             let unfinished =
-                lanes.flat_map(|lane| lane.flights.values()).map(|flight| &flight.attempt).chain(&self.waiting);
+                provers.flat_map(|prover| prover.flights.values()).map(|flight| &flight.attempt).chain(&self.waiting);
             MessageId { number: attempt.number, floor: unfinished.map(|it| it.number).fold(attempt.number, u64::min) }
         });
         let circuit = &mut self.circuits[index];
-        let lane = circuit.lane.as_mut().expect("payload is cleared on a lane");
-        if attempt.earlier.is_some_and(|earlier| earlier.process != lane.process) {
+        let prover = circuit.prover.as_mut().expect("payload is cleared only where there is a prover");
+        if attempt.earlier.is_some_and(|earlier| earlier.process != prover.process) {
             return Some((attempt, Refusal::BureauChanged));
         }
         if !self
             .backlog
-            .may_send(backlog::gap(lane.cells_per_s, circuit.built, &attempt, &self.waiting, turn.now), turn)
+            .may_send(backlog::gap(prover.cells_per_s, circuit.built, &attempt, &self.waiting, turn.now), turn)
         {
             return Some((attempt, Refusal::Congested));
         }
@@ -152,7 +152,7 @@ impl Core {
         let request = attempt.offer.request.encode(id);
         let cells = cells(&request);
         match circuit.wire.send(turn.now, request, attempt.offer.tag, TIMEOUT) {
-            Ok(trip) => lane.flights.insert(trip, Flight { attempt, cells, left: None }).and(None),
+            Ok(trip) => prover.flights.insert(trip, Flight { attempt, cells, left: None }).and(None),
             Err(SendError::TooLong { .. }) => Some((attempt, Refusal::TooLarge)),
             Err(_) => Some((attempt, Refusal::Congested)),
         }
@@ -168,8 +168,8 @@ impl Core {
             (Err(cause), _) => Status::Blocked { cause: cause.clone(), barred },
         };
         if status != self.status {
-            match (&status, clearance.as_ref().ok().and_then(|index| self.circuits[*index].lane.as_ref())) {
-                (Status::Ready(_), Some(lane)) => turn.tell(Event::Ready(lane.outlook())),
+            match (&status, clearance.as_ref().ok().and_then(|index| self.circuits[*index].prover.as_ref())) {
+                (Status::Ready(_), Some(prover)) => turn.tell(Event::Ready(prover.outlook())),
                 (Status::Blocked { cause, .. }, _) => turn.tell(Event::Blocked(cause.clone())),
                 _ => {}
             }

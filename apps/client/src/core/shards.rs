@@ -26,8 +26,8 @@ impl Core {
     pub(super) fn mind_shard(&mut self, turn: &mut Turn) {
         if let Some(next) = self.next_session.take_if(|next| next.is_open(turn.now)) {
             // The circuits stay, or all the clients of one shard would build new ones at once.
-            for lane in self.circuits.iter_mut().filter_map(|circuit| circuit.lane.as_mut()) {
-                lane.context = lane.context.in_session(&next.record);
+            for prover in self.circuits.iter_mut().filter_map(|circuit| circuit.prover.as_mut()) {
+                prover.context = prover.context.in_session(&next.record);
             }
             self.counts.new_session(self.circuits.iter().map(|circuit| circuit.relays));
             let old = self.session.replace(next);
@@ -41,11 +41,11 @@ impl Core {
         }
         let shards = self.leases.current().into_iter().flat_map(|grant| grant.open_shards.iter().copied());
         let untried: Vec<_> = shards.filter(|shard| self.outbox.stalled_since(*shard).is_none()).collect();
-        let lane = self.circuits.iter().find_map(|circuit| circuit.lane.as_ref());
-        let Some(lane) = lane.filter(|_| !untried.is_empty()) else { return };
+        let prover = self.circuits.iter().find_map(|circuit| circuit.prover.as_ref());
+        let Some(prover) = prover.filter(|_| !untried.is_empty()) else { return };
         let (shard, nonce) = (untried[turn.shared.random.random_range(..untried.len())], turn.shared.random.random());
         let mut next = Session::new(receipts::Session { shard, nonce, ..session.record.clone() });
-        let context = lane.context.in_session(&next.record);
+        let context = prover.context.in_session(&next.record);
         if let Some(opening) = next.open(&self.profile.identity, &context, turn.now) {
             self.outbox.open_session(context, opening);
         }

@@ -46,7 +46,7 @@ impl Core {
         self.circuits[active].health.is_fit()
             && standby.is_none()
             // In a crowd it would take the place of somebody who has no circuit at all.
-            && self.circuits[active].lane.as_ref().is_none_or(|lane| !lane.choice.is_crowded())
+            && self.circuits[active].prover.as_ref().is_none_or(|prover| !prover.choice.is_crowded())
             && self.session.as_ref().is_some_and(|session| session.sent() > FEW_ROUND_TRIPS)
             && self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now))
             && self.standby.next_at.is_some_and(|at| turn.reached(at))

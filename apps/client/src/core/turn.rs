@@ -31,7 +31,7 @@ pub enum Action {
 }
 
 /// What all of a driver's cores share.
-pub struct Shared {
+pub struct DriverState {
     pub random: StdRng,
     pub actions: Vec<Action>,
     pub store_failing: bool,
@@ -44,7 +44,7 @@ pub struct Shared {
     heads: VecDeque<VerifiedHead>,
 }
 
-impl Shared {
+impl DriverState {
     pub fn new(snapshot_keys: Vec<PublicKey>, mut random: StdRng) -> Self {
         Self {
             sender: random.random(),
@@ -71,7 +71,7 @@ impl Shared {
 /// One pass over a core's state. It learns when the next pass is due from the deadlines that this one consults.
 pub struct Turn<'a> {
     pub now: Stamp,
-    pub shared: &'a mut Shared,
+    pub shared: &'a mut DriverState,
     pub wake: Stamp,
 }
 
@@ -79,7 +79,7 @@ impl<'a> Turn<'a> {
     /// The longest time between turns, so that a suspend cannot hide in the clocks' slew.
     const LONGEST_SLEEP: Duration = Duration::from_secs(30);
 
-    pub fn new(now: Stamp, shared: &'a mut Shared) -> Self {
+    pub fn new(now: Stamp, shared: &'a mut DriverState) -> Self {
         Self { now, shared, wake: now + Self::LONGEST_SLEEP }
     }
 

@@ -27,7 +27,7 @@ const MAX_DOUBLINGS: u32 = 5;
 const LONGEST_USUAL_HOLD: Duration = Duration::from_secs(1);
 
 /// What a circuit's flights share.
-pub struct Shared {
+pub struct CircuitState {
     pub events: VecDeque<Event>,
     pub time_legs: bool,
     pub stamping: [bool; STAMPERS],
@@ -39,7 +39,7 @@ pub struct Shared {
     pub usual_hold: Option<Duration>,
 }
 
-impl Shared {
+impl CircuitState {
     pub fn grace(&self) -> Duration {
         self.usual_rtt + GRACE
     }
@@ -173,7 +173,7 @@ impl Flight {
     }
 
     /// The next request cell's frame and tag. The caller sends it after `now`.
-    pub fn next_cell(&mut self, now: Stamp, gap_us: u16, shared: &mut Shared) -> Option<(Frame<'_>, u64)> {
+    pub fn next_cell(&mut self, now: Stamp, gap_us: u16, shared: &mut CircuitState) -> Option<(Frame<'_>, u64)> {
         let (trip, index) = (self.trip, self.unsent.pop_first()?);
         let resend = usize::from(index) < self.sent.len();
         if !resend {
@@ -196,14 +196,14 @@ impl Flight {
         })
     }
 
-    pub fn acked(&mut self, leg_us: u32, shared: &mut Shared) {
+    pub fn acked(&mut self, leg_us: u32, shared: &mut CircuitState) {
         self.unacked = self.unacked.saturating_sub(1);
         self.entry_rtt_us = self.entry_rtt_us.max(leg_us);
         self.settle(shared);
     }
 
     /// Takes a frame from the endpoint.
-    pub fn receive(&mut self, cell: Arrival, frame: Frame<'_>, shared: &mut Shared) {
+    pub fn receive(&mut self, cell: Arrival, frame: Frame<'_>, shared: &mut CircuitState) {
         match frame {
             Frame::Reply { held, chunk, .. } => self.reply_cell(cell, held, chunk, shared),
             Frame::Holds { held, .. } if self.is_sent() && held.len() + 1 == self.sent.len() => {
@@ -222,7 +222,7 @@ impl Flight {
         self.settle(shared);
     }
 
-    fn reply_cell(&mut self, cell: Arrival, held: Held, chunk: Chunk<'_>, shared: &mut Shared) {
+    fn reply_cell(&mut self, cell: Arrival, held: Held, chunk: Chunk<'_>, shared: &mut CircuitState) {
         let Arrival { now, leg_us, .. } = cell;
         if !self.is_sent() || !self.reply.add(chunk) {
             return;
@@ -248,7 +248,7 @@ impl Flight {
     }
 
     /// Times a request cell against an endpoint's cell.
-    fn pair(&mut self, cell: Arrival, request_cell: usize, held: Held, shared: &mut Shared) -> Option<u32> {
+    fn pair(&mut self, cell: Arrival, request_cell: usize, held: Held, shared: &mut CircuitState) -> Option<u32> {
         let (sent, stampers) = (self.sent[request_cell], (0..STAMPERS).filter(|&hop| shared.stamping[hop]));
         let between_us = stampers.map(|hop| cell.stamps[hop].wrapping_sub(held.stamps[hop]));
         let stages = stage_rtt_us(cell.now, sent, between_us, held.hold_us);
@@ -262,7 +262,7 @@ impl Flight {
         Some(rtt_us)
     }
 
-    fn status(&mut self, now: Stamp, received: Chunks, replied: bool, shared: &mut Shared) {
+    fn status(&mut self, now: Stamp, received: Chunks, replied: bool, shared: &mut CircuitState) {
         let missing = Chunks::all_of(self.cargo.request()).without(received);
         let overdue = std::mem::take(&mut self.overdue);
         if replied {
@@ -279,7 +279,7 @@ impl Flight {
         }
     }
 
-    pub fn tick(&mut self, now: Stamp, shared: &mut Shared) {
+    pub fn tick(&mut self, now: Stamp, shared: &mut CircuitState) {
         if now < self.due.min(self.expires) {
             return;
         }
@@ -302,7 +302,7 @@ impl Flight {
     }
 
     /// Marks a loss, and ends the flight unless payload may be sent again.
-    fn may_recover(&mut self, shared: &mut Shared) -> bool {
+    fn may_recover(&mut self, shared: &mut CircuitState) -> bool {
         self.spoil(Flaw::Lost, shared);
         if shared.payload_stopped {
             self.fail(Flaw::Lost, shared);
@@ -311,17 +311,17 @@ impl Flight {
     }
 
     /// Ends a round trip that would need more payload to leave, from either end.
-    pub fn stop_payload(&mut self, shared: &mut Shared) {
+    pub fn stop_payload(&mut self, shared: &mut CircuitState) {
         if !self.is_probe() && (self.has_unsent() || self.ask == Some(Ask::Resend)) {
             self.fail(Flaw::Stopped, shared);
         }
     }
 
-    pub fn fail(&mut self, flaw: Flaw, shared: &mut Shared) {
+    pub fn fail(&mut self, flaw: Flaw, shared: &mut CircuitState) {
         self.finish(Err(self.flaw.unwrap_or(flaw)), shared);
     }
 
-    fn spoil(&mut self, flaw: Flaw, shared: &mut Shared) {
+    fn spoil(&mut self, flaw: Flaw, shared: &mut CircuitState) {
         if self.flaw.is_none() && !self.is_probe() {
             shared.events.push_back(Event::Spoiled { trip: self.trip, flaw });
         }
@@ -329,13 +329,13 @@ impl Flight {
     }
 
     /// What is missing, beside reply cells, before every cell has its timing.
-    fn lack(&self, shared: &Shared) -> Option<Flaw> {
+    fn lack(&self, shared: &CircuitState) -> Option<Flaw> {
         let legs = [(self.unacked > 0, Flaw::NoAck), (self.exit_rtt_us.is_none(), Flaw::NoTrailer)];
         let legs = legs.into_iter().find_map(|(lacks, flaw)| (shared.time_legs && lacks).then_some(flaw));
         (!self.has_holds).then_some(Flaw::Lost).or(legs)
     }
 
-    fn settle(&mut self, shared: &mut Shared) {
+    fn settle(&mut self, shared: &mut CircuitState) {
         if !self.reply.is_whole() {
             return;
         }
@@ -350,7 +350,7 @@ impl Flight {
         }
     }
 
-    fn finish(&mut self, outcome: Result<Timings, Flaw>, shared: &mut Shared) {
+    fn finish(&mut self, outcome: Result<Timings, Flaw>, shared: &mut CircuitState) {
         let trip = self.trip;
         if !std::mem::replace(&mut self.finished, true) {
             let event =

@@ -15,7 +15,7 @@ use rand::prelude::*;
 
 use self::build::Builder;
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
-use self::flight::{Arrival, Cargo, Flight, Shared};
+use self::flight::{Arrival, Cargo, CircuitState, Flight};
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
 use crate::frame::{Frame, frames};
@@ -44,7 +44,7 @@ pub struct ClientCircuit {
     state: State,
     onion: Onion,
     rng: StdRng,
-    shared: Shared,
+    shared: CircuitState,
     /// In order of their numbers.
     flights: VecDeque<Flight>,
     next_trip: Trip,
@@ -83,7 +83,7 @@ impl ClientCircuit {
     ) -> Result<Self, SendError> {
         let mut rng = StdRng::from_rng(rng);
         let (builder, entry) = Builder::new(now, &mut rng, route, hello)?;
-        let shared = Shared {
+        let shared = CircuitState {
             events: VecDeque::new(),
             time_legs: route.time_legs,
             stamping: route.stamping,
@@ -313,7 +313,7 @@ impl ClientCircuit {
         build::ending(hop, note).map(|ending| self.end(ending))
     }
 
-    fn with_flight(&mut self, trip: Trip, step: impl FnOnce(&mut Flight, &mut Shared)) -> Option<()> {
+    fn with_flight(&mut self, trip: Trip, step: impl FnOnce(&mut Flight, &mut CircuitState)) -> Option<()> {
         let at = self.flights.binary_search_by_key(&trip, |flight| flight.trip).ok()?;
         step(&mut self.flights[at], &mut self.shared);
         if self.flights[at].finished {
@@ -322,7 +322,7 @@ impl ClientCircuit {
         Some(())
     }
 
-    fn each_flight(&mut self, mut step: impl FnMut(&mut Flight, &mut Shared)) {
+    fn each_flight(&mut self, mut step: impl FnMut(&mut Flight, &mut CircuitState)) {
         self.flights.retain_mut(|flight| {
             step(flight, &mut self.shared);
             !flight.finished

@@ -19,7 +19,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::bureau::{Bureau, snapshot_key};
-use crate::core::{Action, Core, Shared};
+use crate::core::{Action, Core, DriverState};
 use crate::store::{Kept, Slot};
 use crate::{Event, Offer, Position, Profile};
 
@@ -73,7 +73,7 @@ pub struct Sim {
     pub random: StdRng,
     pub profile: Profile,
     pub core: Core,
-    pub shared: Shared,
+    pub shared: DriverState,
     pub disk: Kept,
     pub disk_works: bool,
     pub bureau: Bureau,
@@ -142,7 +142,7 @@ impl Sim {
         };
         adjust(&mut profile);
         let now = Stamp::default() + Duration::from_secs(1000);
-        let mut shared = Shared::new(vec![snapshot_key().public()], StdRng::from_rng(&mut random));
+        let mut shared = DriverState::new(vec![snapshot_key().public()], StdRng::from_rng(&mut random));
         Self {
             core: Core::new(profile.clone(), &Kept::default(), address(CLIENT).ip().into(), now, &mut shared),
             relays: keys[..RELAYS]
