@@ -50,9 +50,6 @@ circuit without the pace ever falling.
 
 ## What is left
 
-A piece is 32 cells, and one late or lost cell makes it Unproved. Smaller pieces would lose fewer bytes at a stall but
-more round trips, and so more circuits, and would need more receipts. No other size was measured.
-
 A file from Madrid does not reach its ceiling, which allows 39 s, on a busy host. Two runs of `tools/bench-transfer` on 16 shared cores took
 75 s with 24 round trips Unproved (load about 26), and 97 s with 11 (load about 60). The first guess was that the time goes on climbing
 back from 2 MB/s, since every fourth Unproved piece costs a circuit. But the slower run lost fewer circuits. Jitter that looks like a queue
@@ -66,3 +63,23 @@ of 1,057. The pace sees only the whole round trip, not the legs' limits. The cir
 
 A relay that really carries less than the starting pace, but claims more, spoils pieces until the pace has fallen or the
 circuit is stopped.
+
+## Loss
+
+One lost cell spoiled a piece of 32 and cut the pace, so 50 MB at 0.5% loss each way went 19% Unproved, and at 2% never arrived. A round
+trip's size now follows the measured loss, and only delay slows the pace.
+
+Smaller messages to the inbox would each have cost a TCP connection and a sync, a thousand times a second, and changed its marks on disk.
+So a file goes in a stream, and the size is decided in one place for files and the proxy.
+
+`tools/bench-transfer`, 50 MB, on four cores of a busy machine, one run each:
+
+| Version | Loss | File | Unproved | Download | Unproved |
+|---|---|---|---|---|---|
+| Small round trips, 256 in flight | 2% | 0.81 MB/s | 4.3% | 0.79 MB/s | 3.9% |
+| **1,024 in flight** | 2% | 2.0 MB/s | 4.1% | 1.9 MB/s | 4.3% |
+| The same | 0.5% | 2.5 MB/s | 2.8% | 3.7 MB/s | 1.6% |
+
+With 256, a new circuit's window filled before its first loss was noticed. Losses were then counted with no proofs between them to fade
+the count, and each circuit stopped after about 260 round trips. With 1,024, 15 MB at 2% stops 10 circuits and not 51. That many is the fading
+rule's own doing, at 4% of round trips Unproved.

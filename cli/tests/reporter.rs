@@ -215,3 +215,27 @@ fn after_every_volunteer_has_gone_a_landmark_is_used_only_if_she_says_so() {
     ana(&network, &[&send[..], &["--via-landmark"]].concat()).ok();
     ana(&network, &send).ok();
 }
+
+#[test]
+fn with_her_shard_down_she_sends_on_another_and_the_audit_finds_everything() {
+    let (mut network, more_ports) = (Network::start(), [7110, 7111, 7112]);
+    let addresses = more_ports.map(|port| network.address(port));
+    fs::write(network.path("more.toml"), format!("log_shards = [{addresses:?}]")).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("");
+    network.join("ana");
+    network.add_editor("editor");
+    for shard in [LOG_PORTS, more_ports] {
+        let logs = shard.map(|port| format!("log-{port}"));
+        logs.iter().for_each(|name| network.kill(name));
+        let start = std::time::Instant::now();
+        network.send("ana", "harbour", "hello").fails(0, "Proved and saved");
+        assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+        logs.iter().for_each(|name| network.start_node(name));
+        network.await_status("");
+        ana(&network, &["doctor"]).ok();
+    }
+    network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR, "--export", "all.jsonl"]).ok();
+    assert_eq!(fs::read_to_string(network.path("all.jsonl")).unwrap().lines().count(), 2);
+}
