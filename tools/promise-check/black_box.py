@@ -2,6 +2,7 @@
 """Runs reporters on a failing network, and checks what they were told against the service and the editor's export."""
 
 import argparse
+import contextlib
 import hashlib
 import itertools
 import json
@@ -22,10 +23,13 @@ from faults import Faults
 from findings import Findings, Json, read_lines
 from network import PLACE, Network, await_true
 from receipts import check_receipts
+from restores import Restores
 
 # From Paris: easy to avoid, so near that a busy machine often fails to prove it, and impossible.
 POLICIES = ["WS"] * 7 + ["DE"] * 2 + ["FR"]
 HANG_S = 120
+# The service is slow to answer some messages, so that faults meet them in flight and they are sent again.
+SLOW_SHARE, SLOW_S = 0.2, 1.5
 
 
 @dataclass
@@ -53,7 +57,10 @@ class Service(socketserver.StreamRequestHandler):
         except ConnectionResetError:
             return
         self.received[message.partition(" ")[0]].append((time.monotonic(), message))
-        self.wfile.write(digest(message).encode())
+        draw = random.Random(message)
+        time.sleep(draw.uniform(0, SLOW_S) if draw.random() < SLOW_SHARE else 0)
+        with contextlib.suppress(ConnectionError):
+            self.wfile.write(digest(message).encode())
 
 
 def digest(message: str) -> str:
@@ -129,7 +136,10 @@ def check_send(send: Send, receipts: list[Json], outages: list[tuple[float, floa
         require(told and told[1] == "Proved", "exit 0 means Proved and saved")
     if told:
         kept = [(receipt["id"], receipt["verdict"]) for receipt in receipts]
-        require(kept == [(told[2], told[1].lower())], "P3: a saved receipt is in the log, with its verdict")
+        require((told[2], told[1].lower()) in kept, "P3: a saved receipt is in the log, with its verdict")
+        require(len(kept) == 1 or told[1] == "Unproved", "a message that was sent again is not called Proved")
+    findings.counts["messages sent again"] += len(receipts) > 1
+    require(sum(receipt["verdict"] == "proved" for receipt in receipts) <= 1, "only one attempt is Proved")
     if arrivals and not send.careless:
         require(receipts, "every message that arrived gets a receipt in the end")
     for receipt in receipts:
@@ -141,6 +151,15 @@ def check_send(send: Send, receipts: list[Json], outages: list[tuple[float, floa
         if began < send.began < ended:
             findings.counts["sends begun while the directory had no majority"] += 1
             require(all(at > ended for at, _ in arrivals), "P5: no payload leaves before a fresh read")
+
+
+def check_openings(network: Network, sends: list[Send], by_story: dict[str, list[Json]], findings: Findings) -> None:
+    """A message that arrived and left no receipt must still show, as a session that is not whole."""
+    for send in [send for send in sends if Service.received[send.story] and not by_story[send.story]]:
+        audit = network.run("audit", "--home", "editor", "--story", send.story)
+        shows = re.search("no closing count|no receipt\\b", audit.stdout, re.IGNORECASE)
+        findings.require(audit.returncode == 1 and shows, "a session is opened before its payload", send.story)
+        findings.counts["messages that arrived and left only an opening"] += 1
 
 
 def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, Json], findings: Findings) -> None:
@@ -158,6 +177,7 @@ def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, J
         by_story[receipt["story"]].append(receipt)
     unsent = (by_story.keys() | Service.received.keys()) - {send.story for send in sends}
     findings.require(not unsent, "nothing appears that nobody sent", unsent)
+    check_openings(network, sends, by_story, findings)
     newest: defaultdict[str, int] = defaultdict(int)
     for send in sends:
         check_send(send, by_story[send.story], faults.outages, findings)
@@ -175,7 +195,7 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
     for name in names:
         invitation = network.run("admin", "invite", name, check=True).stdout.strip()
         network.run("join", invitation, "--home", name, "--at", PLACE, "--fixed", "--never", "WS", check=True)
-    faults = Faults(network, options.seed)
+    faults = Restores(network, options.seed, findings) if options.restores else Faults(network, options.seed)
     network.recover()
     with ThreadPoolExecutor(len(names) + 1) as pool:
         reporters = [pool.submit(report, network, number, options.seed, stop) for number in range(len(names))]
@@ -196,6 +216,8 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
     with (network.folder / "sends.jsonl").open("w") as file:
         file.writelines(json.dumps(asdict(send) | {"message": digest(send.message)}) + "\n" for send in sends)
     check(network, sends, faults, editor.result(), findings)
+    if isinstance(faults, Restores):
+        faults.restore_the_log()
     return findings
 
 
@@ -206,6 +228,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=180)
     parser.add_argument("--reporters", type=int, default=24)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--restores", action="store_true", help="also give orders, and restore from older copies")
     options = parser.parse_args()
     options.out.mkdir(parents=True)
     network = Network(options.alibi.resolve(), options.out.resolve())

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from network import DIRECTORY, GROUPS, Network
 
-OUTAGES = ["kill all", "pause two", "wipe the only other copy", "wipe a stranded leader"]
+OUTAGES = ["kill all", "kill all for long", "pause two", "wipe the only other copy", "wipe a stranded leader"]
 KINDS = ["kill", "pause", "wipe", "roll back", "corrupt", *OUTAGES]
 
 
@@ -57,6 +57,10 @@ class Faults:
                 self.corrupt(first)
             case "kill all":
                 network.kill(*group)
+            case "kill all for long":
+                # Long enough for sessions to move to another shard.
+                network.kill(*group)
+                time.sleep(5)
             case "pause two":
                 network.pause(first, second)
             case "wipe the only other copy":
@@ -89,6 +93,9 @@ class Faults:
             other = self.random.choice([name for name in network.commands if all(name not in g for g in GROUPS)])
             self.random.choice([network.kill, network.pause])(other)
             self.done[f"faults: {other.rsplit('-', 1)[0]} killed or paused"] += 1
+            volunteers = [name for name in network.running if name.startswith("volunteer")]
+            network.kill(self.random.choice(volunteers))
+            self.done["faults: volunteer killed or paused"] += 1
         time.sleep(self.random.uniform(0.3, 3))
         if began:
             self.outages.append((began, time.monotonic()))

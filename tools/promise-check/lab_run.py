@@ -8,13 +8,14 @@ import itertools
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from fractions import Fraction
 from pathlib import Path
 from typing import NamedTuple
 
 from findings import Findings, Json, read_lines
 from receipts import LEASE_MS, check_receipts, shard_of
 
-DEFAULT_MAX_UNPROVED = 3
+DEFAULT_MAX_UNPROVED, FADING_US, CREDIT = 3, 600_000_000, Fraction(1, 10)
 # Hosts' clocks may differ by this much.
 SKEW_US = 100_000
 
@@ -29,6 +30,8 @@ class Trip(NamedTuple):
     replied_us: int | None
     judged_us: int | None
     saved_us: int | None
+    cells: int
+    never_twice: bool
 
 
 class Logged(NamedTuple):
@@ -81,16 +84,35 @@ def check_snapshots(trips: list[Trip], proved: dict[str, Logged], findings: Find
             findings.require(fresh, "P5: nobody used a newer snapshot over a lease earlier", trip.id)
 
 
+def stops_of(session: list[Trip], limit: int | None) -> dict[tuple[str, ...], int]:
+    """When each circuit passed its count. At one moment, a reply comes before an Unproved verdict."""
+    may_fade = limit is None and not any(trip.never_twice for trip in session)
+    ends = [(trip.judged_us, True, trip) for trip in session if trip.judged_us is not None]
+    ends += [(trip.replied_us, False, trip) for trip in session if trip.judged_us is None and trip.replied_us]
+    counts, largest = defaultdict[tuple[str, ...], Fraction](Fraction), defaultdict[tuple[str, ...], int](int)
+    stops: dict[tuple[str, ...], int] = {}
+    for at_us, unproved, trip in sorted(ends, key=lambda end: end[:2]):
+        circuit = trip.circuit
+        if unproved:
+            counts[circuit] += 1
+            largest[circuit] = max(largest[circuit], trip.cells)
+            if counts[circuit] > (DEFAULT_MAX_UNPROVED if limit is None else limit):
+                stops.setdefault(circuit, at_us)
+        elif may_fade and counts[circuit] and sum(at_us - stop_us <= FADING_US for stop_us in stops.values()) >= 2:
+            counts[circuit] -= min(counts[circuit], CREDIT, CREDIT * trip.cells / largest[circuit])
+    return stops
+
+
 def check_stops(trips: list[Trip], limits: dict[str, int], findings: Findings) -> None:
-    circuits: defaultdict[tuple[str, ...], list[Trip]] = defaultdict(list)
+    sessions: defaultdict[str, list[Trip]] = defaultdict(list)
     for trip in trips:
-        circuits[trip.circuit].append(trip)
-    for carried in circuits.values():
-        counted = sorted(trip.judged_us for trip in carried if trip.judged_us is not None)
-        for passed_us in counted[limits[carried[0].client] :][:1]:
-            findings.counts["circuits that passed their count"] += 1
-            last = max(carried, key=lambda trip: trip.last_payload_us)
-            findings.require(last.last_payload_us <= passed_us, "P6: payload stops once the count is passed", last.id)
+        sessions[trip.circuit[0]].append(trip)
+    for session in sessions.values():
+        stops = stops_of(session, limits.get(session[0].client))
+        findings.counts["circuits that passed their count"] += len(stops)
+        for trip in session:
+            stopped_in_time = trip.last_payload_us <= stops.get(trip.circuit, trip.last_payload_us)
+            findings.require(stopped_in_time, "P6: payload stops once the count is passed", trip.id)
 
 
 def print_pauses(trips: list[Trip], proved: dict[str, Logged], events: list[dict[str, str]]) -> None:
@@ -125,7 +147,7 @@ def main() -> int:
     findings.require(proved, "something was Proved", "")
     check_snapshots(trips, proved, findings)
     clients = read_table(options.world / "clients.csv")
-    check_stops(trips, {row["name"]: int(row.get("max_unproved") or DEFAULT_MAX_UNPROVED) for row in clients}, findings)
+    check_stops(trips, {row["name"]: int(row["max_unproved"]) for row in clients if row.get("max_unproved")}, findings)
     print_pauses(trips, proved, read_table(options.world / "events.csv"))
     return findings.conclude()
 

@@ -39,7 +39,10 @@ class Network:
         self.crashed: list[str] = []
 
     def run(self, *arguments: str, check: bool = False) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([self.program, *arguments], cwd=self.folder, capture_output=True, text=True, check=check)
+        ran = subprocess.run([self.program, *arguments], cwd=self.folder, capture_output=True, text=True, check=False)
+        if check and ran.returncode:
+            raise RuntimeError(f"{arguments}: {ran.stderr}")
+        return ran
 
     def found(self, service_port: int) -> None:
         addresses = [[f"{self.ip}:{port_of(name)}" for name in group] for group in GROUPS]
@@ -51,9 +54,7 @@ class Network:
             f'services.inbox = {{ address = "127.0.0.1:{service_port}" }}\n'
         )
         self.run("init", "layout.toml", check=True)
-        for home in sorted(self.homes.iterdir()):
-            program, port_text = home.name.split("-")
-            self.commands[home.name] = [program, "--home", str(home), "--metrics", f"{self.ip}:{port_text}"]
+        self.learn_homes()
         for port in range(7500, 7500 + VOLUNTEERS):
             self.commands[f"volunteer-{port}"] = (
                 f"relay --home volunteer-{port} --listen {self.ip}:{port} --place {PLACE} --rate-mbit 1000 "
@@ -61,6 +62,11 @@ class Network:
             ).split()
         self.recover()
         await_true("all is well", lambda: f"{VOLUNTEERS} volunteer relays" in self.run("status").stdout)
+
+    def learn_homes(self) -> None:
+        for home in sorted(self.homes.iterdir()):
+            program, port = home.name.split("-")
+            self.commands[home.name] = [program, "--home", str(home), "--metrics", f"{self.ip}:{port}"]
 
     def kill(self, *names: str) -> None:
         """Freezes them all first, so that none outlives another."""
@@ -107,4 +113,5 @@ class Network:
                 self.running[name].send_signal(signal.SIGCONT)
             else:
                 self.start(name)
-        await_true("every replica catches up", lambda: all(self.is_set("caught_up", n) for g in GROUPS for n in g))
+        replicas = [name for name in self.commands if name.startswith(("directory", "log"))]
+        await_true("every replica catches up", lambda: all(self.is_set("caught_up", name) for name in replicas))

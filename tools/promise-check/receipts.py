@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import operator
 from collections.abc import Iterable
 
 from findings import Findings, Json
@@ -60,6 +61,15 @@ def check_receipts(receipts: Iterable[Json], findings: Findings) -> dict[str, st
         findings.require(generous, "P2: the margin and speed are at least the least", key)
         findings.require(len({hop["relay"] for hop in receipt["circuit"]}) == 3, "P2: it names three relays", key)
         if receipt["regions"]["never"]:
-            findings.require(receipt["rtt_us"] <= receipt["max_rtt_us"], "P2: the RTT is within its bound", key)
+            times = receipt.get("stage_rtt_us") or [receipt["rtt_us"]]
+            limits = receipt.get("max_stage_rtt_us") or [receipt["max_rtt_us"]]
+            within = len(times) == len(limits) and all(map(operator.le, times, limits))
+            findings.require(within, "P2: each time is within its bound", key)
+        if stages := receipt.get("stage_rtt_us"):
+            findings.counts["Proved in stages"] += 1
+            steady = [hop for hop in receipt["circuit"] if hop["landmark"] and hop["landmark"].get("steady")]
+            findings.require(len(stages) == len(steady) + 1, "P2: only steady landmarks end stages", key)
+            findings.require(sum(stages) >= receipt["rtt_us"], "P2: the stages leave no time out", key)
+        findings.require(not receipt["circuit"][0]["landmark"], "the entry is a volunteer's", key)
     findings.counts["snapshots named"] += len(hashes)
     return verdicts

@@ -77,11 +77,19 @@ def inequality_holds(receipt: Json) -> bool:
     metres_per_us = receipt["speed_m_per_s"] * (1 + receipt["margin_ppm"] / 1e6) / 1e6
     ends = [receipt["client"], receipt["endpoint"]]
     landmarks = [hop["landmark"] for hop in receipt["circuit"] if hop["landmark"]]
-    spans = list(itertools.pairwise(map(centre, [ends[0], *landmarks, ends[1]])))
-    blur = 2 * sum(end["radius_m"] for end in ends) + 4 * sum(landmark["radius_m"] for landmark in landmarks)
-    spare = receipt["rtt_us"] * metres_per_us + blur - 2 * sum(metres(*span) for span in spans)
-    if any(excess(*span, code) <= spare for code in OUTLINES.keys() & receipt["regions"]["never"] for span in spans):
+    waypoints, times = [ends[0], *landmarks, ends[1]], receipt.get("stage_rtt_us") or [receipt["rtt_us"]]
+    steady = [at for at, landmark in enumerate(landmarks, 1) if landmark.get("steady") and len(times) > 1]
+    stages = [waypoints[first : last + 1] for first, last in itertools.pairwise([0, *steady, len(waypoints) - 1])]
+    if len(stages) != len(times):
         return False
+    for time_us, stage in zip(times, stages, strict=True):
+        legs = list(itertools.pairwise(stage))
+        spans = [(centre(a), centre(b)) for a, b in legs]
+        blur = 2 * sum(end["radius_m"] for leg in legs for end in leg)
+        spare = time_us * metres_per_us + blur - 2 * sum(metres(*span) for span in spans)
+        forbidden = OUTLINES.keys() & receipt["regions"]["never"]
+        if any(excess(*span, code) <= spare for code in forbidden for span in spans):
+            return False
     if not receipt["regions"]["never_twice"]:
         return True
     near, far = (
