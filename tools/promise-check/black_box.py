@@ -91,9 +91,9 @@ def report(network: Network, number: int, seed: int, stop: threading.Event) -> l
     return sends
 
 
-def export(network: Network, name: str, findings: Findings) -> list[Json] | None:
+def export(network: Network, name: str, findings: Findings, *scope: str) -> list[Json] | None:
     path = network.folder / name
-    audit = network.run("audit", "--home", "editor", "--export", name)
+    audit = network.run("audit", "--home", "editor", "--export", name, *scope)
     findings.require("rewrit" not in audit.stdout + audit.stderr, "the log never rewrites its history", name)
     return list(read_lines(path)) if path.exists() else None
 
@@ -162,6 +162,16 @@ def check_openings(network: Network, sends: list[Send], by_story: dict[str, list
         findings.counts["messages that arrived and left only an opening"] += 1
 
 
+def check_searches(network: Network, receipts: list[Json], findings: Findings) -> None:
+    """Only a run that outlasts a UTC day has a segment with an index."""
+    for receipt in receipts[:: len(receipts) // 30 + 1]:
+        for field in ("story", "reporter"):
+            found = export(network, "found.jsonl", findings, f"--{field}", receipt[field]) or []
+            wanted = {other["id"] for other in receipts if other[field] == receipt[field]}
+            findings.require({it["id"] for it in found} == wanted, "a search finds what a scan does", receipt[field])
+    findings.counts["days of receipts"] = len({receipt["date"] for receipt in receipts})
+
+
 def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, Json], findings: Findings) -> None:
     receipts = export(network, "receipts.jsonl", findings) or []
     verdicts = check_receipts(receipts, findings)
@@ -178,6 +188,7 @@ def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, J
     unsent = (by_story.keys() | Service.received.keys()) - {send.story for send in sends}
     findings.require(not unsent, "nothing appears that nobody sent", unsent)
     check_openings(network, sends, by_story, findings)
+    check_searches(network, receipts, findings)
     newest: defaultdict[str, int] = defaultdict(int)
     for send in sends:
         check_send(send, by_story[send.story], faults.outages, findings)

@@ -18,6 +18,7 @@ from receipts import LEASE_MS, check_receipts, shard_of
 DEFAULT_MAX_UNPROVED, FADING_US, CREDIT = 3, 600_000_000, Fraction(1, 10)
 # Hosts' clocks may differ by this much.
 SKEW_US = 100_000
+SILENCE_US = 800_000
 
 
 class Trip(NamedTuple):
@@ -131,6 +132,19 @@ def print_pauses(trips: list[Trip], proved: dict[str, Logged], events: list[dict
                 )
 
 
+def print_silences(trips: list[Trip], proved: dict[str, Logged]) -> None:
+    """For faults that the world does not list, such as real partitions."""
+    times: defaultdict[str, list[int]] = defaultdict(list)
+    for trip in trips:
+        if trip.id in proved and trip.saved_us and trip.replied_us:
+            times[f"shard {proved[trip.id].shard} saved nothing"].append(trip.saved_us)
+            times["no reply was Proved"].append(trip.replied_us)
+    for what, moments in sorted(times.items()):
+        for earlier, later in itertools.pairwise(sorted(moments)):
+            if later - earlier > SILENCE_US:
+                print(f"{what} for {(later - earlier) / 1e6:.2f} s from {earlier / 1e6:.1f} s")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("world", type=Path)
@@ -149,6 +163,7 @@ def main() -> int:
     clients = read_table(options.world / "clients.csv")
     check_stops(trips, {row["name"]: int(row["max_unproved"]) for row in clients if row.get("max_unproved")}, findings)
     print_pauses(trips, proved, read_table(options.world / "events.csv"))
+    print_silences(trips, proved)
     return findings.conclude()
 
 

@@ -4,10 +4,11 @@ import shutil
 import time
 
 from faults import Faults
-from findings import Findings
+from findings import Findings, read_lines
 from network import DIRECTORY, PLACE, SHARDS, Network, await_true
 
 ADDED_SHARD = [7120, 7121, 7122]
+HELD = [word for reporter in range(6) for word in ("--story", f"m{reporter}-0")]
 
 
 class Restores(Faults):
@@ -29,7 +30,7 @@ class Restores(Faults):
         self.admin("revoke", revoked)
         self.admin("stories", narrowed, "--story", "other")
         self.admin("resurvey", "tower", PLACE, "--steady", str(self.rounds % 2 == 0).lower())
-        network.run("retention", "hold", f"case-{self.rounds}", "--story", f"m1-{self.rounds}", check=True)
+        network.run("retention", "hold", f"case-{self.rounds}", *HELD, check=True)
         if self.rounds == 1:
             addresses = [f"{network.ip}:{port}" for port in ADDED_SHARD]
             (network.folder / "more.toml").write_text(f"log_shards = [{addresses}]\n")
@@ -40,6 +41,7 @@ class Restores(Faults):
     def round(self) -> None:
         network, require = self.network, self.findings.require
         self.rounds += 1
+        time.sleep(1)
         revoked, narrowed = f"revoked-{self.rounds}", f"narrowed-{self.rounds}"
         for name in (revoked, narrowed):
             self.admin("add-editor", name, "--all-stories", "--out", name)
@@ -83,4 +85,9 @@ class Restores(Faults):
         require(audit.returncode == 1 and "restored" in audit.stdout, "so does one with no memory", audit.stdout)
         verify = network.run("verify", "--network", "alibi-network/network.toml", "restored.jsonl")
         require(verify.returncode == 0, "what a restored log holds still verifies", verify.stderr)
+        network.run("audit", "--home", "editor", *HELD, "--export", "held.jsonl")
+        pruned = network.run("retention", "prune", "--keep-days", "0", check=True).stdout
+        network.run("audit", "--home", "editor", *HELD, "--export", "kept.jsonl")
+        held, kept = ({it["id"] for it in read_lines(network.folder / name)} for name in ("held.jsonl", "kept.jsonl"))
+        require(held and held == kept, "a restored log prunes nothing that is held", pruned)
         self.findings.counts["restores of the log"] += 1
