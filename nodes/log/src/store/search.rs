@@ -20,7 +20,7 @@ use crate::calls::Stored;
 const TILES_A_TASK: usize = 16;
 
 /// All reads share these threads, which leaves the other cores to writes.
-static THREADS: LazyLock<ThreadPool> =
+pub static THREADS: LazyLock<ThreadPool> =
     LazyLock::new(|| ThreadPoolBuilder::new().num_threads(READS_AT_ONCE).build().expect("threads can be started"));
 
 pub struct Search<'a> {

@@ -1,5 +1,6 @@
 //! Reading records and proofs, without holding up the writer.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
@@ -9,9 +10,10 @@ use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::with_encoding;
 use alibi_replica::Files;
 use foldhash::HashMap;
+use rayon::prelude::*;
 
 use super::index::Taken;
-use super::search::Search;
+use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
 use super::{Dictionaries, Naming, Segment, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
 use crate::Filter;
@@ -39,19 +41,19 @@ pub enum ReadError {
     OutOfRange,
 }
 
+/// The leaf hashes of some tiles, by each one's first leaf.
+type TileHashes = HashMap<u64, Vec<Hash>>;
+
 /// The log as it was at one moment.
 pub struct View {
     files: Files,
     segments: Vec<Segment>,
     dictionaries: Arc<Dictionaries>,
-    tree: tree::Reader,
-    /// The leaf hashes that were worked out, by their tile's first leaf.
-    tiles: HashMap<u64, Vec<Hash>>,
 }
 
 impl View {
     pub fn new(files: Files, segments: Vec<Segment>, dictionaries: Arc<Dictionaries>) -> Self {
-        Self { tree: tree::Reader::new(&files), files, segments, dictionaries, tiles: HashMap::default() }
+        Self { files, segments, dictionaries }
     }
 
     fn segment_of(&self, leaf: u64) -> Result<&Segment, ReadError> {
@@ -70,10 +72,9 @@ impl View {
                 searched += 1;
                 let mut tiles = HashMap::default();
                 if let Some(mut page) = self.records(segment, filter, size, cursor, &mut tiles)? {
-                    self.tiles = tiles;
                     let leaves: Vec<u64> = page.records.iter().map(|(leaf, _)| *leaf).collect();
                     if !leaves.is_empty() {
-                        self.inclusion(0..size, &leaves, &mut page.proof)?;
+                        page.proof = self.prove(&leaves, size, &tiles)?;
                     }
                     return Ok(page);
                 }
@@ -90,7 +91,7 @@ impl View {
         filter: &Filter,
         size: u64,
         from: Cursor,
-        hashes: &mut HashMap<u64, Vec<Hash>>,
+        hashes: &mut TileHashes,
     ) -> Result<Option<Page>, ReadError> {
         let search = self.search(segment)?;
         let Taken { contexts, mut tiles } = search.taken(filter)?;
@@ -137,6 +138,34 @@ impl View {
         Ok(Some(Page { snapshots: gathered.snapshots, next, ..page }))
     }
 
+    /// Lists the nodes that a proof needs, works them out on several threads, and puts them together.
+    fn prove(&self, leaves: &[u64], size: u64, tiles: &TileHashes) -> Result<Vec<Hash>, ReadError> {
+        let (mut needed, mut proof) = (Vec::new(), Vec::new());
+        let list = |start, level| {
+            needed.push((start, level));
+            Hash::ZERO
+        };
+        let Ok(()) = NodesBy(list).inclusion(0..size, leaves, &mut Vec::new());
+        let nodes =
+            needed.par_iter().map_init(|| tree::Reader::new(&self.files), |tree, node| self.node(tree, tiles, *node));
+        let mut nodes = THREADS.install(|| nodes.collect::<Result<Vec<_>, _>>())?.into_iter();
+        let Ok(()) = NodesBy(|_, _| nodes.next().expect("they were listed")).inclusion(0..size, leaves, &mut proof);
+        Ok(proof)
+    }
+
+    fn node(&self, tree: &mut tree::Reader, known: &TileHashes, (start, level): (u64, u32)) -> Result<Hash, ReadError> {
+        if level >= TILE_LEVEL {
+            return Ok(tree.read(start, level)?);
+        }
+        let first = start - start % TILE_LEAVES;
+        let root = |hashes: &Vec<Hash>| merkle::root(&hashes[(start - first) as usize..][..1 << level]);
+        if let Some(hashes) = known.get(&first) {
+            return Ok(root(hashes));
+        }
+        let search = self.search(self.segment_of(first)?)?;
+        Ok(root(&search.hashes(&search.records.read_as_stored(first, 1)?)?))
+    }
+
     fn search<'a>(&'a self, segment: &'a Segment) -> Result<Search<'a>, ReadError> {
         if segment.pruned.is_some() {
             return Err(ReadError::Pruned(segment.clone()));
@@ -149,16 +178,17 @@ impl Nodes for View {
     type Error = ReadError;
 
     fn perfect(&mut self, start: u64, level: u32) -> Result<Hash, ReadError> {
-        if level >= TILE_LEVEL {
-            return Ok(self.tree.read(start, level)?);
-        }
-        let first = start - start % TILE_LEAVES;
-        if !self.tiles.contains_key(&first) {
-            let search = self.search(self.segment_of(first)?)?;
-            let hashes = search.hashes(&search.records.read_as_stored(first, 1)?)?;
-            drop(search);
-            self.tiles.insert(first, hashes);
-        }
-        Ok(merkle::root(&self.tiles[&first][(start - first) as usize..][..1 << level]))
+        self.node(&mut tree::Reader::new(&self.files), &TileHashes::default(), (start, level))
+    }
+}
+
+/// A tree whose nodes a function gives.
+struct NodesBy<F>(F);
+
+impl<F: FnMut(u64, u32) -> Hash> Nodes for NodesBy<F> {
+    type Error = Infallible;
+
+    fn perfect(&mut self, start: u64, level: u32) -> Result<Hash, Infallible> {
+        Ok(self.0(start, level))
     }
 }
