@@ -16,7 +16,7 @@ The byte counts of the options that lost are worked out from the encodings, not 
 | Contexts | Its hash in each record (32 bytes); whole, once a segment (about 300 a circuit); in shared parts (about 25 for a known session) | Parts. A record names its context in 1 to 3 bytes. |
 | Tree | Every node (64 bytes a leaf); leaf hashes only (32); from 64 leaves up (1) | From 64 up. A proof rehashes one tile's records. |
 | Signatures | One for each run; chain a session's runs and keep the last | One each. A chain would make an exported receipt depend on later ones. |
-| Finding a story | An index by story and client; a scan that skips segments whose sessions do not match | The scan. It needs no bytes and no compaction, but a long story in a busy log reads every segment that it touches. |
+| Finding a story | An index by story and client; a scan that skips segments whose sessions do not match | The scan at first, which needs no bytes. Then [an index](large-log.md). |
 
 Measured with `bench/log.sh`, 2 million receipts from `fenwater`'s clients, checksums included:
 

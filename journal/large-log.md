@@ -1,0 +1,44 @@
+# A large log
+
+## The problem
+
+An audit read every segment that held one of its sessions, whole: a story with 0.5% of a 2.6 GB log read 6.4 GB. And a shard had no limit, so after a year
+at full load a new replica would take two days to fill.
+
+## The index
+
+| Question | Options | Chosen |
+|---|---|---|
+| Who builds it | Every replica as it appends; the leader, once a segment is sealed | The leader. Appending costs no more, a restart has nothing to rebuild, and old logs need no other migration. |
+| The key of a story | A hash of its normal form; each label as it was typed | As typed. The filter picks among the labels, so a change of normal form cannot hide a receipt. |
+| What it points to | Records; tiles of 64 | Tiles. A proof needs the whole tile's hashes anyway. |
+| Hashes below a tile | One for every 8 leaves; none | None. It would save most of the hashing in a read, but cost 4 bytes a run and hash every leaf again on the leader. Not built. |
+
+Finding the tiles was not enough. A tile's leaves need the hashes of 64 other contexts, and so the segment's whole dictionary. The index therefore also
+has each context's hash and each part's offset. It takes 2.7% of a segment.
+
+`logbench --grow-to`, with a story of 10,000 runs of one claim spread evenly over the log. One replica and the auditor shared four cores, in the dev profile, with
+the files in the page cache and only eight snapshots. Seconds, three runs each:
+
+| | 10 million receipts | 100 million, 6.2 GB |
+|---|---|---|
+| Tiles read on four threads | 0.49 to 0.51, in the larger log's first tenth | 0.83 to 0.94 |
+| And the proof's nodes too | 0.45 to 0.49 | 0.58 to 0.64 |
+
+The open segment is still scanned. It had about 60 and 20 MB here, and may have 256.
+
+## A shard's size
+
+| Option | |
+|---|---|
+| A new replica votes once it has the newest files, and copies the rest later | It would count as a copy of receipts that it lacks. |
+| A process hosts a new group whenever the last is full | Nobody need act, but the host's disk still fills, and every call would need a group's number. |
+| A full shard takes no more sessions | Chosen. Clients could already move to another shard. |
+
+If every shard is full they all stay open, since refusing receipts would stop every reporter. So the bound needs an operator who adds shards.
+
+## Batches
+
+Runs were urgent or not, and those of the shipped client all were. Now the wait after a batch grows with its size, up to 30 ms at the endpoint and again at the leader.
+At 33,334 receipts a second, saving took 62 ms at the median and 165 at p99, against 110 and 284 for the runs that were not urgent, for about 6% more CPU.
+A writer with one run under way at a time now waits 6 ms for each, and not 2. Every run urgent was not measured.
