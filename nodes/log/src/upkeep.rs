@@ -120,7 +120,7 @@ fn named_in(files: &Files, segment: &Segment) -> io::Result<BTreeSet<SnapshotId>
 
 /// A directory that an old release restored has used some numbers twice. A snapshot under which a claim gets another
 /// verdict is not the one that the claim named.
-fn drop_impostors(
+pub fn drop_impostors(
     files: &Files,
     segment: &Segment,
     mut found: BTreeMap<SnapshotId, Snapshot>,

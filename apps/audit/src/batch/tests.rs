@@ -120,3 +120,12 @@ fn superseded_borders_prove_only_what_the_newest_would() {
         assert_eq!(checked.passed(), newest_proves, "{checked:?}");
     }
 }
+
+#[test]
+fn a_receipt_whose_snapshot_an_old_release_lost_is_set_aside() {
+    let (page, ..) = logged(|_| FAST, |_, _| ());
+    let claim = page.entries[0].record.run.claims()[0];
+    let batch = Unchecked { snapshots: Snapshots::default(), ..page }.check().unwrap();
+    assert!(batch.lacks_snapshot(&claim, Verdict::Proved));
+    assert!(!logged(|_| FAST, |_, _| ()).0.check().unwrap().lacks_snapshot(&claim, Verdict::Proved));
+}

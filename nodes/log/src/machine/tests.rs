@@ -257,6 +257,10 @@ async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
     let refused = log.view(Arc::default()).page(&Filter::default(), 100, Cursor::default());
     assert!(matches!(refused, Err(ReadError::LacksSnapshots)));
 
+    // None of these lists the endpoint, so none can be what a Proved claim named.
+    let fetched = snapshots.heads.iter().map(|&(id, _)| (id, snapshot(id))).collect();
+    assert!(crate::upkeep::drop_impostors(&log.files, &log.state.segments[0], fetched).unwrap().is_empty());
+
     // A second leader starts again from the first.
     let some = Snapshots { heads: snapshots.heads[..2].into(), ..snapshots.clone() };
     log.apply(Command::AddSnapshots { segment: 0, snapshots: some, last: false }).unwrap();
