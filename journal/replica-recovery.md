@@ -80,9 +80,14 @@ The real processes' tests fail under both weakened rules too. A survey runs besi
 | Replicas | Restarts | Also | States |
 |---|---|---|---|
 | 3 | 2 | | 1.1 million |
+| 3 | 2 | three terms, and a second entry in a term | 36 million |
+| 3 | 2 | a message that outlives its sender, and real rollbacks | 163 million |
 | 5 | 1 | | 2.0 million |
 | 5 | 1 | three entries, and a survey is one step | 1.4 million |
-| 5 | 2 | a survey is one step | 2.5 million |
+| 5 | 2 | two entries, and a survey is one step | 14 million |
+| 5 | 3 | a survey is one step | 65 million |
 | 5 | 5 | six terms, late messages and rollbacks | a random walk of 20 million steps |
+
+Two searches were stopped unfinished, having found nothing: five replicas with two restarts and surveys of many steps, and three with four restarts. Both ended for the survey alone.
 
 Two replicas that restart together while a third is dead still wait for it. They may both have lost their disks, and it may hold the only copy of an entry.

@@ -61,7 +61,7 @@ fn deep_five_replicas_and_more_entries() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "may take hours"]
 fn deep_five_replicas_and_two_restarts() {
     assert_holds(Group { restarts: 2, ..FIVE });
 }
@@ -159,7 +159,7 @@ fn deep_terms() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "may take hours"]
 fn deep_power_loss() {
     assert_holds(Group { entries: 2, restarts: 4, ..THREE });
 }
