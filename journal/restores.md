@@ -28,6 +28,8 @@ with its position, and the newer of that and the copy's wins. Holds have no posi
 
 The orders go into the restored replicas' write-ahead logs. Sending them afterwards would leave a moment in which a revoked editor could read.
 
+Replaying a survey as a survey was wrong. It took the anchor's next start on trust, though it might have moved since. Such an anchor is now restored as suspended.
+
 ## Numbers
 
 A fixed leap is not enough, since two restores from one backup would leap alike. The start is the clock's milliseconds, or 2^24 above what the folder has

@@ -10,7 +10,7 @@ use alibi_log::Shards;
 use alibi_log::calls::Retain;
 use alibi_operator::{Folder, Session};
 use alibi_records::receipts::Day;
-use common::{FAR, Network, Ran};
+use common::{FAR, Network, PLACE, Ran, eventually};
 
 impl Network {
     /// Stops a group's replicas, which are named as in `log-710`, and returns their names.
@@ -190,4 +190,28 @@ fn a_shard_that_lost_receipts_says_so_and_keeps_nothing_of_its_old_disks() {
     let (ran, receipts) = network.audit("harbour");
     ran.fails(1, "may have lost receipts");
     assert_eq!(receipts, 2);
+}
+
+#[test]
+fn a_restored_directory_takes_no_anchors_place_on_trust() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let more = format!("[[landmark]]\nname = \"mast\"\naddress = \"{}\"\nplace = \"{PLACE}\"", network.address(7301));
+    fs::write(network.path("more.toml"), more).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.run(&["admin", "resurvey", "tower", PLACE, "--steady", "true"]).ok();
+    network.await_status("2 landmarks");
+
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    network.kill("relay-7301");
+    network.start_node("relay-7301");
+    let suspended = eventually("the mast has registered", || {
+        let status = network.run(&["status", "--json"]).out;
+        if status.contains("place_unconfirmed") { Ok(network.run(&["status"]).out) } else { Err(status) }
+    });
+    assert!(suspended.contains("1 landmarks") && suspended.contains("landmark mast"), "{suspended}");
+    network.run(&["admin", "resurvey", "mast", PLACE]).ok();
+    network.await_status("2 landmarks");
 }

@@ -63,8 +63,11 @@ impl Session {
         }
         let advice = "if a group has lost its majority, stop its survivors, and restore from the folder of the newest";
         ensure!(!wanted.is_empty(), BadInput(format!("nothing was restored; {advice}")));
-        if self.folder.orders()?.roster.is_empty() {
+        if self.folder.orders()?.directory.members.is_empty() {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
+        }
+        if wanted.iter().any(|(group, _)| group.shard.is_none()) {
+            tell("An anchor that was surveyed after the copy, or out of service, waits for `resurvey`: see `alibi status`.".into());
         }
         self.folder.fill_homes(&wanted).await
     }
@@ -87,13 +90,13 @@ impl Folder {
             for peer in &group.members {
                 let gone = || format!("the operator's folder has no home for the replica at {}", peer.address);
                 let home = self.find_home(&peer.key)?.ok_or_else(|| BadInput(gone()))?;
-                let (data, roster) = (fresh(&home), (orders.position, &orders.roster[..]));
+                let data = fresh(&home);
                 if data.exists() {
                     fs::remove_dir_all(&data)?;
                 }
                 match group.shard {
                     Some(shard) => alibi_log::restore(copy, &data, &group.members, shard, &orders.log, start).await?,
-                    None => alibi_directory::restore(copy, &data, &group.members, roster, start).await?,
+                    None => alibi_directory::restore(copy, &data, &group.members, &orders.directory, start).await?,
                 }
                 homes.push(home);
             }

@@ -5,9 +5,7 @@ use std::io;
 use std::time::SystemTime;
 
 use alibi_base::{codec, files};
-use alibi_directory::View;
-use alibi_records::roster::Member;
-use alibi_records::snapshot::SnapshotId;
+use alibi_directory::{Seen, View};
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
@@ -19,10 +17,8 @@ const LEAP: u64 = 1 << 24;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Orders {
-    /// The directory as she last saw it, which was after her last change to it.
-    pub position: u64,
-    pub snapshot: Option<SnapshotId>,
-    pub roster: Vec<Member>,
+    /// She last saw it after her last change to it.
+    pub directory: Seen,
     /// Where the last restore had its groups count on from.
     leapt_to: u64,
     pub log: alibi_log::Orders,
@@ -31,9 +27,8 @@ pub(crate) struct Orders {
 impl Orders {
     /// Another command may have seen something newer meanwhile.
     pub fn see(&mut self, view: &View) {
-        if view.position > self.position {
-            (self.position, self.snapshot) = (view.position, view.snapshot());
-            self.roster = view.roster.members().cloned().collect();
+        if view.position > self.directory.position {
+            self.directory = Seen::of(view);
         }
     }
 
@@ -43,7 +38,7 @@ impl Orders {
     /// than a month old.
     pub fn leap(&mut self, now: SystemTime) -> u64 {
         let clock = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        self.leapt_to = clock.max(self.position.max(self.leapt_to) + LEAP);
+        self.leapt_to = clock.max(self.directory.position.max(self.leapt_to) + LEAP);
         self.leapt_to
     }
 }

@@ -36,7 +36,7 @@ impl Session {
 
     /// The roster and the newest snapshot, as of now. The folder keeps the roster, for a restore.
     pub async fn view(&self) -> anyhow::Result<View> {
-        let last = self.folder.orders()?;
+        let last = self.folder.orders()?.directory;
         self.follower.refresh().await.context("cannot read the directory; `alibi status` says why")?;
         let view = self.follower.view().clone();
         let mut gone_back = view.position < last.position;

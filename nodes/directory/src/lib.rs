@@ -24,5 +24,5 @@ pub use follower::{Follower, Read, Update};
 pub use listing::{Application, Fault, Finding, Listing};
 pub use memory::{Learned, Recalled};
 pub use node::{Config, FOLLOW_WAIT, PUBLISH_INTERVAL, VOLUNTEERS_INTERVAL, create, run};
-pub use restoring::restore;
+pub use restoring::{Seen, restore};
 pub use view::{Event, View};

@@ -5,20 +5,44 @@ use std::path::Path;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_records::roster::Member;
+use alibi_records::snapshot::SnapshotId;
 use serde::{Deserialize, Serialize};
 
+use crate::View;
 use crate::state::Command;
 
 /// A roster is sent in this many parts, so that each fits in a command.
 const PARTS: u8 = 32;
 
-/// Some of the roster as the operator last saw it.
+/// The directory as the operator last saw it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Seen {
+    pub position: u64,
+    pub snapshot: Option<SnapshotId>,
+    pub members: Vec<Member>,
+    /// The anchors that were out of service, perhaps for having moved.
+    unlisted: Vec<PublicKey>,
+}
+
+impl Seen {
+    pub fn of(view: &View) -> Self {
+        let anchors = view.roster.nodes().filter(|node| node.role.surveyed().is_some()).map(|anchor| anchor.key);
+        Self {
+            position: view.position,
+            snapshot: view.snapshot(),
+            members: view.roster.members().cloned().collect(),
+            unlisted: anchors.filter(|key| view.anchors.get(key).is_none()).collect(),
+        }
+    }
+}
+
+/// Some of the members of a [`Seen`].
 #[derive(Serialize, Deserialize)]
 pub struct RosterPart {
-    /// Of the view in which she saw it.
     pub position: u64,
     part: u8,
     pub members: Vec<Member>,
+    pub unlisted: Vec<PublicKey>,
 }
 
 impl RosterPart {
@@ -29,18 +53,13 @@ impl RosterPart {
 
 /// Formats a replica from a backup or a stopped replica's folder. Give every one of `replicas` the same arguments.
 ///
-/// `roster`, which was seen at `position`, replaces the source's if that is older. Snapshots and positions then count
+/// The roster that was `seen` replaces the source's if that is older. Snapshots and positions then count
 /// on from `start`, which must be above any that was ever used.
-pub async fn restore(
-    source: &Path,
-    data: &Path,
-    replicas: &[Peer],
-    (position, roster): (u64, &[Member]),
-    start: u64,
-) -> io::Result<()> {
+pub async fn restore(source: &Path, data: &Path, replicas: &[Peer], seen: &Seen, start: u64) -> io::Result<()> {
     let recall = |part| {
-        let mut part = RosterPart { position, part, members: Vec::new() };
-        part.members = roster.iter().filter(|member| part.covers(&member.key)).cloned().collect();
+        let mut part = RosterPart { position: seen.position, part, members: Vec::new(), unlisted: Vec::new() };
+        part.members = seen.members.iter().filter(|member| part.covers(&member.key)).cloned().collect();
+        part.unlisted = seen.unlisted.iter().filter(|key| part.covers(key)).copied().collect();
         Command::Recall(part)
     };
     let then: Vec<_> = (0..PARTS).map(recall).chain([Command::Leap { start }]).collect();

@@ -17,9 +17,9 @@ use crate::listing::{Application, Listing};
 use crate::memory::Memory;
 use crate::restoring::RosterPart;
 use crate::view::Event;
-use crate::{Finding, Learned, Recalled, View};
+use crate::{Fault, Finding, Learned, Recalled, View};
 
-/// Format 2 lacks the last field, and format 1 the memory of anchors' timings too.
+/// Format 2 lacks what restores leave, and format 1 the memory of anchors' timings too.
 const FORMAT: u8 = 3;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
@@ -33,6 +33,8 @@ pub struct State {
     pub founded: bool,
     /// Where the last restore had snapshots count on from.
     leapt_to: u64,
+    /// Anchors that may have moved since the copy from which the directory was restored. They wait for a survey.
+    doubted: BTreeSet<PublicKey>,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
@@ -80,12 +82,12 @@ impl Machine for State {
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state),
-            Some([2, state @ ..]) => codec::decode(state).map(|(first, memory)| (first, memory, 0)),
-            Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Memory::default(), 0)),
+            Some([2, state @ ..]) => codec::decode(state).map(|(first, memory)| (first, memory, Default::default())),
+            Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Memory::default(), Default::default())),
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        let ((view, listing, founded), memory, leapt_to) = decoded.map_err(io::Error::other)?;
-        Ok(Self { view, listing, memory, founded, leapt_to, history: History(files), recent: VecDeque::new() })
+        let ((view, listing, founded), memory, (leapt_to, doubted)) = decoded.map_err(io::Error::other)?;
+        Ok(Self { view, listing, memory, founded, leapt_to, doubted, history: History(files), recent: VecDeque::new() })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -95,10 +97,13 @@ impl Machine for State {
                 self.record(Event::Roster { enrolled, removed: Vec::new() });
             }
             Command::Found(_) => {}
-            Command::Roster { enrolled, removed } => self.change_roster(enrolled, removed),
+            Command::Roster { enrolled, removed } => {
+                enrolled.iter().map(|member| &member.key).chain(&removed).for_each(|key| _ = self.doubted.remove(key));
+                self.change_roster(enrolled, removed);
+            }
             Command::Redeem { invitation, client } => self.redeem(invitation, client),
             Command::Register(applications) => {
-                return Ok(applications.into_iter().map(|one| self.listing.register(one, &self.view.roster)).collect());
+                return Ok(applications.into_iter().map(|one| self.register(one)).collect());
             }
             Command::Report(findings) => findings.into_iter().for_each(|finding| self.listing.note(finding)),
             Command::Publish(delta) => self.publish(Arc::from(delta))?,
@@ -120,7 +125,7 @@ impl Machine for State {
     }
 
     fn save(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, &self.view, &self.listing, self.founded, &self.memory, self.leapt_to))
+        codec::encode(&(FORMAT, &self.view, &self.listing, self.founded, &self.memory, self.leapt_to, &self.doubted))
     }
 }
 
@@ -133,6 +138,18 @@ impl State {
     /// Whether it was restored, and has published nothing since. Its newest snapshot is then older than clients have used.
     pub fn is_stale(&self) -> bool {
         self.view.number() < self.leapt_to
+    }
+
+    fn register(&mut self, application: Application) -> Option<Standing> {
+        let key = application.key;
+        let standing = self.listing.register(application, &self.view.roster)?;
+        Some(if self.suspend_if_doubted(key) { Standing::Contradicted } else { standing })
+    }
+
+    fn suspend_if_doubted(&mut self, key: PublicKey) -> bool {
+        let run = self.listing.last_run(&key).filter(|_| self.doubted.contains(&key));
+        run.inspect(|&(_, circuit_key)| self.listing.note(Finding { key, circuit_key, fault: Fault::Contradicted }))
+            .is_some()
     }
 
     fn change_roster(&mut self, enrolled: Vec<Member>, removed: Vec<PublicKey>) {
@@ -160,8 +177,17 @@ impl State {
         let removed = roster.members().map(|member| member.key).filter(|key| part.covers(key) && !kept.contains(key));
         // The roster has no order of its own, and every replica must do the same.
         let removed = BTreeSet::from_iter(removed).into_iter().collect();
-        let enrolled = part.members.into_iter().filter(|member| roster.get(&member.key) != Some(member)).collect();
-        self.change_roster(enrolled, removed);
+        let changed = part.members.into_iter().filter(|member| roster.get(&member.key) != Some(member));
+        // The copy has no times by which to check a place that was surveyed after it. At the same place, its times stay.
+        let (surveyed, others): (Vec<_>, Vec<_>) =
+            changed.partition(|member| member.role.surveyed() != roster.surveyed(&member.key));
+        let doubted: Vec<_> = surveyed.iter().map(|member| member.key).chain(part.unlisted).collect();
+        self.change_roster(surveyed, removed);
+        self.record(Event::Roster { enrolled: others, removed: Vec::new() });
+        for key in doubted {
+            self.doubted.insert(key);
+            self.suspend_if_doubted(key);
+        }
         // The other parts are compared with the same position.
         (self.view.position, self.founded) = (position, true);
     }

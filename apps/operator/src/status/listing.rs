@@ -92,7 +92,12 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
     view.anchors.get(anchor).is_none().then(|| match standings.get(anchor) {
         None => (Cause::AnchorUnlisted, "it has not registered; if it is running, its log says why".to_owned()),
         Some(standing) if standing.is_listed() => (Cause::AnchorUnlisted, "it waits for the next snapshot".to_owned()),
-        Some(standing @ (Standing::Unconfirmed | Standing::NeedsSurvey | Standing::Contradicted)) => {
+        Some(Standing::Contradicted) => (
+            Cause::PlaceUnconfirmed,
+            "suspended, by timings that contradict its place or by a restore: check its place, and `resurvey` it"
+                .to_owned(),
+        ),
+        Some(standing @ (Standing::Unconfirmed | Standing::NeedsSurvey)) => {
             (Cause::PlaceUnconfirmed, standing.to_string())
         }
         Some(standing) => (Cause::AnchorUnlisted, standing.to_string()),
