@@ -18,6 +18,8 @@ const TOLERATED_DELAY_US: f32 = 1_500.0;
 const AMPLE_SPARE: f32 = 4_000.0;
 /// A relay whose load should make packets wait this long is crowded.
 const CROWDED_US: f32 = 100.0;
+/// Of the load at which a relay stops admitting.
+const NEARLY_FULL: f32 = 0.7;
 /// The packets a second that a circuit usually adds.
 const CIRCUIT_LOAD: f32 = 10.0;
 /// A relay of ten times this capacity makes one round trip in a hundred late.
@@ -103,6 +105,11 @@ impl Node {
 
     pub fn is_crowded(&self) -> bool {
         self.expected_wait_us > CROWDED_US
+    }
+
+    /// Clients on such a relay save their receipts later and keep no standby, so a short queue is not enough.
+    pub fn is_nearly_full(&self) -> bool {
+        self.load > NEARLY_FULL * full_load(self.entry.capacity as f32)
     }
 
     pub fn blame(&mut self, share: f32) {

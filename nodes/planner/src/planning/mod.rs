@@ -157,7 +157,7 @@ fn assemble<'a>(scene: &Scene<'a>, drawn: &[Forecast<'a>]) -> Plan {
         hops: route.hops.map(&mut index_of),
         rtt_us: micros(route.rtt),
         slack_us: micros(scene.setting.plain_slack(route.weighed_slack)),
-        crowded: route.hops.iter().any(|node| node.is_crowded()),
+        crowded: route.hops.iter().any(|node| node.is_nearly_full()),
     };
     let routes = routes.iter().take(MOST_ROUTES).map(route).collect();
     let relays = relays.into_iter().map(|node| node.entry.clone()).collect();
