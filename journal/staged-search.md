@@ -77,6 +77,9 @@ A client that saves promptly spends a cell each way on every few claims, which d
 | And no standby there | 70%, in a shorter run | 57% |
 | And a full relay counts as two tries and not three, with at least 2 s before the next | 80% | 76% |
 
+A route is crowded when a relay is at 70% of the load that it admits. Counting any queue of 0.1 ms gave the same share in `surge` (80% against 79%), and doubled the wait to be saved at p99 in
+plain `fenwater`.
+
 With claims that always gathered for 2 s, real processes had proved 90%. What is left is churn: 140 circuits a second are still replaced. The price is paid only in a crowd, where a receipt
 takes 2.5 s to be saved at p99, and held offers wait up to 8 s.
 

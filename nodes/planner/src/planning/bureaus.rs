@@ -1,12 +1,13 @@
 //! Which other bureaus a client should try.
 
+use alibi_base::Hash;
 use rand::Rng;
 
-use super::Planning;
 use super::scene::Scene;
 use super::score::{LEAST_SLACK, SAFE_SLACK};
 use super::search::Search;
 use super::setting::Setting;
+use super::{Planning, REFUSAL_KEPT_S};
 use crate::map::{Map, Node, Outlook, Spot, Traffic};
 use alibi_protocol::advice::Request;
 
@@ -16,18 +17,30 @@ const MOST_NAMED: usize = alibi_protocol::advice::Refusal::MOST_BUREAUS;
 const SHUFFLE: f32 = 2.0;
 
 impl Planning {
+    /// A client who is refused by one bureau after another gets the same ranking each time.
+    pub(super) fn other_bureaus(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Vec<String> {
+        let Request { goal, pings, jitter_us, ipv6_only, .. } = request;
+        let key = Hash::of("alibi plan bureaus", &(&goal.client, &goal.policy, pings, jitter_us, ipv6_only));
+        let key = (key, map.now_s() / REFUSAL_KEPT_S);
+        let ranked = self.bureaus.get(&key).unwrap_or_else(|| self.ranked_bureaus(map, request, random));
+        if !map.is_sparse() {
+            self.bureaus.insert(key, ranked.clone());
+        }
+        let asked = map.find(&goal.endpoint).and_then(|node| node.entry.endpoint_name());
+        ranked.into_iter().filter(|name| Some(name.as_str()) != asked).take(MOST_NAMED).collect()
+    }
+
     /// Those that are safe come first, roughly by nearness, and then the others by their slack. It counts on the
     /// client finding a first link that is faster than most, as a few pings usually do.
-    pub(super) fn other_bureaus(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Vec<String> {
-        let (client, asked) = (Spot::from(request.goal.client.centre), map.find(&request.goal.endpoint));
-        let is_other = |node: &&Node| asked.is_none_or(|it| it.entry.endpoint_name() != node.entry.endpoint_name());
-        let mut others: Vec<&Node> = map.endpoints().filter(is_other).filter(|it| it.missed_by.is_empty()).collect();
-        others.sort_by_key(|node| node.entry.endpoint_name());
-        others.dedup_by_key(|node| node.entry.endpoint_name());
-        others.sort_by_cached_key(|node| (client.floor_us(&node.spot) * random.random_range(1.0..SHUFFLE)) as u32);
+    fn ranked_bureaus(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Vec<String> {
+        let client = Spot::from(request.goal.client.centre);
+        let mut bureaus: Vec<&Node> = map.endpoints().filter(|node| node.missed_by.is_empty()).collect();
+        bureaus.sort_by_key(|node| node.entry.endpoint_name());
+        bureaus.dedup_by_key(|node| node.entry.endpoint_name());
+        bureaus.sort_by_cached_key(|node| (client.floor_us(&node.spot) * random.random_range(1.0..SHUFFLE)) as u32);
 
         let (mut first, mut named) = (None, Vec::new());
-        for endpoint in others.into_iter().take(MOST_TRIED) {
+        for endpoint in bureaus.into_iter().take(MOST_TRIED) {
             let Ok(setting) = Setting::new(self, Traffic::Present, map, request, endpoint) else { continue };
             let first = first.get_or_insert_with(|| setting.first_links(Outlook::Hopeful));
             let slack = Search::new(&Scene::from(&setting, Outlook::Sure, first.clone())).promise();
@@ -37,6 +50,6 @@ impl Planning {
             }
         }
         named.sort_by_key(|&(slack, _)| -slack.min(SAFE_SLACK));
-        named.into_iter().take(MOST_NAMED).map(|(_, name)| name.to_owned()).collect()
+        named.into_iter().take(MOST_NAMED + 1).map(|(_, name)| name.to_owned()).collect()
     }
 }

@@ -65,13 +65,20 @@ pub struct Planning {
     geometry: Geometry,
     /// By the request, and the period in which it came.
     refusals: Cache<(Hash, u32), Cause>,
+    bureaus: Cache<(Hash, u32), Vec<String>>,
     /// The present second, and the refusals in it that named other bureaus only as advice.
     advised: Mutex<(u32, u32)>,
 }
 
 impl Planning {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, geometry: Geometry::new(), refusals: Cache::new(KEPT_REFUSALS), advised: Mutex::default() }
+        Self {
+            settings,
+            geometry: Geometry::new(),
+            refusals: Cache::new(KEPT_REFUSALS),
+            bureaus: Cache::new(KEPT_REFUSALS),
+            advised: Mutex::default(),
+        }
     }
 
     pub fn answer(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Answer {
