@@ -184,7 +184,8 @@ impl Health {
                     (true, true) => -2,
                     (true, false) if self.passed => {
                         self.probe_at = turn.back_off(FIRST_GAP, self.probes.saturating_sub(1), LONGEST_GAP);
-                        0
+                        // Only agreement in a row shows a detour.
+                        PASS - 1 - self.score
                     }
                     _ => -1,
                 }

@@ -116,9 +116,12 @@ impl Core {
                 },
                 Err(cause) => (attempt, cause.clone()),
             };
-            let hopeless =
-                bar.is_some() || self.abandoned || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
-            let patience = if blocked && !self.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
+            // A retry sits out a back-off, since its refusal would leave her not knowing whether the message arrived.
+            let is_retry = attempt.earlier.is_some();
+            let hopeless = bar.as_ref().is_some_and(|bar| !is_retry || !matches!(bar, Refusal::Plan(_)))
+                || self.abandoned
+                || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
+            let patience = if blocked && !is_retry && !self.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
             if !hopeless && !turn.reached(attempt.since + patience) {
                 self.waiting.push_front(attempt);
                 break;

@@ -85,6 +85,8 @@ pub struct Sim {
     pub shown_to: BTreeSet<usize>,
     pub packet_count: u64,
     pub request_bytes: usize,
+    /// Whether somebody drops every payload cell, and nothing else.
+    pub drops_payload: bool,
     pub loss: f64,
     /// Added to every packet.
     pub queue: Duration,
@@ -162,6 +164,7 @@ impl Sim {
             shown_to: BTreeSet::new(),
             packet_count: 0,
             request_bytes: 400,
+            drops_payload: false,
             loss: 0.0,
             queue: Duration::ZERO,
             last_mile: Default::default(),
@@ -297,7 +300,7 @@ impl Sim {
             let (loss, jitter) = if from == CLIENT || to == CLIENT { self.last_mile } else { Default::default() };
             let mut draw = || self.random.random_range(f64::EPSILON..1.0);
             let delay = delay + if jitter.is_zero() { jitter } else { jitter.mul_f64(-draw().ln()) };
-            let lost = loss > 0.0 && draw() < loss;
+            let lost = loss > 0.0 && draw() < loss || self.drops_payload && tag != 0 && from != CLIENT;
             if !lost && !self.dead.contains(&to) && !self.random.random_bool(self.loss) {
                 self.in_flight.insert(((self.now + delay).raw_ns, self.packet_count), Packet { from, to, bytes, tag });
             }

@@ -39,17 +39,22 @@ fn cost(sim: &mut Sim) -> (usize, usize) {
 }
 
 #[test]
-fn a_passing_queue_on_every_circuit_costs_one_round_trip_and_no_circuit() {
-    for seed in 200..210 {
+fn a_passing_queue_on_every_circuit_costs_one_round_trip_and_seldom_a_change_of_circuit() {
+    let mut changes = 0;
+    for seed in 200..300 {
         let mut sim = working(seed);
         sim.slow = Some((ENDPOINT, 30..=150));
         offer_each_half_second(&mut sim, 5);
         sim.slow = None;
         offer_each_half_second(&mut sim, 10);
         assert!(sim.try_one().is_proved());
-        assert_eq!(cost(&mut sim), (1, 1), "seed {seed}");
+        let (circuits, unproved) = cost(&mut sim);
+        assert_eq!(unproved, 1, "seed {seed}");
         assert!(sim.history().values().filter_map(|trip| trip.refused.as_ref()).all(Refusal::is_busy));
+        changes += circuits - 1;
     }
+    // Two probes of a queue may agree by chance, and a standby may be the first to find it gone.
+    assert!(changes <= 10, "{changes}");
 }
 
 #[test]
@@ -239,5 +244,41 @@ fn a_client_of_an_overloaded_network_soon_sends_little() {
         // One that is served makes 14 a second.
         let rates = packets.map(|packets| packets / 200);
         assert!(rates[0] < 25 && rates[1].max(rates[2]) < 8, "{endpoint_ms:?} {jitter_ms}: {rates:?} a second");
+    }
+}
+
+#[test]
+fn while_counts_fade_a_lasting_detour_still_stops_a_circuit_at_the_fourth() {
+    let mut sim = working_with(330, |profile| profile.max_unproved = None);
+    sim.last_mile.0 = 0.02;
+    sim.load(60, 10.0);
+    sim.last_mile.0 = 0.0;
+    sim.load(10, 10.0);
+    let before = sim.try_one();
+    assert!(sim.core.counts.has_faded());
+    sim.diversion = Duration::from_millis(30);
+    offer_each_half_second(&mut sim, 12);
+    let diverted = |trip: &&Trip| trip.sent.is_some_and(|sent| sent.at > before.sent.unwrap().at);
+    let trips = sim.history();
+    assert_eq!(trips.values().filter(diverted).filter(|trip| trip.circuit() == before.circuit()).count(), 4);
+}
+
+#[test]
+fn payload_that_is_all_diverted_or_dropped_brings_long_pauses_however_seldom_she_sends() {
+    for (drops, gap_s) in [(false, 1), (true, 1), (false, 100), (true, 100)] {
+        let mut sim = working_with(340, |profile| profile.max_unproved = None);
+        (sim.drops_payload, sim.diversion) = (drops, Duration::from_millis(30));
+        let is_paused = |event: &crate::Event| matches!(event, crate::Event::Blocked(Refusal::Paused(_)));
+        for _ in 0..(600 / gap_s).max(60) {
+            sim.offer();
+            sim.run_s(gap_s);
+        }
+        let (circuits, _) = cost(&mut sim);
+        assert!(sim.events.iter().any(|(_, event)| is_paused(event)), "{drops} {gap_s}");
+        let paused = sim.history().values().filter(|trip| matches!(trip.refused, Some(Refusal::Paused(_)))).count();
+        assert!(
+            if gap_s == 1 { paused > 500 && circuits <= 14 } else { paused > 0 },
+            "{drops} {gap_s}: {paused} {circuits}"
+        );
     }
 }
