@@ -63,6 +63,9 @@ impl Core {
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
             WireEvent::Probed { outcome, .. } => {
                 circuit.health.heard_endpoint(turn.now);
+                if let (Ok(timings), Some(prover)) = (outcome, &circuit.prover) {
+                    self.lateness.answered(timings.rtt_us, prover.least_rtt_us);
+                }
                 self.probed(index, outcome.ok(), turn);
             }
             WireEvent::Pong { hop, rtt } => {

@@ -25,14 +25,15 @@ const QUEUED_US: u32 = 20_000;
 /// The gaps between probes of a queue double from the first, and the circuit is left after a time from the range.
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
-const QUEUE_PATIENCE_S: std::ops::Range<f32> = 3.0..6.0;
+const QUEUE_PATIENCE_S: std::ops::Range<f32> = 4.0..9.0;
 /// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
 const WITNESSED: u8 = 2;
 const LEAST_SILENCE: Duration = Duration::from_millis(300);
+const SILENT_TIMEOUTS: u32 = 2;
 /// An endpoint gets longer, since all its clients would come back at once if it was only slow.
 const ENDPOINT_SILENCE: Duration = Duration::from_millis(800);
 /// While nothing at all is heard, it is dead after this.
-const LONGEST_SILENCE: Duration = Duration::from_secs(3);
+const LONGEST_SILENCE: Duration = Duration::from_secs(6);
 
 pub struct Health {
     pub slack: Slack,
@@ -218,7 +219,7 @@ impl Health {
                 RELAYS => ENDPOINT_SILENCE,
                 _ => LEAST_SILENCE,
             };
-            if silence.lost > WITNESSED.into() && silence.since + longest <= turn.now {
+            if silence.lost > WITNESSED.into() && silence.since + longest.max(SILENT_TIMEOUTS * timeout) <= turn.now {
                 return Some(Duty::Dead { hop });
             }
         }

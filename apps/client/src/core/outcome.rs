@@ -101,6 +101,7 @@ impl Core {
             replied.unwrap_or(turn.now),
         );
 
+        measured.into_iter().for_each(|timings| self.lateness.answered(timings.rtt_us, prover.least_rtt_us));
         let slack_us = measured.ok().and_then(|timings| prover.timed(timings));
         let is_held = matches!(circuit.role, Role::Active | Role::Standby);
         let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| circuit.health.timed(slack_us, turn));
