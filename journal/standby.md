@@ -6,7 +6,7 @@ On a mobile link ordinary jitter looked like a queue, four lost cells burned a c
 **Now.** A circuit has one estimate of slack and jitter, and one state: fit, or being probed. A new circuit, a late one and a silent one differ only in
 where their score starts. The score is probes in time less late ones, which needs no model of the jitter. One debt paces all tries.
 
-All figures are single runs of the simulator, which has no CPU limit, unless they say otherwise.
+A standby was built after two round trips when these were measured. It now waits for thirty, to spare a cold start. All figures are single runs of the simulator, which has no CPU limit, unless they say otherwise.
 
 ## The standby against rebuilding
 
@@ -42,6 +42,8 @@ Guards' strikes and the short list of dead relays stay for what they prevent, an
   meanwhile took the offers held over 300 ms from 1,252 to 253.
 - **Short time-outs collapsed a cold start** at scale 1 on real processes: nothing was Proved. The simulator could not show it. Builds that were only slow were abandoned
   and repeated, and a plan asked for again after 250 ms tripled a busy planner's work. Time-outs now lengthen together.
+- **A burst of eight times the load still proves nothing** on 8 real cores that were three quarters busy, and the rate took 35 s to come back; after a 2 s freeze, about 20 s.
+  Nothing admits payload by CPU. After 45 s without the directory it took 2 s. Late answers have lengthened time-outs since, and that was not measured again.
 - **A query can overtake a held cell**, which then reads as lost. The old 300 ms hid that. A status that was itself overdue is not believed the first time.
 - **Fading must match an outside count exactly**, since an early stop turns fading on early. Where the order or size of round trips is not known in time, the count is
   rounded up, and its stop is not one of the two. The same three relays in two orders share a count, and are treated so too.

@@ -68,6 +68,7 @@ impl Core {
         let next = match &mut self.choosing.stage {
             Stage::Free => self.next_step(turn),
             Stage::Until(until) => turn.reached(*until).then_some(Stage::Free),
+            Stage::Asking { .. } | Stage::Drawn { .. } if !self.lateness.allows_set_up(turn) => None,
             Stage::Asking { .. } => self.ask_for_plan(turn),
             Stage::Scouting { challenges, until } => {
                 (challenges.iter().all(|challenge| challenge.answered) || turn.reached(*until)).then_some(Stage::Free)

@@ -18,7 +18,7 @@ use super::lease::Leases;
 use super::outbox::Sealed;
 use super::service::Service;
 use super::slack::{Slack, slack_us};
-use super::turn::{Action, Turn};
+use super::turn::{Action, Turn, time};
 use crate::Outlook;
 use crate::chooser::Choice;
 
@@ -116,7 +116,6 @@ impl Prover {
     }
 
     pub fn outlook(&self) -> Outlook {
-        let time = |micros: u32| Duration::from_micros(micros.into());
         let landmarks = self.context.context.landmarks().count();
         let max_rtt_us = |last: Timings| Some(last.rtt_us.saturating_add_signed(self.terms.tightest(&last)?.1 as i32));
         Outlook {

@@ -15,7 +15,7 @@ use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
 use super::lease::Needs;
 use super::outbox::Chance;
-use super::turn::{Turn, micros};
+use super::turn::{Turn, micros, time};
 use super::{Core, Phase, shards};
 use crate::store::Slot;
 use crate::{Event, Refusal};
@@ -64,7 +64,7 @@ impl Core {
             WireEvent::Probed { outcome, .. } => {
                 circuit.health.heard_endpoint(turn.now);
                 if let (Ok(timings), Some(prover)) = (outcome, &circuit.prover) {
-                    self.lateness.answered(timings.rtt_us, prover.least_rtt_us);
+                    self.lateness.answered(time(timings.rtt_us), time(prover.least_rtt_us), turn);
                 }
                 self.probed(index, outcome.ok(), turn);
             }
@@ -230,8 +230,13 @@ impl Core {
         let provers = || chosen().filter_map(|circuit| circuit.prover.as_ref());
         let for_payload = self.choosing.goal().is_some() && self.choosing.refusal.is_none();
         // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.
+        let awaits_reply = self.circuits.iter().any(Circuit::has_flights);
         let queueing = self.choosing.refusal.as_ref().is_some_and(Refusal::is_busy);
-        let due = if queueing { self.leases.is_doubted() } else { self.leases.is_due(for_payload, riding, turn) };
+        let due = if queueing {
+            self.leases.is_doubted()
+        } else {
+            self.leases.is_due(for_payload, riding || awaits_reply, turn)
+        };
         let all_asked = provers().map(|prover| prover.vouched(&self.leases).is_some()).min() == Some(true);
         if !due && all_asked && self.choosing.drawn().is_empty() {
             return self.leases.suffices();

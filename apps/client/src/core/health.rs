@@ -157,7 +157,9 @@ impl Health {
     /// Takes the time that a round trip had to spare, and returns whether it was late by more than jitter.
     pub fn timed(&mut self, slack_us: i32, turn: &mut Turn) -> bool {
         let surprise = self.slack.is_surprise(slack_us);
-        self.slack.learn(slack_us);
+        if !surprise {
+            self.slack.learn(slack_us);
+        }
         // The planted bug sends on through a detour, which probes would stop as well as the count does.
         if surprise && !planted(Fault::PayloadAfterCount) {
             self.doubt(turn);

@@ -5,31 +5,49 @@
 
 use std::time::Duration;
 
+use alibi_base::Stamp;
+
+use super::turn::Turn;
+
 const STEP: Duration = Duration::from_millis(60);
 const MOST: Duration = Duration::from_millis(1_500);
+/// An answer this late has met an overload, and nothing is set up for so many times as long.
+const OVERLOAD: Duration = Duration::from_millis(250);
+const QUIET_TIMES: u32 = 12;
 
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Lateness(Duration);
+pub struct Lateness {
+    by: Duration,
+    quiet_until: Stamp,
+}
 
 impl Lateness {
     pub fn get(self) -> Duration {
-        self.0
+        self.by
     }
 
     pub fn timed_out(&mut self) {
-        self.0 = (2 * self.0 + STEP).min(MOST);
+        self.by = (2 * self.by + STEP).min(MOST);
     }
 
     /// Takes the RTT of an answer. One that comes long after its time shows a network that is slow, and not broken.
-    pub fn answered(&mut self, rtt_us: u32, least_rtt_us: u32) {
-        let late = Duration::from_micros(rtt_us.saturating_sub(least_rtt_us).into());
+    pub fn answered(&mut self, rtt: Duration, expected: Duration, turn: &mut Turn) {
+        let late = rtt.saturating_sub(expected).min(MOST);
         if late > 2 * STEP {
-            self.0 = self.0.max(late).min(MOST);
+            self.by = self.by.max(late);
         }
+        if late > OVERLOAD && self.quiet_until <= turn.now {
+            self.quiet_until = turn.back_off(late * QUIET_TIMES, 0, Duration::MAX);
+        }
+    }
+
+    /// Whether to ask for what a new circuit needs, or build one.
+    pub fn allows_set_up(&self, turn: &mut Turn) -> bool {
+        turn.reached(self.quiet_until)
     }
 
     /// A circuit has opened, or a round trip was Proved.
     pub fn in_time(&mut self) {
-        self.0 = self.0 * 2 / 3;
+        self.by = self.by * 2 / 3;
     }
 }

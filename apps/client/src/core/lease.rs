@@ -18,9 +18,9 @@ use crate::Refusal;
 
 /// Payload leaves only under a lease this young, so that it can end within [`LEASE_MS`].
 const USABLE: Duration = Duration::from_millis(LEASE_MS as u64 - 2_000);
-/// The ages from which a renewal rides on a data cell, and gets a cell of its own. A reply may wait on a slow service,
-/// so leases stay young.
-const RENEW_AT: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(10)];
+/// The ages from which a renewal rides on a data cell, or leaves while a reply is awaited, and from which it
+/// gets a cell of its own anyway. A reply may wait on a slow service, so leases in use stay young.
+const RENEW_AT: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(20)];
 /// A client that can send nothing still renews this often, which keeps its circuit open.
 const IDLE_RENEWAL: Duration = Duration::from_secs(60);
 /// A request that rides on a data cell is answered on the reply, if the service is this quick.
@@ -183,7 +183,7 @@ impl Leases {
         }
     }
 
-    /// Whether the lease is old or in doubt. `riding` says that a cell is about to leave anyway.
+    /// Whether the lease is old or in doubt. `riding` says that a cell is about to leave anyway, or a reply is awaited.
     pub fn is_due(&mut self, for_payload: bool, riding: bool, turn: &mut Turn) -> bool {
         let renew_at = if for_payload { RENEW_AT[usize::from(!riding)] } else { IDLE_RENEWAL };
         let left =

@@ -10,7 +10,7 @@ use super::Core;
 use super::circuit::Role;
 use super::flight::{Attempt, Flight, Left, cells};
 use super::outbox::Mark;
-use super::turn::{Action, Turn};
+use super::turn::{Action, Turn, time};
 use crate::{Event, Expiry};
 
 fn reason(flaw: Flaw) -> Reason {
@@ -101,7 +101,9 @@ impl Core {
             replied.unwrap_or(turn.now),
         );
 
-        measured.into_iter().for_each(|timings| self.lateness.answered(timings.rtt_us, prover.least_rtt_us));
+        measured
+            .into_iter()
+            .for_each(|timings| self.lateness.answered(time(timings.rtt_us), time(prover.least_rtt_us), turn));
         let slack_us = measured.ok().and_then(|timings| prover.timed(timings));
         let is_held = matches!(circuit.role, Role::Active | Role::Standby);
         let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| circuit.health.timed(slack_us, turn));

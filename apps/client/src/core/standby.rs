@@ -9,8 +9,8 @@ use super::circuit::Role;
 use super::turn::Turn;
 use crate::chooser::Ending;
 
-/// A session that has sent no more than this may be a lone message, which needs no standby.
-const FEW_ROUND_TRIPS: u64 = 1;
+/// A standby costs about three round trips, so a session gets one only once it has sent this many.
+const FEW_ROUND_TRIPS: u64 = 30;
 /// Clients that start together need the network for their first circuits.
 const AFTER_START: Duration = Duration::from_secs(10);
 /// The waits between tries at a standby. Some clients have only one circuit that works.

@@ -126,3 +126,7 @@ pub fn short_ms(wait: Duration) -> u16 {
 pub fn micros(time: Duration) -> u32 {
     time.as_micros().try_into().unwrap_or(u32::MAX)
 }
+
+pub fn time(micros: u32) -> Duration {
+    Duration::from_micros(micros.into())
+}

@@ -93,6 +93,7 @@ fn a_queue_that_lasts_is_left_too_and_is_seldom_probed() {
 /// A client that has had time to get a standby, and the relays of the circuit in use.
 fn settled(seed: u64) -> (Sim, [usize; 3]) {
     let mut sim = working(seed);
+    sim.load(5, 10.0);
     let relays = sim.try_one().sent.unwrap().relays.map(|key| node(&sim, key));
     (sim, relays)
 }
@@ -117,7 +118,7 @@ fn a_message_whose_relay_dies_is_finished_on_the_standby_within_a_second() {
         sim.dead.insert(relays[hop]);
         let (offered, first) = (sim.now, sim.try_one());
         let second = &sim.history()[&first.retry.unwrap()];
-        assert_eq!(first.retry, Some(3 + Offer::TAGS));
+        assert_eq!(first.retry.map(|tag| tag / Offer::TAGS), Some(1));
         assert!(first.replied.is_none() && first.saved.is_some() && !first.is_proved() && second.is_proved());
         assert!(second.replied.unwrap().at_most_since(offered) < Duration::from_secs(1), "seed {seed}");
     }
@@ -126,10 +127,10 @@ fn a_message_whose_relay_dies_is_finished_on_the_standby_within_a_second() {
 #[test]
 fn a_retry_never_goes_to_another_process_than_its_first_attempt() {
     let (mut sim, _) = settled(250);
-    sim.offer();
+    let tag = sim.offer();
     sim.restart_endpoint();
     assert!(sim.try_one().refused.is_none());
-    let retry = sim.history()[&3].retry.unwrap();
+    let retry = sim.history()[&tag].retry.unwrap();
     assert_eq!(sim.history()[&retry].refused, Some(Refusal::BureauChanged));
 }
 
