@@ -259,7 +259,7 @@ mod tests {
                 measured: Ok(timings),
             };
             let mut tally = Tally::new(Question { policy: Some(never("BY")), ..Question::default() });
-            tally.receipt(&circuit, Day(1), &claim, Verdict::Proved);
+            tally.receipt(&circuit, Day(1), &claim, Verdict::FORGED);
             tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
             tally.report()
         };

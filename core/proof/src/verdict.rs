@@ -49,11 +49,17 @@ impl std::ops::Deref for StageTimes {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
+    /// No other crate can write this, but in a pattern: it comes from [`Terms::judge`](crate::Terms::judge), or is decoded.
+    #[non_exhaustive]
     Proved,
     Unproved(Reason),
 }
 
 impl Verdict {
+    /// For tests and benchmarks that play the log. The product is built without it.
+    #[cfg(feature = "forged")]
+    pub const FORGED: Self = Self::Proved;
+
     pub fn is_proved(self) -> bool {
         self == Self::Proved
     }

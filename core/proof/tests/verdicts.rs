@@ -2,7 +2,7 @@
 
 use alibi_base::{Hash, codec};
 use alibi_places::cities;
-use alibi_proof::Verdict::{Proved, Unproved};
+use alibi_proof::Verdict::Unproved;
 use alibi_proof::{
     Alliance, AtLeast, Borders, Disc, LEASE_MS, Landmark, Point, Policy, Reason, StageTimes, Terms, Timings,
 };
@@ -38,7 +38,7 @@ fn never_once_proves_only_between_its_limits_and_on_a_live_lease() {
     let terms = terms(&policy("RU", false), &[BERLIN, PARIS]).unwrap();
     let (least, most) = (terms.least_rtt_us(), terms.max_rtt_us().unwrap());
     let judge = |rtt_us, age_ms| terms.judge(&timed(rtt_us, None), age_ms);
-    assert_eq!([judge(least, 0), judge(most, LEASE_MS)], [Proved; 2]);
+    assert!(judge(least, 0).is_proved() && judge(most, LEASE_MS).is_proved());
     assert_eq!([judge(least - 1, 0), judge(0, u32::MAX)], [Unproved(Reason::TooFast); 2]);
     assert_eq!([judge(most + 1, 0), judge(u32::MAX, 0)], [Unproved(Reason::TooSlow); 2]);
     assert_eq!(judge(most, LEASE_MS + 1), Unproved(Reason::StaleLease));
@@ -58,7 +58,7 @@ fn each_stage_answers_only_for_itself() {
     let judge =
         |times: &[u32]| terms.judge(&Timings { stages: StageTimes::new(times), ..timed(times.iter().sum(), None) }, 0);
     let most: Vec<u32> = terms.stages().iter().map(|stage| stage.max_rtt_us().unwrap()).collect();
-    assert_eq!(judge(&most), Proved);
+    assert!(judge(&most).is_proved());
     assert_eq!(judge(&[most.iter().sum()]), Unproved(Reason::TooSlow), "one RTT has only the tightest leg's room");
     for (index, stage) in terms.stages().iter().enumerate() {
         // However quick the others are, they lend it nothing.
@@ -131,13 +131,13 @@ fn the_frontier_is_the_never_twice_rule_applied_to_every_country() {
 #[test]
 fn never_twice_needs_both_legs_and_adds_to_never_once() {
     let both = terms(&policy("RU", true), &[BERLIN, PARIS]).unwrap();
-    assert_eq!(both.judge(&timed(10_000, Some((1_000, 1_000))), 0), Proved);
+    assert!(both.judge(&timed(10_000, Some((1_000, 1_000))), 0).is_proved());
     assert_eq!(both.judge(&timed(10_000, Some((1_000, 5_000))), 0), Unproved(Reason::LegTooSlow));
     assert_eq!(both.judge(&timed(20_000, Some((1_000, 1_000))), 0), Unproved(Reason::TooSlow));
     let no_trailer = Timings { exit_rtt_us: None, ..timed(10_000, Some((1_000, 1_000))) };
     assert_eq!(both.judge(&no_trailer, 0), Unproved(Reason::MissingLegTime));
     let alone = terms(&policy("", true), &[BERLIN, PARIS]).unwrap();
-    assert_eq!(alone.judge(&timed(900_000, Some((1_000, 1_000))), 0), Proved);
+    assert!(alone.judge(&timed(900_000, Some((1_000, 1_000))), 0).is_proved());
 }
 
 #[test]

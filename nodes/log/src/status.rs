@@ -28,7 +28,7 @@ impl Totals {
         self.closed_sessions += u64::from(matches!(record.run.body, Body::Close { .. }));
         for verdict in &record.verdicts {
             match verdict {
-                Verdict::Proved => self.proved += 1,
+                Verdict::Proved { .. } => self.proved += 1,
                 Verdict::Unproved(reason) => *self.unproved.entry(*reason).or_default() += 1,
             }
         }

@@ -25,9 +25,9 @@ const HUBS: usize = 3;
 
 /// The planners that the roster lists. Clones share one state.
 #[derive(Clone)]
-pub struct Planners(Arc<Shared>);
+pub struct Planners(Arc<State>);
 
-struct Shared {
+struct State {
     node: Node,
     directory: Follower,
     feedback: Mutex<Vec<Feedback>>,
@@ -49,7 +49,7 @@ impl Planners {
     /// Call this inside a tokio runtime.
     pub fn new(node: Node, directory: Follower) -> Self {
         let (feedback, failed_at, starts) = Default::default();
-        let shared = Arc::new(Shared { node, directory, feedback, failed_at, starts });
+        let shared = Arc::new(State { node, directory, feedback, failed_at, starts });
         tokio::spawn(pass_on_feedback(Arc::downgrade(&shared)));
         Self(shared)
     }
@@ -83,7 +83,7 @@ impl Planners {
     }
 }
 
-impl Shared {
+impl State {
     fn is_avoided(&self, planner: &Peer) -> bool {
         self.failed_at.lock().get(&planner.key).is_some_and(|failed_at| failed_at.elapsed() < AVOID_FOR)
     }
@@ -113,7 +113,7 @@ impl Shared {
 }
 
 /// This also calls each avoided planner with nothing to say, and so notices at once when it is back.
-async fn pass_on_feedback(shared: Weak<Shared>) {
+async fn pass_on_feedback(shared: Weak<State>) {
     loop {
         tokio::time::sleep(FEEDBACK_EVERY).await;
         let Some(shared) = shared.upgrade() else { return };

@@ -8,14 +8,14 @@ use alibi_net::seam::Frame;
 
 use crate::links::{Links, lands};
 use crate::tag::Mark;
-use crate::{Earth, Node, NodeId, Physics, Settings, Shared};
+use crate::{Common, Earth, Node, NodeId, Physics, Settings};
 
 /// No worker waits for the table of links to grow, so it may be large.
 const MOST_LINKS: usize = 4_000_000;
 
 /// Gives each packet the fate that a worker would, and keeps the same record of its route.
 pub struct Courier {
-    shared: Arc<Shared>,
+    shared: Arc<Common>,
     links: Links,
 }
 

@@ -90,7 +90,7 @@ impl Settings {
 
 /// A running Earth. Dropping it stops its threads.
 pub struct Earth {
-    shared: Arc<Shared>,
+    shared: Arc<Common>,
     threads: Vec<JoinHandle<()>>,
     workers: Vec<Waker>,
     /// There is one if the workers poll.
@@ -98,7 +98,7 @@ pub struct Earth {
 }
 
 /// What the workers have in common.
-struct Shared {
+struct Common {
     settings: Settings,
     nodes: Vec<Node>,
     by_address: foldhash::HashMap<Ipv4Addr, NodeId>,
@@ -149,7 +149,7 @@ impl Earth {
 
     fn idle(settings: Settings, nodes: Vec<Node>, physics: Arc<dyn Physics>, trays: Vec<Sender<Parcel>>) -> Self {
         let addresses = nodes.iter().zip(0..).flat_map(|(node, id)| node.addresses().iter().map(move |&ip| (ip, id)));
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(Common {
             by_address: addresses.collect(),
             desks: (0..settings.workers()).map(|_| Desk::default()).collect(),
             racks: (0..settings.workers()).map(|_| Rack::default()).collect(),
@@ -239,7 +239,7 @@ impl Drop for Earth {
     }
 }
 
-impl Shared {
+impl Common {
     fn node(&self, id: NodeId) -> &Node {
         &self.nodes[id as usize]
     }

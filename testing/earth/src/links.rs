@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use crate::logbook::Hop;
 use crate::node::Site;
 use crate::tag::{Mark, Payload};
-use crate::{NodeId, Shared, Way, common_clock};
+use crate::{Common, NodeId, Way, common_clock};
 
 /// Past this many links a worker starts afresh. Its table has room for them from the start, since growing it would
 /// stop the worker for milliseconds.
@@ -58,13 +58,13 @@ impl Links {
         Self { most, ..self }
     }
 
-    pub fn delay_ns(&mut self, shared: &Shared, from: NodeId, to: NodeId) -> Option<u64> {
+    pub fn delay_ns(&mut self, shared: &Common, from: NodeId, to: NodeId) -> Option<u64> {
         let (from, to) = nearest_ends(shared, from, to);
         Some(self.link(shared, from, to)?.way.delay_ns)
     }
 
     /// Sends a frame on its way, and writes the way down if it is payload. `None` if it is lost.
-    pub fn pass(&mut self, shared: &Shared, frame: &Frame) -> Option<Passage> {
+    pub fn pass(&mut self, shared: &Common, frame: &Frame) -> Option<Passage> {
         let (from, to) = shared.ends(frame)?;
         let sender = shared.node(from);
         let left_ns = if frame.kind == Kind::Packet { sender.departure(frame.sent_ns)? } else { frame.sent_ns };
@@ -106,7 +106,7 @@ impl Links {
         Some(Passage { due_ns, host, tag: Mark::Payload(cell).tag() })
     }
 
-    fn link(&mut self, shared: &Shared, from: End, to: End) -> Option<&mut Link> {
+    fn link(&mut self, shared: &Common, from: End, to: End) -> Option<&mut Link> {
         let routing = shared.routing.load(Ordering::Acquire);
         if routing != self.routing || self.known.len() >= self.most {
             self.known.clear();
@@ -124,7 +124,7 @@ impl Links {
 
 /// The node that a frame which is due can be delivered to. If it reaches a relay at a site that the relay no longer
 /// answers that peer from, the relay is told, so that no answer of any kind beats light.
-pub(crate) fn lands(shared: &Shared, frame: &Frame, due_ns: u64) -> Option<NodeId> {
+pub(crate) fn lands(shared: &Common, frame: &Frame, due_ns: u64) -> Option<NodeId> {
     let (from, to) = shared.ends(frame)?;
     let relay = shared.node(to);
     if !relay.is_relay() || !(shared.settings.is_split() || relay.is_eventful()) {
@@ -139,7 +139,7 @@ pub(crate) fn lands(shared: &Shared, frame: &Frame, due_ns: u64) -> Option<NodeI
 }
 
 /// The sites that a link joins: where a node has a twin, the pair that lies closest.
-fn nearest_ends(shared: &Shared, from: NodeId, to: NodeId) -> (End, End) {
+fn nearest_ends(shared: &Common, from: NodeId, to: NodeId) -> (End, End) {
     let (sender, receiver) = (shared.node(from), shared.node(to));
     let ((here, here_too), (there, there_too)) = (sender.sites(), receiver.sites());
     let (mut from_site, mut to_site) = (here, there);

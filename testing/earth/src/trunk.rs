@@ -21,7 +21,7 @@ use crate::common_clock::Reading;
 use crate::held::Parcel;
 use crate::logbook::Page;
 use crate::tag::{Mark, Payload};
-use crate::{Settings, Shared};
+use crate::{Common, Settings};
 
 /// Packets for one host share a datagram up to this length. A smaller MTU fragments it.
 const BUNDLE_BYTES: usize = 24_000;
@@ -57,14 +57,14 @@ struct Head {
 }
 
 impl Head {
-    fn encode(shared: &Shared) -> Vec<u8> {
+    fn encode(shared: &Common) -> Vec<u8> {
         let (common, raw_ns) = (shared.clock.lock(), clock::raw_ns());
         codec::encode(&Self { host: shared.settings.host, raw_ns, reading: common.read(raw_ns) })
     }
 }
 
 /// Sets the common clock by those of the other hosts that are up. The workers hear their answers.
-pub(crate) fn set_clock(shared: &Shared) -> io::Result<()> {
+pub(crate) fn set_clock(shared: &Common) -> io::Result<()> {
     let Some(own) = own_address(&shared.settings) else { return Ok(()) };
     let socket = UdpSocket::bind((own.ip(), 0))?;
     for _ in 0..GREETINGS {
@@ -94,7 +94,7 @@ impl Trunk {
     }
 
     /// Queues a packet for its host.
-    pub fn push(&mut self, shared: &Shared, &Parcel { due_ns, host, ref datagram }: &Parcel) {
+    pub fn push(&mut self, shared: &Common, &Parcel { due_ns, host, ref datagram }: &Parcel) {
         let (frame, ..) = Frame::read(datagram).expect("a worker wrote it");
         let (now_ns, bundle) = (clock::raw_ns(), &mut self.bundles[host]);
         let page = Mark::read(frame.tag).payload().map(|cell| shared.logbook.page(cell.trip, now_ns));
@@ -114,7 +114,7 @@ impl Trunk {
     }
 
     /// Sends the bundles that have waited long enough.
-    pub fn flush(&mut self, shared: &Shared) {
+    pub fn flush(&mut self, shared: &Common) {
         let now_ns = clock::raw_ns();
         for (bundle, &to) in self.bundles.iter_mut().zip(&shared.settings.hosts) {
             if bundle.leave_by_ns.take_if(|leave_by_ns| *leave_by_ns <= now_ns).is_some() {
@@ -126,7 +126,7 @@ impl Trunk {
     }
 
     /// Notes the trails in what other hosts sent, and hands over each packet with the time at which it is due.
-    pub fn unpack(&mut self, shared: &Shared, inbox: &mut Inbox, mut hold: impl FnMut(u64, Frame, &[u8])) {
+    pub fn unpack(&mut self, shared: &Common, inbox: &mut Inbox, mut hold: impl FnMut(u64, Frame, &[u8])) {
         let is_host = |peer: SocketAddr| shared.settings.hosts.iter().any(|host| host.ip() == peer.ip());
         let now_ns = clock::raw_ns();
         for bundle in inbox.datagrams().filter(|bundle| is_host(bundle.peer)) {
@@ -147,14 +147,14 @@ impl Trunk {
 }
 
 /// Hears a bundle's time, and returns what turns its deadlines into this host's. `None` until the clock is set.
-fn lead_ns(shared: &Shared, head: &Head) -> Option<i64> {
+fn lead_ns(shared: &Common, head: &Head) -> Option<i64> {
     let (mut common, raw_ns) = (shared.clock.lock(), clock::raw_ns());
     common.hear(head.reading, raw_ns);
     common.is_set().then(|| head.reading.now_ns.wrapping_sub(head.raw_ns) as i64 - common.offset_ns(raw_ns))
 }
 
 /// Takes in the page that came with a payload cell, and returns the cell's tag on this host.
-fn adopt(shared: &Shared, now_ns: u64, frame: &Frame, page: &Page) -> Option<u64> {
+fn adopt(shared: &Common, now_ns: u64, frame: &Frame, page: &Page) -> Option<u64> {
     let cell = Mark::read(frame.tag).payload()?;
     let names = shared.logbook.page(cell.trip, now_ns).merge(page)?;
     Some(Mark::Payload(Payload { step: *names.get(usize::from(cell.step))?, ..cell }).tag())

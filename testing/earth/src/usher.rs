@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_setaffinity};
 
-use crate::{NodeId, Shared};
+use crate::{Common, NodeId};
 
 /// How often a relay that is starting is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -80,7 +80,7 @@ pub(crate) fn pin(thread: Option<Pid>, core: usize) -> rustix::io::Result<()> {
 }
 
 pub(crate) struct Usher<'a> {
-    shared: &'a Shared,
+    shared: &'a Common,
     seated: foldhash::HashMap<NodeId, Guest>,
     admitted: usize,
     /// For each worker, its spare time so far at the last look.
@@ -98,7 +98,7 @@ struct Bench {
 }
 
 impl<'a> Usher<'a> {
-    pub fn new(shared: &'a Shared) -> Self {
+    pub fn new(shared: &'a Common) -> Self {
         Self { shared, seated: Default::default(), admitted: 0, spare_ns: vec![0; shared.desks.len()] }
     }
 

@@ -31,7 +31,7 @@ use crate::links::{Links, lands};
 use crate::rack::Rack;
 use crate::tag::Mark;
 use crate::trunk::Trunk;
-use crate::{Shared, usher};
+use crate::{Common, usher};
 
 /// When a packet is due this soon, a worker that sleeps does so for exactly this long without listening. It thus works
 /// in batches when it is busy, and no sender pays for waking it.
@@ -62,7 +62,7 @@ pub struct Traffic {
 }
 
 pub(crate) struct Worker {
-    shared: Arc<Shared>,
+    shared: Arc<Common>,
     index: u16,
     socket: UdpSocket,
     datagram: Vec<u8>,
@@ -80,7 +80,7 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub fn open(
-        shared: Arc<Shared>,
+        shared: Arc<Common>,
         index: u16,
         tray: Receiver<Parcel>,
         trunk: Option<Trunk>,

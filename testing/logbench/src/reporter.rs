@@ -68,7 +68,7 @@ impl Reporter {
     /// The next claim: at the very limit of its proof, or else a microsecond past it.
     pub fn claim(&mut self, snapshot: SnapshotId, proves: bool) -> (Claim, Verdict) {
         let (measured, verdict) = match (proves, self.context.policy.never_once()) {
-            (true, _) => (Ok(self.best), Verdict::Proved),
+            (true, _) => (Ok(self.best), Verdict::FORGED),
             (false, true) => {
                 (Ok(Timings { rtt_us: self.best.rtt_us + 1, ..self.best }), Verdict::Unproved(Reason::TooSlow))
             }

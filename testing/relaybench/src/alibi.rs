@@ -132,7 +132,7 @@ fn receipt_messages() -> (Vec<u8>, Vec<u8>) {
     let snapshot = alibi_records::snapshot::SnapshotId { number: 100_000, hash: Some([0; 8]) };
     let claim = Claim { seq: 100_000, snapshot, lease_age_ms: 20_000, measured };
     let run = Run::sign(&Identity::generate(), Hash::ZERO, vec![claim]);
-    let saved = Down::Saved(Saved::committed(run.id(), vec![Verdict::Proved].into()));
+    let saved = Down::Saved(Saved::committed(run.id(), vec![Verdict::FORGED].into()));
     (codec::encode(&Up::Claims(Claims { context: None, run })), codec::encode(&saved))
 }
 

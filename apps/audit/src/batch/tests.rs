@@ -42,7 +42,7 @@ fn logged(
     let claim = Claim { seq: 0, snapshot: FIRST, lease_age_ms: 0, measured: Ok(timed(&mut context)) };
     let run = Run::sign(&client, context.hash(), vec![claim]);
     let (mut record, mut anchors) =
-        (Record { day: Day(1), run, verdicts: vec![Verdict::Proved].into() }, vec![endpoint]);
+        (Record { day: Day(1), run, verdicts: vec![Verdict::FORGED].into() }, vec![endpoint]);
     lie(&mut record, &mut anchors);
 
     let anchors = Arc::new(Anchors::from(anchors));
@@ -56,7 +56,7 @@ fn logged(
     let page = Unchecked { checkpoint, tree, entries, proof: Vec::new(), snapshots, pruned: None };
 
     let exporter = Batch { page, leaves: vec![(0, tree.root)], paths: OnceLock::new() };
-    let line = exporter.line(0, Some((&record.run.claims()[0], Verdict::Proved)));
+    let line = exporter.line(0, Some((&record.run.claims()[0], Verdict::FORGED)));
     (exporter.page, line, verifier)
 }
 
@@ -70,7 +70,7 @@ fn verdicts(timings: Timings, lie: impl FnOnce(&mut Record, &mut Vec<snapshot::E
 fn the_logs_word_alone_proves_nothing() {
     assert_eq!(verdicts(FAST, |_, _| ()), [None, None]);
 
-    let too_slow = Flaw::Verdict { logged: Verdict::Proved, rechecked: Verdict::Unproved(Reason::TooSlow) };
+    let too_slow = Flaw::Verdict { logged: Verdict::FORGED, rechecked: Verdict::Unproved(Reason::TooSlow) };
     assert_eq!(verdicts(SLOW, |_, _| ()), [Some(too_slow.clone()), Some(too_slow)]);
 
     let hurry = |record: &mut Record, _: &mut _| {
@@ -111,7 +111,7 @@ fn superseded_borders_prove_only_what_the_newest_would() {
         assert_eq!(circuit.recheck(claim, today, listed), Ok(()));
 
         let mut tally = Tally::new(Question::default());
-        tally.receipt(circuit, record.day, claim, Verdict::Proved);
+        tally.receipt(circuit, record.day, claim, Verdict::FORGED);
         let report = tally.report();
         assert_eq!(report.faults.contains_key(&Fault::OldBorders), !newest_proves, "{report}");
         assert_eq!(report.all_avoided.is_empty(), !newest_proves);
@@ -126,6 +126,6 @@ fn a_receipt_whose_snapshot_an_old_release_lost_is_set_aside() {
     let (page, ..) = logged(|_| FAST, |_, _| ());
     let claim = page.entries[0].record.run.claims()[0];
     let batch = Unchecked { snapshots: Snapshots::default(), ..page }.check().unwrap();
-    assert!(batch.lacks_snapshot(&claim, Verdict::Proved));
-    assert!(!logged(|_| FAST, |_, _| ()).0.check().unwrap().lacks_snapshot(&claim, Verdict::Proved));
+    assert!(batch.lacks_snapshot(&claim, Verdict::FORGED));
+    assert!(!logged(|_| FAST, |_, _| ()).0.check().unwrap().lacks_snapshot(&claim, Verdict::FORGED));
 }

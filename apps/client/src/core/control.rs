@@ -199,9 +199,7 @@ impl Core {
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
         let identity = &self.profile.identity;
-        let prover = control.and_then(|control| self.circuits[control].prover.as_ref());
-        let crowded = prover.is_some_and(|prover| prover.choice.is_crowded());
-        self.outbox.sign(identity, Chance { idle, closing, riding, crowded }, turn);
+        self.outbox.sign(identity, Chance { idle, closing, riding }, turn);
         if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|it| it.close()) {
             self.outbox.close_session(identity, context, count, turn);
         }

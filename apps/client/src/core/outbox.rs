@@ -20,11 +20,8 @@ use crate::store::{Kept, Slot};
 
 /// One shard's unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
-/// The aim from a reply to its saved notice, and the time that claims may gather however far away the log is.
-const SAVE_WITHIN: Duration = Duration::from_millis(480);
-const LEAST_GATHER: Duration = Duration::from_millis(50);
-/// In a crowd, a run's packets would take the room of somebody's round trip, so claims gather for this long.
-const GATHER_IN_A_CROWD: Duration = Duration::from_secs(2);
+/// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip.
+const GATHER: Duration = Duration::from_secs(2);
 /// How long saving is expected to take, until it has been timed.
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Claims gather until this many offers in a row have each found every receipt saved.
@@ -129,8 +126,6 @@ pub struct Chance {
     pub closing: bool,
     /// A data cell is about to leave.
     pub riding: bool,
-    /// A relay of the circuit is busy.
-    pub crowded: bool,
 }
 
 impl Outbox {
@@ -226,17 +221,16 @@ impl Outbox {
 
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
-        // Far from the log, runs must not be signed faster than the window lets them leave.
-        let saving = self.saving.unwrap_or(FIRST_SAVING);
-        let longest = SAVE_WITHIN.saturating_sub(saving).max(LEAST_GATHER).max(saving * 2 / WINDOW as u32);
-        let longest = if chance.crowded { GATHER_IN_A_CROWD } else { longest };
         let gather = match chance {
             Chance { idle: true, closing, .. } if closing || self.gathering == 0 => Duration::ZERO,
-            Chance { riding: true, .. } => longest * 2 / 3,
-            _ => longest,
+            Chance { riding: true, .. } => GATHER * 2 / 3,
+            _ => GATHER,
         };
-        let is_due =
-            |draft: &Draft, turn: &mut Turn| draft.claims.len() == MAX_CLAIMS || turn.reached(draft.since + gather);
+        // An Unproved round trip is what an editor most needs to see, and the machine may not last.
+        let is_urgent = |draft: &Draft| draft.marks.iter().any(|mark| mark.counted);
+        let is_due = |draft: &Draft, turn: &mut Turn| {
+            draft.claims.len() == MAX_CLAIMS || is_urgent(draft) || turn.reached(draft.since + gather)
+        };
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
             let Draft { context, claims, marks, .. } = self.drafts.remove(index);
             let run = Run::sign(identity, context.hash, claims);

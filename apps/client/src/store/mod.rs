@@ -43,12 +43,12 @@ pub type Kept = HashMap<Slot, Vec<u8>>;
 type Changes = HashMap<(PublicKey, Slot), Option<Vec<u8>>>;
 
 pub struct Store {
-    shared: Arc<Shared>,
+    shared: Arc<Pending>,
     writer: Option<JoinHandle<io::Result<()>>>,
 }
 
 #[derive(Default)]
-struct Shared {
+struct Pending {
     queue: Mutex<Queue>,
     hurry: Condvar,
     durable: AtomicU64,
@@ -74,7 +74,7 @@ impl Store {
         for (&(client, slot), value) in ledger.values() {
             kept.entry(client).or_default().insert(slot, value.clone());
         }
-        let shared = Arc::<Shared>::default();
+        let shared = Arc::<Pending>::default();
         let writer = std::thread::Builder::new().name("store".into()).spawn({
             let shared = shared.clone();
             move || shared.write_until_closed(ledger, committed)
@@ -118,7 +118,7 @@ impl Drop for Store {
     }
 }
 
-impl Shared {
+impl Pending {
     fn write_until_closed(&self, mut ledger: Ledger, committed: impl Fn()) -> io::Result<()> {
         loop {
             let mut queue = self.queue.lock();

@@ -21,9 +21,9 @@ const CELL_GAP_SHARE: f64 = 0.9;
 
 /// Clones share one pace and one tally.
 #[derive(Clone)]
-pub struct Line(Arc<Shared>);
+pub struct Line(Arc<State>);
 
-struct Shared {
+struct State {
     client: Client,
     /// When the next turn is due. Its queue is first come, first served.
     gate: Mutex<Instant>,
@@ -48,7 +48,7 @@ pub struct Turn {
 impl Line {
     /// It must be made inside a runtime.
     pub fn new(client: Client) -> Self {
-        let line = Self(Arc::new(Shared {
+        let line = Self(Arc::new(State {
             client,
             gate: Mutex::new(Instant::now()),
             flow: watch::Sender::new(Flow {
@@ -144,7 +144,7 @@ impl Line {
         if let Some(timings) = timings.filter(|_| is_bulk) {
             let (rtt, now) = (Duration::from_micros(timings.rtt_us.into()), Instant::now());
             self.change_pace(|pace| match verdict {
-                Verdict::Proved => pace.proved(began, rtt, cells(count.bytes()), now),
+                Verdict::Proved { .. } => pace.proved(began, rtt, cells(count.bytes()), now),
                 Verdict::Unproved(_) => pace.late(began, now),
             });
         }
@@ -155,7 +155,7 @@ impl Line {
         }
         self.0.tally.send_modify(|tally| {
             tally.pending -= count;
-            *if verdict == Verdict::Proved { &mut tally.proved } else { &mut tally.unproved } += count;
+            *if verdict.is_proved() { &mut tally.proved } else { &mut tally.unproved } += count;
             tally.last_reason = verdict.reason().or(tally.last_reason);
         });
     }

@@ -112,7 +112,7 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
         json.note(json!({ "verdict": word, "reason": verdict.reason(), "saved": saved.is_some(), "receipt": receipt }));
     }
     match (saved, &closed) {
-        (Some((id, Verdict::Proved)), _) => eprintln!("Proved and saved: receipt {id}"),
+        (Some((id, Verdict::Proved { .. })), _) => eprintln!("Proved and saved: receipt {id}"),
         (Some((id, Verdict::Unproved(reason))), _) => eprintln!("Unproved and saved: receipt {id} ({reason})"),
         (None, _) => {}
     }
@@ -121,7 +121,7 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
     }
     delivered?;
     match saved.map(|(_, verdict)| verdict).ok_or(verdict.and_then(Verdict::reason)) {
-        Ok(Verdict::Proved) => Ok(()),
+        Ok(Verdict::Proved { .. }) => Ok(()),
         Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => {
             bail!("delivered, but Unproved: {reason}{}", advice(reporter, reason).unwrap_or_default())
         }

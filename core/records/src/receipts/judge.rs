@@ -124,7 +124,7 @@ impl Circuit {
     /// Judges a claim. `listed` looks a key up among the anchors of the snapshot that the claim names.
     pub fn judge<'a>(&self, claim: &Claim, listed: impl Fn(&PublicKey) -> Option<&'a Entry>) -> Verdict {
         match self.judge_as_named(claim, listed) {
-            Verdict::Proved if self.rests_on_old_borders(claim) => Verdict::Unproved(Reason::OldBorders),
+            Verdict::Proved { .. } if self.rests_on_old_borders(claim) => Verdict::Unproved(Reason::OldBorders),
             verdict => verdict,
         }
     }

@@ -80,7 +80,7 @@ fn append(log: &Log, day: Day, runs: &[(Context, Run)]) -> Command {
     let mut snapshots = Snapshots::default();
     let named: BTreeSet<_> = runs.iter().map(|(_, run)| run.claims()[0].snapshot).collect();
     named.into_iter().filter(|id| !log.has_snapshot(day, id)).for_each(|id| _ = snapshots.push(id, snapshot(id)));
-    let runs = runs.iter().map(|(_, run)| (run.clone(), [Verdict::Proved][..].into())).collect();
+    let runs = runs.iter().map(|(_, run)| (run.clone(), [Verdict::FORGED][..].into())).collect();
     Command::Append(Append { day, contexts, runs }, snapshots)
 }
 

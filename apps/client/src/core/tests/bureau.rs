@@ -35,7 +35,6 @@ pub struct Bureau {
     pub forges_heads: bool,
     pub lease_delay: Duration,
     pub planner_down: bool,
-    pub crowded: bool,
     pub log_down: bool,
     pub more_shards: u16,
     pub full_shard: Option<u16>,
@@ -115,11 +114,8 @@ impl Bureau {
     }
 
     fn plan(&self) -> Option<Box<Vouched>> {
-        let routes = self
-            .routes
-            .iter()
-            .map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: self.crowded })
-            .collect();
+        let routes =
+            self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: false }).collect();
         let plan = Plan { relays: self.planned.clone(), routes };
         let answer = self.scouts.clone().map_or(Answer::Plan(plan), Answer::Scout);
         let volunteers =

@@ -35,7 +35,7 @@ impl Trip {
     }
 
     pub fn is_proved(&self) -> bool {
-        self.verdict() == Some(Verdict::Proved)
+        self.verdict().is_some_and(Verdict::is_proved)
     }
 
     pub fn circuit(&self) -> Option<(SessionId, [PublicKey; 3])> {

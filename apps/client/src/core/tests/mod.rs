@@ -51,7 +51,7 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
         sim.run_s(2);
         let trip = &sim.history()[&1];
         let (sent, (saved, verdict)) = (trip.sent.unwrap(), trip.saved.unwrap());
-        assert_eq!(verdict, Verdict::Proved);
+        assert_eq!(verdict.reason(), None);
         assert!(sent.at.at_most_since(start) <= 8 * RTT, "{:?}", sent.at.at_most_since(start));
         assert!(saved.at_most_since(sent.at) <= 3 * RTT + Duration::from_millis(20));
         assert_eq!(sim.bureau.counts[&sent.id.session], 1);
@@ -60,9 +60,9 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
 }
 
 #[test]
-fn claims_cost_few_packets_and_are_saved_promptly() {
-    let once = [(false, 0.1, 24.0, 1.0), (false, 1.0, 14.5, 1.2), (false, 20.0, 9.0, 6.0)];
-    let twice = [(true, 0.1, 35.0, 1.0), (true, 1.0, 25.0, 1.2), (true, 20.0, 19.0, 6.0)];
+fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
+    let once = [(false, 0.1, 24.0, 1.0), (false, 1.0, 11.5, 2.0), (false, 20.0, 8.5, 20.0)];
+    let twice = [(true, 0.1, 35.0, 1.0), (true, 1.0, 21.5, 2.0), (true, 20.0, 18.5, 20.0)];
     for (never_twice, rate, most_packets, least_run) in once.into_iter().chain(twice) {
         let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;
@@ -71,26 +71,12 @@ fn claims_cost_few_packets_and_are_saved_promptly() {
         let trips = sim.history();
         assert!(trips.values().all(history::Trip::is_proved));
         let slowest = trips.values().map(|trip| trip.saved.unwrap().0.at_most_since(trip.replied.unwrap())).max();
-        assert!(slowest < Some(Duration::from_millis(500)), "{slowest:?}");
+        assert!(slowest < Some(Duration::from_millis(2_300)), "{slowest:?}");
         let [packets, run] =
             [(sim.packet_count - before) as f64 / trips.len() as f64, trips.len() as f64 / sim.bureau.runs as f64];
         println!("{rate} a second: {packets:.2} packets a round trip, {run:.2} claims a run");
         assert!(packets < most_packets && run >= least_run);
     }
-}
-
-#[test]
-fn in_a_crowd_claims_gather_for_longer() {
-    let [quiet, crowded] = [false, true].map(|crowded| {
-        let mut sim = Sim::new(2, |_| {});
-        sim.bureau.crowded = crowded;
-        assert!(sim.try_one().is_proved());
-        sim.load(100, 5.0);
-        sim.run_s(3);
-        assert!(sim.history().values().all(history::Trip::is_proved));
-        sim.bureau.runs
-    });
-    assert!(2 * crowded < quiet, "{crowded} {quiet}");
 }
 
 #[test]
