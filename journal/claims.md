@@ -13,7 +13,7 @@ and once packets are late, circuits are rebuilt, which takes more. Both designs 
 
 The second was chosen, and is the one client everywhere. Nobody waits for the receipts that it delays: a lone `send`, a closing session, a caller who awaits
 each receipt and an Unproved round trip all leave at once. A client that is killed loses up to 2 s of unsigned claims, where it lost half a second; its
-session shows as unclosed either way. A dead shard is noticed later, so its patience fell from 3 s to 2.4.
+session shows as unclosed either way. A dead shard is noticed later, so its patience fell from 3 s to 2.6, and the gather was then cut to 1.8 s, so that she moves within 4 s.
 
 - **Not built: gather only after meeting a queue.** The network would then sit at the edge of overload, where tight proofs fail. And on lossy last miles the
   short gather missed 600 ms anyway (1.6 s at p99 in `fenwater-internet`), since over 1% of claims or notices are lost and sent again.

@@ -21,7 +21,7 @@ use crate::store::{Kept, Slot};
 /// One shard's unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
 /// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip.
-const GATHER: Duration = Duration::from_secs(2);
+const GATHER: Duration = Duration::from_millis(1_800);
 /// How long saving is expected to take, until it has been timed.
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Claims gather until this many offers in a row have each found every receipt saved.

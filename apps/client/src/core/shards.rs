@@ -13,7 +13,7 @@ use super::session::Session;
 use super::turn::Turn;
 
 /// Longer than a shard takes to elect a new leader.
-pub const PATIENCE: Duration = Duration::from_millis(2_400);
+pub const PATIENCE: Duration = Duration::from_millis(2_600);
 
 impl Core {
     /// Whether this shard is full, or has saved nothing for too long although the endpoint is there to pass runs on.
