@@ -13,11 +13,12 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-FIGURES = """
-    offered proved_saved_per_s provable provable_staged share_of_offered share_of_sent reply_overhead_p99_ms
-    lossless_overhead_p99_ms saved_p99_ms held_p99_ms busy_share unanswered_share longest_saving_gap_ms
-    cpu_us_per_round_trip detoured false_proofs lost_receipts broken_promises
-""".split()
+FIGURES = [
+    "offered", "proved_saved_per_s", "provable", "provable_staged", "share_of_offered", "share_of_sent",
+    "reply_overhead_p99_ms", "lossless_overhead_p99_ms", "saved_p99_ms", "held_p99_ms", "busy_share",
+    "unanswered_share", "longest_saving_gap_ms", "cpu_us_per_round_trip", "detoured", "false_proofs",
+    "lost_receipts", "broken_promises",
+]
 
 
 def rounded(figure: object) -> object:

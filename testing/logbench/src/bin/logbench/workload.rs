@@ -20,8 +20,8 @@ const UNPROVED_SHARE: f64 = 0.02;
 /// A client's circuit lasts this many claims on average.
 const CLAIMS_A_CIRCUIT: f64 = 150.0;
 /// The claims that follow a run's first within this time share its signature. That gives runs a little shorter than the
-/// shipped client's in the simulator.
-const GATHER_SECONDS: f64 = 0.2;
+/// shipped client's.
+const GATHER_SECONDS: f64 = 1.0;
 
 #[derive(Clone, Copy)]
 pub enum Mix {
