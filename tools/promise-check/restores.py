@@ -67,7 +67,16 @@ class Restores(Faults):
         require(not self.reads(narrowed, "m1-0"), "a narrowed editor stays narrowed", narrowed)
         require(not self.reads(revoked, "m1-0"), "a revoked editor stays out", revoked)
         require(self.reads("editor", "m1-0"), "an editor reads on after a restore", self.rounds)
-        await_true("all is well after a restore", lambda: network.run("status").returncode == 0)
+        await_true("all is well after a restore", self.is_well)
+
+    def is_well(self) -> bool:
+        """An anchor that was out of service before a restore waits for its survey."""
+        status = self.network.run("status")
+        if "by a restore" in status.stdout:
+            for anchor in ("tower", "paris"):
+                self.admin("resurvey", anchor, PLACE)
+            self.done["surveys after a restore"] += 1
+        return status.returncode == 0
 
     def restore_the_log(self) -> None:
         """This loses receipts, so it comes last."""

@@ -55,7 +55,7 @@ class Service(socketserver.BaseRequestHandler):
 
 
 def keep_connecting(address: tuple[str, int], draw: random.Random, stop: threading.Event, findings: Findings) -> None:
-    while not stop.wait(0.2):
+    while not stop.wait(0.05):
         name = draw.randbytes(NAME_BYTES)
         with socket.create_connection(address, timeout=2 * HANG_S) as connection:
             try:
@@ -99,7 +99,9 @@ def check_tally(network: Network, name: str, code: int, findings: Findings) -> N
     verdicts = list(
         check_receipts(export(network, f"{name}.jsonl", findings, "--story", name) or [], findings).values()
     )
-    told = re.findall(r"([\d,]+) Proved and saved", (network.folder / f"{name}.log").read_text())[-1]
+    log = (network.folder / f"{name}.log").read_text()
+    findings.counts.update(re.findall(r"refused inbox.*", log))
+    told = re.findall(r"([\d,]+) Proved and saved", log)[-1]
     findings.require(int(told.replace(",", "")) == verdicts.count("proved"), "P3: the log has what it counted", name)
     findings.require(code == 1 or "unproved" not in verdicts, "exit 0 means that all was Proved", name)
 
@@ -124,6 +126,10 @@ def check(network: Network, options: argparse.Namespace, findings: Findings) -> 
             end = time.monotonic() + options.seconds
             while time.monotonic() < end:
                 faults.round()
+                if faults.random.random() < 0.3:
+                    network.kill("endpoint-7400")
+                    network.recover()
+                    faults.done["faults: endpoint killed or paused"] += 1
             stop.set()
             for program in programs:
                 program.result()
