@@ -96,7 +96,8 @@ def stops_of(session: list[Trip], limit: int | None) -> dict[tuple[str, ...], in
         circuit = trip.circuit
         if unproved:
             counts[circuit] += 1
-            largest[circuit] = max(largest[circuit], trip.cells)
+            # The record gives no cells for a round trip that never ended.
+            largest[circuit] = max(largest[circuit], trip.cells, 1)
             if counts[circuit] > (DEFAULT_MAX_UNPROVED if limit is None else limit):
                 stops.setdefault(circuit, at_us)
         elif may_fade and counts[circuit] and sum(at_us - stop_us <= FADING_US for stop_us in stops.values()) >= 2:
