@@ -360,3 +360,54 @@ These were read, not run.
 
 That added 420 cells to Russia and changed no other region. Another reader then repeated a shorter check on the new build, with seeds from 700. Nothing broke in 5.1 million round trips of `hostile`, `graze`, `clients` and `replicas`, of which
 52,000 were detoured; in 7 real power losses over 237,948 saved receipts; or in 26,166 sends of the black box. Revocation, real clock steps, real partitions and the other worlds were not repeated.
+
+## The check of 0.4.0
+
+It ran on the release build of `c6bbf2c`, with seeds from 9100, on virtual machines of 4 cores. None of P1 to P6 broke.
+
+| Run | Faults | Record | Broken |
+|---|---|---|---|
+| `stages`, `hostile`, `graze`, `flicker`, `rewind`, `deaths`, `outages`, `clients`, `churn`, and `replicas` with groups of five | Their own | 612,249 sent, 211,166 of them in stages, and 13,805 detoured | 0 |
+| 16 simulated worlds with lossy last miles and mostly the default count | Their own | 1,869,420 sent, 32,119 detoured; 31,482 circuits passed their count | 0 |
+| Split over six hosts, groups of five, 1,000 offered a second | 10 real power losses and 6 real partitions | 217,012 saved | 0 |
+| The black box twice, once with restores while the date stepped through five days | 57 of replicas, 2 of every node at once, 7 restores of the directory and 1 of the log | 9,891 commands. 35 messages were sent again, and none arrived twice. 78 left only an opening, and each failed its audit. | 0 |
+| `streams.py`, `revoked.py`, `addresses.py` and `cut_short.py` | 36 of replicas | 2,218 connections; 125 tries by the revoked, all refused; 580 packets, all to volunteers | 0 |
+
+The second reference checker and `routes.py` each passed the 108,651 Proved receipts of `stages` and `hostile`. Every saved receipt of `rewind` was read back. `lab_run.py` divided by zero on one
+simulated run, since the record gives no cells for a round trip that never ended. It now counts one, as the judge does, and passed the same record.
+
+| On real hosts | Longest pause in saving |
+|---|---|
+| Two or three replicas cut off from the endpoints alone | Under 0.8 s |
+| Two replicas cut off one way, or two from two others | 1.2 s |
+| One loses power and stays down, and then each of the others in turn | 0.9 s |
+| All five lose power, and are started 6 s later | 9.3 s |
+
+Not checked here: a control without `fsync`, a real suspend or a really paused landmark, a client that really moves, a move of an anchor around a restore, steps of the wall clock under a hijack,
+`send-file`, IPv6 and NAT, forged bundles, scales above 0.03, and the deep searches of the rejoining rule.
+
+### What it found
+
+These were on builds of the hour before.
+
+- **A restore took moved anchors on trust again.** Replaying a survey forgot the anchor's times and lifted its suspension. This was found by reading. Such an anchor now waits for a new survey.
+- **The log's return was a storm.** After 7 s without it, on a machine 70% busy, the worst 10 s proved 12 to 80% of offers in four runs. On the final build, where claims gather for longer, it was 86 to 96%
+  in four runs of that seed, and on real hosts nothing was Proved for 1.3 s. The cause was not found. An endpoint queues every repeat of a run, which may be it.
+- **`deaths` leaves too many unanswered**: 0.08% without those that the dead instance held, and 0.05% on the final build, where the aim is 0.02%.
+- **A dead shard holds up the receipts that were sent before the move**, for as long as it is down.
+- **After a restore, volunteers that restarted since the copy are out for a while**, though `status` says that all is well. With restores every 10 s, a third of the commands were refused.
+- **Whoever drops or spoils all payload still brings a pause**, but gets a little more through: 1,196 and 1,063 Unproved round trips, where 0.3.0 had 1,034 and 817. Each is one run.
+
+### Changed tests
+
+These were read, not run.
+
+| Change | Verdict |
+|---|---|
+| The judge's P6 | Right, and the same rule as the second reference checker's and `lab_run.py`'s. It takes the times and the cells from the client's own events. |
+| The judge holds each time against the longest route | Sound, and stricter |
+| The onion, the proof, the anchors' place check, the replicas and their model, the log, audits, restores and upgrades | As strict, for the new rules |
+| The client's tests no longer checked P6 for the default count, and two tests of the pause had gone | Weaker. Two new tests now cover a lasting detour while counts fade, and payload that is all diverted or dropped. |
+| A passing queue costs no circuit | Weaker. It held on 189 of 200 seeds, so it now allows 10 changes of circuit in 100 seeds. |
+| Plans after churn | Weaker. Kept and fresh planners must agree on every possible circuit and on refusals, but no longer on the fastest that they offer. |
+| The packets that claims cost | Not a fault test. Its limits follow the shipped client. |
