@@ -423,3 +423,11 @@ The search flagged five worlds, the judge and the lab were changed, and this che
   for it than before, though no weaker than in 0.3.0. The check of P1 is unchanged.
 
 All five pass on the changed build. That also has two small changes to the product, so the black box ran on it once more, with 5 restores and 1,336 commands. Nothing broke.
+
+### The last build
+
+On the release build of `2257df5`, with seeds from 9501, on loopback: 146,327 round trips of `stages`, `hostile` and `replicas`, of which 3,110 were detoured, and the second reference checker passed all
+133,924 Proved receipts. The black box ran 6,866 commands under 39 faults of replicas and 7 restores, and the revoked were refused 134 times of 134. Real power losses and partitions were not repeated.
+
+The black box raised two alarms for P4, and was itself wrong. It took a message's attempts in the log's order, and twice the log had saved the second attempt before the first. In the order of sending, the
+snapshots rose. It now goes by their numbers in the session. It passes the same record, and objects to it when two attempts are swapped or a later command's snapshot is lowered.

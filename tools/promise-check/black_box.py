@@ -162,6 +162,18 @@ def check_openings(network: Network, sends: list[Send], by_story: dict[str, list
         findings.counts["messages that arrived and left only an opening"] += 1
 
 
+def check_snapshots(sends: list[Send], by_story: dict[str, list[Json]], findings: Findings) -> None:
+    """The log may save a second attempt before the first, so their order is that of their numbers in the session."""
+    newest: defaultdict[str, int] = defaultdict(int)
+    for send in sends:
+        sessions: dict[str, int] = {}
+        for receipt in sorted(by_story[send.story], key=lambda receipt: receipt["seq"]):
+            number, earlier = receipt["snapshot"]["number"], sessions.get(receipt["session"], newest[send.reporter])
+            findings.require(number >= earlier, "P4: snapshots never go back", send.story)
+            sessions[receipt["session"]] = number
+        newest[send.reporter] = max([newest[send.reporter], *sessions.values()])
+
+
 def check_searches(network: Network, receipts: list[Json], findings: Findings) -> None:
     """Only a run that outlasts a UTC day has a segment with an index."""
     for receipt in receipts[:: len(receipts) // 30 + 1]:
@@ -189,12 +201,9 @@ def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, J
     findings.require(not unsent, "nothing appears that nobody sent", unsent)
     check_openings(network, sends, by_story, findings)
     check_searches(network, receipts, findings)
-    newest: defaultdict[str, int] = defaultdict(int)
+    check_snapshots(sends, by_story, findings)
     for send in sends:
         check_send(send, by_story[send.story], faults.outages, findings)
-        for number in (receipt["snapshot"]["number"] for receipt in by_story[send.story]):
-            findings.require(number >= newest[send.reporter], "P4: snapshots never go back", send.story)
-            newest[send.reporter] = number
     findings.require(not network.crashed, "no node ends by itself", network.crashed)
     findings.counts.update(faults.done)
 
