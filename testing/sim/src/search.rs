@@ -71,6 +71,7 @@ fn one_of<T: Copy>(choices: &[T], random: &mut StdRng) -> T {
 /// The options of `lab search`.
 #[derive(clap::Args)]
 pub struct Search {
+    /// The seed of the first world
     #[arg(long, value_name = "N", default_value_t = 0)]
     first_seed: u64,
     /// How many worlds to run, one on each core at a time
