@@ -2,10 +2,11 @@
 //!
 //! A move in any direction takes it farther from the anchors behind it, and no delay can bring them nearer again. So
 //! for every direction, two of the three nearest sites behind it must keep answering as promptly as they did after its
-//! survey. Delay, loss and load can only withhold that confirmation.
+//! survey. At a start, delay, loss and load can only withhold that confirmation.
 //!
 //! Routes change far more often than machines move. So a steady anchor that has confirmed its place once keeps it for as
-//! long as it runs, and any running anchor allows for what a witness's own routes have added.
+//! long as it runs, and any running anchor allows for what a witness's own routes have added. Whoever delays
+//! those routes can so excuse a running anchor's move, as silencing the witness would.
 
 use std::collections::VecDeque;
 use std::f64::consts::TAU;
