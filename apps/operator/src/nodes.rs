@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use alibi_base::{BadInput, Home, Identity, Peer, files};
-use alibi_proof::Disc;
+use alibi_proof::{Disc, Point};
 use alibi_records::roster::{Member, Role};
 use alibi_records::{DirectoryReplica, Network};
 
@@ -132,26 +132,33 @@ impl Session {
         Ok(homes)
     }
 
-    /// Records an anchor's surveyed place, which lifts any suspension, and whether it is steady if that has changed.
+    /// Records an anchor's surveyed place, which lifts any suspension, and its radius or steadiness if given.
     /// Returns its home, with the new place.
-    pub async fn resurvey(&self, who: &str, surveyed: Disc, steady: Option<bool>) -> anyhow::Result<Option<Home>> {
+    pub async fn resurvey(
+        &self,
+        who: &str,
+        position: Point,
+        radius_m: Option<u32>,
+        steady: Option<bool>,
+    ) -> anyhow::Result<Option<Home>> {
         let member = match &self.find(who).await?[..] {
             [member] => member.clone(),
             _ => return Err(BadInput(format!("several members are called {who:?}: give the key of one")).into()),
         };
-        let (home, position) = (self.folder.find_home(&member.key)?, surveyed.centre);
+        let home = self.folder.find_home(&member.key)?;
+        let surveyed = |old: Disc| Disc::new(position, radius_m.unwrap_or(old.radius_m));
         let role = match member.role {
-            Role::Landmark { steady: was, .. } => {
+            Role::Landmark { surveyed: old, steady: was } => {
                 if let Some(home) = &home {
                     files::write_toml(&home.config_path(), &alibi_relay::Config { position, ..home.config()? })?;
                 }
-                Role::Landmark { surveyed, steady: steady.unwrap_or(was) }
+                Role::Landmark { surveyed: surveyed(old), steady: steady.unwrap_or(was) }
             }
-            Role::Endpoint { steady: was, .. } => {
+            Role::Endpoint { surveyed: old, steady: was } => {
                 if let Some(home) = &home {
                     files::write_toml(&home.config_path(), &alibi_endpoint::Config { position, ..home.config()? })?;
                 }
-                Role::Endpoint { surveyed, steady: steady.unwrap_or(was) }
+                Role::Endpoint { surveyed: surveyed(old), steady: steady.unwrap_or(was) }
             }
             _ => return Err(BadInput(format!("{who:?} is neither a landmark nor an endpoint")).into()),
         };

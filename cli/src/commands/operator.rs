@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alibi_base::Home;
 use alibi_operator::{Folder, Layout, Session};
-use alibi_proof::{Disc, Point};
+use alibi_proof::Point;
 use alibi_records::roster::Role;
 
 #[derive(clap::Subcommand)]
@@ -93,9 +93,9 @@ pub enum Action {
         /// Where it stands
         #[arg(value_name = "LAT,LON", allow_hyphen_values = true)]
         place: Point,
-        /// It must truly be within this many metres of there
-        #[arg(long, value_name = "METRES", default_value_t = 1000)]
-        radius_m: u32,
+        /// It must truly be within this many metres of there. Left out, that stays as it was
+        #[arg(long, value_name = "METRES")]
+        radius_m: Option<u32>,
         /// Whether its host is one physical machine that nothing pauses or migrates. Left out, that stays as it was
         #[arg(long, value_name = "true|false")]
         steady: Option<bool>,
@@ -217,7 +217,7 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
         Action::Add { layout } => to_start(&session(folder)?.add(&Layout::read(&layout)?).await?),
         Action::Resurvey { who, place, radius_m, steady } => {
-            let home = session(folder)?.resurvey(&who, Disc::new(place, radius_m), steady).await?;
+            let home = session(folder)?.resurvey(&who, place, radius_m, steady).await?;
             home.inspect(|home| println!("Copy {} to its host, and restart it.", home.config_path().display()));
         }
         Action::ReplaceReplica { old, new } => {
@@ -268,10 +268,20 @@ fn describe(role: &Role) -> String {
         Role::Editor { stories: None } => "editor of every story".to_owned(),
         Role::Editor { stories: Some(stories) } => format!("editor of {}", stories.join(", ")),
         Role::Landmark { surveyed, steady } => {
-            format!("{}landmark at {}", if *steady { "steady " } else { "" }, surveyed.centre)
+            format!(
+                "{}landmark at {}, within {} m",
+                if *steady { "steady " } else { "" },
+                surveyed.centre,
+                surveyed.radius_m
+            )
         }
         Role::Endpoint { surveyed, steady } => {
-            format!("{}endpoint at {}", if *steady { "steady " } else { "" }, surveyed.centre)
+            format!(
+                "{}endpoint at {}, within {} m",
+                if *steady { "steady " } else { "" },
+                surveyed.centre,
+                surveyed.radius_m
+            )
         }
         Role::Planner { .. } => "planner".to_owned(),
         Role::Log { shard, full, .. } => {

@@ -62,6 +62,8 @@ impl Routes {
         drop(std::mem::take(&mut *self.by_tag.write()));
         drop(self.ready.write().take());
         drop(self.fellows.write().take());
+        // A connection holds these routes, by its handshake's gate, and would keep the port open.
+        drop(std::mem::take(&mut *self.callers.lock()));
     }
 
     pub fn caller(&self, key: PublicKey) -> Option<Peer> {
