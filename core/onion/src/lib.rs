@@ -39,6 +39,8 @@ pub use relay::Relay;
 
 /// The relays in a circuit.
 pub const RELAYS: usize = 3;
+/// The room for each stamp after the layers of a forward cell.
+pub const STAMP_BYTES: usize = channel::TAG_BYTES;
 /// The longest request or reply.
 pub const MAX_MESSAGE_BYTES: usize = 64 * CHUNK_BYTES;
 /// The payload that one cell carries.

@@ -86,6 +86,15 @@ impl Routes {
             .fold(0.0, f64::max)
     }
 
+    /// Whether each leg had the same two ends for every cell. If a relay moved meanwhile, one cell's long leg may go with
+    /// a short one that the routes do not show.
+    pub fn stood_still(&self, legs: &Legs) -> bool {
+        (0..4).all(|leg| {
+            let ends = || self.on(legs, leg).map(|(route, _)| (route.first(), route.last()));
+            ends().zip(ends().skip(1)).all(|(one, other)| one == other)
+        })
+    }
+
     /// The shortest way over each leg, or none if a leg has no route.
     pub fn shortest_m(&self, legs: &Legs) -> Option<[f64; 4]> {
         let [a, b, c, d] = [0, 1, 2, 3].map(|leg| self.on(legs, leg).map(|(_, route)| route.length_m).reduce(f64::min));

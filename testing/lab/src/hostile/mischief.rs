@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use alibi_earth::{EXTRA_COPY, SPOILED};
 use alibi_onion::relay::Passing;
-use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose, RELAYS};
+use alibi_onion::{Direction, Incoming, LinkId, Outgoing, Purpose, RELAYS, STAMP_BYTES};
 use alibi_relay::{Controls, Hook};
 use alibi_world::{Behaviour, draw};
 use foldhash::{HashMap, HashSet};
@@ -118,8 +118,12 @@ impl Hook for Mischief {
         }
         let tampers = self.strikes(Behaviour::Tamper);
         if tampers {
-            cell.layers[self.rng.random_range(0..cell.layers.len())] ^= 1 << self.rng.random_range(0..8);
-            cell.tag |= SPOILED;
+            let bit = 1 << self.rng.random_range(0..8);
+            let at = self.rng.random_range(0..cell.layers.len());
+            cell.layers[at] ^= bit;
+            // Where no landmark stamps, nobody reads the room for stamps, so a cell that is altered there may be taken.
+            let stamps = if cell.direction == Direction::Forward { cell.depth * STAMP_BYTES } else { 0 };
+            cell.tag |= if at < cell.layers.len() - stamps { SPOILED } else { 0 };
         }
         if cell.timed && self.strikes(Behaviour::WithholdDoorbells) {
             // It goes on at once, with no doorbell and so untimed.
