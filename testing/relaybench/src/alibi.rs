@@ -1,7 +1,7 @@
 //! Three `alibi relay` processes, between clients and an echoing endpoint that run in this process.
 //!
-//! Each round trip is followed at once by a signed run of its own and a saved notice, which is the most that a client
-//! ever sends: it does so when she waits for each receipt.
+//! Signed runs and their saved notices follow as often as in `fenwater`. Each has a cell of its own, although a real
+//! client's run often rides on a request.
 //! No log stands behind them, since the relays could not tell.
 
 use std::collections::BTreeSet;
@@ -29,6 +29,8 @@ use crate::{CLIENTS, Contender};
 
 const PORTS: u16 = 22_000;
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// A little under what the log's benchmark finds for `fenwater`.
+const CLAIMS_A_RUN: f64 = 2.7;
 /// Between the creates of one client, to stay under a relay's ration for one address.
 const CREATE_GAP: Duration = Duration::from_millis(1);
 
@@ -211,7 +213,9 @@ impl Client {
                 Event::Replied { trip, reply } => _ = replies.insert(trip, reply[..].try_into()?),
                 Event::Finished { trip, outcome } => {
                     done.extend(replies.remove(&trip).filter(|_| outcome.is_ok()).map(|reply| (index, reply)));
-                    circuit.send_control(self.claim.clone(), now)?;
+                    if rand::random_bool(1.0 / CLAIMS_A_RUN) {
+                        circuit.send_control(self.claim.clone(), now)?;
+                    }
                 }
                 Event::Closed(ending) => bail!("a circuit closed: {ending}"),
                 _ => {}
