@@ -12,6 +12,9 @@ use super::turn::Turn;
 use crate::Refusal;
 use crate::chooser::Ending;
 
+/// More than a kilometre of her radius can take from a limit.
+const MOST_US_PER_KM: u32 = 20;
+
 impl Core {
     /// Checks the position. Each turn begins here, so a reply is judged by a disc that held her when it had arrived.
     pub(super) fn look_at_position(&mut self, turn: &mut Turn) {
@@ -54,11 +57,10 @@ impl Core {
             Cause::ClientInside(_)
                 | Cause::SameCountry
                 | Cause::NoWayAround
-                | Cause::TooSlow { .. }
                 | Cause::SlowLastMile { .. }
                 | Cause::NoNearRelay
                 | Cause::ProbesFail
-        );
+        ) || matches!(plan.cause, Cause::TooSlow { by_us } if by_us / MOST_US_PER_KM <= within_km);
         if for_want_of_room && !inside_anyway { Refusal::Unconfirmed { within_km } } else { refusal }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_base::{Hash, Identity, Peer, Stamp, codec};
+use alibi_base::{Hash, Identity, Stamp, codec};
 use alibi_onion::Endpoint;
 use alibi_onion::endpoint::{Event, Handle};
 use alibi_proof::{Borders, Reason, Terms, Verdict};
@@ -24,8 +24,8 @@ pub struct Bureau {
     pub planned: Vec<Entry>,
     /// The entries from which it makes a plan's proof, if it lies.
     pub claimed: Option<Vec<Entry>>,
-    /// Relays to ping, in place of every plan.
-    pub scouts: Option<Vec<Peer>>,
+    /// What it answers in place of every plan.
+    pub instead: Option<Answer>,
     pub routes: Vec<[u8; 3]>,
     pub snapshot: u64,
     /// When it last read the directory, if it no longer can.
@@ -117,7 +117,7 @@ impl Bureau {
         let routes =
             self.routes.iter().map(|&hops| Route { hops, rtt_us: 24_000, slack_us: 10_000, crowded: false }).collect();
         let plan = Plan { relays: self.planned.clone(), routes };
-        let answer = self.scouts.clone().map_or(Answer::Plan(plan), Answer::Scout);
+        let answer = self.instead.clone().unwrap_or(Answer::Plan(plan));
         let volunteers =
             Volunteers::new(self.head(self.snapshot).0, self.claimed.as_ref().unwrap_or(&self.listed).iter());
         (!self.planner_down).then(|| Box::new(Vouched::new(answer, &volunteers)))

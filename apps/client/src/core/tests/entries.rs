@@ -69,8 +69,10 @@ fn contacts_of_an_earlier_release_lead_in_by_a_volunteer() {
 #[test]
 fn no_plan_or_list_of_scouts_leads_her_to_the_cooperative() {
     let landmark_as_entry = |sim: &mut Sim| sim.bureau.routes = vec![[LANDMARK as u8, 0, 2]];
-    let ping_them_all =
-        |sim: &mut Sim| sim.bureau.scouts = Some(sim.bureau.listed.iter().map(|it| it.peer()).collect());
+    let ping_them_all = |sim: &mut Sim| {
+        sim.bureau.instead =
+            Some(alibi_protocol::advice::Answer::Scout(sim.bureau.listed.iter().map(|it| it.peer()).collect()))
+    };
     let call_them_volunteers = |sim: &mut Sim| {
         let mut claimed = sim.bureau.listed.clone();
         claimed.iter_mut().for_each(|entry| entry.kind = Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None });

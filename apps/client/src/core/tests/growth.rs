@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alibi_proof::{Policy, Reason, Verdict};
+use alibi_protocol::advice::{Answer, Cause};
 
 use super::sim::{LINK, Sim, berlin};
 use super::{RTT, working, working_with};
@@ -44,6 +45,15 @@ fn confirming_is_not_advised_when_it_would_change_nothing() {
     let never_germany = Policy::new(["DE".parse().unwrap()], false);
     let mut sim = Sim::new(42, |profile| (profile.position, profile.policy) = (travelling(60), never_germany));
     assert!(matches!(sim.try_one().refused, Some(cause) if !matches!(cause, Refusal::Unconfirmed { .. })));
+}
+
+#[test]
+fn a_miss_that_her_disc_cannot_explain_keeps_its_cause() {
+    for (by_us, advised) in [(500, true), (30_000, false)] {
+        let mut sim = Sim::new(43, |profile| profile.position = travelling(5));
+        sim.bureau.instead = Some(Answer::Refused(Cause::TooSlow { by_us }.into()));
+        assert_eq!(matches!(sim.try_one().refused.unwrap(), Refusal::Unconfirmed { .. }), advised);
+    }
 }
 
 #[test]
