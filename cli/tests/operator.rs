@@ -95,9 +95,10 @@ fn nodes_and_shards_are_added_and_metrics_name_no_reporter() {
     network.run(&["admin", "resurvey", "mast", PLACE]).ok();
     network.await_status("2 landmarks");
     network.run(&["admin", "resurvey", "mast", PLACE, "--radius-m", "5000"]).ok();
-    network.run(&["admin", "resurvey", "mast", PLACE, "--steady", "true"]).ok();
+    let recorded = network.run(&["admin", "resurvey", "mast", PLACE, "--steady", "true"]).ok();
+    assert!(recorded.contains("within 5000 m"), "{recorded}");
     let members = network.run(&["admin", "members"]).ok();
-    assert!(members.contains("steady landmark at") && members.contains("within 5000 m"), "{members}");
+    assert!(members.contains("steady landmark at"), "{members}");
 
     let metrics = eventually("the log publishes its metrics", || {
         let (mut stream, mut page) = (TcpStream::connect(network.address(7100)).unwrap(), String::new());

@@ -133,36 +133,36 @@ impl Session {
     }
 
     /// Records an anchor's surveyed place, which lifts any suspension, and its radius or steadiness if given.
-    /// Returns its home, with the new place.
+    /// Returns the disc that was recorded, and its home, with the new place.
     pub async fn resurvey(
         &self,
         who: &str,
         position: Point,
         radius_m: Option<u32>,
         steady: Option<bool>,
-    ) -> anyhow::Result<Option<Home>> {
+    ) -> anyhow::Result<(Disc, Option<Home>)> {
         let member = match &self.find(who).await?[..] {
             [member] => member.clone(),
             _ => return Err(BadInput(format!("several members are called {who:?}: give the key of one")).into()),
         };
         let home = self.folder.find_home(&member.key)?;
         let surveyed = |old: Disc| Disc::new(position, radius_m.unwrap_or(old.radius_m));
-        let role = match member.role {
+        let (disc, role) = match member.role {
             Role::Landmark { surveyed: old, steady: was } => {
                 if let Some(home) = &home {
                     files::write_toml(&home.config_path(), &alibi_relay::Config { position, ..home.config()? })?;
                 }
-                Role::Landmark { surveyed: surveyed(old), steady: steady.unwrap_or(was) }
+                (surveyed(old), Role::Landmark { surveyed: surveyed(old), steady: steady.unwrap_or(was) })
             }
             Role::Endpoint { surveyed: old, steady: was } => {
                 if let Some(home) = &home {
                     files::write_toml(&home.config_path(), &alibi_endpoint::Config { position, ..home.config()? })?;
                 }
-                Role::Endpoint { surveyed: surveyed(old), steady: steady.unwrap_or(was) }
+                (surveyed(old), Role::Endpoint { surveyed: surveyed(old), steady: steady.unwrap_or(was) })
             }
             _ => return Err(BadInput(format!("{who:?} is neither a landmark nor an endpoint")).into()),
         };
         self.enrol(vec![Member { role, ..member }]).await?;
-        Ok(home)
+        Ok((disc, home))
     }
 }

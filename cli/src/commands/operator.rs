@@ -217,7 +217,8 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
         Action::Add { layout } => to_start(&session(folder)?.add(&Layout::read(&layout)?).await?),
         Action::Resurvey { who, place, radius_m, steady } => {
-            let home = session(folder)?.resurvey(&who, place, radius_m, steady).await?;
+            let (surveyed, home) = session(folder)?.resurvey(&who, place, radius_m, steady).await?;
+            println!("Recorded: {who} is within {} m of {}.", surveyed.radius_m, surveyed.centre);
             home.inspect(|home| println!("Copy {} to its host, and restart it.", home.config_path().display()));
         }
         Action::ReplaceReplica { old, new } => {
@@ -268,20 +269,10 @@ fn describe(role: &Role) -> String {
         Role::Editor { stories: None } => "editor of every story".to_owned(),
         Role::Editor { stories: Some(stories) } => format!("editor of {}", stories.join(", ")),
         Role::Landmark { surveyed, steady } => {
-            format!(
-                "{}landmark at {}, within {} m",
-                if *steady { "steady " } else { "" },
-                surveyed.centre,
-                surveyed.radius_m
-            )
+            format!("{}landmark at {}", if *steady { "steady " } else { "" }, surveyed.centre)
         }
         Role::Endpoint { surveyed, steady } => {
-            format!(
-                "{}endpoint at {}, within {} m",
-                if *steady { "steady " } else { "" },
-                surveyed.centre,
-                surveyed.radius_m
-            )
+            format!("{}endpoint at {}", if *steady { "steady " } else { "" }, surveyed.centre)
         }
         Role::Planner { .. } => "planner".to_owned(),
         Role::Log { shard, full, .. } => {
