@@ -431,3 +431,18 @@ On the release build of `2257df5`, with seeds from 9501, on loopback: 146,327 ro
 
 The black box raised two alarms for P4, and was itself wrong. It took a message's attempts in the log's order, and twice the log had saved the second attempt before the first. In the order of sending, the
 snapshots rose. It now goes by their numbers in the session. It passes the same record, and objects to it when two attempts are swapped or a later command's snapshot is lowered.
+
+### On the final build
+
+Another reader repeated a shorter check on the release build of `ee7ceb5`, with seeds from 9500, once each, on virtual machines of 8 cores. No promise broke. `stages`, `hostile`, `rewind`, `replicas`, `deaths`, `outages`
+and `clients` at scale 0.02 sent 317,957 round trips, of which 3,980 were detoured and 317,834 were told saved, and both the judge and `lab_run.py` passed each. The black box ran twice: 10,597 sends under 72 faults of
+replicas, 3 of every node at once, 8 restores of the directory and 1 of the log. `streams.py` tried 4,307 connections, of which 3,407 were whole, 14 reset and 886 refused. All 191 tries by the revoked were refused, all 546 traced
+packets went to volunteers, and the message that was cut short ended in a reset.
+
+Two figures were worse than those above, and their causes were not sought:
+
+- `deaths` (seed 9508) left 0.35% unanswered, where the aim is 0.02%. That is 99 offers, without the 7 that the dead instance held. Of all 106, 72 followed the death of an endpoint's instance and 24 that of two landmarks.
+- In `replicas` (seed 9507) nothing was Proved for 2.5 s from 13.5 s, as the log came back, and the worst 10 s proved 79.5% of offers. The lab's own packets were 7 ms late on average in that run, and under 0.1 ms in the others.
+
+Not repeated: real power losses and partitions, steps of the date, `routes.py` and the second reference checker, the simulated and the other worlds, and groups of five. The changes to a resurvey's radius, a dropped node's
+port and the advice to confirm were read, but no run aimed at them.
