@@ -3,13 +3,11 @@
 
 import argparse
 import re
-import socketserver
 import subprocess
 import sys
-import tempfile
-import threading
 from pathlib import Path
 
+import trial
 from black_box import Service
 from findings import Findings
 from network import DIRECTORY, PLACE, SHARDS, Network
@@ -44,15 +42,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--alibi", type=Path, default=Path("target/release/alibi"))
     options, findings = parser.parse_args(), Findings()
-    service = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Service)
-    threading.Thread(target=service.serve_forever, daemon=True).start()
-    with tempfile.TemporaryDirectory() as folder:
-        network = Network(options.alibi.resolve(), Path(folder))
-        try:
-            network.found(service.server_address[1])
-            check(network, findings)
-        finally:
-            network.kill(*network.running)
+    with trial.founded(options.alibi, Service) as network:
+        check(network, findings)
     return findings.conclude()
 
 

@@ -3,14 +3,12 @@
 
 import argparse
 import itertools
-import socketserver
 import sys
-import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
+import trial
 from black_box import Service, export
 from faults import Faults
 from findings import Findings
@@ -88,23 +86,5 @@ def check(network: Network, options: argparse.Namespace, findings: Findings) -> 
     findings.counts.update(faults.done)
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--alibi", type=Path, default=Path("target/release/alibi"))
-    parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--seed", type=int, default=1)
-    options, findings = parser.parse_args(), Findings()
-    service = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Service)
-    threading.Thread(target=service.serve_forever, daemon=True).start()
-    with tempfile.TemporaryDirectory() as folder:
-        network = Network(options.alibi.resolve(), Path(folder))
-        try:
-            network.found(service.server_address[1])
-            check(network, options, findings)
-        finally:
-            network.kill(*network.running)
-    return findings.conclude()
-
-
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(trial.run(check, Service, __doc__, seconds=60))
