@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use alibi_atlas::Outline;
-use alibi_judge::{Costs, Judge, Report, Trip};
+use alibi_judge::{Costs, Judge, Report, Sent, Trip, TripId};
 use alibi_world::{Action, Client, Country, Event, Links, Node, Options, Place, World, generate};
 
 const REACH_M_PER_US: f64 = 206.856_796 * 1.02;
@@ -115,4 +115,22 @@ fn the_storys_relays_carry_what_the_surge_world_was_made_for() {
         assert!(carry[0] > carry[119], "the largest relay dies");
         assert!((surge_per_s / carry[119] - 0.7).abs() < 0.02, "{surge_per_s} of {}", carry[119]);
     }
+}
+
+#[test]
+fn landmarks_do_not_dilute_the_hostile_share_that_is_predicted() {
+    let mut world = generate("hostile", &Options { scale: 0.005, seed: 1, ..Options::default() }).unwrap();
+    world.relays.iter_mut().for_each(|relay| relay.claimed_capacity = 2 * relay.capacity);
+    let volunteer = world.relays.iter().position(|relay| !relay.landmark).unwrap();
+    let landmark = world.relays.iter().position(|relay| relay.landmark).unwrap();
+    let mut judge = Judge::new(Arc::new(world.clone()));
+    for (client, row) in world.clients.iter().enumerate().take(40) {
+        let exit = if client % 4 == 0 { landmark } else { volunteer + 2 };
+        let id = TripId { session: client as u128, seq: 0 };
+        let sent = Some(Sent { id, relays: [volunteer, volunteer + 1, exit], ..Sent::default() });
+        judge.offer(&[Trip { sent, ..Trip::offered(client, row.policy, 0) }]);
+    }
+    let report = Report::new(&world, &judge.finish(), Costs::default()).unwrap();
+    let shares = [report.hostile_entry_and_exit_share, report.hostile_entry_and_exit_predicted];
+    assert_eq!(shares, [Some(0.75); 2], "every volunteer is hostile, and a quarter of the exits are landmarks");
 }

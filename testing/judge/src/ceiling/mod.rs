@@ -100,8 +100,8 @@ impl<'a> Ceiling<'a> {
         [of_kind(true, false), of_kind(false, true), of_kind(true, true)]
     }
 
-    /// The share of circuits that would have a hostile entry and exit, if each were drawn by true capacity from the
-    /// relays eligible for it.
+    /// Of circuits with a volunteer at each end, the share that would have a hostile one at both, if each were drawn by
+    /// true capacity from the volunteers eligible for it.
     pub fn hostile_share_predicted(&self) -> Option<f64> {
         let hostile = self.world.hostile_relays();
         let midway_s = self.world.settings.duration_s / 2.0;
@@ -110,7 +110,7 @@ impl<'a> Ceiling<'a> {
             let share = |end: usize| {
                 let fits = |site: usize| eligible[site][end];
                 let theirs = self.capacity(midway_s, |relay, site| hostile[relay] && fits(site));
-                ratio(theirs, self.capacity(midway_s, |_, site| fits(site)))
+                ratio(theirs, self.capacity(midway_s, |relay, site| !self.world.relays[relay].landmark && fits(site)))
             };
             Some(share(0)? * share(1)?)
         };

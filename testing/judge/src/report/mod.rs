@@ -164,7 +164,9 @@ impl Report {
             busiest_operator: busiest_operator(world, summary, 3.0 * sent),
             landmark_share: ratio(by_landmarks.map(|(_, carried)| carried).sum::<u64>() as f64, 3.0 * sent),
             hostile_entry_and_exit_share: ratio(totals.hostile_circuits as f64, totals.circuits as f64),
-            hostile_entry_and_exit_predicted: ceiling.hostile_share_predicted(),
+            hostile_entry_and_exit_predicted: ceiling
+                .hostile_share_predicted()
+                .and_then(|share| ratio(share * totals.volunteer_circuits as f64, totals.circuits as f64)),
             unproved_bytes: totals.unproved_bytes,
             refusal_reasons: reasons.refusal_reasons,
             unproved_reasons: reasons.unproved_reasons,

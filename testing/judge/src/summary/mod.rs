@@ -56,8 +56,9 @@ pub(crate) struct Totals {
     pub retried: u64,
     pub unanswered: u64,
     pub died_with_instance: u64,
-    /// Circuits that carried payload in the whole run, and those of them with a hostile entry and exit.
+    /// Circuits that carried payload in the whole run, those with a volunteer at each end, and those with a hostile one.
     pub circuits: u64,
+    pub volunteer_circuits: u64,
     pub hostile_circuits: u64,
     pub switches: u64,
 }
@@ -198,7 +199,9 @@ impl Summary {
         circuits.sort_unstable();
         let switches = circuits.windows(2).filter(|pair| pair[0].0 == pair[1].0 && pair[1].1 >= 0);
         let exposed = circuits.iter().filter(|(.., [entry, _, exit])| hostile[*entry] && hostile[*exit]);
+        let by_volunteers = circuits.iter().filter(|(.., [_, _, exit])| !world.relays[*exit].landmark);
         self.totals.circuits = circuits.len() as u64;
+        self.totals.volunteer_circuits = by_volunteers.count() as u64;
         self.totals.switches = switches.count() as u64;
         self.totals.hostile_circuits = exposed.count() as u64;
     }
@@ -221,6 +224,7 @@ impl Summary {
         ours.unanswered += theirs.unanswered;
         ours.died_with_instance += theirs.died_with_instance;
         ours.circuits += theirs.circuits;
+        ours.volunteer_circuits += theirs.volunteer_circuits;
         ours.hostile_circuits += theirs.hostile_circuits;
         ours.switches += theirs.switches;
         self.faults.merge(other.faults);
