@@ -35,6 +35,14 @@ fn each_stage_has_its_own_limit_and_is_compared_with_real_routes() {
 }
 
 #[test]
+fn no_route_has_a_landmark_as_its_entry() {
+    let two = "--from Madrid,ES --via Lisbon,PT --via Porto,PT --to Paris,FR --never ru";
+    assert_eq!(explain(two).0, Some(0));
+    let (code, text) = explain(&format!("{two} --via Nantes,FR"));
+    assert!(code == Some(2) && text.contains("entry is a volunteer's"), "{text}");
+}
+
+#[test]
 fn bad_input_exits_2() {
     for options in ["--from 91,0 --to 0,0 --never RU", "--from 1,1 --to 0,0 --never ZZ", "--from 1,1 --to 0,0"] {
         assert_eq!(explain(options).0, Some(2), "{options}");

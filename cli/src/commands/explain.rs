@@ -8,6 +8,8 @@ use alibi_base::BadInput;
 use alibi_places::{Location, PolicyText, country_name, describe, locate};
 use alibi_proof::{Borders, Country, Disc, Landmark, LegLimits, Policy, Stage, Terms};
 
+/// Old receipts may have a landmark as their entry too, but no client builds such a circuit.
+const MOST_LANDMARKS: usize = Terms::MOST_LANDMARKS - 1;
 /// Two thirds of the speed of light.
 const FIBRE_M_PER_US: f64 = 199.86;
 /// What routes between data centres take, as `factor × t^power` for `t` ms of straight fibre: the fastest tenth, and the
@@ -28,7 +30,7 @@ pub struct Explain {
     /// Where the endpoint is
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     to: String,
-    /// A steady landmark on the way; repeat it for up to three
+    /// A steady landmark on the way; give it twice for two
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     via: Vec<String>,
     /// Print one JSON object
@@ -94,8 +96,9 @@ struct Answer<'a> {
 
 pub fn run(Command::Explain(asked): Command) -> anyhow::Result<ExitCode> {
     let policy = asked.policy.policy()?;
-    if asked.via.len() > Terms::MOST_LANDMARKS {
-        return Err(BadInput(format!("a circuit has at most {} landmarks", Terms::MOST_LANDMARKS)).into());
+    if asked.via.len() > MOST_LANDMARKS {
+        let why = format!("a circuit has at most {MOST_LANDMARKS} landmarks, since its entry is a volunteer's");
+        return Err(BadInput(why).into());
     }
     let places = [&asked.from].into_iter().chain(&asked.via).chain([&asked.to]);
     let route = places.map(|place| locate(place)).collect::<Result<Vec<_>, _>>()?;
