@@ -64,7 +64,7 @@ pub struct Sent {
     pub endpoint: Option<usize>,
     /// Which of that bureau's instances its cells went to, if any got so far.
     pub instance: Option<usize>,
-    /// Its payload cells, in both directions.
+    /// Its payload cells, in both directions. It is 0 until the client has ended it: see [`Sent::least_cells`].
     pub cells: u32,
     /// Whether one of them never arrived.
     pub lost_cell: bool,
@@ -89,6 +89,11 @@ pub struct Sent {
 }
 
 impl Sent {
+    /// One that never ended was sent, so it had a cell.
+    pub(crate) fn least_cells(&self) -> u32 {
+        self.cells.max(1)
+    }
+
     /// Whether it went to this bureau, or to this instance of one.
     pub(crate) fn went_to(&self, node: Node) -> bool {
         match node {
@@ -122,7 +127,7 @@ impl Trip {
             id: sent.map(|sent| spell(sent.id).0),
             session: sent.map(|sent| spell(sent.id).1),
             retry_of: sent.and_then(|sent| sent.retry_of).map(|first| spell(first).0),
-            cells: sent.map(|sent| sent.cells),
+            cells: sent.map(Sent::least_cells),
             relays: sent.map(|sent| sent.relays.map(|relay| &*world.relays[relay].name)),
             snapshot: sent.map(|sent| sent.snapshot),
             offered_us: self.offered_us,

@@ -62,7 +62,7 @@ impl SessionUse {
             circuit.last_payload = last_payload;
         }
         if let Some(at_us) = sent.judged_us.or(sent.replied_us.filter(|_| may_fade)) {
-            circuit.endings.push(Ending { at_us, unproved: sent.judged_us.is_some(), cells: sent.cells.max(1) });
+            circuit.endings.push(Ending { at_us, unproved: sent.judged_us.is_some(), cells: sent.least_cells() });
         }
     }
 

@@ -365,3 +365,11 @@ fn a_history_line_has_the_fixed_fields() {
     assert_eq!((&line["relays"][1], &line["legs"][1][0][1][0]), (&"b".into(), &40.42.into()));
     assert!(line["judged_us"].is_null() && line["saved_us"] == 1_118_000);
 }
+
+#[test]
+fn a_round_trip_that_never_ended_has_a_cell_in_the_history() {
+    let (mut unended, mut line) = (trip(&honest(1)), Vec::new());
+    unended.sent.as_mut().unwrap().cells = 0;
+    unended.write_history(&world(), |_| Default::default(), &mut line).unwrap();
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&line).unwrap()["cells"], 1);
+}
