@@ -84,7 +84,7 @@ impl Pages {
 
         self.learn(contexts).await?;
         let entry = |(index, stored): (u64, calls::Stored)| {
-            let circuit = self.circuits.get(&stored.context).filter(|it| it.context().session.shard == shard)?.clone();
+            let circuit = self.circuits.get(&stored.context)?.clone();
             Some(Entry { index, record: stored.into_record(day, circuit.hash()), circuit })
         };
         let entries: Vec<Entry> = records.into_iter().map(entry).collect::<Option<_>>().ok_or(Flaw::Malformed)?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use alibi_base::Peer;
 use alibi_directory::calls::GetSnapshot;
+use alibi_log::calls::GetStatus;
 use alibi_logbench::REPLICAS;
 use alibi_rpc::{Error, Node};
 use tokio::task::JoinSet;
@@ -175,4 +176,42 @@ async fn a_full_disk_refuses_receipts_and_loses_none() {
     room.save(&during).await;
     room.save(&reporter.close()).await;
     room.alibi("audit --home editor", 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_shard_saves_the_runs_of_one_that_is_down_and_readers_count_each_once() {
+    let mut room = Newsroom::start().await;
+    room.rig.add_shard(1).await.unwrap();
+    let mut reporter = room.reporter("story", never(&["RU"])).await;
+    let before = reporter.run(room.snapshot, [true, true]);
+    room.save(&reporter.open()).await;
+    room.save(&before).await;
+
+    room.rig.logs.retain(|(shard, _), _| *shard != 0);
+    let (during, died) = (reporter.run(room.snapshot, [true]), std::time::Instant::now());
+    // The first is a run whose notice was lost, so both shards hold it.
+    for signed in [&before, &during] {
+        assert_eq!(room.submit(signed).await.unwrap().verdicts(), signed.verdicts.as_slice());
+    }
+    assert!(died.elapsed() < Duration::from_secs(3), "{:?}", died.elapsed());
+
+    (0..REPLICAS).for_each(|number| room.rig.start_log(0, number).unwrap());
+    let leader = room.rig.log_peer(0, room.rig.leader(0).await.unwrap()).unwrap();
+    let operator = Node::caller(&room.rig.operator, leader.address).unwrap();
+    let proved = async || operator.call(leader, &GetStatus, PATIENCE).await.unwrap().unwrap().totals.proved;
+    let mut told: BTreeMap<_, _> = receipts_of(&before).chain(receipts_of(&during)).collect();
+    let given_up = std::time::Instant::now() + PATIENCE;
+    while proved().await == 2 {
+        assert!(std::time::Instant::now() < given_up, "the shard never got its runs back");
+        let after = reporter.run(room.snapshot, [true]);
+        room.save(&after).await;
+        told.extend(receipts_of(&after));
+    }
+    room.alibi("audit --home editor", 1);
+    room.save(&reporter.close()).await;
+    assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), told);
+    room.alibi("audit --home editor --bundle story.bundle --export all.jsonl", 0);
+    assert_eq!(std::fs::read_to_string(room.rig.path().join("all.jsonl")).unwrap().lines().count(), told.len());
+    room.alibi("verify all.jsonl --network editor/network.toml", 0);
+    room.alibi("verify story.bundle --network editor/network.toml", 0);
 }

@@ -103,7 +103,8 @@ impl Checker {
     }
 
     fn admits(&self, context: &Context, roster: &alibi_records::roster::Roster) -> Result<(), NotSaved> {
-        if context.session.shard != self.shard {
+        // An endpoint brings another shard's runs while that one is down or full.
+        if context.session.shard != self.shard && roster.log_replicas(context.session.shard).is_empty() {
             return Err(NotSaved::WrongShard);
         }
         roster.is_client(&context.session.client).then_some(()).ok_or(NotSaved::NotEnrolled)

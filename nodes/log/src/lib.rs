@@ -27,4 +27,4 @@ pub use retention::{Pruned, SignedPruned};
 pub use shards::Shards;
 pub use status::{Status, Totals};
 pub use store::{Snapshots, TILE_LEAVES};
-pub use submitter::Submitter;
+pub use submitter::{SHARD_SILENCE, Submitter};

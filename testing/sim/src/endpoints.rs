@@ -156,8 +156,8 @@ impl Endpoint {
                 (time.unwrap_or_default(), Input::Answer(waiting, Down::Plan { nonce, answer }))
             }
             Question::Save { context, run } => match log.call(self.id, &context, network) {
-                Some(time) => {
-                    let (id, saved) = (run.id(), log.save(&context, run, directory));
+                Some((shard, time)) => {
+                    let (id, saved) = (run.id(), log.save(shard, &context, run, directory));
                     (time, Input::Answer(waiting, saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)))
                 }
                 None if now < asked + SAVE_PATIENCE => {

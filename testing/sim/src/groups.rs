@@ -39,6 +39,12 @@ impl Group {
         }
     }
 
+    /// How long it has had no leader. One that is being elected is about to answer, and counts.
+    pub fn leaderless_for(&self, network: &Network) -> Duration {
+        let changed_ns = self.elected_ns.saturating_sub(nanos(ELECTION));
+        self.leader.map_or(Duration::from_nanos(network.queue.now_ns - changed_ns), |_| Duration::ZERO)
+    }
+
     /// How long a call takes that a majority must confirm. `None` if it would get no answer now.
     pub fn call(&self, caller: NodeId, network: &mut Network) -> Option<Duration> {
         let (leader, confirming) = self.leader.filter(|_| self.elected_ns <= network.queue.now_ns)?;

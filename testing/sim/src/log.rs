@@ -8,6 +8,7 @@ use alibi_base::PublicKey;
 use alibi_earth::NodeId;
 use alibi_judge::Judge;
 use alibi_lab::parts::{LOG_KEY, Reader, Scenery};
+use alibi_log::SHARD_SILENCE;
 use alibi_records::receipts::tree::{Frontier, TreeHead};
 use alibi_records::receipts::{
     Checkpoint, Circuit, Circuits, Context, Day, Listing, Logged, NotSaved, Receipt, Record, Run, RunId, Saved,
@@ -42,14 +43,22 @@ impl Log {
         Self { shards, circuits: Circuits::default(), saved: HashSet::default() }
     }
 
-    /// How long saving a run would take. `None` if its shard would not answer now.
-    pub fn call(&self, caller: NodeId, context: &Context, network: &mut Network) -> Option<Duration> {
-        let shard = self.shards.get(usize::from(context.session.shard))?;
-        Some(shard.group.call(caller, network)? + GATHER + SYNC)
+    /// The shard that would save a run now, and how long that would take. Another stands in for one that is silent.
+    pub fn call(&self, caller: NodeId, context: &Context, network: &mut Network) -> Option<(usize, Duration)> {
+        let own = usize::from(context.session.shard);
+        let is_down = self.shards.get(own)?.group.leaderless_for(network) >= SHARD_SILENCE;
+        let mut shards = [own].into_iter().chain((0..self.shards.len()).filter(|_| is_down));
+        shards.find_map(|shard| Some((shard, self.shards[shard].group.call(caller, network)? + GATHER + SYNC)))
     }
 
     /// Only the product's clients sign here, so their signatures are left to whoever verifies the export.
-    pub fn save(&mut self, context: &Context, run: Run, directory: &Directory) -> Result<Saved, NotSaved> {
+    pub fn save(
+        &mut self,
+        shard: usize,
+        context: &Context,
+        run: Run,
+        directory: &Directory,
+    ) -> Result<Saved, NotSaved> {
         let circuit = self.circuits.get(&run.context).map_or_else(|| self.circuits.add(context), Ok)?;
         let verdicts = run.claims().iter().map(|claim| {
             let (_, anchors) = directory.snapshot(claim.snapshot.number).ok_or(NotSaved::Lagging)?;
@@ -58,7 +67,7 @@ impl Log {
         let record = Record { day: DAY, verdicts: verdicts.collect::<Result<_, _>>()?, run };
         let saved = Saved::committed(record.run.id(), record.verdicts.clone());
         if self.saved.insert(saved.run()) {
-            self.shards[usize::from(context.session.shard)].records.push((circuit, record));
+            self.shards[shard].records.push((circuit, record));
         }
         Ok(saved)
     }

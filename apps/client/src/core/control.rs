@@ -16,7 +16,7 @@ use super::dial::{self, Call};
 use super::lease::Needs;
 use super::outbox::Chance;
 use super::turn::{Turn, micros, time};
-use super::{Core, Phase, shards};
+use super::{Core, Phase};
 use crate::store::Slot;
 use crate::{Event, Refusal};
 
@@ -117,7 +117,7 @@ impl Core {
             Down::Saved(saved) => {
                 let Some((context, claims)) = self.outbox.saved(&saved, turn) else { return };
                 self.circuits[index].carried = Some(context.hash);
-                self.session.iter_mut().chain(&mut self.next_session).for_each(|session| session.saved(saved.run()));
+                self.session.iter_mut().for_each(|session| session.saved(saved.run()));
                 for (id, mark, verdict) in claims {
                     if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
                         turn.tell(Event::Counted { tag: mark.tag });
@@ -198,14 +198,9 @@ impl Core {
     /// Signs and sends the claims that are due. Returns whether any was sent.
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
-        let identity = &self.profile.identity;
-        self.outbox.sign(identity, Chance { idle, closing, riding }, turn);
-        if let Some((context, count)) = self.session.as_mut().filter(|_| closing && idle).and_then(|it| it.close()) {
-            self.outbox.close_session(identity, context, count, turn);
-        }
+        self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding }, turn);
         if closing && idle {
-            let unused = self.next_session.take();
-            self.end_session(unused, turn);
+            self.close_session(turn);
         }
         let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
             if self.outbox.expire(turn) {
@@ -213,13 +208,19 @@ impl Core {
             }
             self.outbox.send(circuit, turn)
         });
-        let ours = self.session.as_ref().map(|session| session.record.shard);
-        if closing && idle && self.outbox.is_as_good_as_empty(ours, shards::PATIENCE, turn) {
+        if closing && idle && self.outbox.is_empty() {
             self.circuits.iter_mut().for_each(Circuit::close);
             self.phase = Phase::Closed;
             turn.tell(Event::Closed);
         }
         sent
+    }
+
+    /// Signs the session's count. One whose opening is unsaved needs that too, since the log may yet save it.
+    pub(super) fn close_session(&mut self, turn: &mut Turn) {
+        if let Some((context, count)) = self.session.as_mut().and_then(|session| session.close()) {
+            self.outbox.close_session(&self.profile.identity, context, count, turn);
+        }
     }
 
     pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {

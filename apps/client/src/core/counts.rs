@@ -98,8 +98,7 @@ impl Counts {
     }
 
     /// A new session keeps the counts, which only stops circuits sooner, but must see two stops of its own to fade.
-    pub fn new_session(&mut self, held: impl Iterator<Item = [PublicKey; 3]>) {
-        held.for_each(|relays| _ = self.circuits.entry(name(relays)).or_default());
+    pub fn new_session(&mut self) {
         self.stops = [None; 2];
         self.circuits.values_mut().for_each(|count| count.rounded_up = true);
     }

@@ -1,7 +1,5 @@
 //! An offer on its way: waiting, leaving, and perhaps leaving again by another circuit.
 
-use std::sync::Arc;
-
 use alibi_base::Stamp;
 use alibi_onion::CHUNK_BYTES;
 use alibi_protocol::service::{RETRY_WITHIN, Request};
@@ -10,7 +8,6 @@ use alibi_records::snapshot::CircuitKey;
 
 use super::counts::Counted;
 use super::lease::Freshness;
-use super::outbox::Sealed;
 use super::payload::PATIENCE;
 use crate::Offer;
 
@@ -45,8 +42,6 @@ pub struct Flight {
 
 pub struct Left {
     pub id: ClaimId,
-    /// As it was then. The round trip ends in that session, even if another has taken over.
-    pub context: Arc<Sealed>,
     pub under: Freshness,
     pub first_payload: Stamp,
     pub last_payload: Stamp,

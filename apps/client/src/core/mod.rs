@@ -24,7 +24,6 @@ mod prospects;
 mod roll_call;
 mod service;
 mod session;
-mod shards;
 mod slack;
 mod standby;
 #[cfg(test)]
@@ -63,8 +62,6 @@ pub struct Core {
     outbox: Outbox,
     /// It starts with the first payload circuit, since it names a log shard.
     session: Option<Session>,
-    /// One on another shard, which takes over once its opening is saved.
-    next_session: Option<Session>,
     counts: counts::Counts,
     own_link: service::OwnLink,
     /// When any circuit last took a datagram.
@@ -126,7 +123,6 @@ impl Core {
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             outbox: Outbox::new(kept),
             session: None,
-            next_session: None,
             counts: counts::Counts::new(&profile),
             own_link: service::OwnLink::default(),
             last_heard: now,
@@ -202,8 +198,9 @@ impl Core {
             self.start_over(turn);
             // No count of a never-twice session may ever have faded.
             if self.profile.policy.never_twice && self.counts.has_faded() {
-                [self.session.take(), self.next_session.take()].into_iter().for_each(|old| self.end_session(old, turn));
-                self.counts.new_session(std::iter::empty());
+                self.close_session(turn);
+                self.session = None;
+                self.counts.new_session();
             }
         }
     }
@@ -287,7 +284,6 @@ impl Core {
         let mut riding = false;
         while self.phase != Phase::Closed {
             self.check_circuits(turn);
-            self.mind_shard(turn);
             self.choose(turn);
             riding |= self.dispatch(turn);
             riding |= self.settle_claims(riding, turn);

@@ -4,7 +4,7 @@
 //! receipts lets claims gather for as long as they are still saved in time, and puts them on a data cell if one leaves
 //! near the end of that. For any other they leave as soon as no reply is outstanding.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +12,13 @@ use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_proof::{Reason, Verdict};
 use alibi_protocol::{Claims, Up};
-use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved, Session};
+use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
 
 use super::circuit::Circuit;
 use super::turn::{Action, Turn};
 use crate::store::{Kept, Slot};
 
-/// One shard's unsaved claims at which payload is held back. Those of round trips in flight come on top.
+/// The unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
 /// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip.
 const GATHER: Duration = Duration::from_millis(1_800);
@@ -26,7 +26,7 @@ const GATHER: Duration = Duration::from_millis(1_800);
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// Claims gather until this many offers in a row have each found every receipt saved.
 const AWAITED: u8 = 16;
-/// Runs that may await a shard's answer at once; one only, while it does not answer.
+/// Runs that may await the log's answer at once; one only, while it does not answer.
 const WINDOW: usize = 8;
 /// The first repeat is for a lost cell, and comes as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
@@ -42,18 +42,6 @@ pub struct Sealed {
 impl Sealed {
     pub fn new(context: Context) -> Arc<Self> {
         Arc::new(Self { hash: context.hash(), context })
-    }
-
-    /// The same circuit, in this session.
-    pub fn in_session(self: &Arc<Self>, session: &Session) -> Arc<Self> {
-        if self.context.session == *session {
-            return self.clone();
-        }
-        Self::new(Context { session: session.clone(), ..self.context.clone() })
-    }
-
-    fn shard(&self) -> u16 {
-        self.context.session.shard
     }
 
     pub fn relays(&self) -> [PublicKey; 3] {
@@ -95,21 +83,14 @@ struct Flying {
     until: Stamp,
 }
 
-#[derive(Default, Clone, Copy)]
-struct Shard {
-    claims: usize,
-    /// Attempts in a row that came to nothing.
-    stalls: u32,
-    /// When the first run since its last answer left.
-    asked: Option<Stamp>,
-}
-
 pub struct Outbox {
     drafts: Vec<Draft>,
     queued: VecDeque<Signed>,
     flying: Vec<Flying>,
-    /// A shard that is down holds up no other's runs.
-    shards: BTreeMap<u16, Shard>,
+    /// The claims in all three.
+    claims: usize,
+    /// Attempts in a row that came to nothing.
+    stalls: u32,
     /// Why the latest attempt came to nothing.
     trouble: NotSaved,
     /// The time from a run's leaving to its notice. It rises faster than it falls.
@@ -138,13 +119,10 @@ impl Outbox {
             marks: Vec::new(),
         };
         let queued: VecDeque<_> = runs.filter_map(|(_, bytes)| codec::decode(bytes).ok()).map(restore).collect();
-        let mut shards = BTreeMap::<_, Shard>::new();
-        for signed in &queued {
-            shards.entry(signed.context.shard()).or_default().claims += signed.run.claims().len();
-        }
         Self {
             drafts: Vec::new(),
-            shards,
+            claims: queued.iter().map(|signed| signed.run.claims().len()).sum(),
+            stalls: 0,
             queued,
             flying: Vec::new(),
             saving: None,
@@ -157,29 +135,9 @@ impl Outbox {
         self.drafts.is_empty() && self.queued.is_empty() && self.flying.is_empty()
     }
 
-    /// Whether all that is left are openings and counts for other shards than `ours`, which are down. No receipt waits
-    /// on those, so they can be left on disk for a later start.
-    pub fn is_as_good_as_empty(&self, ours: Option<u16>, patience: Duration, turn: &mut Turn) -> bool {
-        let mut runs = self.queued.iter().chain(self.flying.iter().map(|flying| &flying.signed));
-        self.shards.values().all(|shard| shard.claims == 0)
-            && runs.all(|signed| {
-                let since = self.stalled_since(signed.context.shard()).filter(|_| Some(signed.context.shard()) != ours);
-                ours.is_some() && since.is_some_and(|since| turn.reached(since + patience))
-            })
-    }
-
-    fn shard(&self, number: u16) -> Shard {
-        self.shards.get(&number).copied().unwrap_or_default()
-    }
-
-    /// Since when a shard has answered nothing that it was sent.
-    pub fn stalled_since(&self, shard: u16) -> Option<Stamp> {
-        self.shard(shard).asked
-    }
-
-    /// Why it has no room for this shard's claims, if it has none.
-    pub fn full(&self, shard: u16) -> Option<NotSaved> {
-        (self.shard(shard).claims >= CAPACITY).then_some(self.trouble)
+    /// Why it has no room for claims, if it has none.
+    pub fn full(&self) -> Option<NotSaved> {
+        (self.claims >= CAPACITY).then_some(self.trouble)
     }
 
     /// Why the latest attempt to save came to nothing.
@@ -193,7 +151,7 @@ impl Outbox {
 
     /// The claim gathers from `since`: its reply, if it had one.
     pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp) {
-        self.shards.entry(context.shard()).or_default().claims += 1;
+        self.claims += 1;
         let has_room = |draft: &Draft| draft.context.hash == context.hash && draft.claims.len() < MAX_CLAIMS;
         match self.drafts.iter_mut().find(|draft| has_room(draft)) {
             Some(draft) => {
@@ -215,8 +173,7 @@ impl Outbox {
     }
 
     pub fn offered(&mut self) {
-        let awaits_receipts = self.shards.values().any(|shard| shard.claims > 0);
-        self.gathering = if awaits_receipts { AWAITED } else { self.gathering.saturating_sub(1) };
+        self.gathering = if self.claims > 0 { AWAITED } else { self.gathering.saturating_sub(1) };
     }
 
     /// Signs the drafts that are due.
@@ -259,21 +216,14 @@ impl Outbox {
         let before = self.queued.len();
         // They go to the back, so that a run which the log cannot take yet holds up no other.
         self.queued.extend(self.flying.extract_if(.., |flying| turn.reached(flying.until)).map(|flying| flying.signed));
-        let mut again = false;
-        for (number, shard) in &mut self.shards {
-            if self.queued.range(before..).any(|signed| signed.context.shard() == *number) {
-                shard.stalls += 1;
-                again |= shard.stalls > 1;
-            }
-        }
-        again
+        let expired = self.queued.len() > before;
+        self.stalls += u32::from(expired);
+        expired && self.stalls > 1
     }
 
     /// Queues again the runs whose circuit is gone.
     pub fn reroute(&mut self, via: LinkId) {
         for Flying { signed, .. } in self.flying.extract_if(.., |flying| flying.via == via) {
-            // The silence may have been the circuit's.
-            self.shards.entry(signed.context.shard()).or_default().asked = None;
             self.queued.push_front(signed);
         }
     }
@@ -281,9 +231,8 @@ impl Outbox {
     /// Returns whether any run was sent.
     pub fn send(&mut self, circuit: &mut Circuit, turn: &mut Turn) -> bool {
         let before = self.flying.len();
-        while let Some(signed) = self.next_to_send() {
-            let shard = self.shards.entry(signed.context.shard()).or_default();
-            shard.asked.get_or_insert(turn.now);
+        let window = if self.stalls > 1 { 1 } else { WINDOW };
+        while let Some(signed) = self.queued.pop_front_if(|_| self.flying.len() < window) {
             let Sealed { context, hash } = &*signed.context;
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
@@ -291,19 +240,10 @@ impl Outbox {
             };
             circuit.say(&Up::Claims(claims), turn.now);
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout();
-            let until = turn.after(usual + (ANSWER_WAIT * shard.stalls).min(LONGEST_ANSWER_WAIT));
+            let until = turn.after(usual + (ANSWER_WAIT * self.stalls).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying { signed, via: circuit.id(), left: turn.now, until });
         }
         self.flying.len() > before
-    }
-
-    fn next_to_send(&mut self) -> Option<Signed> {
-        let has_room = |signed: &Signed| {
-            let shard = signed.context.shard();
-            let window = if self.shard(shard).stalls > 1 { 1 } else { WINDOW };
-            self.flying.iter().filter(|flying| flying.signed.context.shard() == shard).count() < window
-        };
-        self.queued.remove(self.queued.iter().position(has_room)?)
     }
 
     fn take(&mut self, id: RunId) -> Option<Signed> {
@@ -315,8 +255,7 @@ impl Outbox {
 
     fn forget(&mut self, id: RunId, turn: &mut Turn) -> Option<Signed> {
         let signed = self.take(id)?;
-        let shard = self.shards.entry(signed.context.shard()).or_default();
-        *shard = Shard { claims: shard.claims - signed.run.claims().len(), ..Shard::default() };
+        (self.claims, self.stalls) = (self.claims - signed.run.claims().len(), 0);
         turn.act(Action::Write(Slot::Run(id), None));
         Some(signed)
     }
@@ -326,8 +265,7 @@ impl Outbox {
         if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run()) {
             // After a repeat, the answer may be to either.
             let usual = self.saving.unwrap_or(FIRST_SAVING);
-            let repeated = self.shard(flying.signed.context.shard()).stalls > 0;
-            let took = if repeated { usual * 5 / 4 } else { turn.now.at_most_since(flying.left) };
+            let took = if self.stalls > 0 { usual * 5 / 4 } else { turn.now.at_most_since(flying.left) };
             let usual = self.saving.unwrap_or(took);
             self.saving =
                 Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_ANSWER_WAIT));

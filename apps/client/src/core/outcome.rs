@@ -32,15 +32,7 @@ impl Core {
         let (tag, relays) = (flight.attempt.offer.tag, prover.context.relays());
         let id = self.session.as_mut().expect("a prover has a session").number(&prover.context);
         let under = self.leases.current().expect("payload was cleared under a lease").freshness;
-        flight.left = Some(Left {
-            id,
-            context: prover.context.clone(),
-            under,
-            first_payload: at,
-            last_payload: at,
-            replied: None,
-            counted: None,
-        });
+        flight.left = Some(Left { id, under, first_payload: at, last_payload: at, replied: None, counted: None });
         turn.act(Action::Tell(
             at,
             Event::Sent {
@@ -81,7 +73,7 @@ impl Core {
         let circuit = &mut self.circuits[index];
         let Some(prover) = &mut circuit.prover else { return };
         let Some(Flight { attempt, cells, left }) = prover.flights.remove(&trip) else { return };
-        let Some(Left { id, context, under, first_payload, last_payload, replied, counted }) = left else {
+        let Some(Left { id, under, first_payload, last_payload, replied, counted }) = left else {
             return self.wait_again(attempt);
         };
         // This turn began by looking at the position, after the reply had arrived.
@@ -94,12 +86,7 @@ impl Core {
         let verdict = measured.map_or_else(Verdict::Unproved, |timings| prover.terms.judge(&timings, lease_age_ms));
         let claim = Claim { seq: id.seq, snapshot: under.snapshot, lease_age_ms, measured };
         let mark = Mark { id, tag, cells, counted: !verdict.is_proved() };
-        self.outbox.push(
-            &prover.context.in_session(&context.context.session),
-            claim,
-            mark,
-            replied.unwrap_or(turn.now),
-        );
+        self.outbox.push(&prover.context, claim, mark, replied.unwrap_or(turn.now));
 
         measured
             .into_iter()

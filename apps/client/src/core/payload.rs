@@ -77,8 +77,7 @@ impl Core {
         if !self.waiting.is_empty() && !self.session.as_ref().is_some_and(|session| session.is_open(turn.now)) {
             return Err(Refusal::NotOpened(self.outbox.trouble()));
         }
-        let shard = self.session.as_ref().map_or(0, |session| session.record.shard);
-        self.outbox.full(shard).map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
+        self.outbox.full().map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
     }
 
     /// Opens the session as soon as an offer waits on a circuit, so that the log has saved that by the end of the

@@ -59,11 +59,6 @@ impl Session {
         self.last_context.take().map(|context| (context, self.sent))
     }
 
-    /// Whether it has signed an opening, and no count.
-    pub fn is_under_way(&self) -> bool {
-        self.last_context.is_some()
-    }
-
     pub fn sent(&self) -> u64 {
         self.sent
     }

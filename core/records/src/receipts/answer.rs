@@ -46,7 +46,7 @@ pub enum NotSaved {
     UnknownBorders,
     #[error("the log needs the circuit's details again")]
     NeedContext,
-    #[error("the session names a log shard that it was not sent to, or that does not exist")]
+    #[error("the session names a log shard that does not exist")]
     WrongShard,
     #[error("the client's signature is wrong")]
     BadSignature,

@@ -25,6 +25,11 @@ impl Checkpoint {
         Self(note(&origin, &body, &key.public(), &key.sign_bare(body.as_bytes())))
     }
 
+    /// The shard that it says it is of, which [`Self::verify`] bears out or not.
+    pub fn shard(&self) -> Option<u16> {
+        self.0.lines().next()?.rsplit('/').next()?.parse().ok()
+    }
+
     /// The tree that one of the network's log keys, past or present, vouches for as this shard's.
     pub fn verify(&self, network: &Network, shard: u16) -> Result<TreeHead, Flaw> {
         self.check(&origin(network, shard), &network.log_keys).ok_or(Flaw::Checkpoint)

@@ -31,7 +31,7 @@ pub struct Session {
     pub client: PublicKey,
     /// Drawn afresh for each session, so that a client on an old disk cannot repeat an id.
     pub nonce: [u8; 16],
-    /// Fixed for the session, so that adding a shard never splits one.
+    /// Where its runs are saved, unless that shard is down or full.
     pub shard: u16,
     pub story: Option<String>,
 }

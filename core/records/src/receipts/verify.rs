@@ -55,7 +55,7 @@ pub struct Verified {
 pub struct Verifier {
     network: Network,
     circuits: Circuits,
-    checkpoints: Cache<(u16, Checkpoint), TreeHead>,
+    checkpoints: Cache<Checkpoint, TreeHead>,
     heads: Cache<SignedHead, VerifiedHead>,
 }
 
@@ -121,9 +121,8 @@ impl Verifier {
         if record.run.context != circuit.hash() {
             return Err(Flaw::Signature);
         }
-        let shard = circuit.context().session.shard;
-        let verify = || checkpoint.verify(&self.network, shard);
-        let tree = self.checkpoints.get_or_insert_with(&(shard, checkpoint.clone()), verify)?;
+        let verify = || checkpoint.verify(&self.network, checkpoint.shard().ok_or(Flaw::Checkpoint)?);
+        let tree = self.checkpoints.get_or_insert_with(checkpoint, verify)?;
         if !tree.includes(&[(*index, record.leaf())], path) {
             return Err(Flaw::NotIncluded);
         }

@@ -36,9 +36,6 @@ pub struct Bureau {
     pub lease_delay: Duration,
     pub planner_down: bool,
     pub log_down: bool,
-    pub more_shards: u16,
-    pub full_shard: Option<u16>,
-    pub shards_down: Vec<u16>,
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
@@ -107,7 +104,7 @@ impl Bureau {
             nonce: request.nonce,
             head,
             read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
-            open_shards: (0..=self.more_shards).filter(|shard| Some(*shard) != self.full_shard).collect(),
+            open_shards: vec![0],
             anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
             unlisted: Vec::new(),
         }))
@@ -135,9 +132,6 @@ impl Bureau {
             .signature(run)]),
             [true]
         );
-        if self.shards_down.contains(&context.session.shard) {
-            return Down::NotSaved(run.id(), NotSaved::Unreachable);
-        }
         let session = context.session.id();
         match run.body {
             Body::Open { number } => drop(self.openings.insert(session, number)),

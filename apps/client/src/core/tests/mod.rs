@@ -5,7 +5,6 @@ mod entries;
 mod growth;
 mod history;
 mod printing;
-mod shards;
 mod sim;
 mod trouble;
 

@@ -1,0 +1,185 @@
+//! An endpoint's lines to the shards, and which of them a batch takes.
+//!
+//! Any shard may save any session's runs, since readers read them all and count each id once. So a shard that is down
+//! or full costs its clients only the time that it takes to notice, and they never hear of it.
+
+use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use alibi_base::{Hash, Peer};
+use alibi_directory::Follower;
+use alibi_records::receipts::{NotSaved, Saved};
+use alibi_replica::{Group, GroupError, Unavailable};
+use alibi_rpc::Node;
+use foldhash::fast::RandomState;
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{TRIAL_PAUSE, Waiting};
+use crate::calls::{Submit, Trial};
+
+/// A shard that has had a batch for this long, and has answered none meanwhile, is down. One that is only slow keeps its runs.
+pub const SHARD_SILENCE: Duration = Duration::from_secs(1);
+const CALL_TIME: Duration = Duration::from_secs(8);
+const REMEMBERED_CONTEXTS: usize = 65_536;
+
+pub struct Lines {
+    node: Node,
+    directory: Follower,
+    known: Mutex<HashMap<u16, Arc<Line>>>,
+    /// Each endpoint ranks the other shards its own way, so that no one of them takes all of a dead one's load.
+    ranking: RandomState,
+}
+
+pub struct Line {
+    shard: u16,
+    node: Node,
+    directory: Follower,
+    group: Mutex<(Vec<Peer>, Group)>,
+    /// Contexts that the leader most likely has, and so are not sent.
+    sent: Cache<Hash, ()>,
+    answered: Mutex<Instant>,
+    is_down: AtomicBool,
+}
+
+impl Lines {
+    pub fn new(node: Node, directory: Follower) -> Self {
+        Self { node, directory, known: Mutex::default(), ranking: RandomState::default() }
+    }
+
+    pub fn to(&self, shard: u16) -> Result<Arc<Line>, NotSaved> {
+        let mut known = self.known.lock();
+        let place = match known.entry(shard) {
+            Entry::Occupied(line) => return Ok(line.get().clone()),
+            Entry::Vacant(place) => place,
+        };
+        let members = self.directory.view().roster.log_replicas(shard);
+        if members.is_empty() {
+            return Err(NotSaved::WrongShard);
+        }
+        let group = Group::new(&self.node, &members);
+        let line = Line {
+            shard,
+            node: self.node.clone(),
+            directory: self.directory.clone(),
+            group: Mutex::new((members, group)),
+            sent: Cache::new(REMEMBERED_CONTEXTS),
+            answered: Mutex::new(Instant::now()),
+            is_down: AtomicBool::new(false),
+        };
+        Ok(place.insert(Arc::new(line)).clone())
+    }
+
+    /// Saves a batch whose sessions name the shard of `own`, and returns each run's outcome.
+    pub(super) async fn save(&self, own: &Arc<Line>, batch: &[Waiting]) -> Vec<Result<Saved, NotSaved>> {
+        let mut line = self.usable(own).unwrap_or_else(|| own.clone());
+        loop {
+            let other = async {
+                line.fall_silent().await;
+                loop {
+                    match self.usable(own) {
+                        Some(other) if other.shard != line.shard => return other,
+                        _ => sleep(TRIAL_PAUSE).await,
+                    }
+                }
+            };
+            let other = tokio::select! {
+                biased;
+                outcomes = line.save(batch) => return outcomes,
+                other = other => other,
+            };
+            line = other;
+        }
+    }
+
+    /// The best line to a shard that is neither full nor down.
+    fn usable(&self, own: &Line) -> Option<Arc<Line>> {
+        let mut open = self.directory.view().roster.open_shards();
+        open.sort_by_key(|&shard| (shard != own.shard, self.ranking.hash_one((own.shard, shard))));
+        open.into_iter().filter_map(|shard| self.to(shard).ok()).find(|line| !line.is_down.load(Relaxed))
+    }
+}
+
+impl Line {
+    async fn save(&self, batch: &[Waiting]) -> Vec<Result<Saved, NotSaved>> {
+        let (mut call, mut attached) = (Submit::default(), HashSet::default());
+        // One oversized context would have the whole batch refused.
+        let mut add = |Waiting { context, run, .. }: &Waiting| {
+            if self.sent.get(&run.context).is_none() && !attached.contains(&run.context) {
+                if !context.fits() || context.hash() != run.context {
+                    return Err(NotSaved::Malformed);
+                }
+                attached.insert(run.context);
+                call.contexts.push(context.clone());
+            }
+            call.runs.push(run.clone());
+            Ok(run.context)
+        };
+        let added: Vec<_> = batch.iter().map(&mut add).collect();
+        let outcomes = self.group().call(&call, CALL_TIME).await.inspect(|_| *self.answered.lock() = Instant::now());
+        let mut outcomes = outcomes.unwrap_or_else(|why| vec![Err(not_saved(&why)); call.runs.len()]).into_iter();
+        let settle = |context: Result<Hash, NotSaved>| {
+            let (context, outcome) = (context?, outcomes.next().unwrap_or(Err(NotSaved::Unreachable)));
+            match outcome {
+                Ok(_) if attached.contains(&context) => self.sent.insert(context, ()),
+                Err(NotSaved::NeedContext) => drop(self.sent.remove(&context)),
+                _ => {}
+            }
+            outcome
+        };
+        added.into_iter().map(settle).collect()
+    }
+
+    /// A write that stores nothing, under the newest snapshot.
+    pub async fn trial(&self, patience: Duration) -> Result<(), NotSaved> {
+        let trial = Trial(self.directory.view().snapshot());
+        self.group().call(&trial, patience).await.map_err(|why| not_saved(&why))?
+    }
+
+    /// Ends once the shard has answered nothing for [`SHARD_SILENCE`] from now on. It is then down until a trial passes.
+    async fn fall_silent(self: &Arc<Self>) {
+        let mut due = Instant::now() + SHARD_SILENCE;
+        while Instant::now() < due {
+            sleep_until(due).await;
+            due = *self.answered.lock() + SHARD_SILENCE;
+        }
+        if !self.is_down.swap(true, Relaxed) {
+            tracing::warn!(self.shard, "a log shard saves nothing; its runs go to another, if there is one");
+            tokio::spawn(Self::await_return(Arc::downgrade(self)));
+        }
+    }
+
+    async fn await_return(line: Weak<Self>) {
+        while let Some(line) = line.upgrade() {
+            if line.trial(CALL_TIME).await.is_ok() {
+                tracing::info!(line.shard, "a log shard saves again");
+                return line.is_down.store(false, Relaxed);
+            }
+            sleep(TRIAL_PAUSE).await;
+        }
+    }
+
+    /// The shard's replicas as the roster has them now.
+    fn group(&self) -> Group {
+        let members = self.directory.view().roster.log_replicas(self.shard);
+        let mut known = self.group.lock();
+        if known.0 != members && !members.is_empty() {
+            known.1 = Group::new(&self.node, &members);
+            known.0 = members;
+        }
+        known.1.clone()
+    }
+}
+
+fn not_saved(why: &GroupError) -> NotSaved {
+    match why {
+        GroupError::Unavailable(Unavailable::DiskFull) => NotSaved::DiskFull,
+        GroupError::Rpc(alibi_rpc::Error::Denied) => NotSaved::NotEnrolled,
+        _ => NotSaved::Unreachable,
+    }
+}

@@ -1,0 +1,101 @@
+//! An endpoint's way into the log.
+
+mod lines;
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_directory::Follower;
+use alibi_records::receipts::{Context, NotSaved, Run, Saved};
+use alibi_rpc::Node;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep};
+
+use self::lines::Lines;
+pub use self::lines::SHARD_SILENCE;
+use crate::batch::{Batcher, Pace};
+use crate::calls::Submit;
+
+/// The most runs that may wait on one shard. Past it they stay in their clients' outboxes.
+const MOST_WAITING: usize = 65_536;
+const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: Submit::MOST };
+/// The waits before each new try while the log lags the directory.
+const LAG_WAITS_MS: [u64; 12] = [10, 30, 100, 100, 200, 200, 200, 200, 200, 200, 300, 300];
+const TRIAL_PAUSE: Duration = Duration::from_millis(200);
+
+/// Batches runs for each shard's leader, and tries again through changes of leader. Clones share their queues.
+#[derive(Clone)]
+pub struct Submitter {
+    lines: Arc<Lines>,
+    /// By the shard that the runs' sessions name.
+    queues: Arc<Mutex<HashMap<u16, Arc<Queue>>>>,
+}
+
+struct Queue {
+    runs: Batcher<Waiting>,
+    room: Semaphore,
+}
+
+struct Waiting {
+    context: Arc<Context>,
+    run: Run,
+    answer: oneshot::Sender<Result<Saved, NotSaved>>,
+}
+
+impl Submitter {
+    pub fn new(node: Node, directory: Follower) -> Self {
+        Self { lines: Arc::new(Lines::new(node, directory)), queues: Arc::default() }
+    }
+
+    /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
+    /// again is always safe.
+    pub async fn submit(&self, context: Arc<Context>, run: Run) -> Result<Saved, NotSaved> {
+        // One oversized run would have its whole batch refused.
+        if !run.is_well_formed() {
+            return Err(NotSaved::Malformed);
+        }
+        let queue = self.queue(context.session.shard)?;
+        let _room = queue.room.try_acquire().map_err(|_| NotSaved::Busy)?;
+        let mut lag_waits = LAG_WAITS_MS.into_iter();
+        loop {
+            let (answer, answered) = oneshot::channel();
+            queue.runs.push(Waiting { context: context.clone(), run: run.clone(), answer }, 1);
+            match (answered.await.unwrap_or(Err(NotSaved::Unreachable)), lag_waits.next()) {
+                (Err(NotSaved::Lagging), Some(wait)) => sleep(Duration::from_millis(wait)).await,
+                (Err(NotSaved::NeedContext), Some(_)) => {}
+                (outcome, _) => return outcome,
+            }
+        }
+    }
+
+    /// Finds out whether a claim under the newest snapshot would be saved in a shard, by a write that stores nothing.
+    pub async fn try_saving(&self, shard: u16, patience: Duration) -> Result<(), NotSaved> {
+        let (line, deadline) = (self.lines.to(shard)?, Instant::now() + patience);
+        loop {
+            match line.trial(deadline - Instant::now()).await {
+                Err(NotSaved::Lagging) if Instant::now() + 2 * TRIAL_PAUSE < deadline => sleep(TRIAL_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn queue(&self, number: u16) -> Result<Arc<Queue>, NotSaved> {
+        let mut queues = self.queues.lock();
+        let place = match queues.entry(number) {
+            Entry::Occupied(queue) => return Ok(queue.get().clone()),
+            Entry::Vacant(place) => place,
+        };
+        let (lines, own) = (self.lines.clone(), self.lines.to(number)?);
+        let runs = Batcher::start(PACE, move |batch: Vec<Waiting>| {
+            let (lines, own) = (lines.clone(), own.clone());
+            async move {
+                let outcomes = lines.save(&own, &batch).await;
+                batch.into_iter().zip(outcomes).for_each(|(waiting, outcome)| _ = waiting.answer.send(outcome));
+            }
+        });
+        Ok(place.insert(Arc::new(Queue { runs, room: Semaphore::new(MOST_WAITING) })).clone())
+    }
+}
