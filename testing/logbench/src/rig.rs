@@ -38,7 +38,8 @@ pub struct Rig {
     pub directories: BTreeMap<usize, Process>,
     program: PathBuf,
     log_key: Identity,
-    node: Node,
+    /// It calls with the operator's key.
+    pub node: Node,
     folder: TempDir,
     /// The replicas of each shard.
     each: usize,
@@ -84,13 +85,20 @@ fn node_command(program: &Path, role: &str, home: &Home) -> Command {
 impl Rig {
     /// Starts the directory and shard 0 from `program`, which is `alibi`, in a new folder under `within`.
     pub async fn start(program: &Path, within: &Path, directories: usize) -> anyhow::Result<Self> {
-        Self::with_replicas(program, within, directories, REPLICAS).await
+        Self::with_replicas(program, within, directories, REPLICAS, None).await
     }
 
-    /// The same, with at most [`REPLICAS`] in each shard.
-    pub async fn with_replicas(program: &Path, within: &Path, directories: usize, each: usize) -> anyhow::Result<Self> {
+    /// The same, with at most [`REPLICAS`] in each shard, and perhaps at an address that other machines can reach.
+    pub async fn with_replicas(
+        program: &Path,
+        within: &Path,
+        directories: usize,
+        each: usize,
+        ip: Option<Ipv4Addr>,
+    ) -> anyhow::Result<Self> {
         let [operator, snapshot_key, log_key] = std::array::from_fn(|_| Identity::generate());
-        let (ip, replicas) = (loopback(), Vec::from_iter((0..directories).map(|_| Identity::generate())));
+        let (ip, replicas) =
+            (ip.unwrap_or_else(loopback), Vec::from_iter((0..directories).map(|_| Identity::generate())));
         let listed = |(replica, below): (&Identity, u16)| DirectoryReplica {
             key: replica.public(),
             address: (ip, FIRST_PORT - below).into(),
@@ -156,18 +164,16 @@ impl Rig {
     }
 
     pub async fn add_shard(&mut self, shard: u16) -> anyhow::Result<()> {
-        let mut members = Vec::new();
-        for number in 0..self.each {
-            let (identity, address) = (Identity::generate(), self.log_address(shard, number));
-            write_home(self.log_home(shard, number).path(), &self.network, &identity, Some(&self.log_key))?;
-            members.push(Member {
-                key: identity.public(),
-                name: "log".into(),
-                role: Role::Log { shard, address, full: false },
-            });
-        }
-        self.admin().enrol(members).await?;
+        let members = (0..self.each).map(|number| self.write_log_home(shard, number, self.log_address(shard, number)));
+        self.admin().enrol(members.collect::<Result<_, _>>()?).await?;
         self.create_shard(shard).await
+    }
+
+    /// Writes the home of a new log replica, and returns its line for the roster.
+    pub fn write_log_home(&self, shard: u16, number: usize, address: SocketAddr) -> anyhow::Result<Member> {
+        let identity = Identity::generate();
+        write_home(self.log_home(shard, number).path(), &self.network, &identity, Some(&self.log_key))?;
+        Ok(Member { key: identity.public(), name: "log".into(), role: Role::Log { shard, address, full: false } })
     }
 
     /// Formats and starts a shard's replicas, which must be enrolled, stopped and empty.

@@ -1,17 +1,21 @@
 //! How long the audit of one story takes as a log grows.
 
-use std::time::{Duration, Instant};
+use std::fs::File;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
 
+use alibi_records::receipts::Day;
 use anyhow::ensure;
+use rustix::fs::{Advice, fadvise};
 
 use crate::drive::{Load, drive};
 use crate::shard::Shard;
 use crate::workload::{self, Mix};
-use crate::{Settings, log};
+use crate::{Settings, log, refill};
 
 const STORY_RECEIPTS: usize = 10_000;
 /// The other stories' runs come round again after so many receipts, which is too late to be taken for retries.
-const ROUND: usize = 2_000_000;
+const ROUND: usize = 3_000_000;
 /// For the leader to index what it has just sealed.
 const SETTLING: Duration = Duration::from_secs(5);
 
@@ -24,7 +28,9 @@ pub async fn measure(settings: &Settings, sizes: &[usize]) -> anyhow::Result<()>
     let stories: Vec<_> = sizes.iter().map(story).collect();
     shard.enrol(stories.iter().flatten().chain(&others)).await?;
 
-    println!("| Receipts | GB | Seconds to audit {STORY_RECEIPTS} of them |\n|---|---|---|");
+    println!("Seconds to audit {STORY_RECEIPTS} receipts. Cold means that none of the log is in the page cache.\n");
+    println!("| Receipts | GB | Cold | Warm | Cold, with dates | Warm, with dates |\n|---|---|---|---|---|---|");
+    let first_day = Day::of(SystemTime::now());
     let (mut others, mut saved, mut told) = (others.iter().cycle(), 0, vec![0; sizes.len()]);
     for &size in sizes {
         let next = || {
@@ -44,17 +50,40 @@ pub async fn measure(settings: &Settings, sizes: &[usize]) -> anyhow::Result<()>
         while writes.peek().is_some() {
             drive(&[], Load::Writers(log::WRITERS), writes.by_ref().take(ROUND)).await?;
         }
+        let held = shard.receipts().await?;
+        ensure!(held == saved as u64, "{saved} receipts were saved, and the log holds {held}");
         tokio::time::sleep(SETTLING).await;
-        let mut times = Vec::new();
-        for _ in 0..settings.repeats {
-            let (start, report) = (Instant::now(), shard.audit(&["--story", &format!("in-{size}")])?);
-            ensure!(report["proved"] == STORY_RECEIPTS && report["faults"]["gap"].is_null(), "the audit says {report}");
-            times.push(format!("{:.2}", start.elapsed().as_secs_f64()));
+        let (story, from, to) = (format!("in-{size}"), first_day.to_string(), Day::of(SystemTime::now()).to_string());
+        let mut columns = Vec::new();
+        for options in [&["--story", &story][..], &["--story", &story, "--from", &from, "--to", &to]] {
+            let (mut cold, mut warm) = (Vec::new(), Vec::new());
+            for _ in 0..settings.repeats {
+                uncache(&shard.rig.log_home(0, 0).data().join("files"))?;
+                cold.push(time_audit(&shard, options)?);
+                warm.push(time_audit(&shard, options)?);
+            }
+            columns.extend([cold.join(", "), warm.join(", ")]);
         }
-        println!("| {saved} | {:.1} | {} |", shard.stored_bytes().await? as f64 / 1e9, times.join(", "));
+        println!("| {saved} | {:.1} | {} |", shard.stored_bytes().await? as f64 / 1e9, columns.join(" | "));
+    }
+    if let Some(address) = settings.refill {
+        refill::measure(&shard, address, others).await?;
     }
     if settings.keep {
         println!("The homes are kept in {}", shard.rig.keep().display());
+    }
+    Ok(())
+}
+
+fn time_audit(shard: &Shard, options: &[&str]) -> anyhow::Result<String> {
+    let (start, report) = (Instant::now(), shard.audit(options)?);
+    ensure!(report["proved"] == STORY_RECEIPTS && report["faults"]["gap"].is_null(), "the audit says {report}");
+    Ok(format!("{:.2}", start.elapsed().as_secs_f64()))
+}
+
+fn uncache(folder: &Path) -> std::io::Result<()> {
+    for file in folder.read_dir()? {
+        fadvise(File::open(file?.path())?, 0, None, Advice::DontNeed)?;
     }
     Ok(())
 }

@@ -4,9 +4,11 @@ mod drive;
 mod etcd;
 mod large;
 mod log;
+mod refill;
 mod shard;
 mod workload;
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use clap::Parser;
@@ -46,6 +48,12 @@ struct Settings {
     /// Leave that log on the disk
     #[arg(long, requires = "grow_to")]
     keep: bool,
+    /// Then time the filling of a new replica, which you start at this address, beside `fenwater`'s load and without
+    #[arg(long, value_name = "IP:PORT", requires = "grow_to")]
+    refill: Option<SocketAddr>,
+    /// An address of this machine that the new replica can reach, if it is on another
+    #[arg(long, value_name = "IP")]
+    listen: Option<Ipv4Addr>,
 }
 
 /// `fenwater` at full size.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use alibi_base::Identity;
 use alibi_log::Submitter;
+use alibi_log::calls::GetStatus;
 use alibi_logbench::{Rig, Signed};
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{Entry, SnapshotId};
@@ -30,7 +31,7 @@ impl Shard {
     pub async fn start(settings: &Settings, seed: u64, replicas: usize) -> anyhow::Result<Self> {
         let world = alibi_world::generate("fenwater", &Options { seed, ..Options::default() })?;
         let (program, folder) = (settings.alibi.canonicalize().context("--alibi")?, settings.folder.canonicalize()?);
-        let rig = Rig::with_replicas(&program, &folder, 1, replicas).await?;
+        let rig = Rig::with_replicas(&program, &folder, 1, replicas, settings.listen).await?;
         let named = world.endpoints.iter().map(|endpoint| (Some(endpoint.name.as_str()), point(endpoint.place)));
         let places: Vec<_> = named.chain(world.landmarks().map(|landmark| (None, point(landmark.place)))).collect();
         let (keys, anchors): (Vec<_>, Vec<_>) = rig.add_anchors(&places).await?.into_iter().unzip();
@@ -82,6 +83,11 @@ impl Shard {
         let output = self.rig.command().args(["audit", "--home", "editor", "--json"]).args(options).output()?;
         let answer = serde_json::from_slice::<serde_json::Value>(&output.stdout);
         Ok(answer.with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())?["report"].take())
+    }
+
+    pub async fn receipts(&self) -> anyhow::Result<u64> {
+        let leader = self.rig.log_peer(0, self.rig.leader(0).await?)?;
+        Ok(self.rig.node.call(leader, &GetStatus, Duration::from_secs(3)).await??.totals.receipts())
     }
 
     pub async fn stored_bytes(&self) -> anyhow::Result<u64> {
