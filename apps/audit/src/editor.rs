@@ -130,14 +130,14 @@ impl Editor {
         if filter.from.is_some() || filter.to.is_some() {
             let mut sessions = BTreeSet::from_iter(tally.incomplete());
             sessions.extend(self.open_as_it_begins(&pinned, filter).await?);
+            let before = eve(filter).map(|eve| (None, Some(eve)));
+            let after = filter.to.and_then(|day| day.0.checked_add(1)).map(|next| (Some(Day(next)), None));
             for sessions in Vec::from_iter(sessions).chunks(SESSIONS_A_READ) {
-                let rest = Filter {
-                    sessions: Some(sessions.iter().copied().collect()),
-                    from: None,
-                    to: None,
-                    ..filter.clone()
-                };
-                self.read(&pinned, &rest, &mut tally, &mut show).await?;
+                for (from, to) in before.into_iter().chain(after) {
+                    let rest =
+                        Filter { sessions: Some(sessions.iter().copied().collect()), from, to, ..filter.clone() };
+                    self.read(&pinned, &rest, &mut tally, &mut show).await?;
+                }
             }
         }
         Ok(tally.report())
@@ -145,7 +145,7 @@ impl Editor {
 
     /// The sessions that could send on the filter's first day, though the log may have nothing of them from that day.
     async fn open_as_it_begins(&self, pinned: &[Pinned], filter: &Filter) -> anyhow::Result<Vec<SessionId>> {
-        let Some(eve) = filter.from.and_then(|day| day.0.checked_sub(1)).map(Day) else { return Ok(Vec::new()) };
+        let Some(eve) = eve(filter) else { return Ok(Vec::new()) };
         let (filter, mut tally) =
             (Filter { from: Some(eve), to: Some(eve), ..filter.clone() }, Tally::new(Question::default()));
         self.read(pinned, &filter, &mut tally, &mut |_| Ok(())).await?;
@@ -198,6 +198,11 @@ impl Editor {
         }
         Ok(())
     }
+}
+
+/// The day before the filter's first.
+fn eve(filter: &Filter) -> Option<Day> {
+    filter.from?.0.checked_sub(1).map(Day)
 }
 
 fn count(batch: &Batch, tally: &mut Tally, show: &mut impl FnMut(&[Item]) -> io::Result<()>) -> io::Result<()> {
