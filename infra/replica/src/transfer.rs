@@ -5,11 +5,12 @@
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::Peer;
 use alibi_rpc::{Call, Node};
-use futures_util::{StreamExt, TryStreamExt, future, stream};
+use futures_util::stream::{FuturesOrdered, FuturesUnordered};
+use futures_util::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::Roll;
@@ -19,8 +20,10 @@ use crate::store::files::Donor;
 use crate::store::manifest::Manifest;
 use crate::{Files, blocking};
 
-/// Few enough that the heartbeats on the same link are not held up.
-const CHUNKS_IN_FLIGHT: usize = 4;
+const FEWEST_CHUNKS: usize = 4;
+/// Enough for a gigabit a second between replicas that are 200 ms apart.
+const MOST_CHUNKS: usize = 28;
+const LONGEST_QUEUE: Duration = Duration::from_millis(40);
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -61,7 +64,7 @@ pub(crate) fn donor(node: Node, roll: Arc<Roll>) -> Donor {
         let (found, piece) = mpsc::channel();
         runtime.spawn(async move {
             let ask = async |peer| node.call(peer, &fetch, REPAIR_TIMEOUT).await.ok()?.ok();
-            let mut answers: stream::FuturesUnordered<_> = others.into_iter().map(ask).collect();
+            let mut answers: FuturesUnordered<_> = others.into_iter().map(ask).collect();
             while let Some(answer) = answers.next().await {
                 if let Some(piece) = answer {
                     return drop(found.send(piece));
@@ -85,19 +88,21 @@ impl Copy<'_> {
         let term = |save: &Manifest| save.applied.map_or(0, |id| id.leader_id.term);
         // A disk from before a restore may hold what the group has since written differently.
         let same_history = term(wanted) < term(held) + crate::backup::LEAP;
-        for (name, &extent) in &wanted.files {
-            if !blocks::is_name(name) {
-                return Err(io::Error::other(format!("{name:?} cannot name a file")));
-            }
-            let start = held.files.get(name).filter(|_| same_history).map_or(0, |held| held.len);
-            if start < extent.len && !self.file(name, extent, start, true).await? {
-                // The disk holds sound blocks of some other history.
-                if !self.file(name, extent, 0, false).await? {
-                    return Err(io::Error::other(format!("the chunks of file {name} do not join up")));
-                }
-            }
+        if let Some(name) = wanted.files.keys().find(|name| !blocks::is_name(name)) {
+            return Err(io::Error::other(format!("{name:?} cannot name a file")));
         }
-        Ok(())
+        let start = |name| held.files.get(name).filter(|_| same_history).map_or(0, |held| held.len);
+        let ends = wanted.files.iter().map(|(name, &extent)| End { name, extent, start: start(name) });
+        let ends: Vec<_> = ends.filter(|end| end.start < end.extent.len).collect();
+        // The disk may hold sound blocks of some other history.
+        let again: Vec<_> = self.ends(&ends, true).await?.into_iter().map(|end| End { start: 0, ..end }).collect();
+        if let Some(End { name, .. }) = self.ends(&again, false).await?.first() {
+            return Err(io::Error::other(format!("the chunks of file {name} do not join up")));
+        }
+        // Reused blocks may have been left unsynced by a killed process.
+        let folder = self.disk.files();
+        let mut paths = Vec::from_iter(ends.iter().map(|end| folder.join(end.name))).into_iter().chain([folder]);
+        blocking(move || paths.try_for_each(|path| disk::sync(&path))).await
     }
 
     /// Whether each file that both saves have has only grown since `held`.
@@ -122,40 +127,105 @@ impl Copy<'_> {
         self.node.call(self.from, &fetch, COPY_TIMEOUT).await.map_err(io::Error::other)?.map_err(io::Error::other)
     }
 
-    /// Returns whether the chunks' CRCs form one chain, which ends in the extent's.
-    async fn file(&self, name: &str, extent: Extent, start: u64, reuse: bool) -> io::Result<bool> {
-        let chunks = blocks::chunks(extent.blocks(start..extent.len));
-        let copies =
-            stream::iter(chunks).map(|chunk| self.chunk(name, extent, chunk, reuse)).buffered(CHUNKS_IN_FLIGHT);
-        let chain = |(joined, last): (bool, Option<u32>), (before, after)| {
-            future::ok((joined && last.is_none_or(|last| last == before), Some(after)))
-        };
-        let (joined, _) = copies.try_fold((true, None), chain).await?;
-        // Reused blocks may have been left unsynced by a killed process.
-        let folder = self.disk.files();
-        let path = folder.join(name);
-        blocking(move || disk::sync(&path).and_then(|()| disk::sync(&folder))).await?;
-        Ok(joined)
+    /// Returns those whose chunks' CRCs do not form one chain. No file waits for the one before it.
+    async fn ends<'a>(&self, ends: &[End<'a>], reuse: bool) -> io::Result<Vec<End<'a>>> {
+        let chunks = |end: &End<'a>| blocks::chunks(end.extent.blocks(end.start..end.extent.len));
+        let mut chunks = ends.iter().flat_map(|end| chunks(end).map(|blocks| (*end, blocks)));
+        let (mut under_way, mut window) = (FuturesOrdered::new(), Window::default());
+        let (mut last, mut broken) = (None, Vec::new());
+        loop {
+            while under_way.len() < window.chunks
+                && let Some((end, blocks)) = chunks.next()
+            {
+                under_way.push_back(self.chunk(end, blocks, reuse));
+            }
+            let Some(Copied { of, crc_before, crc_after, fetched_in }) = under_way.try_next().await? else {
+                broken.dedup();
+                return Ok(broken);
+            };
+            if last.replace((of, crc_after)).is_some_and(|(end, crc)| end == of && crc != crc_before) {
+                broken.push(of);
+            }
+            fetched_in.into_iter().for_each(|time| window.note(time));
+        }
     }
 
-    /// Returns the file's CRC before and after the chunk.
-    async fn chunk(&self, name: &str, extent: Extent, blocks: Range<u64>, reuse: bool) -> io::Result<(u32, u32)> {
+    async fn chunk<'a>(&self, of: End<'a>, blocks: Range<u64>, reuse: bool) -> io::Result<Copied<'a>> {
+        let End { name, extent, .. } = of;
         let (path, place) = (self.disk.files().join(name), extent.stored(&blocks));
         if reuse {
             let (path, mut stored) = (path.clone(), vec![0; (place.end - place.start) as usize]);
             let check =
                 move || Ok(blocks::read_stored(&path, place.start, &mut stored).and_then(|()| extent.decode(&stored)));
-            if let Some(held) = blocking(check).await? {
-                return Ok((held.crc_before, held.crc_after));
+            if let Some(Piece { crc_before, crc_after, .. }) = blocking(check).await? {
+                return Ok(Copied { of, crc_before, crc_after, fetched_in: None });
             }
         }
+        let asked = Instant::now();
         let (piece, disk) = (self.fetch(name, blocks.clone()).await?, self.disk.clone());
-        blocking(move || {
+        let Piece { crc_before, crc_after, .. } = piece;
+        let copied = Copied { of, crc_before, crc_after, fetched_in: Some(asked.elapsed()) };
+        let write = move || {
             let stored =
                 extent.encode(&blocks, &piece).ok_or_else(|| io::Error::other("a chunk fails its checksum"))?;
-            disk.write_at(&path, place.start, &stored)?;
-            Ok((piece.crc_before, piece.crc_after))
-        })
-        .await
+            disk.write_at(&path, place.start, &stored)
+        };
+        blocking(write).await.map(|()| copied)
+    }
+}
+
+/// What a disk lacks of a file.
+#[derive(Clone, Copy, PartialEq)]
+struct End<'a> {
+    name: &'a str,
+    extent: Extent,
+    start: u64,
+}
+
+/// A chunk that is on the disk, with its file's CRC before and after it.
+struct Copied<'a> {
+    of: End<'a>,
+    crc_before: u32,
+    crc_after: u32,
+    /// `None` if it was there already.
+    fetched_in: Option<Duration>,
+}
+
+/// How many chunks are under way: enough to fill a long link, but not its queue, in which heartbeats wait too.
+struct Window {
+    chunks: usize,
+    quickest: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { chunks: FEWEST_CHUNKS, quickest: Duration::MAX }
+    }
+}
+
+impl Window {
+    fn note(&mut self, fetched_in: Duration) {
+        self.quickest = self.quickest.min(fetched_in);
+        let has_queued = fetched_in > self.quickest + LONGEST_QUEUE;
+        self.chunks = if has_queued { self.chunks - 1 } else { self.chunks + 1 }.clamp(FEWEST_CHUNKS, MOST_CHUNKS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_fills_a_long_link_and_not_a_slow_links_queue() {
+        let settled = |rtt_ms: u64, chunks_per_s: u32| {
+            let (mut window, each) = (Window::default(), Duration::from_secs(1) / chunks_per_s);
+            for _ in 0..100 {
+                window.note((Duration::from_millis(rtt_ms) + each).max(each * window.chunks as u32));
+            }
+            window.chunks
+        };
+        assert!(settled(200, 120) >= 24);
+        assert!((6..=8).contains(&settled(20, 100)));
+        assert!(settled(200, 10) <= FEWEST_CHUNKS + 1);
     }
 }

@@ -21,7 +21,9 @@ pub(crate) const CALLS_PER_CONNECTION: u32 = 1024;
 /// The bytes that one call may have on its way. Priorities end at the socket, so on a link with deep buffers this is
 /// also what a heartbeat can be stuck behind. It allows 140 MB/s at an RTT of 15 ms, and 7 MB/s at 300 ms.
 const CALL_WINDOW: u32 = 2 << 20;
-const CONNECTION_WINDOW: u32 = 8 << 20;
+const REQUESTS_WINDOW: u32 = 8 << 20;
+/// Replies come only when asked for, and a replica that copies from afar asks for many at once.
+const REPLIES_WINDOW: u32 = 32 << 20;
 /// More than the largest batch, so that a short call never waits for room behind one.
 const SEND_BUFFER: u64 = 32 << 20;
 const CONNECTION_ID_BYTES: usize = 8;
@@ -29,20 +31,20 @@ const CONNECTION_ID_BYTES: usize = 8;
 const WAITING_HANDSHAKES: usize = 1024;
 const WAITING_HANDSHAKE_BYTES: u64 = 16 << 10;
 
-pub(crate) fn settings(keep_alive: bool, calls: u32) -> Arc<TransportConfig> {
+pub(crate) fn settings(is_caller: bool, calls: u32) -> Arc<TransportConfig> {
     let mut congestion = CubicConfig::default();
     congestion.initial_window(INITIAL_WINDOW);
     let mut config = TransportConfig::default();
     config
         .max_idle_timeout(SILENCE.try_into().ok())
-        .keep_alive_interval(keep_alive.then_some(KEEP_ALIVE))
+        .keep_alive_interval(is_caller.then_some(KEEP_ALIVE))
         .initial_rtt(INITIAL_RTT)
         .congestion_controller_factory(Arc::new(congestion))
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .stream_receive_window(CALL_WINDOW.into())
-        .receive_window(CONNECTION_WINDOW.into())
+        .receive_window(if is_caller { REPLIES_WINDOW } else { REQUESTS_WINDOW }.into())
         .send_window(SEND_BUFFER);
     Arc::new(config)
 }
