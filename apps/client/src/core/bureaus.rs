@@ -56,6 +56,8 @@ macro_rules! errand {
             current: $core.choosing.goal().map(|goal| goal.endpoint).or($core.streams.at($now)),
             request: $core.waiting.front().map(|Attempt { offer, .. }| &offer.request),
             has_streams: $core.streams.at($now).is_some(),
+            awaits_reply: $core.circuits.iter().any(Circuit::has_flights)
+                || $core.waiting.iter().any(|attempt| attempt.earlier.is_some()),
         }
     };
 }

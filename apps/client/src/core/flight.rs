@@ -16,7 +16,8 @@ const MOST_ATTEMPTS: u8 = 3;
 /// An offer, or a later attempt at one.
 pub struct Attempt {
     pub offer: Offer,
-    /// When it began to wait.
+    pub offered: Stamp,
+    /// When this attempt began to wait.
     pub since: Stamp,
     /// The same for every attempt at one offer.
     pub number: u64,

@@ -67,6 +67,8 @@ struct Draft {
     claims: Vec<Claim>,
     marks: Vec<Mark>,
     since: Stamp,
+    /// The longest that one of its offers waited before it left.
+    held: Duration,
 }
 
 struct Signed {
@@ -149,17 +151,23 @@ impl Outbox {
         self.flying.iter().any(|flying| flying.via == via)
     }
 
-    /// The claim gathers from `since`: its reply, if it had one.
-    pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp) {
+    /// The claim gathers from `since`: its reply, if it had one. Its offer was `held` for so long before it left.
+    pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp, held: Duration) {
         self.claims += 1;
         let has_room = |draft: &Draft| draft.context.hash == context.hash && draft.claims.len() < MAX_CLAIMS;
         match self.drafts.iter_mut().find(|draft| has_room(draft)) {
             Some(draft) => {
                 draft.claims.push(claim);
                 draft.marks.push(mark);
-                draft.since = draft.since.min(since);
+                (draft.since, draft.held) = (draft.since.min(since), draft.held.max(held));
             }
-            None => self.drafts.push(Draft { context: context.clone(), claims: vec![claim], marks: vec![mark], since }),
+            None => self.drafts.push(Draft {
+                context: context.clone(),
+                claims: vec![claim],
+                marks: vec![mark],
+                since,
+                held,
+            }),
         }
     }
 
@@ -186,6 +194,8 @@ impl Outbox {
         // An Unproved round trip is what an editor most needs to see, and the machine may not last.
         let is_urgent = |draft: &Draft| draft.marks.iter().any(|mark| mark.counted);
         let is_due = |draft: &Draft, turn: &mut Turn| {
+            // An offer that waited has done its gathering, but a backlog's claims still share one run.
+            let gather = if chance.idle { gather.saturating_sub(draft.held) } else { gather };
             draft.claims.len() == MAX_CLAIMS || is_urgent(draft) || turn.reached(draft.since + gather)
         };
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {

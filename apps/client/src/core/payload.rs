@@ -32,7 +32,13 @@ impl Core {
             Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
                 shared.offers += 1;
-                self.waiting.push_back(Attempt { offer, since: now, number: shared.offers, earlier: None });
+                self.waiting.push_back(Attempt {
+                    offer,
+                    offered: now,
+                    since: now,
+                    number: shared.offers,
+                    earlier: None,
+                });
                 self.backlog.offered();
                 self.outbox.offered();
                 return true;

@@ -57,6 +57,8 @@ pub struct Errand<'a> {
     pub request: Option<&'a Request>,
     /// Streams are open, and they live at the current instance.
     pub has_streams: bool,
+    /// A message has left for the current instance and has no reply yet. No other may be asked for that.
+    pub awaits_reply: bool,
 }
 
 impl Prospect {
@@ -142,7 +144,7 @@ impl Prospects {
 
     /// The most promising first.
     pub fn ranked(&self, errand: Errand) -> Vec<&Bureau> {
-        let stays = self.settled || errand.has_streams;
+        let stays = self.settled || errand.has_streams || errand.awaits_reply;
         let rank = |it: &Prospect| {
             let (is_current, is_passed) = (Some(it.bureau.peer.key) == errand.current, errand.now < it.passed_until);
             let score_us = it.score_us() + if is_current { LOYALTY_US } else { 0.0 };
@@ -257,7 +259,8 @@ mod tests {
         let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() };
         let known =
             Vec::from_iter((0..INSTANCES).map(|number| Bureau { name: "paris".into(), peer: peer(number), place }));
-        let errand = Errand { now: Stamp::default(), current: None, request: None, has_streams: false };
+        let errand =
+            Errand { now: Stamp::default(), current: None, request: None, has_streams: false, awaits_reply: false };
         let mut clients = BTreeMap::<PublicKey, Vec<(u16, PublicKey)>>::new();
         for number in 0..2000u32 {
             let (client, mut prospects) = (PublicKey(Hash::of_parts(&[&number.to_le_bytes()]).0), Prospects::default());
