@@ -76,7 +76,7 @@ impl<H: Hook> Node<H> {
             self.wait(&mut inbox)?;
             let (now, bytes_before) = (clock::now(), self.carrier.uplink.totals.bytes);
             self.carrier.uplink.now = now;
-            inbox.datagrams().for_each(|datagram| self.receive(now, datagram));
+            self.receive_all(now, &mut inbox);
             self.run_timers(now);
             if let Some(month) = &mut self.month {
                 month.count(self.carrier.uplink.totals.bytes - bytes_before, clock::wall())?;
@@ -104,6 +104,16 @@ impl<H: Hook> Node<H> {
                 self.socket.receive(inbox, Some(until(due, self.carrier.uplink.now.raw_ns)))
             }
             None => self.socket.doze(inbox, until(due, self.carrier.uplink.now.raw_ns)),
+        }
+    }
+
+    fn receive_all(&mut self, now: Stamp, inbox: &mut Inbox) {
+        let mut datagrams = inbox.datagrams().peekable();
+        while let Some(datagram) = datagrams.next() {
+            if let Some(next) = datagrams.peek() {
+                self.carrier.relay.prefetch(next.bytes);
+            }
+            self.receive(now, datagram);
         }
     }
 

@@ -23,6 +23,7 @@ use crate::survey::{self, Load};
 use crate::{CELL_BYTES, Direction, Incoming, LinkId, NodeKeys, Outgoing, Purpose, RELAYS};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+const CACHE_LINE_BYTES: usize = 64;
 
 /// The process around a relay: its socket and its policy.
 pub trait Host {
@@ -108,6 +109,21 @@ impl Relay {
 
     pub fn circuit_count(&self) -> usize {
         self.circuits.len()
+    }
+
+    /// Has the processor fetch the circuit that a datagram will need. A busy relay's keys do not fit in its caches.
+    pub fn prefetch(&self, datagram: &[u8]) {
+        let id = match parse_header(datagram) {
+            Some((Kind::Forward, id)) => Some(id),
+            Some((Kind::Backward, id)) => self.onward.get(&id).copied(),
+            _ => None,
+        };
+        if let Some(circuit) = id.and_then(|id| self.circuits.get(&id)) {
+            let start = std::ptr::from_ref::<Circuit>(circuit).cast::<u8>();
+            for offset in (0..size_of::<Circuit>()).step_by(CACHE_LINE_BYTES) {
+                branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
+            }
+        }
     }
 
     /// Handles a datagram. Returns whether it was a surveyor's challenge.
