@@ -109,6 +109,10 @@ impl Client {
         // She may have typed, hashed a file or slept for long since the profile was made.
         profile.position = reporter.position()?.0;
         profile.contacts.an_address().context("no relay is known; join with a new invitation")?;
+        anyhow::ensure!(
+            !profile.contacts.volunteers.is_empty() || reporter.has_connected()?,
+            Refusal::NoVolunteerKnown
+        );
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));

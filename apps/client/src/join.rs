@@ -23,7 +23,7 @@ pub fn join(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     if home.config_path().exists() {
         return Err(files::blame(home.path(), "this home is already in use; give another with --home").into());
     }
-    if !invitation.contacts.suffice() {
+    if invitation.contacts.an_address().is_none() || invitation.contacts.bureaus.is_empty() {
         return Err(BadInput::new("the invitation names no relay or no bureau; ask for a new one").into());
     }
     // The key reaches the disk before the network hears of it, so that a spent invitation always has its key.

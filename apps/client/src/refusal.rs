@@ -30,6 +30,12 @@ pub enum Refusal {
     )]
     NoRelayAnswers,
     #[error(
+        "your invitation is from an older release, and does not say which of its relays are volunteers'. \
+         --via-landmark finds some, and may show your address, but not your key, to the cooperative. Or ask the \
+         operator for a new invitation"
+    )]
+    NoVolunteerKnown,
+    #[error(
         "this network has only IPv6, and none of the volunteers' relays that you know has it; try a network with IPv4, \
          or ask the operator for a new invitation once some do"
     )]

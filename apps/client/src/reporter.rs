@@ -55,6 +55,24 @@ struct Confirmation {
     uptime: Uptime,
 }
 
+#[derive(Serialize, Deserialize)]
+struct StoredContacts {
+    /// Release 0.4.0 did not store it, and took the last of some [`MixedContacts`] for a volunteer.
+    #[serde(default)]
+    kinds_known: bool,
+    #[serde(flatten)]
+    contacts: Contacts,
+}
+
+impl From<StoredContacts> for Contacts {
+    fn from(StoredContacts { kinds_known, mut contacts }: StoredContacts) -> Self {
+        if !kinds_known && contacts.volunteers.len() == 1 {
+            contacts.landmarks.append(&mut contacts.volunteers);
+        }
+        contacts
+    }
+}
+
 impl Reporter {
     /// Makes a home for a key that the network has enrolled.
     pub fn create(home: Home, identity: Identity, network: Network, contacts: Contacts) -> anyhow::Result<Self> {
@@ -86,7 +104,12 @@ impl Reporter {
     }
 
     pub(crate) fn save_contacts(&self) -> anyhow::Result<()> {
-        write(&contacts_path(&self.home), &*self.contacts)
+        write(&contacts_path(&self.home), &StoredContacts { kinds_known: true, contacts: (*self.contacts).clone() })
+    }
+
+    /// Whether some command has learned of volunteers from the network.
+    pub(crate) fn has_connected(&self) -> std::io::Result<bool> {
+        Ok(store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?.is_some())
     }
 
     /// The bureaus that her invitation names.
@@ -184,7 +207,9 @@ fn contacts_path(home: &Home) -> PathBuf {
 }
 
 fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {
-    read(path).or_else(|why| read::<MixedContacts>(path).map(Contacts::from).or(Err(why)))
+    read::<StoredContacts>(path)
+        .map(Contacts::from)
+        .or_else(|why| read::<MixedContacts>(path).map(Contacts::from).or(Err(why)))
 }
 
 fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
@@ -198,4 +223,23 @@ fn read<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
         return Err(files::blame(path, format!("this version reads only format {FORMAT}")));
     }
     table.try_into().map_err(|why| files::blame(path, why))
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::Peer;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_that_was_only_guessed_to_be_a_volunteer_is_no_entry() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, key) = (folder.path().join("contacts.toml"), Identity::from_seed([1; 32]).public());
+        let relay = (Peer { key, address: ([10, 0, 0, 1], 9000).into() }, "50.9,7.0".parse().unwrap());
+        let contacts = Contacts { volunteers: vec![relay], ..Contacts::default() };
+        write(&path, &contacts).unwrap();
+        assert_eq!(read_contacts(&path).unwrap(), Contacts { landmarks: vec![relay], ..Contacts::default() });
+        write(&path, &StoredContacts { kinds_known: true, contacts: contacts.clone() }).unwrap();
+        assert_eq!(read_contacts(&path).unwrap(), contacts);
+    }
 }

@@ -15,7 +15,8 @@ pub type Contact = (Peer, Point);
 pub struct Contacts {
     /// The only relays that may see her address. One may be named twice, with an address of each family.
     pub volunteers: Vec<Contact>,
-    /// They outlast volunteers. None is an entry, unless she has agreed to find new volunteers by it.
+    /// They outlast volunteers, and include any relay whose kind is unknown. None is an entry, unless she has
+    /// agreed to find new volunteers by it.
     pub landmarks: Vec<Contact>,
     /// Several instances may share a name.
     pub bureaus: Vec<Bureau>,
@@ -37,9 +38,9 @@ pub struct MixedContacts {
 }
 
 impl From<MixedContacts> for Contacts {
-    /// Only the last relay is a volunteer in every network that has one. The rest are shunned as landmarks are.
-    fn from(MixedContacts { mut relays, bureaus }: MixedContacts) -> Self {
-        Self { volunteers: relays.pop().into_iter().collect(), landmarks: relays, bureaus }
+    /// A network with no volunteer listed landmarks alone, so any of the relays may be one.
+    fn from(MixedContacts { relays, bureaus }: MixedContacts) -> Self {
+        Self { volunteers: Vec::new(), landmarks: relays, bureaus }
     }
 }
 

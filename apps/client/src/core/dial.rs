@@ -202,13 +202,13 @@ impl Dialer {
         }
     }
 
-    /// The cause, if every volunteer that she knows is in the other family of addresses.
+    /// The cause, if she knows no volunteer in her family of addresses.
     pub fn out_of_reach(&self, ipv6_only: bool) -> Option<Refusal> {
         let knows = |ipv6| entries(&self.cached, &self.invited, ipv6).next().is_some();
-        (!knows(ipv6_only) && knows(!ipv6_only)).then_some(if ipv6_only {
-            Refusal::NoIpv6Relay
-        } else {
-            Refusal::NoIpv6Route
+        (!knows(ipv6_only)).then(|| match ipv6_only {
+            _ if !knows(!ipv6_only) => Refusal::NoVolunteerKnown,
+            true => Refusal::NoIpv6Relay,
+            false => Refusal::NoIpv6Route,
         })
     }
 

@@ -112,7 +112,8 @@ fn recall<T: DeserializeOwned>(kept: &Kept, slot: Slot) -> Option<T> {
 
 impl Core {
     pub fn new(profile: Profile, kept: &Kept, link: Link, now: Stamp, shared: &mut DriverState) -> Self {
-        let mixed = || recall::<MixedContacts>(kept, Slot::MixedContacts).map(Contacts::from);
+        let only_bureaus = |MixedContacts { bureaus, .. }| Contacts { bureaus, ..Contacts::default() };
+        let mixed = || recall(kept, Slot::MixedContacts).map(only_bureaus);
         let cached = recall(kept, Slot::Contacts).or_else(mixed);
         let mut dialer = Dialer::new(profile.contacts.clone(), cached, dial::STAGGER);
         dialer.stale = true;

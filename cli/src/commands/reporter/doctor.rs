@@ -46,7 +46,11 @@ fn line(json: &Json, name: &str, text: &str) -> std::io::Result<()> {
 }
 
 async fn examine(reporter: &Reporter, profile: Profile, json: &Json) -> anyhow::Result<ExitCode> {
-    let client = Client::start(reporter, profile)?;
+    let started = Client::start(reporter, profile);
+    if let Some(cause) = started.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refusal>) {
+        line(json, "Problem", &cause.to_string())?;
+    }
+    let client = started?;
     let outlook = client.ready().await;
     match &outlook {
         Ok(outlook) => line(json, "Circuit", &in_words(outlook))?,

@@ -4,8 +4,10 @@ use std::io::{IsTerminal, stderr, stdin};
 
 use alibi_client::{NoReply, Profile, Refusal, Reporter};
 
+const ALL_SILENT: &str =
+    "None of the volunteers' relays that you know answers. This network may be down, or they may all be gone.";
+const NONE_KNOWN: &str = "Your invitation is from an older release, and does not say which relays are volunteers'.";
 const QUESTION: &str = "\
-None of the volunteers' relays that you know answers. This network may be down, or they may all be gone.
 A landmark can name new ones. It is the cooperative's own host, and would see your address, though not your key.
 Ask a landmark? [y/N]";
 
@@ -17,13 +19,18 @@ pub struct WayIn {
 }
 
 impl WayIn {
-    /// Whether the outcome is that no volunteer answered, and she agrees to turn to a landmark.
+    /// Whether the outcome is that she has no volunteer to go by, and she agrees to turn to a landmark.
     pub fn turns_to_landmark<T>(&self, outcome: &anyhow::Result<T>) -> bool {
-        let unanswered = outcome.as_ref().is_err_and(|error| {
-            error.downcast_ref() == Some(&Refusal::NoRelayAnswers)
-                || error.downcast_ref() == Some(&NoReply::Refused(Refusal::NoRelayAnswers))
-        });
-        unanswered && (self.via_landmark || agrees())
+        let Err(error) = outcome else { return false };
+        let refusal = match error.downcast_ref() {
+            Some(NoReply::Refused(refusal)) => Some(refusal),
+            _ => error.downcast_ref(),
+        };
+        match refusal {
+            Some(Refusal::NoRelayAnswers) => self.via_landmark || agrees(ALL_SILENT),
+            Some(Refusal::NoVolunteerKnown) => self.via_landmark || agrees(NONE_KNOWN),
+            _ => false,
+        }
     }
 
     /// Runs `attempt`, and once more if it sent nothing for want of a volunteer and she has found new ones.
@@ -42,11 +49,11 @@ impl WayIn {
     }
 }
 
-fn agrees() -> bool {
+fn agrees(cause: &str) -> bool {
     if !stdin().is_terminal() || !stderr().is_terminal() {
         return false;
     }
-    eprintln!("{QUESTION}");
+    eprintln!("{cause}\n{QUESTION}");
     let answer = stdin().lines().next().and_then(Result::ok).unwrap_or_default();
     ["y", "yes"].contains(&answer.trim().to_lowercase().as_str())
 }

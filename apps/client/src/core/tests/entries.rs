@@ -54,13 +54,17 @@ fn in_a_network_too_slow_for_circuits_she_sends_little_and_is_back_soon_after() 
 }
 
 #[test]
-fn contacts_of_an_earlier_release_lead_in_by_a_volunteer() {
+fn contacts_of_an_earlier_release_are_sent_nothing_until_a_volunteer_is_known() {
     for seed in 0..8 {
         let mut sim = Sim::new(seed, |_| {});
-        let Contacts { volunteers, landmarks, bureaus } = (*sim.profile.contacts).clone();
-        let mixed = MixedContacts { relays: [landmarks, volunteers].concat(), bureaus };
+        let (found, Contacts { volunteers, landmarks, bureaus }) =
+            (sim.profile.contacts.clone(), (*sim.profile.contacts).clone());
+        let mixed = MixedContacts { relays: [landmarks, volunteers[..seed as usize].to_vec()].concat(), bureaus };
         sim.disk.insert(Slot::MixedContacts, codec::encode(&mixed));
-        sim.profile.contacts = Arc::default();
+        sim.profile.contacts = Arc::new(mixed.into());
+        sim.restart();
+        assert!(sim.try_one().refused == Some(Refusal::NoVolunteerKnown) && sim.shown_to.is_empty());
+        sim.profile.contacts = found;
         sim.restart();
         assert!(sim.try_one().is_proved() && saw_volunteers_only(&sim));
     }
