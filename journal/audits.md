@@ -30,8 +30,14 @@ does. Case is left alone: it can be seen, and folding it would widen what existi
 | A certificate from the operator | Existing editors have none, and it outlives a revocation. |
 | **The log signs at each audit** | It already asks the directory's majority for her role. It can sign the scope that it really gave her, which also ends silent narrowing, and the checkpoints, so the signature is useless for later receipts. |
 
-Old bundles must still verify, so a forger could write the old format. That is refused if it holds any record of a kind
-that 0.3.0 did not have. One made only of old receipts cannot be told from a real one, and `verify` says so.
+Old bundles must still open, so a forger could write the old format. That is refused if it holds any record of a kind
+that 0.3.0 did not have. One made only of old receipts cannot be told from a real one. At first it passed with a warning,
+which a script never reads. Now it needs a permit from a later bundle of the same key, for the same stories.
+
+| Other ways to pass an honest one | Why not |
+|---|---|
+| Its own exact fingerprint | A forger hands out a fingerprint too, and an honest bundle may claim stories that the log silently left out. |
+| The editor seals it again | It changes a file that may be published, and a permit names checkpoints that old receipts do not have. |
 
 ## Superseded borders
 

@@ -37,7 +37,7 @@ pub struct Header {
 #[derive(Debug)]
 pub struct Sealed {
     pub by: PublicKey,
-    /// The day on which the log found that key to be an editor's. A bundle of the first format shows no such thing.
+    /// The day on which the log found that key to be an editor's. Without one, anyone may have sealed it.
     pub editor_on: Option<Day>,
     /// Names this one bundle, with its keys and its seal.
     pub fingerprint: Hash,

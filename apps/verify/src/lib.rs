@@ -12,7 +12,7 @@ mod times;
 mod tolerance;
 
 pub use bundle::{Bundle, Sealed};
-pub use offline::{Checked, Trust, verify_file};
+pub use offline::{Checked, LaterPermit, Trust, verify_file, verify_with_permit};
 pub use outcome::{Assessor, Miss, Outcome};
 pub use report::{Fault, Finding, NOT_SHOWN, Question, Report};
 pub use tally::Tally;

@@ -43,7 +43,8 @@ pub struct Checked {
 
 impl Checked {
     pub fn passed(&self) -> bool {
-        self.failed == 0 && self.bundle.as_ref().is_none_or(|sealed| sealed.report.passed())
+        let is_editors_pass = |sealed: &Sealed| sealed.editor_on.is_some() && sealed.report.passed();
+        self.failed == 0 && self.bundle.as_ref().is_none_or(is_editors_pass)
     }
 
     fn failing(line: u64, why: &str) -> Self {
@@ -69,11 +70,46 @@ impl Checked {
     }
 }
 
+/// A later bundle's permit, which can show that the sealer of a bundle of the first format is an editor.
+pub struct LaterPermit {
+    scope: Filter,
+    permit: Permit,
+}
+
+impl LaterPermit {
+    /// Reads only the bundle's first line, since a permit stands by the log's signature.
+    pub fn read(bundle: impl BufRead) -> Result<Self, BadInput> {
+        let first = Lines { input: bundle, number: 0 }.next()?;
+        match first.map(|(_, text)| header(&text)).transpose()? {
+            Some(Some(Header { scope, permit: Some(permit), .. })) => Ok(Self { scope, permit }),
+            _ => Err(BadInput::new("it is not a bundle that has a permit")),
+        }
+    }
+
+    /// The permit, if the log gave it for every story of `scope`. An editor's right is to stories, and to nothing less.
+    fn covering(self, scope: &Filter, network: &Network) -> Result<Permit, &'static str> {
+        let covers = match &scope.stories {
+            Some(stories) => stories.iter().all(|story| self.scope.takes_story(Some(story))),
+            None => self.scope.stories.is_none(),
+        };
+        let holds = covers && self.permit.is_for(&self.scope, network);
+        holds.then_some(self.permit).ok_or("this network's log did not give the later permit for all of its stories")
+    }
+}
+
 /// Input that is not JSON objects, one a line, is an error. An object that does not hold is a failure.
 pub fn verify_file(input: impl BufRead, trust: Trust) -> Result<Checked, BadInput> {
+    verify_with_permit(input, trust, None)
+}
+
+/// As [`verify_file`]. A bundle of the first format has no permit, and passes only with a later one of its sealer's.
+pub fn verify_with_permit(input: impl BufRead, trust: Trust, later: Option<LaterPermit>) -> Result<Checked, BadInput> {
     let mut lines = Lines { input, number: 0 };
     let first = lines.next()?.ok_or(BadInput::new("there are no receipts in it"))?;
     let header = header(&first.1)?;
+    if later.is_some() && header.as_ref().is_none_or(|header| header.bundle != 1) {
+        return Err(BadInput::new("only a bundle of the first format takes another's permit"));
+    }
     let mut checked = Checked::default();
     let (network, fingerprint) = match (trust, &header) {
         (Trust::Network(network), _) => (network, None),
@@ -83,7 +119,7 @@ pub fn verify_file(input: impl BufRead, trust: Trust) -> Result<Checked, BadInpu
             (header.network.clone(), (!names_keys).then_some(trusted))
         }
     };
-    let (mut opened, mut some) = match header.map(|header| Opened::new(header, &first.1, &network)) {
+    let (mut opened, mut some) = match header.map(|header| Opened::new(header, later, &first.1, &network)) {
         Some(Ok(opened)) => (Some(opened), Vec::new()),
         Some(Err(why)) => return Ok(Checked::failing(first.0, why)),
         None => (None, vec![first]),
@@ -197,6 +233,7 @@ fn is_after_first_format(run: &Run) -> bool {
 struct Opened {
     scope: Filter,
     permit: Option<Permit>,
+    later_permit: Option<Permit>,
     tally: Tally,
     chain: Chain,
     summary: Option<Summary>,
@@ -204,17 +241,18 @@ struct Opened {
 }
 
 impl Opened {
-    fn new(header: Header, text: &str, network: &Network) -> Result<Self, &'static str> {
+    fn new(header: Header, later: Option<LaterPermit>, text: &str, network: &Network) -> Result<Self, &'static str> {
         let Header { bundle: format, scope, policy, tolerance, permit, .. } = header;
         match &permit {
             None if format == 1 && tolerance.is_none() => {}
             Some(permit) if permit.is_for(&scope, network) => {}
             _ => return Err("this network's log did not give an editor these receipts to read"),
         }
+        let later_permit = later.map(|later| later.covering(&scope, network)).transpose()?;
         let mut chain = Chain::START;
         chain.add(text.as_bytes());
         let tally = Tally::new(Question { scope: scope.clone(), policy, tolerance });
-        Ok(Self { scope, permit, tally, chain, summary: None, sealed_by: None })
+        Ok(Self { scope, permit, later_permit, tally, chain, summary: None, sealed_by: None })
     }
 
     fn take(&mut self, text: &str, verified: Result<Verified, String>) -> Result<(), String> {
@@ -264,7 +302,8 @@ impl Opened {
 
     fn close(self) -> Result<Sealed, &'static str> {
         let (by, Summary { report: stated, .. }) = self.sealed_by.zip(self.summary).ok_or("the bundle is cut short")?;
-        if self.permit.as_ref().is_some_and(|permit| permit.editor != by) {
+        let permit = self.permit.or(self.later_permit);
+        if permit.as_ref().is_some_and(|permit| permit.editor != by) {
             return Err("the bundle was not sealed by the editor who read its receipts");
         }
         let mut report = self.tally.report();
@@ -278,6 +317,6 @@ impl Opened {
         }
         // It keeps every fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.
         stated.faults.into_iter().for_each(|(fault, found)| _ = report.faults.entry(fault).or_insert(found));
-        Ok(Sealed { by, editor_on: self.permit.map(|permit| permit.day), fingerprint: self.chain.hash(), report })
+        Ok(Sealed { by, editor_on: permit.map(|permit| permit.day), fingerprint: self.chain.hash(), report })
     }
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
-use serde_json::Value;
+use alibi_base::{Hash, Home, Identity};
+use serde_json::{Value, json};
 
 use crate::common::{FAR, Network, PLACE, THIS_BUILD, VOLUNTEERS};
 use crate::{LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbox, take_stored_ip, write_film};
@@ -20,6 +21,12 @@ fn all_that_a_release_stored_opens_whole() {
         assert!(unpacked.unwrap().success());
         exports_verify(&network);
         nodes_start(&mut network);
+        if read(&network, "harbour.bundle").starts_with("{\"bundle\":1,") {
+            a_first_format_bundle_passes_only_as_an_editors(&network);
+            old_contacts_are_used_only_if_she_agrees(&network);
+        } else {
+            network.run(&["verify", "harbour.bundle", "--network", "edna/network.toml"]).ok();
+        }
         people_carry_on(&network);
         the_upload_resumes(&network);
         the_backup_restores(&mut network);
@@ -27,19 +34,57 @@ fn all_that_a_release_stored_opens_whole() {
 }
 
 fn exports_verify(network: &Network) {
-    let verify = |file| network.run(&["verify", file, "--network", "edna/network.toml"]).ok();
-    assert!(verify("harbour.bundle").contains("2 Proved, 0 Unproved.\nThe bundle is whole"));
-    // The fingerprint that it was given out with names only the network's keys.
-    let header: Value = serde_json::from_str(read(network, "harbour.bundle").lines().next().unwrap()).unwrap();
-    let keys: alibi_records::Network = serde_json::from_value(header["network"].clone()).unwrap();
-    let fingerprint = alibi_base::Hash::of("alibi network keys 1", &(keys.name, keys.snapshot_keys, keys.log_keys));
-    let verified = network.run(&["verify", "harbour.bundle", "--fingerprint", &fingerprint.to_string()]).ok();
-    assert!(verified.contains("NOTHING IN IT SHOWS that this key is an editor's"), "{verified}");
+    let verify = |file| network.run(&["verify", file, "--network", "edna/network.toml"]);
+    assert!(verify("harbour.bundle").out.contains("2 Proved, 0 Unproved.\nThe bundle is whole"));
     let export = read(network, "all.jsonl");
     let unproved = export.matches(r#""verdict":"unproved""#).count();
     assert!(
-        verify("all.jsonl").contains(&format!("{} Proved, {unproved} Unproved", export.lines().count() - unproved))
+        verify("all.jsonl")
+            .ok()
+            .contains(&format!("{} Proved, {unproved} Unproved", export.lines().count() - unproved))
     );
+}
+
+fn a_first_format_bundle_passes_only_as_an_editors(network: &Network) {
+    let old = read(network, "harbour.bundle");
+    let header: Value = serde_json::from_str(old.lines().next().unwrap()).unwrap();
+    // The fingerprint that it was given out with names only the network's keys.
+    let keys: alibi_records::Network = serde_json::from_value(header["network"].clone()).unwrap();
+    let fingerprint = Hash::of("alibi network keys 1", &(keys.name, keys.snapshot_keys, keys.log_keys)).to_string();
+    let sealed = |lines: &[&str], sealer: &Identity| {
+        let chain = lines.iter().fold(Hash::ZERO, |chain, line| Hash::of_parts(&[&chain.0, line.as_bytes()]));
+        let seal = json!({"sealed_by": sealer.public(), "signature": sealer.sign("alibi bundle 1", &chain.0)});
+        format!("{}\n{seal}\n", lines.join("\n"))
+    };
+    let (lines, ned) = (Vec::from_iter(old.lines()), Home::new(network.path("ned")).identity().unwrap());
+    fs::write(network.path("forged"), sealed(&lines[..lines.len() - 1], &Identity::generate())).unwrap();
+    fs::write(network.path("neds"), sealed(&lines[..lines.len() - 1], &ned)).unwrap();
+    network.run(&["audit", "--home", "edna", "--story", "harbour", "--bundle", "ednas-new"]).ok();
+    network.run(&["audit", "--home", "ned", "--bundle", "neds-new"]).fails(1, "receipts at all");
+    let widened = read(network, "neds-new").replacen(r#"["late"]"#, r#"["harbour"]"#, 1);
+    fs::write(network.path("neds-widened"), widened).unwrap();
+
+    for trust in [["--network", "edna/network.toml"], ["--fingerprint", &fingerprint]] {
+        let verify = |options: &[&str]| network.run(&[&["verify"], options, &trust].concat());
+        for bundle in ["harbour.bundle", "forged"] {
+            let alone = verify(&[bundle]);
+            assert!(alone.out.contains("2 Proved, 0 Unproved") && !alone.out.contains("passed"), "{alone:?}");
+            alone.fails(1, "It FAILS as an audit");
+        }
+        assert!(verify(&["harbour.bundle", "--permit-from", "ednas-new"]).ok().contains("an editor of this network"));
+        verify(&["forged", "--permit-from", "ednas-new"]).fails(1, "not sealed by the editor");
+        verify(&["neds", "--permit-from", "neds-new"]).fails(1, "all of its stories");
+        verify(&["neds", "--permit-from", "neds-widened"]).fails(1, "all of its stories");
+        verify(&["harbour.bundle", "--permit-from", "forged"]).fails(2, "not a bundle that has a permit");
+    }
+}
+
+fn old_contacts_are_used_only_if_she_agrees(network: &Network) {
+    let invitation = read(network, "invitation.txt");
+    network.run(&["join", &invitation, "--home", "wary"]).fails(1, "--via-landmark");
+    network.run(&["confirm", "--home", "bo", "--fixed"]).ok();
+    network.run(&["doctor", "--home", "bo"]).fails(1, "--via-landmark");
+    network.run(&["doctor", "--home", "bo", "--via-landmark"]).ok();
 }
 
 fn nodes_start(network: &mut Network) {
@@ -82,14 +127,14 @@ fn people_carry_on(network: &Network) {
         let confirmed = network.run(&["confirm", "--home", reporter, "--fixed"]);
         assert!(confirmed.ok().contains("receipts say within 15 km of 48."));
     }
-    network.run(&["doctor", "--home", "ana"]).ok();
+    network.run(&["doctor", "--home", "ana", "--via-landmark"]).ok();
     let policy = ["--never", FAR, "--never-area", "area.json", "--margin", "5"];
     network.run(&[&["audit", "--home", "ned", "--export", "late.jsonl"], &policy[..]].concat()).ok();
     assert_eq!(read(network, "late.jsonl").lines().count(), 1, "the claim that waited in her store is saved");
 
-    network.run(&["send", "--home", "gone", "hello"]).fails(1, "revoked");
+    network.run(&["send", "--home", "gone", "--via-landmark", "hello"]).fails(1, "revoked");
     let invitation = read(network, "invitation.txt");
-    network.run(&["join", &invitation, "--home", "stringer", "--at", PLACE, "--never", FAR]).ok();
+    network.run(&["join", &invitation, "--home", "stringer", "--at", PLACE, "--never", FAR, "--via-landmark"]).ok();
     network.run(&["send", "--home", "stringer", "hello"]).ok();
     assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4);
 }

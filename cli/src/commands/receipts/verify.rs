@@ -2,15 +2,15 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use alibi_base::{Hash, files};
 use alibi_records::Network;
-use alibi_verify::{Checked, Sealed, Trust, verify_file};
+use alibi_verify::{Checked, LaterPermit, Sealed, Trust, verify_with_permit};
 
-const FIRST_FORMAT: &str = "It is of the first format, so NOTHING IN IT SHOWS that this key is an editor's, or was given \
-    every story. Its receipts are genuine, but whole sessions may have been left out. Ask the editor whether the key or \
-    this fingerprint is hers: one that was given out with such a bundle names only the network.";
+const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so nothing in it shows that this key is an \
+    editor's, and whole sessions may have been left out. Ask the editor for a new bundle of the same stories, made \
+    with the same key, and give that to --permit-from.";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("keys").required(true))]
@@ -23,6 +23,9 @@ pub struct Verify {
     /// Accept only the one bundle that has this fingerprint, and use its own copy of the keys
     #[arg(long, value_name = "HASH", group = "keys")]
     fingerprint: Option<Hash>,
+    /// For a bundle of the first format: a newer bundle, whose permit shows that the same key is an editor's
+    #[arg(long, value_name = "BUNDLE")]
+    permit_from: Option<PathBuf>,
 }
 
 impl Verify {
@@ -30,8 +33,11 @@ impl Verify {
     pub fn run(self) -> anyhow::Result<bool> {
         let network = self.network.as_deref().map(Network::read).transpose()?;
         let trust = network.map(Trust::Network).or(self.fingerprint.map(Trust::Fingerprint)).expect("clap needs one");
-        let file = File::open(&self.file).map_err(|why| files::blame(&self.file, why))?;
-        let checked = verify_file(BufReader::new(file), trust).map_err(|why| files::blame(&self.file, why))?;
+        let open = |path: &Path| File::open(path).map(BufReader::new).map_err(|why| files::blame(path, why));
+        let read_permit = |path| LaterPermit::read(open(path)?).map_err(|why| files::blame(path, why));
+        let later = self.permit_from.as_deref().map(read_permit).transpose()?;
+        let checked =
+            verify_with_permit(open(&self.file)?, trust, later).map_err(|why| files::blame(&self.file, why))?;
 
         let (out, Checked { proved, unproved, described, failed, failures, bundle }) =
             (&mut io::stdout().lock(), &checked);
@@ -48,10 +54,11 @@ impl Verify {
         if let Some(Sealed { by, editor_on, fingerprint, report }) = bundle {
             writeln!(out, "The bundle is whole, and its fingerprint is {fingerprint}.")?;
             match editor_on {
-                Some(day) => writeln!(out, "It was sealed by {by}, an editor of this network on {day}.")?,
-                None => writeln!(out, "It was sealed by {by}. {FIRST_FORMAT}")?,
+                Some(day) => write!(out, "It was sealed by {by}, an editor of this network on {day}.\n\n{report}")?,
+                // A report that says "passed" would be quoted without the rest.
+                None if report.passed() => writeln!(out, "It was sealed by {by}. {NO_PERMIT}")?,
+                None => write!(out, "It was sealed by {by}. {NO_PERMIT}\n\n{report}")?,
             }
-            write!(out, "\n{report}")?;
         } else if *failed == 0 {
             writeln!(out, "This is a plain export. Only a bundle shows that no receipt is missing.")?;
         }
