@@ -1,4 +1,4 @@
-//! What each crate may depend on, as the manifests have it.
+//! What each crate may depend on, and which program is the default, as the manifests have it.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -44,4 +44,12 @@ fn offline_verification_needs_nothing_of_the_network() {
     for networked in ["alibi-net", "alibi-rpc", "alibi-replica", "openraft", "quinn", "tokio"] {
         assert!(!needed.contains(networked), "{networked}");
     }
+}
+
+/// The benchmarks and the fuzzer are programs too, and Cargo will not guess among several.
+#[test]
+fn the_readmes_cargo_run_names_one_program() {
+    let default = |folder: &str| Some(manifest(folder)["package"].get("default-run")?.as_str()?.to_owned());
+    let folders = crates().into_iter().map(|(_, folder)| folder).chain(["cli".into()]);
+    assert_eq!(Vec::from_iter(folders.filter_map(|folder| default(&folder))), ["alibi"]);
 }
