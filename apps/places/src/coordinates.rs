@@ -18,6 +18,7 @@ pub fn parse(typed: &str) -> Result<(Point, u32), BadInput> {
         return uri(&typed[4..]);
     }
     let text = typed.trim_matches(['(', ')']).replace('−', "-").replace('\u{a0}', " ");
+    let text = with_hemispheres_last(&text).unwrap_or(text);
     let degrees = text.split_inclusive(['N', 'S']).collect::<Vec<_>>();
     let words = text.split([' ', '\t', ';']).map(|word| word.trim_end_matches(',')).filter(|word| !word.is_empty());
     let point = match (&degrees[..], &words.collect::<Vec<_>>()[..]) {
@@ -28,6 +29,13 @@ pub fn parse(typed: &str) -> Result<(Point, u32), BadInput> {
         _ => text.parse(),
     };
     Ok((point?, 0))
+}
+
+/// Satellite receivers write `N48°51.4' E2°21.1'`.
+fn with_hemispheres_last(text: &str) -> Option<String> {
+    let north = text.chars().next().filter(|letter| ['N', 'S'].contains(letter))?;
+    let (lat, lon) = text[1..].split_at(text[1..].find(['E', 'W'])?);
+    Some(format!("{}{north}{}{}", lat.trim_end_matches([',', ';', ' ']), &lon[1..], &lon[..1]))
 }
 
 /// A number with a decimal point or comma. Whole numbers could be degrees and minutes.

@@ -29,23 +29,30 @@ const OTHER_NAMES: &[(&str, &str)] = &[
     ("EL", "GR"),
     ("UAE|Emirates", "AE"),
     ("Bosnia", "BA"),
-    ("DRC|DR Congo|Congo-Kinshasa", "CD"),
-    ("Congo-Brazzaville", "CG"),
+    ("DRC|DR Congo|Congo-Kinshasa|Congo Dem Rep", "CD"),
+    ("Congo-Brazzaville|Congo Rep", "CG"),
     ("Ivory Coast", "CI"),
     ("PRC", "CN"),
     ("Cape Verde", "CV"),
+    ("Egypt Arab Rep", "EG"),
     ("Falklands", "FK"),
-    ("DPRK", "KP"),
+    ("Micronesia Fed Sts", "FM"),
+    ("Hong Kong SAR", "HK"),
+    ("Iran Islamic Rep", "IR"),
+    ("DPRK|Korea Dem People's Rep", "KP"),
     ("Republic of Korea|Korea Rep", "KR"),
+    ("Lao PDR", "LA"),
     ("Macedonia", "MK"),
     ("Burma", "MM"),
-    ("Macau", "MO"),
+    ("Macau|Macao SAR|Macau SAR", "MO"),
     ("Holland", "NL"),
     ("Palestine", "PS"),
     ("Swaziland", "SZ"),
     ("East Timor", "TL"),
     ("Turkey", "TR"),
     ("Vatican City|Holy See", "VA"),
+    ("Venezuela RB", "VE"),
+    ("Yemen Rep", "YE"),
 ];
 
 /// Names that people use for more than one place, whatever a standard says.
@@ -126,6 +133,26 @@ pub fn parse_countries(list: &str) -> Result<BTreeSet<Country>, BadInput> {
     Ok(countries)
 }
 
+/// Refuses `Hong Kong, China`, which is an official name and also a list of two. A list of what is allowed must not take
+/// it for both.
+pub(crate) fn refuse_part_beside_whole(list: &str) -> Result<(), BadInput> {
+    let between_commas: Vec<&str> = list.split(',').collect();
+    for pair in between_commas.windows(2) {
+        let [part, whole] = [pair[0].rsplit(SEPARATORS).next(), pair[1].split(SEPARATORS).next()]
+            .map(|name| name.unwrap_or_default().trim_matches([' ', '(', ')']));
+        let (Some(&[inner]), Some(&[outer])) = (meaning(part).filter(|_| part.len() > 3), meaning(whole)) else {
+            continue;
+        };
+        let is_territory = COUNTRIES.iter().any(|row| row.code == inner && row.sovereign == outer);
+        if inner != outer && is_territory || [inner, outer] == [code("TW"), code("CN")] {
+            return Err(BadInput(format!(
+                "\"{part}, {whole}\" may be one place or two: write {inner}, or \"{inner}, {outer}\""
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Two items that are one name, as in `Korea, Republic of` and `Korea, South`. Two names are never taken for one.
 fn with_comma(first: &str, second: &str) -> Option<&'static [Country]> {
     let one = |name: String| meaning(&name).filter(|members| members.len() == 1 && fold(&name).len() > 3);
@@ -189,6 +216,11 @@ pub(crate) fn look_up(name: &str) -> Result<&'static [Country], BadInput> {
         let meanings: Vec<String> = codes(meanings).into_iter().map(spell).collect();
         BadInput(format!("{name:?} is ambiguous: write {}, or both", meanings.join(" or ")))
     })
+}
+
+/// Every country that a name may mean. After a town's name, `Korea` is clear enough.
+pub(crate) fn possible_meanings(name: &str) -> Vec<Country> {
+    ambiguity(&fold(name)).map_or_else(|| meaning(name).unwrap_or_default().to_vec(), codes)
 }
 
 fn hint(name: &str, folded: &str) -> String {

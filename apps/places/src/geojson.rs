@@ -94,6 +94,9 @@ impl Drawing {
             }
             Shape::Feature { geometry: Some(geometry) } => self.gather(*geometry)?,
             Shape::MultiPolygon { coordinates } => coordinates.iter().try_for_each(|rings| self.polygon(rings))?,
+            // The RFC lets empty coordinates stand for no geometry.
+            Shape::Polygon { coordinates } if coordinates.is_empty() => {}
+            Shape::Point { coordinates } if coordinates.is_empty() => {}
             Shape::Polygon { coordinates } => self.polygon(&coordinates)?,
             Shape::MultiPoint { coordinates } => self.points.extend(positions(&coordinates)?),
             Shape::Point { coordinates } => self.points.extend(positions(&[coordinates])?),

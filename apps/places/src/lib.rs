@@ -10,6 +10,7 @@ mod geojson;
 mod location;
 mod outline;
 mod policy;
+mod surroundings;
 
 pub use cities::{City, cities};
 pub use countries::{country_name, parse_countries};

@@ -5,8 +5,8 @@ use std::f64::consts::PI;
 use alibi_base::BadInput;
 use alibi_proof::{Disc, Point};
 
-use crate::cities::provinces;
 use crate::countries::look_up;
+use crate::surroundings::lies_in;
 use crate::{City, cities, coordinates, fold};
 
 const LONGEST_TEXT: usize = 200;
@@ -50,9 +50,8 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
         Err(why) if !text.contains(char::is_alphabetic) || coordinates::is_uri(text) => return Err(why),
         Err(_) => {}
     }
-    let parts: Vec<&str> = text.split(',').map(str::trim).collect();
-    let namesakes = Namesakes::of(parts[0]);
-    let found = namesakes.within(&parts[1..]);
+    let (namesakes, around) = split(text);
+    let found = namesakes.within(&around);
     // Armenia is also a town in Colombia, and Usa one in Japan.
     if let Ok(countries) = look_up(text)
         && !found.iter().any(|city| countries.contains(&city.country) && fold(city.name) == fold(text))
@@ -73,6 +72,27 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
             Err(BadInput(format!("{} places are called {text:?}: write {choices}", several.len())))
         }
     }
+}
+
+/// The towns that the text begins with, and what it says that they lie in. The longest name that is listed counts, so
+/// the comma may be left out of `Paris, France`.
+fn split(text: &str) -> (Namesakes, Vec<&str>) {
+    let (first, rest) = text.split_once(',').map_or((text, None), |(first, rest)| (first, Some(rest.trim())));
+    // A country's name may have a comma of its own.
+    let mut around = match rest {
+        Some(rest) if look_up(rest).is_err() => rest.split(',').map(str::trim).collect(),
+        _ => Vec::from_iter(rest),
+    };
+    let whole = Namesakes::of(first);
+    let mut shorter = first.trim().rmatch_indices(' ').map(|(at, _)| (Namesakes::of(&first[..at]), first[at..].trim()));
+    if whole.cities.is_empty()
+        && look_up(first).is_err()
+        && let Some((namesakes, after)) = shorter.find(|(namesakes, _)| !namesakes.cities.is_empty())
+    {
+        around.push(after);
+        return (namesakes, around);
+    }
+    (whole, around)
 }
 
 /// Where coordinates are, in words, so that swapped ones or a lost sign stand out.
@@ -105,12 +125,8 @@ impl Namesakes {
     fn within(&self, parts: &[&str]) -> Vec<&'static City> {
         let mut found = self.cities.clone();
         for part in parts {
-            let (countries, provinces) = (look_up(part).unwrap_or_default(), provinces(part));
-            found.retain(|city| {
-                countries.contains(&city.country)
-                    || provinces.contains(&(city.country, city.province))
-                    || !city.province.is_empty() && fold(city.province) == fold(part)
-            });
+            let is_inside = lies_in(part);
+            found.retain(|city| is_inside(city));
         }
         // Against a city's own name, a far smaller town's other name does not count.
         let largest = found.iter().find(|city| fold(city.name) == self.folded).map_or(0, |city| city.population);

@@ -39,9 +39,10 @@ pub fn polygon(rings: Vec<Vec<Position>>) -> Result<Polygon, BadInput> {
 }
 
 /// The ring without jumps from one side of the map to the other. One that circles a pole is closed through it.
-fn flatten(ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
-    if ring.len() < 4 || ring.first() != ring.last() {
-        return Err(BadInput::new("has a ring that does not have three corners and end where it starts"));
+fn flatten(mut ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
+    match &mut ring[..] {
+        [first, _, _, .., last] if (0..2).all(|axis| (first[axis] - last[axis]).abs() < NOISE) => *last = *first,
+        _ => return Err(BadInput::new("has a ring that does not have three corners and end where it starts")),
     }
     let edges: Vec<Edge> = edges_of(&ring).filter(|[from, to]| from != to).collect();
     let span = |index: usize| edges[index % edges.len()][1][0] - edges[index % edges.len()][0][0];

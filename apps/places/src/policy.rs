@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use alibi_base::BadInput;
 use alibi_proof::{Alliance, Country, Disc, LEAST_MARGIN_PPM, Policy, Reason};
 
-use crate::countries::COUNTRIES;
+use crate::countries::{COUNTRIES, refuse_part_beside_whole};
 use crate::{City, cities, cover, geojson, nearest_town, parse_countries};
 
 const PPM_PER_PERCENT: f64 = 10_000.0;
@@ -39,6 +39,7 @@ impl PolicyText {
         if !self.only.is_empty() {
             let lists: Vec<String> = self.only.iter().map(|list| without_only(list)).collect();
             let allowed = parse_lists(&lists, "allow")?;
+            lists.iter().try_for_each(|list| refuse_part_beside_whole(list))?;
             let others =
                 COUNTRIES.iter().filter(|row| !allowed.contains(&row.code) && !allowed.contains(&row.sovereign));
             never.extend(others.map(|row| row.code));

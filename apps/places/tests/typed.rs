@@ -68,6 +68,9 @@ fn lists_are_read_however_they_are_written() {
         ("\"Congo, The Democratic Republic of the\"\nGambia, The\nVirgin Islands, U.S.", "CD GM VI"),
         ("Bonaire, Sint Eustatius and Saba, Bolivia (Plurinational State of)", "BO BQ"),
         ("Papua New Guinea, Guinea, Guinea-Bissau", "GN GW PG"),
+        ("Korea, Dem. People's Rep., Iran, Islamic Rep., Congo, Dem. Rep., Congo, Rep.", "CD CG IR KP"),
+        ("Egypt, Arab Rep.; Venezuela, RB; Yemen, Rep.; Micronesia, Fed. Sts.; Lao PDR", "EG FM LA VE YE"),
+        ("Hong Kong SAR, China", "CN HK"),
         ("EL, El Salvador", "GR SV"),
         ("DK NO SE", "DK NO SE"),
         ("('RU', 'BY')", "BY RU"),
@@ -129,7 +132,11 @@ fn a_city_is_found_only_when_one_fits() {
     }
     assert!(locate("Portland, ME, US").unwrap().point.lon() > -71.0);
     assert!(locate("London").unwrap_err().0.contains(r#""London, GB" or "London, CA""#));
-    assert!(["Atlantis, GR", "Berlin, Narnia", "", "95,10", "52.5"].iter().all(|typed| locate(typed).is_err()));
+    assert!(
+        ["Atlantis, GR", "Berlin, Narnia", "Berlin Heights", "", "95,10", "52.5"]
+            .iter()
+            .all(|typed| locate(typed).is_err())
+    );
     assert!(locate("Istanbul").unwrap().disc.radius_m > 50_000);
     let exact = locate("-33.92, 18.42").unwrap();
     assert_eq!(exact.point, Point::from_degrees(-33.92, 18.42).unwrap());
@@ -203,6 +210,8 @@ fn coordinates_are_read_as_maps_write_them_or_refused() {
         "33.925 S 18.425 E",
         "33°55′30″S\u{a0}18°25′30″E",
         "33°55'30.0\"S 18°25'30.0\"E",
+        "S 33.925, E 18.425",
+        "S33°55.5' E18°25.5'",
         "33° 55.5' S, 18° 25.5' E",
     ] {
         assert_eq!(locate(typed).map(|place| place.name).as_deref(), Ok("-33.925,18.425"), "{typed}");
@@ -221,6 +230,8 @@ fn coordinates_are_read_as_maps_write_them_or_refused() {
         "33.5°5′S 18°E",
         "18.4E 33.9S",
         "91N 0E",
+        "S-33.9 E18.4",
+        "S33.9N E18.4",
     ] {
         assert!(locate(typed).is_err(), "{typed}");
     }
@@ -276,6 +287,18 @@ fn a_country_that_she_meant_to_leave_out_is_never_allowed() {
 }
 
 #[test]
+fn a_name_that_ends_in_its_sovereign_never_allows_the_whole_country() {
+    let only = |list: &str| PolicyText { only: vec![list.into()], ..PolicyText::default() }.parse();
+    for name in ["Hong Kong, China", "Macao SAR, China", "Taiwan, China", "Greenland, Denmark", "Guam, USA"] {
+        for list in [name.into(), format!("JP; {name}; FR"), format!("JP, {name}, FR")] {
+            assert!(only(&list).unwrap_err().0.contains("one place or two"), "{list}");
+        }
+    }
+    assert_eq!(describe(&only("Taiwan, Province of China").unwrap()), "only through TW");
+    assert!(["HK, CN", "China, Hong Kong", "Hong Kong; China", "Hong Kong, Japan"].iter().all(|it| only(it).is_ok()));
+}
+
+#[test]
 fn a_town_is_found_by_its_own_peoples_name_and_by_its_province() {
     for (typed, lat, lon) in [
         ("Genève", 46.2, 6.1),
@@ -288,6 +311,15 @@ fn a_town_is_found_by_its_own_peoples_name_and_by_its_province() {
         ("London, Ontario, Canada", 43.0, -81.2),
         ("Hull, UK", 53.7, -0.3),
         ("Seoul, Republic of Korea", 37.6, 127.0),
+        ("Seoul, Korea, Republic of", 37.6, 127.0),
+        ("Seoul, Korea", 37.6, 127.0),
+        ("Genève, Suisse", 46.2, 6.1),
+        ("Київ, Україна", 50.5, 30.5),
+        ("London, ON", 43.0, -81.2),
+        ("Sydney NSW, Australia", -33.9, 151.2),
+        ("Portland OR", 45.5, -122.7),
+        ("Paris France", 48.9, 2.3),
+        ("Cape Town South Africa", -33.9, 18.4),
     ] {
         let point = locate(typed).unwrap().point;
         assert!(point.approx_distance_m(Point::from_degrees(lat, lon).unwrap()) < 10_000.0, "{typed}: {point}");
@@ -335,6 +367,9 @@ fn what_map_tools_add_to_a_boundary_changes_nothing() {
     let plain = area(&polygon(&format!("[{SQUARE}]"))).unwrap();
     for text in [
         beside_square(r#""geometry":null"#),
+        beside_square(r#""geometry":{"type":"Polygon","coordinates":[]}"#),
+        beside_square(r#""geometry":{"type":"Point","coordinates":[]}"#),
+        polygon("[[[0,40],[10,40],[10,50],[0,50],[1e-13,40]]]"),
         beside_square(CENTRE),
         in_system("null"),
         in_system(r#"{"type":"name","properties":{"name":"urn:ogc:def:crs:OGC:1.3:CRS84"}}"#),
