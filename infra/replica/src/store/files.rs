@@ -1,13 +1,16 @@
 //! A machine's append-only files.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
+use std::num::NonZero;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use rustix::fs::{Advice, fadvise};
 
 use super::blocks::{self, Extent, Piece};
 use super::disk::Disk;
@@ -77,6 +80,17 @@ impl Files {
         }
         let (start, piece) = self.piece(name, offset..offset.saturating_add(len as u64), true)?;
         Ok(piece.data.slice((offset - start) as usize..).slice(..len).into())
+    }
+
+    /// Has the disk fetch these ranges all at once, for reads that follow. It does not wait.
+    pub fn prefetch(&self, name: &str, ranges: impl IntoIterator<Item = Range<u64>>) {
+        let Some(extent) = self.0.table.read().get(name).map(|file| file.extent) else { return };
+        let Ok(file) = File::open(self.0.disk.files().join(name)) else { return };
+        for place in ranges.into_iter().map(|range| extent.stored(&extent.blocks(range))) {
+            if let Some(len) = NonZero::new(place.end.saturating_sub(place.start)) {
+                let _only_advice = fadvise(&file, place.start, Some(len), Advice::WillNeed);
+            }
+        }
     }
 
     /// Zero if there is no such file.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Log, State};
 use crate::calls::Stored;
-use crate::store::{Naming, Records, Segment, Snapshots, TILE_LEAVES, Writer, needed_snapshots};
+use crate::store::{Naming, Records, Segment, Snapshots, TILE_LEAVES, needed_snapshots};
 
 /// Runs that the leader has checked and judged.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -134,7 +134,7 @@ impl Log {
     pub(super) fn seal(&mut self) {
         self.state.tree.pad(&self.files);
         self.state.open = false;
-        self.writer = Writer::default();
+        self.writer.begin_next();
     }
 
     /// Whether a record of this day could refer to this context without bringing it.

@@ -146,6 +146,11 @@ impl Numbering {
         Ok(Self { numbers: (0..).zip(&dictionary.parts).map(key).collect::<io::Result<_>>()? })
     }
 
+    /// The next segment will need as much room.
+    pub fn clear(&mut self) {
+        self.numbers.clear();
+    }
+
     pub fn get(&self, context: &Hash) -> Option<u32> {
         self.numbers.get(context).copied()
     }

@@ -1,6 +1,7 @@
 //! Reading one segment's records.
 
 use std::io;
+use std::ops::Range;
 
 use alibi_records::receipts::SNAPSHOT_LOST;
 use alibi_replica::Files;
@@ -33,9 +34,13 @@ impl<'a> Records<'a> {
 
     /// The same, with claims that may name their snapshots by row.
     pub fn read_as_stored(&self, from: u64, count: u64) -> io::Result<Vec<Stored>> {
-        let first = (from - self.segment.leaves.start) / TILE_LEAVES;
-        let (start, end) = (self.offset(first)?, self.offset(first + count)?);
+        let Range { start, end } = self.bytes(from, count)?;
         decode_all(&self.files.read(&self.segment.runs_file(), start, (end - start) as usize)?, "records")
+    }
+
+    /// Has the disk fetch the tiles that start at these leaves.
+    pub fn prefetch(&self, tiles: &[u64]) {
+        self.files.prefetch(&self.segment.runs_file(), tiles.iter().filter_map(|&first| self.bytes(first, 1).ok()));
     }
 
     /// Turns a record as it is stored back into what its client signed.
@@ -56,6 +61,11 @@ impl<'a> Records<'a> {
             (from..).zip(self.read(from, TILES_A_READ)?).try_for_each(|(leaf, stored)| take(leaf, stored))?;
         }
         Ok(())
+    }
+
+    fn bytes(&self, from: u64, count: u64) -> io::Result<Range<u64>> {
+        let first = (from - self.segment.leaves.start) / TILE_LEAVES;
+        Ok(self.offset(first)?..self.offset(first + count)?)
     }
 
     /// Where a tile starts in the runs file.

@@ -73,6 +73,11 @@ impl<'a> Search<'a> {
     pub fn look(&self, tiles: &[u64], contexts: &[bool], size: u64) -> io::Result<Vec<Tile>> {
         let is_taken = |leaf: u64, stored: &Stored| leaf < size && contexts.get(stored.context as usize) == Some(&true);
         let look = |some: &[u64]| {
+            // Tiles that all adjoin are one read.
+            if some[some.len() - 1] - some[0] >= some.len() as u64 * TILE_LEAVES {
+                self.records.prefetch(some);
+                tree::prefetch(self.records.files, some);
+            }
             let mut tiles = Vec::new();
             for adjoining in some.chunk_by(|one, next| one + TILE_LEAVES == *next) {
                 let records = self.records.read_as_stored(adjoining[0], adjoining.len() as u64)?;

@@ -56,6 +56,13 @@ fn hashes_before(tile: u64) -> u64 {
     2 * tile - u64::from(tile.count_ones())
 }
 
+/// Has the disk fetch the hashes beside those of the tiles that start at these leaves, which their proofs will need.
+pub fn prefetch(files: &Files, tiles: &[u64]) {
+    let block = |first: &u64| hashes_before(first / TILE_LEAVES) * HASH_BYTES as u64 / BLOCK_BYTES * BLOCK_BYTES;
+    let blocks = tiles.chunk_by(|one, next| block(one) == block(next)).map(|same| block(&same[0]));
+    files.prefetch(FILE, blocks.map(|start| start..start + BLOCK_BYTES));
+}
+
 /// A proof's hashes lie close together, so it keeps the blocks that it has read.
 pub struct Reader {
     files: Files,

@@ -27,6 +27,12 @@ impl Writer {
         Ok(Self { numbering, rows: Rows::read(files, segment)?, ..Self::default() })
     }
 
+    /// Forgets a segment that is flushed and sealed.
+    pub fn begin_next(&mut self) {
+        self.numbering.clear();
+        self.rows = Rows::default();
+    }
+
     pub fn number(&self, context: &Hash) -> Option<u32> {
         self.numbering.get(context)
     }
