@@ -14,9 +14,13 @@ PLANNERS_A_SCALE = 3
 IDLE, WAITING, STOLEN = 3, 4, 7
 
 
-def configure(settings: Path, **values: int) -> None:
+def write_world(alibi: str, world: Path, scale: int, seed: int, warmup_s: int, duration_s: int) -> None:
+    """Gives `fenwater` planners and instances in step with its load."""
+    drawn = [f"--scale={scale}", f"--seed={seed}", f"--duration-s={duration_s}"]
+    subprocess.run([alibi, "lab", "world", "fenwater", "--out", world, *drawn], check=True, stdout=sys.stderr)
+    settings = world / "world.toml"
     text = settings.read_text(encoding="utf-8")
-    for key, value in values.items():
+    for key, value in [("warmup_s", warmup_s), ("planners", PLANNERS_A_SCALE * scale), ("endpoint_instances", scale)]:
         text = re.sub(rf"(?m)^{key} = .*$", f"{key} = {value}", text)
     settings.write_text(text, encoding="utf-8")
 
@@ -51,9 +55,7 @@ def main() -> int:
     parser.add_argument("--alibi", default="target/release/alibi")
     args, options = parser.parse_known_args()
     world, scale = args.out / "world", args.scale
-    drawn = [f"--scale={scale}", f"--seed={args.seed}", f"--duration-s={args.duration_s}"]
-    subprocess.run([args.alibi, "lab", "world", "fenwater", "--out", world, *drawn], check=True)
-    configure(world / "world.toml", warmup_s=args.warmup_s, planners=PLANNERS_A_SCALE * scale, endpoint_instances=scale)
+    write_world(args.alibi, world, scale, args.seed, args.warmup_s, args.duration_s)
     split = [f"--begin-at={args.begin_at}", f"--replica-hosts={REPLICA_HOSTS_A_SCALE * scale}", "--keep-clients=0"]
     with subprocess.Popen([args.alibi, "lab", "run", world, "--out", args.out / "run", *split, *options]) as run:
         scored_from_s = args.begin_at + args.warmup_s

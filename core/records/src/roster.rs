@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_proof::Disc;
@@ -13,6 +14,15 @@ pub struct Roster {
     /// Reporters and invitations are kept apart, so that finding a node never scans them.
     people: foldhash::HashMap<PublicKey, Member>,
     nodes: BTreeMap<PublicKey, Member>,
+    /// Worked out when first wanted after a change. Every lease and every batch of receipts asks for these.
+    #[serde(skip)]
+    shards: OnceLock<BTreeMap<u16, Shard>>,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Shard {
+    replicas: Vec<Peer>,
+    full: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,38 +116,40 @@ impl Roster {
     }
 
     pub fn planners(&self) -> Vec<Peer> {
-        self.peers(|role| match role {
-            Role::Planner { address } => Some(*address),
+        let planner = |node: &Member| match node.role {
+            Role::Planner { address } => Some(Peer { key: node.key, address }),
             _ => None,
-        })
+        };
+        self.nodes().filter_map(planner).collect()
     }
 
     pub fn log_replicas(&self, of_shard: u16) -> Vec<Peer> {
-        self.peers(|role| match role {
-            Role::Log { shard, address, .. } if *shard == of_shard => Some(*address),
-            _ => None,
-        })
+        self.shards().get(&of_shard).map(|shard| shard.replicas.clone()).unwrap_or_default()
     }
 
     /// Shards are numbered from 0, with no gap.
     pub fn log_shards(&self) -> u16 {
-        (0..u16::MAX).find(|shard| self.log_replicas(*shard).is_empty()).unwrap_or(u16::MAX)
+        (0..u16::MAX).find(|shard| !self.shards().contains_key(shard)).unwrap_or(u16::MAX)
     }
 
     /// The shards on which sessions start: those that are not full, unless all are.
     pub fn open_shards(&self) -> Vec<u16> {
-        let mut shards = BTreeMap::<u16, bool>::new();
-        for node in self.nodes() {
-            if let Role::Log { shard, full, .. } = node.role {
-                *shards.entry(shard).or_default() |= full;
-            }
-        }
-        let all_full = shards.values().all(|full| *full);
-        shards.into_iter().filter(|(_, full)| all_full || !full).map(|(shard, _)| shard).collect()
+        let all_full = self.shards().values().all(|shard| shard.full);
+        self.shards().iter().filter(|(_, shard)| all_full || !shard.full).map(|(&number, _)| number).collect()
     }
 
-    fn peers(&self, address: impl Fn(&Role) -> Option<SocketAddr>) -> Vec<Peer> {
-        self.nodes().filter_map(|node| Some(Peer { key: node.key, address: address(&node.role)? })).collect()
+    fn shards(&self) -> &BTreeMap<u16, Shard> {
+        self.shards.get_or_init(|| {
+            let mut shards = BTreeMap::<u16, Shard>::new();
+            for node in self.nodes() {
+                if let Role::Log { shard, address, full } = node.role {
+                    let shard = shards.entry(shard).or_default();
+                    shard.replicas.push(Peer { key: node.key, address });
+                    shard.full |= full;
+                }
+            }
+            shards
+        })
     }
 
     /// Adds a member, or replaces the one with the same key.
@@ -151,6 +163,7 @@ impl Roster {
     }
 
     pub fn remove(&mut self, key: &PublicKey) -> Option<Member> {
+        self.shards.take();
         self.people.remove(key).or_else(|| self.nodes.remove(key))
     }
 }

@@ -4,18 +4,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use alibi_base::PublicKey;
-use alibi_directory::{Follower, Update};
+use alibi_directory::Follower;
 use alibi_log::Submitter;
 use alibi_net::clock;
 use alibi_planner::Planners;
-use alibi_protocol::{Contacts, Down, Vouched, advice};
+use alibi_protocol::{Down, Vouched, advice};
 use alibi_records::Confirmation;
 use alibi_records::registration::Registrar;
-use alibi_records::volunteers::Volunteers;
 use alibi_stream::Streams;
 use parking_lot::Mutex;
 
-use crate::{Question, READ_PATIENCE, Senders, lease};
+use crate::{Question, READ_PATIENCE, Senders, Summary, lease};
 
 pub struct Backend {
     pub key: PublicKey,
@@ -27,15 +26,14 @@ pub struct Backend {
     pub registries: Vec<SocketAddr>,
     pub registrar: Mutex<Registrar>,
     pub confirmation: Confirmation,
-    pub contacts: Mutex<Contacts>,
-    pub volunteers: Mutex<Option<Arc<Volunteers>>>,
+    pub summary: Arc<tokio::sync::Mutex<Arc<Summary>>>,
 }
 
 impl Backend {
     /// `None` if the client gets no answer, and must ask again.
     pub async fn answer(&self, question: Question) -> Option<Down> {
         Some(match question {
-            Question::Contacts => Down::Contacts(self.contacts.lock().clone()),
+            Question::Contacts => Down::Contacts(self.summary(None).await?.contacts()),
             Question::Redeem { invitation, client } => {
                 Down::Redeemed { accepted: self.directory.redeem(invitation, client).await.ok()? }
             }
@@ -51,31 +49,25 @@ impl Backend {
         })
     }
 
-    /// A planner's answer, with the proof that the client needs.
     async fn plan(&self, request: &advice::Request) -> Option<Box<Vouched>> {
         let answer = self.planners.plan(request).await?;
-        let volunteers = self.volunteers.lock().clone()?;
-        Some(Box::new(Vouched::new(answer, &volunteers)))
+        self.summary(Some(&answer)).await?.vouch(answer)
     }
 
-    /// Samples contacts and hashes the volunteers after each snapshot, off the threads whose delays are timed.
-    pub async fn follow_snapshots(self: Arc<Self>) -> ! {
-        let mut updates = self.directory.subscribe();
-        loop {
-            let backend = self.clone();
-            drop(tokio::task::spawn_blocking(move || backend.take_snapshot()).await);
-            while matches!(updates.recv().await, Ok(Update::Roster)) {}
-            updates = updates.resubscribe();
+    /// A new one is made off the threads whose delays are timed, and the old one is freed there too.
+    async fn summary(&self, answer: Option<&advice::Answer>) -> Option<Arc<Summary>> {
+        let mut summary = self.summary.clone().lock_owned().await;
+        if !summary.is_outdated(&self.directory.view(), answer, clock::now()) {
+            return Some(summary.clone());
         }
-    }
-
-    fn take_snapshot(&self) {
-        let view = self.directory.view();
-        let (head, entries): (_, Vec<_>) = (view.head, view.entries.values().cloned().collect());
-        drop(view);
-        let contacts = Contacts::sample(entries.iter(), rand::random());
-        *self.contacts.lock() = contacts;
-        let volunteers = head.map(|head| Arc::new(Volunteers::new(head, entries.iter())));
-        let _freed_outside_the_lock = std::mem::replace(&mut *self.volunteers.lock(), volunteers);
+        let directory = self.directory.clone();
+        let make = move || {
+            let view = directory.view();
+            let (head, entries): (_, Vec<_>) = (view.head, view.entries.values().cloned().collect());
+            drop(view);
+            *summary = Arc::new(Summary::new(head, entries.iter(), rand::random(), clock::now()));
+            summary.clone()
+        };
+        tokio::task::spawn_blocking(make).await.ok()
     }
 }

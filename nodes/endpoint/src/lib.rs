@@ -15,6 +15,7 @@ mod node;
 mod once;
 mod reception;
 mod services;
+mod summary;
 mod worker;
 
 pub use config::{Config, Protocol, Service};
@@ -23,3 +24,4 @@ pub use leases::{Directory, READ_PATIENCE, lease};
 pub use node::run;
 pub use once::Senders;
 pub use reception::{Asker, Errand, Reception, Waiting};
+pub use summary::Summary;

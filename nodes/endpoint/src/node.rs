@@ -59,11 +59,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             registries: network.directory.iter().map(|replica| replica.registry).collect(),
             registrar: Mutex::new(registrar),
             confirmation,
-            contacts: Mutex::default(),
-            volunteers: Mutex::default(),
+            summary: Arc::default(),
         });
         checkup::serve(&node, backend.clone(), network.directory_peers());
-        tokio::spawn(backend.clone().follow_snapshots());
         let mut workers = JoinSet::new();
         for (index, socket) in sockets.into_iter().enumerate() {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());

@@ -1,7 +1,7 @@
 //! Passing on to the other planners what this one was told.
 //!
-//! Every planner needs all timings and feedback. If each node called each planner, the calls would grow with the
-//! square of the network.
+//! If each node called each planner, the calls would grow with the square of the network. So would the feedback that
+//! planners hear, if all of it were passed on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,13 +12,26 @@ use alibi_protocol::advice::{Feedback, Timing};
 use alibi_rpc::Node;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use rand::Rng;
+use rand::seq::SliceRandom;
 
 use crate::calls::News;
-use crate::planners::TIMEOUT;
+use crate::planners::{HUBS, TIMEOUT};
 
 const PASS_EVERY: Duration = Duration::from_millis(100);
 /// More timings and feedback than this in one batch are dropped.
 const MOST_WAITING: usize = 50_000;
+/// The most feedback that one hub passes on in a second. Together they still cover each of 200,000 relays, and so the
+/// largest directory, more than once a minute.
+const FEEDBACK_PER_S: f32 = 500.0;
+
+/// Cuts what some hubs were told over some time to a fair sample, if it is more than they pass on.
+pub fn sample_feedback(feedback: &mut Vec<Feedback>, time: Duration, hubs: usize, random: &mut impl Rng) {
+    let most = (FEEDBACK_PER_S * time.as_secs_f32()) as usize * hubs.min(HUBS);
+    if feedback.len() > most {
+        *feedback = feedback.partial_shuffle(random, most).0.to_vec();
+    }
+}
 
 pub(crate) struct Hub {
     /// A number that this planner drew when it started.
@@ -61,7 +74,8 @@ impl Hub {
     async fn pass_on(self: Arc<Self>, node: Node, directory: Follower) -> ! {
         loop {
             tokio::time::sleep(PASS_EVERY).await;
-            let (news, 1..) = std::mem::take(&mut *self.waiting.lock()) else { continue };
+            let (mut news, 1..) = std::mem::take(&mut *self.waiting.lock()) else { continue };
+            sample_feedback(&mut news.feedback, PASS_EVERY, 1, &mut rand::rng());
             let (news, planners) = (Arc::new(news), directory.view().roster.planners());
             for planner in planners.into_iter().filter(|planner| planner.key != node.peer().key) {
                 let (hub, node, news) = (self.clone(), node.clone(), news.clone());

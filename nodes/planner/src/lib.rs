@@ -14,7 +14,8 @@ mod planning;
 mod tests;
 
 pub use desk::NEWS_EVERY;
+pub use hub::sample_feedback;
 pub use map::{Area, Map};
 pub use node::run;
-pub use planners::{Planners, ranked};
+pub use planners::{Planners, own_and_others, ranked};
 pub use planning::{Planning, Settings, Settings as Config};

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use alibi_base::{Hash, Peer, PublicKey};
 use alibi_directory::Follower;
 use alibi_protocol::advice::{Answer, Feedback, Goal, Request, Timing};
+use alibi_records::roster::{Role, Roster};
 use alibi_rpc::{Call, Node};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -20,8 +21,10 @@ const MOST_WAITING_FEEDBACK: usize = 16_000;
 /// A planner that failed a call is not asked for plans for this long, or until it answers another.
 const AVOID_FOR: Duration = Duration::from_secs(10);
 
+/// An instance shares its goals among this many planners at least, so that a dead one's do not all fall on one.
+const FEWEST_OWN: usize = 3;
 /// So many planners share the work of passing news on, while they answer.
-const HUBS: usize = 3;
+pub(crate) const HUBS: usize = 3;
 
 /// The planners that the roster lists. Clones share one state.
 #[derive(Clone)]
@@ -36,8 +39,25 @@ struct State {
     starts: Mutex<Option<u64>>,
 }
 
-/// The planners in the order in which to ask them about a goal, by rendezvous hashing. When one joins or dies, only
-/// the goals for which it comes first change hands.
+/// The planners that an endpoint's instance asks first, and then the others.
+///
+/// A bureau's instances divide the planners as they divide its clients. So an instance keeps a few connections however
+/// many planners there are, and a client's requests reach the same planners by way of any bureau.
+pub fn own_and_others(roster: &Roster, instance: &PublicKey) -> [Vec<Peer>; 2] {
+    let name = roster.get(instance).map(|member| &member.name);
+    let instances =
+        roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }) && Some(&node.name) == name);
+    let (before, count) =
+        instances.fold((0, 0), |(before, count), it| (before + usize::from(it.key < *instance), count + 1));
+    let mut planners = roster.planners();
+    let [first, end] = [before, before + 1].map(|instances| instances * planners.len() / usize::max(count, 1));
+    planners.rotate_left(first);
+    let others = planners.split_off((end - first).max(FEWEST_OWN).min(planners.len()));
+    [planners, others]
+}
+
+/// Some planners in the order in which to ask them about a goal, by rendezvous hashing. When one dies, only the goals
+/// for which it comes first change hands.
 pub fn ranked(goal: &Goal, mut planners: Vec<Peer>) -> Vec<Peer> {
     // Most of the geometry is the client's ways to the landmarks, which its goals share whatever their endpoint.
     let goal = Hash::of("alibi planner goal", &(goal.client, &goal.policy.never));
@@ -56,10 +76,10 @@ impl Planners {
 
     /// `None` if no planner answers, or the goal's is too busy.
     pub async fn plan(&self, request: &Request) -> Option<Answer> {
-        let mut planners = ranked(&request.goal, self.0.directory.view().roster.planners());
-        planners.retain(|planner| !self.0.is_avoided(planner));
+        let planners = own_and_others(&self.0.directory.view().roster, &self.0.node.peer().key);
+        let planners = planners.into_iter().flat_map(|some| ranked(&request.goal, some));
         let ask = Ask(request.clone());
-        for planner in planners {
+        for planner in planners.filter(|planner| !self.0.is_avoided(planner)) {
             // A busy planner's goals are not passed on: the others would have to work out their geometry anew.
             if let Some(answer) = self.0.call(planner, &ask).await {
                 return answer;
@@ -133,7 +153,33 @@ async fn pass_on_feedback(shared: Weak<State>) {
 mod tests {
     use alibi_proof::{Disc, Point, Policy};
 
+    use alibi_records::roster::Member;
+
     use super::*;
+
+    #[test]
+    fn an_instance_has_few_planners_and_a_bureau_loads_them_all_about_evenly() {
+        let surveyed = Disc::new(Point::from_degrees(50.0, 8.0).unwrap(), 0);
+        for (instances, planners) in [(1, 1), (4, 2), (1, 30), (10, 30), (7, 30), (40, 10)] {
+            let mut roster = Roster::default();
+            let mut enrol = |number, name: &str, role| {
+                roster.insert(Member { key: PublicKey([number; 32]), name: name.into(), role })
+            };
+            (0..instances).for_each(|number| enrol(number, "paris", Role::Endpoint { surveyed, steady: true }));
+            enrol(99, "rome", Role::Endpoint { surveyed, steady: true });
+            (0..planners)
+                .for_each(|number| enrol(100 + number, "", Role::Planner { address: ([127, 0, 0, 1], 1).into() }));
+            let mut loads = vec![0.0; planners.into()];
+            for instance in 0..instances {
+                let [own, others] = own_and_others(&roster, &PublicKey([instance; 32]));
+                assert!(own.len() <= FEWEST_OWN.max(planners.div_ceil(instances).into()));
+                assert_eq!(own.len() + others.len(), loads.len());
+                own.iter().for_each(|planner| loads[usize::from(planner.key.0[0] - 100)] += 1.0 / own.len() as f32);
+            }
+            let even = f32::from(instances) / f32::from(planners);
+            assert!(loads.iter().all(|load| (0.8..1.2).contains(&(load / even))), "{loads:?}");
+        }
+    }
 
     #[test]
     fn goals_split_evenly_and_only_a_dead_planners_goals_move() {

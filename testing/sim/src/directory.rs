@@ -109,6 +109,9 @@ impl Directory {
         let due = follower.view.position != self.view.position || begun + FOLLOW_WAIT <= now;
         if let Some(time) = self.group.call(id, network).filter(|_| due) {
             follower.asking_since = Some(now);
+            let news = self.delta.as_ref().filter(|_| follower.view.position != self.view.position);
+            network.count(self.group.replicas[0], "calls", 1);
+            network.count(self.group.replicas[0], "bytes of news", codec::encode(&news).len());
             host.later(time / 2, Input::Feed(self.read(begun)), network);
         }
     }

@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_earth::NodeId;
-use alibi_endpoint::{Asker, Errand, Question, READ_PATIENCE, Reception, Waiting, lease};
+use alibi_endpoint::{Asker, Errand, Question, READ_PATIENCE, Reception, Summary, Waiting, lease};
 use alibi_lab::parts::{NODE_PORT, point};
 use alibi_net::seam::Frame;
 use alibi_onion::{Incoming, NodeKeys};
+use alibi_protocol::advice::Answer;
 use alibi_protocol::service::{Failure, Reply, Request};
-use alibi_protocol::{Contacts, Down, LeaseRequest, Vouched};
+use alibi_protocol::{Down, LeaseRequest};
 use alibi_records::receipts::NotSaved;
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
-use alibi_records::volunteers::Volunteers;
 use rand::Rng;
 
 use crate::host::{self, Feed};
+use crate::network::Network;
 use crate::simulation::Simulation;
 use crate::surveyors::{SURVEY_PORT, Survey};
 
@@ -43,8 +44,7 @@ pub struct Endpoint {
     reception: Reception,
     registrar: Registrar,
     pub survey: Survey,
-    contacts: Contacts,
-    volunteers: Option<Volunteers>,
+    summary: Summary,
 }
 
 impl Endpoint {
@@ -68,8 +68,7 @@ impl Endpoint {
             reception: Reception::new(member.key, keys, random),
             registrar: Registrar::new(&scenery.network, identity, descriptor, random),
             survey: Survey::new(member, planners.starts, random),
-            contacts: Contacts::default(),
-            volunteers: None,
+            summary: Summary::default(),
         }
     }
 
@@ -77,12 +76,12 @@ impl Endpoint {
     pub fn take(&mut self, now: Stamp, input: host::Input, simulation: &mut Simulation<'_>) -> Stamp {
         match input {
             host::Input::Packet(frame, bytes) => self.receive(now, frame, bytes, simulation),
-            host::Input::Feed(feed) => self.follow(now, &feed, &mut simulation.random),
+            host::Input::Feed(feed) => self.follow(now, &feed),
             host::Input::Endpoint(input) => match *input {
                 Input::Reply(asker, reply) => self.reception.reply(asker, &reply),
                 Input::Answer(waiting, answer) => self.reception.answer(waiting, &answer),
                 Input::Read(waiting, request, feed) => {
-                    self.follow(now, &feed, &mut simulation.random);
+                    self.follow(now, &feed);
                     self.reception.answer(waiting, &lease(&self.key, &self.survey.follower, &request, now));
                 }
                 Input::Again(waiting, question, asked) => self.ask(now, waiting, question, asked, simulation),
@@ -128,20 +127,33 @@ impl Endpoint {
         }
     }
 
-    fn follow(&mut self, now: Stamp, feed: &Feed, random: &mut impl Rng) {
+    fn follow(&mut self, now: Stamp, feed: &Feed) {
         if self.survey.follow(now, feed) {
-            let view = &self.survey.follower.view;
-            self.reception.recheck(view, false);
-            self.contacts = Contacts::sample(view.entries.values(), random.random());
-            self.volunteers = view.head.map(|head| Volunteers::new(head, view.entries.values()));
+            self.reception.recheck(&self.survey.follower.view, false);
         }
     }
 
+    fn summary(
+        &mut self,
+        answer: Option<&Answer>,
+        now: Stamp,
+        network: &mut Network,
+        random: &mut impl Rng,
+    ) -> &Summary {
+        let view = &self.survey.follower.view;
+        if self.summary.is_outdated(view, answer, now) {
+            network.count(self.id, "relays hashed", view.entries.len());
+            self.summary = Summary::new(view.head, view.entries.values(), random.random(), now);
+        }
+        &self.summary
+    }
+
     fn ask(&mut self, now: Stamp, waiting: Waiting, question: Question, asked: Stamp, simulation: &mut Simulation<'_>) {
-        let Simulation { network, directory, planners, log, hosts, .. } = simulation;
+        let Simulation { network, directory, planners, log, hosts, random, .. } = simulation;
         let (time, input) = match question {
             Question::Contacts => {
-                return self.reception.answer(waiting, &Down::Contacts(self.contacts.clone()));
+                let contacts = self.summary(None, now, network, random).contacts();
+                return self.reception.answer(waiting, &Down::Contacts(contacts));
             }
             Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),
             Question::Lease(request) => match directory.group.call(self.id, network) {
@@ -150,13 +162,17 @@ impl Endpoint {
                 None => return self.reception.answer(waiting, &Down::NoLease { nonce: request.nonce }),
             },
             Question::Plan { nonce, request } => {
-                let (time, answer) = planners.plan(self.id, &request, hosts, network).unzip();
-                let answer =
-                    answer.zip(self.volunteers.as_ref()).map(|(answer, listed)| Vouched::new(answer, listed).into());
+                let (time, answer) = planners
+                    .plan((self.id, &self.key), &self.survey.follower.view.roster, &request, hosts, network)
+                    .unzip();
+                let answer = answer.and_then(|answer| self.summary(Some(&answer), now, network, random).vouch(answer));
                 (time.unwrap_or_default(), Input::Answer(waiting, Down::Plan { nonce, answer }))
             }
             Question::Save { context, run } => match log.call(self.id, &context, network) {
                 Some((shard, time)) => {
+                    let first = log.shards[shard].group.replicas[0];
+                    network.count(first, "receipts", run.claims().len());
+                    network.census.call(self.id, "shards", first);
                     let (id, saved) = (run.id(), log.save(shard, &context, run, directory));
                     (time, Input::Answer(waiting, saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)))
                 }

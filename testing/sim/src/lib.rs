@@ -4,6 +4,7 @@
 //! Earth. The directory and the log are stand-ins around the product's listing, signing and judging. All randomness
 //! comes from the world's seed, so a run replays exactly.
 
+mod census;
 mod clients;
 mod clock;
 mod directory;
@@ -28,6 +29,7 @@ use alibi_judge::{Costs, Report, Summary};
 use alibi_lab::parts::{Output, Recorder, Scenery};
 use alibi_world::World;
 
+pub use census::{Tallies, Tally};
 pub use packets::Packets;
 pub use search::Search;
 use simulation::Simulation;
@@ -37,6 +39,7 @@ pub struct Findings {
     pub summary: Summary,
     /// Those sent in the scored time.
     pub packets: Packets,
+    pub census: Tallies,
     /// How many requests the planner answered, and the real time that took.
     pub planning: (u64, Duration),
 }
@@ -55,7 +58,8 @@ pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Find
 
     recorder.end()?;
     log.read_back(&scenery, &directory, &mut recorder.judge, &kept, export)?;
-    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, planning: planners.work })
+    let census = network.census.finish(&scenery, &directory.view);
+    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, census, planning: planners.work })
 }
 
 impl Findings {
@@ -65,6 +69,7 @@ impl Findings {
         report.cpu_us_per_round_trip = None;
         let each = self.packets.for_each_of(report.offered - report.refused);
         report.more.insert("packets_per_round_trip".into(), serde_json::to_value(each)?);
+        report.more.insert("census".into(), serde_json::to_value(&self.census)?);
         Ok(report)
     }
 }

@@ -10,6 +10,7 @@ use alibi_net::seam::{Frame, Kind};
 use alibi_onion::Outgoing;
 
 use crate::Packets;
+use crate::census::Census;
 use crate::host::Input;
 use crate::queue::Queue;
 
@@ -34,6 +35,7 @@ pub struct Network {
     pub queue: Queue<Due>,
     pub courier: Courier,
     pub packets: Packets,
+    pub census: Census,
     pub scored_ns: Range<u64>,
 }
 
@@ -56,6 +58,13 @@ impl Network {
     /// The time there and back with no queue, unless a cut is in the way.
     pub fn round_trip(&mut self, from: NodeId, to: NodeId) -> Option<Duration> {
         Some(self.courier.delay(from, to)? + self.courier.delay(to, from)?)
+    }
+
+    /// Notes that a node handles so many of something.
+    pub fn count(&mut self, node: NodeId, what: &'static str, count: usize) {
+        if self.is_scored() {
+            self.census.count(node, what, count);
+        }
     }
 
     pub fn is_scored(&self) -> bool {

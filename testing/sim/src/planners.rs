@@ -1,4 +1,4 @@
-//! The planners. Each hears all that any of them is told, so one map stands for them all.
+//! The planners. Each hears what any of them is told, so one map stands for them all.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,8 +7,9 @@ use alibi_base::{Peer, PublicKey};
 use alibi_directory::{Fault, Finding, View};
 use alibi_earth::NodeId;
 use alibi_lab::parts::Scenery;
-use alibi_planner::{Map, NEWS_EVERY, Planning, Settings, ranked};
+use alibi_planner::{Map, NEWS_EVERY, Planning, Settings, own_and_others, ranked, sample_feedback};
 use alibi_protocol::advice::{Answer, Feedback, Request, Timing};
+use alibi_records::roster::Roster;
 use alibi_world::{Node, Which};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -64,16 +65,19 @@ impl Planners {
     /// The answer, and how long it takes to come. `None` if no planner can be reached.
     pub fn plan(
         &mut self,
-        caller: NodeId,
+        (caller, key): (NodeId, &PublicKey),
+        roster: &Roster,
         request: &Request,
         hosts: &[Host],
         network: &mut Network,
     ) -> Option<(Duration, Answer)> {
-        let order = ranked(&request.goal, self.members.iter().map(|(_, peer)| *peer).collect());
-        let time = order.into_iter().find_map(|wanted| {
+        let mut order = own_and_others(roster, key).into_iter().flat_map(|some| ranked(&request.goal, some));
+        let (planner, time) = order.find_map(|wanted| {
             let (id, _) = self.running(hosts).find(|(_, peer)| *peer == wanted)?;
-            network.round_trip(caller, id)
+            Some((id, network.round_trip(caller, id)?))
         })?;
+        network.count(planner, "requests", 1);
+        network.census.call(caller, "planners", planner);
         let (start, answer) = (Instant::now(), self.planning.answer(&self.map, request, &mut self.random));
         self.work = (self.work.0 + 1, self.work.1 + start.elapsed());
         Some((time + PLANNING, answer))
@@ -99,6 +103,12 @@ impl Planners {
             let old = std::mem::replace(&mut self.view, directory.view.clone());
             old.entries.keys().filter(|key| !self.view.entries.contains_key(key)).for_each(|key| self.map.unlist(key));
             self.view.entries.values().for_each(|entry| self.map.list(entry));
+        }
+        sample_feedback(&mut self.feedback, NEWS_EVERY, self.members.len(), &mut self.random);
+        let timings = self.surveys.iter().map(|(_, timings)| timings.len()).sum();
+        for (id, _) in self.running(hosts) {
+            network.count(id, "timings", timings);
+            network.count(id, "reports of circuits", self.feedback.len());
         }
         self.surveys.drain(..).for_each(|(surveyor, timings)| self.map.surveyed(&surveyor, &timings));
         self.feedback.drain(..).for_each(|feedback| self.map.heard(&feedback));

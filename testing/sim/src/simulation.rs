@@ -96,7 +96,13 @@ impl<'a> Simulation<'a> {
         Self {
             scenery,
             timeline,
-            network: Network { queue: Queue::new(nanos(UPTIME)), courier, packets: Default::default(), scored_ns },
+            network: Network {
+                queue: Queue::new(nanos(UPTIME)),
+                courier,
+                packets: Default::default(),
+                census: Default::default(),
+                scored_ns,
+            },
             recorder,
             recorded: Ok(()),
             hosts: (0..)
@@ -186,6 +192,7 @@ impl<'a> Simulation<'a> {
         match due {
             Due::Packet(frame, bytes) => {
                 if let Some(node) = self.network.courier.deliver(&frame, now_ns) {
+                    self.network.count(node, "packets", 1);
                     self.give(node, Input::Packet(frame, bytes));
                 }
             }

@@ -1,0 +1,106 @@
+//! What an endpoint works out from a whole snapshot: contacts to hand out, and the tree that vouches for volunteers.
+//!
+//! Both take a pass over all relays. Under churn there is a snapshot every second, so making them for each would cost
+//! instances times relays. They are made when wanted, and kept for as long as they give the same answers.
+
+use std::time::Duration;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_directory::View;
+use alibi_protocol::advice::Answer;
+use alibi_protocol::{Contacts, Vouched};
+use alibi_records::snapshot::{Entry, SignedHead};
+use alibi_records::volunteers::Volunteers;
+
+/// After this long for each relay, a newer snapshot is taken anyway: the contacts should change, and so may the key
+/// that signs. An instance thus spends the same share of its time on this in a network of any size.
+const KEPT_PER_RELAY: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub struct Summary {
+    head: Option<SignedHead>,
+    kept_until: Stamp,
+    volunteers: Option<Volunteers>,
+    contacts: Contacts,
+}
+
+impl Summary {
+    /// `entries` are all of the head's snapshot. `salt` picks the contacts.
+    pub fn new<'a>(
+        head: Option<SignedHead>,
+        entries: impl ExactSizeIterator<Item = &'a Entry> + Clone,
+        salt: u64,
+        now: Stamp,
+    ) -> Self {
+        Self {
+            head,
+            kept_until: now + KEPT_PER_RELAY * entries.len() as u32,
+            volunteers: head.map(|head| Volunteers::new(head, entries.clone())),
+            contacts: Contacts::sample(entries, salt),
+        }
+    }
+
+    /// Whether a new one is needed to vouch for a planner's answer, or if there is none, to give contacts.
+    pub fn is_outdated(&self, view: &View, answer: Option<&Answer>, now: Stamp) -> bool {
+        let Some((head, volunteers)) = self.head.zip(self.volunteers.as_ref()) else { return view.head.is_some() };
+        let changed = |key: &PublicKey| volunteers.get(key) != view.entries.get(key).filter(|it| !it.is_anchor());
+        let names_a_change = || match answer {
+            None => self.contacts.volunteers.iter().any(|(relay, _)| changed(&relay.key)),
+            Some(Answer::Plan(plan)) => plan.relays.iter().any(|relay| changed(&relay.key)),
+            Some(Answer::Scout(scouts)) => scouts.iter().any(|scout| changed(&scout.key)),
+            Some(Answer::Refused(_)) => false,
+        };
+        view.head != self.head
+            && (self.kept_until <= now || head.head.anchors_root != view.anchors.root() || names_a_change())
+    }
+
+    pub fn contacts(&self) -> Contacts {
+        self.contacts.clone()
+    }
+
+    /// A planner's answer, with the proof that the client needs. `None` before the first snapshot.
+    pub fn vouch(&self, answer: Answer) -> Option<Box<Vouched>> {
+        Some(Vouched::new(answer, self.volunteers.as_ref()?).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::{Hash, Identity};
+    use alibi_directory::Event;
+    use alibi_records::snapshot::{CircuitKey, Delta, Head, Kind};
+
+    use super::*;
+
+    fn volunteer(number: u8, run: u8) -> Entry {
+        let (key, kind) = (PublicKey([number; 32]), Kind::Volunteer { claimed: "1,2".parse().unwrap(), ipv6: None });
+        let address = ([10, 0, 0, number], 1).into();
+        Entry { key, address, circuit_key: CircuitKey([run; 32]), operator: key, capacity: 1, kind }
+    }
+
+    fn publish(view: &mut View, listed: Vec<Entry>, dropped: Vec<PublicKey>) {
+        let (number, anchors_root) = (view.number() + 1, alibi_records::merkle::root(&[]));
+        let head = Head { number, previous: Hash::ZERO, anchors_root, anchor_count: 0, relays_root: Hash::ZERO };
+        view.apply(&Event::Snapshot(Delta { head: head.sign(&Identity::from_seed([1; 32])), listed, dropped }.into()));
+    }
+
+    #[test]
+    fn it_is_made_again_only_for_a_relay_that_has_changed_or_after_a_while() {
+        let (mut view, start) = (View::default(), Stamp::default());
+        publish(&mut view, (0..200).map(|number| volunteer(number, 0)).collect(), Vec::new());
+        assert!(Summary::default().is_outdated(&view, None, start));
+        let (summary, later) = (Summary::new(view.head, view.entries.values(), 0, start), start + 200 * KEPT_PER_RELAY);
+        assert!(!summary.is_outdated(&view, None, later));
+
+        let is_contact = |number: &u8| summary.contacts.volunteers.iter().any(|(relay, _)| relay.key.0[0] == *number);
+        let [same, restarted, gone, ..] = Vec::from_iter((0..200).filter(|it| !is_contact(it)))[..] else { panic!() };
+        publish(&mut view, vec![volunteer(restarted, 1), volunteer(200, 0)], vec![volunteer(gone, 0).key]);
+        let outdated_for =
+            |number| summary.is_outdated(&view, Some(&Answer::Scout(vec![volunteer(number, 0).peer()])), start);
+        assert_eq!([same, restarted, gone, 200].map(outdated_for), [false, true, true, true]);
+        assert_eq!([start, later].map(|now| summary.is_outdated(&view, None, now)), [false, true]);
+
+        publish(&mut view, Vec::new(), vec![summary.contacts.volunteers[0].0.key]);
+        assert!(summary.is_outdated(&view, None, start));
+    }
+}
