@@ -23,9 +23,14 @@ const QUANTILES: [f32; 3] = [0.03, 0.2, 0.85];
 const FIRST_PACES: [f32; 3] = [1.0, 1.05, 1.3];
 /// A link may be slower than most by this many times the spread among links of its length.
 const SPREADS: f32 = 2.0;
-/// A new fit that differs by less than this is not worth rewriting the tables for.
+/// A new fit that differs by less than this share, or this time, is not worth rewriting the tables for.
 const SAME_FIT: f32 = 0.01;
+const SAME_FIT_US: f32 = 100.0;
+/// Samples of a link rewrite the tables once a second at most, unless they move its time by this much.
+const NOTABLE_US: f32 = 500.0;
+/// Links are forgotten in lots, since each time the tables are rewritten.
 const FORGET_AFTER_S: u32 = 1800;
+const FORGET_EVERY_S: u32 = 120;
 
 /// A cell of one degree each way. Its hosts are assumed to share their routes to another area.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -102,6 +107,8 @@ struct Measured {
     band: u8,
     source: Source,
     at_s: u32,
+    /// When the tables last took it, and its steady pace then.
+    written: Option<(u32, f32)>,
 }
 
 impl Default for Links {
@@ -113,19 +120,26 @@ impl Default for Links {
 impl Links {
     /// The predicted mean RTT under each outlook.
     pub fn rtts_us(&self, from: &Spot, to: &Spot) -> [f32; 3] {
-        let Some(Measured { paces, source, .. }) = self.measured.get(&pair(from, to)) else {
-            return self.usual_us(from, to);
-        };
-        let span_us = from.floor_us(to) + OVERHEAD_US;
-        let [least_us, steady_us] = [paces.least(), paces.steady()].map(|it| it * span_us + paces.unseen_jitter_us());
-        // The volunteer that answered may only claim to be there, and must not close the area to everyone else.
-        let usual_us @ [lucky_us, hopeful_us, slow_us] = self.usual_over(span_us);
-        let doubted = |from_us: f32| *source != Source::Anchors && least_us > from_us;
-        [
-            if doubted(slow_us) { lucky_us } else { least_us },
-            if doubted(slowest(usual_us)) { hopeful_us } else { least_us },
-            steady_us,
-        ]
+        self.between(from.area, to.area)(from, to)
+    }
+
+    /// The same, for many pairs of spots in two areas.
+    pub fn between(&self, one: Area, other: Area) -> impl Fn(&Spot, &Spot) -> [f32; 3] {
+        let link = self.measured.get(&pair(one, other));
+        let link = link.map(|it| ([it.paces.least(), it.paces.steady()], it.paces.unseen_jitter_us(), it.source));
+        move |from, to| {
+            let span_us = from.floor_us(to) + OVERHEAD_US;
+            let usual_us @ [lucky_us, hopeful_us, slow_us] = self.usual_over(span_us);
+            let Some((paces, jitter_us, source)) = link else { return usual_us };
+            let [least_us, steady_us] = paces.map(|pace| pace * span_us + jitter_us);
+            // The volunteer that answered may only claim to be there, and must not close the area to everyone else.
+            let doubted = |from_us: f32| source != Source::Anchors && least_us > from_us;
+            [
+                if doubted(slow_us) { lucky_us } else { least_us },
+                if doubted(slowest(usual_us)) { hopeful_us } else { least_us },
+                steady_us,
+            ]
+        }
     }
 
     /// The same, going by length alone.
@@ -148,28 +162,38 @@ impl Links {
     }
 
     /// Notes a sample, unless it is faster than light in fibre or a better source has measured the link.
-    pub fn measure(&mut self, from: &Spot, to: &Spot, rtt_us: f32, source: Source, at_s: u32) {
+    ///
+    /// Returns whether the tables should take it. A link between two crowded areas has thousands of entries there, and
+    /// gets a sample from each of their relays.
+    pub fn measure(&mut self, from: &Spot, to: &Spot, rtt_us: f32, source: Source, at_s: u32) -> bool {
         let span_us = from.floor_us(to) + OVERHEAD_US;
         if rtt_us < LEAST_PACE * span_us - 2.0 * OVERHEAD_US {
-            return;
+            return false;
         }
-        let unmeasured = || Measured { paces: Recent::default(), band: band(span_us) as u8, source, at_s };
-        let link = self.measured.entry(pair(from, to)).or_insert_with(|| {
-            introduce(&mut self.neighbours, pair(from, to));
+        let unmeasured =
+            || Measured { paces: Recent::default(), band: band(span_us) as u8, source, at_s, written: None };
+        let areas = pair(from.area, to.area);
+        let link = self.measured.entry(areas).or_insert_with(|| {
+            introduce(&mut self.neighbours, areas);
             unmeasured()
         });
         match source.cmp(&link.source) {
-            Ordering::Greater => return,
+            Ordering::Greater => return false,
             Ordering::Less => *link = unmeasured(),
             Ordering::Equal => link.at_s = at_s,
         }
         link.paces.push((rtt_us / span_us).max(LEAST_PACE * (1.0 - OVERHEAD_US / span_us)));
+        let pace = link.paces.steady();
+        let is_due =
+            link.written.is_none_or(|(then_s, then)| then_s < at_s || (pace - then).abs() * span_us > NOTABLE_US);
+        link.written = if is_due { Some((at_s, pace)) } else { link.written };
+        is_due
     }
 
     /// Forgets old links and fits the usual paces again. Returns whether any prediction changed.
     pub fn refit(&mut self, now_s: u32) -> bool {
         let known = self.measured.len();
-        self.measured.retain(|_, link| now_s - link.at_s < FORGET_AFTER_S);
+        self.measured.retain(|_, link| now_s - now_s % FORGET_EVERY_S < link.at_s + FORGET_AFTER_S);
         if self.measured.len() < known {
             self.neighbours.clear();
             self.measured.keys().for_each(|&pair| introduce(&mut self.neighbours, pair));
@@ -184,8 +208,14 @@ impl Links {
             let nearest = (0..BANDS).filter(|&other| fits[other].is_some()).min_by_key(|other| other.abs_diff(band));
             nearest.and_then(|other| fits[other]).unwrap_or(FIRST_PACES)
         });
-        let mut pairs = fitted.as_flattened().iter().zip(self.usual_paces.as_flattened());
-        let changed = pairs.any(|(new, old)| (new / old - 1.0).abs() > SAME_FIT) || self.measured.len() < known;
+        let has_moved = |band: usize| {
+            let least = SAME_FIT_US / (OVERHEAD_US * (1 << band) as f32);
+            fitted[band]
+                .iter()
+                .zip(self.usual_paces[band])
+                .any(|(new, old)| (new - old).abs() > least.max(SAME_FIT * old))
+        };
+        let changed = (0..BANDS).any(has_moved) || self.measured.len() < known;
         if changed {
             self.usual_paces = fitted;
         }
@@ -210,6 +240,6 @@ fn band(span_us: f32) -> usize {
     (((span_us / OVERHEAD_US) as u32).max(1).ilog2() as usize).min(BANDS - 1)
 }
 
-fn pair(from: &Spot, to: &Spot) -> (Area, Area) {
-    (from.area.min(to.area), from.area.max(to.area))
+fn pair(one: Area, other: Area) -> (Area, Area) {
+    (one.min(other), one.max(other))
 }

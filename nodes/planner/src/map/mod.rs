@@ -231,7 +231,8 @@ impl Map {
     }
 
     fn measure(&mut self, from: &Spot, to: &Spot, rtt_us: f32, source: Source) {
-        self.links.measure(from, to, rtt_us, source, self.now_s);
-        self.places.rewrite_link(from.area, to.area, &self.links);
+        if self.links.measure(from, to, rtt_us, source, self.now_s) {
+            self.places.rewrite_link(from.area, to.area, &self.links);
+        }
     }
 }

@@ -105,10 +105,9 @@ impl Places {
 
     /// Brings the tables up to date after one link was measured.
     pub fn rewrite_link(&mut self, from: Area, to: Area, links: &Links) {
-        for here in 0..self.in_area(from).len() {
-            for there in 0..self.in_area(to).len() {
-                self.rewrite(self.in_area(from)[here], self.in_area(to)[there], links);
-            }
+        let (link, theres) = (links.between(from, to), self.in_area(to).to_vec());
+        for here in self.in_area(from).to_vec() {
+            theres.iter().for_each(|&there| self.rewrite(here, there, &link));
         }
     }
 
@@ -123,8 +122,9 @@ impl Places {
     /// The predicted RTT from a spot to each place, under each outlook.
     pub fn links_from(&self, from: &Spot, links: &Links) -> Vec<[f32; 3]> {
         let mut rtts_us: Vec<[f32; 3]> = self.all.iter().map(|place| links.usual_us(from, &place.spot)).collect();
-        for &place in links.measured_from(from.area).flat_map(|area| self.in_area(area)) {
-            rtts_us[place] = links.rtts_us(from, &self.all[place].spot);
+        for area in links.measured_from(from.area) {
+            let link = links.between(from.area, area);
+            self.in_area(area).iter().for_each(|&place| rtts_us[place] = link(from, &self.all[place].spot));
         }
         rtts_us
     }
@@ -149,12 +149,12 @@ impl Places {
         };
         self.by_cell.insert(cell, number);
         self.by_area.entry(spot.area).or_default().push(number);
-        (0..self.all.len()).for_each(|other| self.rewrite(number, other, links));
+        (0..self.all.len()).for_each(|other| self.rewrite(number, other, |from, to| links.rtts_us(from, to)));
         number
     }
 
-    fn rewrite(&mut self, from: usize, to: usize, links: &Links) {
-        let rtts_us = links.rtts_us(&self.all[from].spot, &self.all[to].spot);
+    fn rewrite(&mut self, from: usize, to: usize, link: impl Fn(&Spot, &Spot) -> [f32; 3]) {
+        let rtts_us = link(&self.all[from].spot, &self.all[to].spot);
         self.write(from, to, rtts_us);
         self.write(to, from, rtts_us);
     }
