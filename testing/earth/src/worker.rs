@@ -141,14 +141,16 @@ impl Worker {
     /// Returns whether any packet came or went.
     fn turn(&mut self) -> bool {
         let mut received = 0;
-        while let Ok((length, _)) = recv(&self.socket, &mut self.datagram[..], RecvFlags::DONTWAIT) {
+        // A busy worker's relays answer as fast as it delivers, so its socket may not be empty for seconds.
+        while received < BATCH
+            && let Ok((length, _)) = recv(&self.socket, &mut self.datagram[..], RecvFlags::DONTWAIT)
+        {
             self.route(length);
             received += 1;
-            if received % BATCH == 0 {
-                self.deliver();
-            }
         }
-        self.shared.desks[usize::from(self.index)].rounds.fetch_add(1, Ordering::SeqCst);
+        if received < BATCH {
+            self.shared.desks[usize::from(self.index)].rounds.fetch_add(1, Ordering::SeqCst);
+        }
         if let Some((trunk, inbox)) = &mut self.trunk
             && trunk.inbound.receive(inbox, Some(Duration::ZERO)).expect("a bound socket can be read")
         {
