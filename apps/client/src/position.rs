@@ -7,7 +7,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use alibi_base::{Private, Stamp};
+use alibi_base::{Private, PublicKey, Stamp};
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
@@ -33,10 +33,34 @@ pub struct Position {
     pub age: Duration,
     /// The wall clock at that moment, if it is known.
     pub date: Option<Duration>,
+    /// What was known then of endpoints' dates.
+    pub date_leads: DateLeads,
     /// Tells one confirmation from the next, so that an expiry on disk ends the right one.
     pub serial: u64,
     /// Set if it expired before the client was given it.
     pub expired: Option<Expiry>,
+}
+
+/// How many seconds each endpoint's date is ahead of this machine's, the latest word first.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DateLeads(Vec<(PublicKey, i64)>);
+
+impl DateLeads {
+    /// One that she has not met is taken to agree with the others, or else with her.
+    fn of(&self, endpoint: PublicKey) -> i64 {
+        self.0.iter().find(|(key, _)| *key == endpoint).or(self.0.first()).map_or(0, |(_, lead_s)| *lead_s)
+    }
+
+    /// Returns whether it is news, beyond rounding and a cell's way.
+    pub(crate) fn note(&mut self, endpoint: PublicKey, theirs: Duration, ours: Duration) -> bool {
+        let lead_s = theirs.as_secs() as i64 - ours.as_secs() as i64;
+        let is_news = self.0.iter().all(|(key, known_s)| *key != endpoint || known_s.abs_diff(lead_s) > 1);
+        if is_news {
+            self.0.retain(|(key, _)| *key != endpoint);
+            self.0.insert(0, (endpoint, lead_s));
+        }
+        is_news
+    }
 }
 
 /// What a machine can see of the network that it is on, without sending anything.
@@ -60,6 +84,8 @@ pub enum Expiry {
     Contradicted,
     #[error("it is over a day old")]
     TooOld,
+    #[error("this machine's date was wrong, so nothing shows how old it is")]
+    WrongDate,
 }
 
 impl Position {
@@ -71,6 +97,7 @@ impl Position {
             link: address.into(),
             age: Duration::ZERO,
             date: None,
+            date_leads: DateLeads::default(),
             serial: 0,
             expired: None,
         }
@@ -132,12 +159,14 @@ pub(crate) struct Watch {
     last_look: Stamp,
     /// The position's age at the last look.
     age: Duration,
+    /// An endpoint's date has made the position out much younger than it is, so it could hide a stop of the clocks.
+    wrong_date: bool,
     expired: Option<Expiry>,
 }
 
 impl Watch {
     pub fn new(position: Position, now: Stamp) -> Self {
-        Self { age: position.age, position, since: now, last_look: now, expired: None }
+        Self { age: position.age, position, since: now, last_look: now, wrong_date: false, expired: None }
     }
 
     pub fn position(&self) -> &Position {
@@ -160,13 +189,27 @@ impl Watch {
         home.is_left_for(link)
     }
 
-    /// A virtual machine's clocks may all stop while its host sleeps, and then only the date, once it is set right,
-    /// shows the time that has passed. It can add to the position's age, and never take from it.
+    /// A virtual machine's clocks may all stop while its host sleeps, and then only a date shows the time that has
+    /// passed. It can add to the position's age, and never take from it.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
         let by_date = self.position.date.map_or(Duration::ZERO, |then| date.saturating_sub(then));
-        if by_date > self.position.age + now.at_most_since(self.since) {
+        if by_date > self.age_at(now) {
             (self.position.age, self.since) = (by_date, now);
         }
+    }
+
+    /// The machine's own date may never be set right, but an endpoint's has run on.
+    pub fn see_endpoint_date(&mut self, endpoint: PublicKey, date: Duration, now: Stamp) {
+        let lead_s = self.position.date_leads.of(endpoint);
+        let date = Duration::from_secs(date.as_secs().saturating_add_signed(-lead_s));
+        let age = self.age_at(now);
+        let confirmed = *self.position.date.get_or_insert(date.saturating_sub(age));
+        self.wrong_date |= date + LONG_SUSPEND < confirmed + age;
+        self.see_date(date, now);
+    }
+
+    fn age_at(&self, now: Stamp) -> Duration {
+        self.position.age + now.at_most_since(self.since)
     }
 
     pub fn expired(&self) -> Option<Expiry> {
@@ -187,8 +230,9 @@ impl Watch {
         if now.at_most_since(before) - now.at_least_since(before) >= LONG_SUSPEND {
             return Some(Expiry::Suspended);
         }
-        self.age = self.age.max(self.position.age + now.at_most_since(self.since));
-        (!self.position.fixed && self.age >= LIFETIME).then_some(Expiry::TooOld)
+        self.age = self.age.max(self.age_at(now));
+        let cause = (self.age >= LIFETIME).then_some(Expiry::TooOld).or(self.wrong_date.then_some(Expiry::WrongDate));
+        cause.filter(|_| !self.position.fixed)
     }
 
     /// How long after the last look it grows too old, unless it is fixed or has expired.

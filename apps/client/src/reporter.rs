@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::{self, Uptime};
-use crate::position::{LIFETIME, LONG_SUSPEND};
+use crate::position::{DateLeads, LIFETIME, LONG_SUSPEND};
 use crate::store::{self, Slot};
 use crate::{Bureaus, Expiry, Link, Position, Profile, bureau_names};
 
@@ -50,6 +50,8 @@ struct Confirmation {
     serial: u32,
     /// The wall clock, in seconds. Releases before 0.4.0 did not store it.
     date_s: Option<u64>,
+    #[serde(default)]
+    date_leads: DateLeads,
     disc: Disc,
     link: Link,
     uptime: Uptime,
@@ -121,6 +123,7 @@ impl Reporter {
     pub fn set_position(&self, disc: Disc, name: String, fixed: bool) -> anyhow::Result<()> {
         let link = self.link();
         anyhow::ensure!(link.source.is_some(), "this machine is offline; set your position once it is connected");
+        let date_leads = store::peek(&self.home.data(), self.identity.public(), Slot::DateLeads)?;
         write(
             &self.position_path(),
             &Confirmation {
@@ -128,6 +131,7 @@ impl Reporter {
                 fixed,
                 serial: rand::random(),
                 date_s: Some(clock::wall().as_secs()),
+                date_leads: date_leads.and_then(|leads| codec::decode(&leads).ok()).unwrap_or_default(),
                 disc,
                 link,
                 uptime: Uptime::now()?,
@@ -142,7 +146,7 @@ impl Reporter {
                 "your position is not set; run `alibi position CITY` or `alibi position LAT,LON`",
             ));
         }
-        let Confirmation { name, fixed, serial, date_s, disc, link, uptime } = read(&self.position_path())?;
+        let Confirmation { name, fixed, serial, date_s, date_leads, disc, link, uptime } = read(&self.position_path())?;
         let date = date_s.map(Duration::from_secs);
         let by_date = date.map_or(Duration::ZERO, |date| clock::wall().saturating_sub(date));
         let passed =
@@ -154,7 +158,7 @@ impl Reporter {
             Some((age, _)) => (!fixed && age >= LIFETIME).then_some(Expiry::TooOld),
         };
         let age = passed.map(|(age, _)| age).unwrap_or_default();
-        Ok((Position { disc: disc.into(), fixed, link, age, date, serial: serial.into(), expired }, name))
+        Ok((Position { disc: disc.into(), fixed, link, age, date, date_leads, serial: serial.into(), expired }, name))
     }
 
     /// Why a position has expired, counting what clients saw while they ran, such as a time that contradicts it.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use alibi_base::Stamp;
 
-use crate::frame::{Draft, Fragment, Frame};
+use crate::frame::{Date, Draft, Fragment, Frame};
 use crate::pace::Pacer;
 use crate::{MAX_CONTROL_BYTES, SendError};
 
@@ -15,9 +15,16 @@ const MAX_PARTIAL: usize = 4;
 /// The most that a fragment's frame adds to its bytes.
 const FRAGMENT_OVERHEAD: usize = 12;
 
+struct Queued {
+    bytes: Vec<u8>,
+    due: Stamp,
+    /// The endpoint is to take it only if it comes on time.
+    timely: bool,
+}
+
 /// The messages that wait to leave, in order.
 pub struct Outbound {
-    queue: VecDeque<(Vec<u8>, Stamp)>,
+    queue: VecDeque<Queued>,
     queued_bytes: usize,
     /// The first message's number, and how much of it has left.
     number: u16,
@@ -31,17 +38,17 @@ impl Outbound {
         Self { queue: VecDeque::new(), queued_bytes: 0, number: 0, offset: 0, pacer: Pacer::for_cells() }
     }
 
-    pub fn push(&mut self, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
+    pub fn push(&mut self, message: Vec<u8>, deadline: Stamp, timely: bool) -> Result<(), SendError> {
         SendError::check_length(&message, MAX_CONTROL_BYTES)?;
         if self.queue.len() == MAX_QUEUED_MESSAGES || self.queued_bytes + message.len() > MAX_QUEUED_BYTES {
             return Err(SendError::Full);
         }
         // The messages ahead must leave first, so deadlines never fall along the queue.
-        for (_, ahead) in self.queue.iter_mut().rev().take_while(|(_, ahead)| *ahead > deadline) {
-            *ahead = deadline;
+        for ahead in self.queue.iter_mut().rev().take_while(|ahead| ahead.due > deadline) {
+            ahead.due = deadline;
         }
         self.queued_bytes += message.len();
-        self.queue.push_back((message, deadline));
+        self.queue.push_back(Queued { bytes: message, due: deadline, timely });
         Ok(())
     }
 
@@ -51,28 +58,38 @@ impl Outbound {
 
     /// When a cell must leave for the messages' own sake.
     pub fn deadline(&self) -> Option<Stamp> {
-        self.queue.front().map(|(_, deadline)| self.pacer.ready_at().max(*deadline))
+        self.queue.front().map(|first| self.pacer.ready_at().max(first.due))
     }
 
     /// Whether such a cell is to leave now.
     pub fn claim_cell(&mut self, now: Stamp) -> bool {
-        self.queue.front().is_some_and(|(_, deadline)| *deadline <= now) && self.pacer.take(now)
+        self.queue.front().is_some_and(|first| first.due <= now) && self.pacer.take(now)
     }
 
-    /// Fills the rest of a cell.
-    pub fn fill(&mut self, draft: &mut Draft) {
-        while let Some((message, _)) = self.queue.front().filter(|_| draft.room() > FRAGMENT_OVERHEAD) {
+    /// Fills the rest of a cell. Returns the bits of the timely messages in it, and keeps room for their deadline.
+    pub fn fill(&mut self, draft: &mut Draft) -> u32 {
+        let mut bits = 0;
+        while let Some(Queued { bytes: message, timely, .. }) = self.queue.front() {
+            if *timely {
+                draft.keep(Date::DEADLINE_BYTES);
+            }
+            if draft.room() <= FRAGMENT_OVERHEAD {
+                break;
+            }
             let end = message.len().min(self.offset + draft.room() - FRAGMENT_OVERHEAD);
             let (length, offset, bytes) = (message.len() as u16, self.offset as u16, &message[self.offset..end]);
-            draft.push(&Frame::Control(Fragment { message: self.number, length, offset, bytes }));
+            let fragment = Fragment { message: self.number, length, offset, bytes };
+            bits |= if *timely { fragment.bit() } else { 0 };
+            draft.push(&Frame::Control(fragment));
             if end < message.len() {
                 self.offset = end;
-                return;
+                break;
             }
             self.queued_bytes -= message.len();
             (self.number, self.offset) = (self.number.wrapping_add(1), 0);
             self.queue.pop_front();
         }
+        bits
     }
 }
 

@@ -57,6 +57,37 @@ pub enum Frame<'a> {
     Close {
         reason: Vec<u8>,
     },
+    /// Ends each of the endpoint's cells. On one circuit its dates follow its steady clock.
+    Date(Date),
+    /// Ends a client's cell. If that arrives after the date, the endpoint drops some of its control messages: those
+    /// whose [`Fragment::bit`] is in `messages`.
+    Deadline {
+        by: Date,
+        messages: u32,
+        echo: u32,
+    },
+    /// Says that it did so.
+    Late {
+        arrived: Date,
+        echo: u32,
+    },
+}
+
+/// Microseconds since 1970, by an endpoint's clock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Date([u8; 7]);
+
+impl Date {
+    pub const FRAME_BYTES: usize = 1 + size_of::<Self>();
+    pub const DEADLINE_BYTES: usize = Self::FRAME_BYTES + 10;
+
+    pub fn from_us(us: u64) -> Self {
+        Self(*us.to_le_bytes().first_chunk().expect("it has eight"))
+    }
+
+    pub fn us(self) -> i64 {
+        self.0.iter().rev().fold(0, |us, &byte| us << 8 | i64::from(byte))
+    }
 }
 
 /// What the endpoint says of a request's cell, in the cell that pairs with it.
@@ -77,6 +108,12 @@ pub struct Fragment<'a> {
     pub bytes: &'a [u8],
 }
 
+impl Fragment<'_> {
+    pub fn bit(&self) -> u32 {
+        1 << (self.message % 32)
+    }
+}
+
 /// The frames of a plaintext, up to the padding or the first that is malformed.
 pub fn frames(mut text: &[u8]) -> impl Iterator<Item = Frame<'_>> {
     std::iter::from_fn(move || {
@@ -90,11 +127,23 @@ pub fn frames(mut text: &[u8]) -> impl Iterator<Item = Frame<'_>> {
 pub struct Draft {
     pub cell: Cell,
     used: usize,
+    /// Room that is kept for the last frame.
+    kept: usize,
 }
 
 impl Draft {
     pub fn new() -> Self {
-        Self { cell: [0; CELL_BYTES], used: 0 }
+        Self { cell: [0; CELL_BYTES], used: 0, kept: 0 }
+    }
+
+    pub fn keep(&mut self, bytes: usize) {
+        self.kept = bytes;
+    }
+
+    /// Adds the frame that room was kept for. Coming last, it hides no other from a peer that does not know it.
+    pub fn end_with(&mut self, frame: &Frame<'_>) {
+        self.kept = 0;
+        self.push(frame);
     }
 
     pub fn room(&mut self) -> usize {
@@ -118,7 +167,8 @@ impl Draft {
     }
 
     fn free(&mut self) -> &mut [u8] {
-        &mut layer::CELL.plaintext(&mut self.cell, RELAYS)[self.used..]
+        let free = &mut layer::CELL.plaintext(&mut self.cell, RELAYS)[self.used..];
+        free.split_at_mut(free.len().saturating_sub(self.kept)).0
     }
 }
 
@@ -144,5 +194,11 @@ mod tests {
             let text = layer::CELL.plaintext(&mut draft.cell, RELAYS);
             assert_eq!(frames(text).collect::<Vec<_>>(), [Frame::Floor(trip), frame]);
         }
+        let (mut draft, date) = (Draft::new(), Date::from_us(1 << 55));
+        draft.keep(Date::FRAME_BYTES);
+        draft.push(&Frame::Reply { trip, held, chunk });
+        draft.end_with(&Frame::Date(date));
+        let deadline = Frame::Deadline { by: date, messages: u32::MAX, echo: u32::MAX };
+        assert_eq!((alibi_base::codec::encode(&deadline).len(), date.us()), (Date::DEADLINE_BYTES, 1 << 55));
     }
 }

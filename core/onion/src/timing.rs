@@ -41,6 +41,16 @@ pub fn stage_rtt_us(
     Some(stages)
 }
 
+/// A clock that nothing slews or steps, and that counts a suspend.
+pub fn steady_us(now: Stamp) -> i64 {
+    ((now.raw_ns / 1000) + (now.asleep_ns / 1000)) as i64
+}
+
+/// The most that two machines' steady clocks have moved apart.
+pub fn drift_apart_us(now: Stamp, since: Stamp) -> i64 {
+    (steady_us(now) - steady_us(since)).max(0) * 2 * DRIFT_PPM as i64 / MILLION as i64
+}
+
 fn elapsed_ns(now: Stamp, since: Stamp) -> u128 {
     at_most_ns(now.at_most_since(since).as_nanos())
 }

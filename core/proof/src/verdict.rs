@@ -110,7 +110,7 @@ reasons! {
     BadMargin "bad_margin" "the margin is not between 2% and 100%",
     EmptyPolicy "empty_policy" "the policy asks for nothing",
     PastLimits "past_limits" "there are more areas, alliances or landmarks than a proof may have",
-    Suspended "suspended" "the client was suspended while it was on its way",
+    Suspended "suspended" "the client was suspended, or its clocks stopped, around the time that it was on its way",
     WrongStages "wrong_stages" "the stage times do not match the circuit's steady landmarks",
     OldBorders "old_borders" "it names a superseded border set, and the newest would not prove it",
     SnapshotLost "snapshot_lost" "the directory no longer has the snapshot, having gone back to an older copy",

@@ -90,6 +90,11 @@ impl Reception {
         self.circuits.stand(in_place, rise_us);
     }
 
+    /// See [`Endpoint::see_date`].
+    pub fn see_date(&mut self, date: Duration, now: Stamp) {
+        self.circuits.see_date(date, now);
+    }
+
     /// Has it tell each client what it serves, so that one which may use any bureau can go on to another.
     pub fn serving(self, services: ServiceList) -> Self {
         Self { services, ..self }

@@ -117,6 +117,7 @@ impl Worker {
         let reading = self.arrivals.read();
         let (now, confirmation) = (reading.now, &self.backend.confirmation);
         self.circuits.stand(confirmation.is_confirmed(now), confirmation.rise_us());
+        self.circuits.see_date(clock::wall(), now);
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
             if backend.registries.contains(&datagram.peer) {

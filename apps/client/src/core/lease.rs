@@ -154,6 +154,15 @@ impl Leases {
         self.doubted = true;
     }
 
+    /// Gives up the lease and the requests for another, whose ages are no longer known.
+    pub fn expire(&mut self) {
+        for grant in self.current.iter_mut().chain(&mut self.next) {
+            grant.freshness.read_age += Duration::from_millis(LEASE_MS.into());
+        }
+        self.rerouted();
+        self.asks.clear();
+    }
+
     pub fn is_doubted(&self) -> bool {
         self.doubted
     }

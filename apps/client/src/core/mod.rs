@@ -8,6 +8,7 @@ mod bureaus;
 mod choose;
 mod choosing;
 mod circuit;
+mod clocks;
 mod control;
 mod counts;
 mod dial;
@@ -56,6 +57,7 @@ pub struct Core {
     profile: Profile,
     key: PublicKey,
     watch: Watch,
+    clocks: clocks::Clocks,
     /// The network that the machine was last seen on.
     link: Link,
     leases: Leases,
@@ -120,6 +122,7 @@ impl Core {
         let mut core = Self {
             key: profile.identity.public(),
             watch: Watch::new(profile.position.clone(), now),
+            clocks: clocks::Clocks::new(recall(kept, Slot::DateLeads).unwrap_or_default()),
             link,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             outbox: Outbox::new(kept),
@@ -240,11 +243,6 @@ impl Core {
         }
     }
 
-    /// Takes the wall clock, which can only age the position.
-    pub fn see_date(&mut self, date: Duration, now: Stamp) {
-        self.watch.see_date(date, now);
-    }
-
     fn expire_position(&mut self, cause: Expiry, turn: &mut Turn) {
         if self.watch.expire(cause) {
             turn.keep(Slot::Expiry(self.watch.position().serial), &cause);
@@ -279,6 +277,7 @@ impl Core {
     /// Decides all that there is to decide. No packet leaves.
     pub fn advance(&mut self, now: Stamp, shared: &mut DriverState) {
         let turn = &mut Turn::new(now, shared);
+        self.mind_own_date(turn);
         self.look_at_position(turn);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
         self.drain(turn);

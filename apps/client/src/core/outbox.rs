@@ -76,6 +76,23 @@ struct Signed {
     run: Run,
     id: RunId,
     marks: Vec<Mark>,
+    /// When it was signed, if by this program.
+    at: Option<Stamp>,
+}
+
+impl Signed {
+    /// Whether it has a claim that this program's clocks could make Proved.
+    fn rests_on_clocks(&self) -> bool {
+        self.run.claims().iter().any(|claim| may_prove(claim, &self.marks))
+    }
+}
+
+fn may_prove(claim: &Claim, marks: &[Mark]) -> bool {
+    claim.measured.is_ok() && marks.iter().any(|mark| mark.id.seq == claim.seq && !mark.counted)
+}
+
+fn disown(claims: &mut [Claim], marks: &[Mark], reason: Reason) {
+    claims.iter_mut().filter(|claim| may_prove(claim, marks)).for_each(|claim| claim.measured = Err(reason));
 }
 
 struct Flying {
@@ -119,6 +136,7 @@ impl Outbox {
             id: run.id(),
             run,
             marks: Vec::new(),
+            at: None,
         };
         let queued: VecDeque<_> = runs.filter_map(|(_, bytes)| codec::decode(bytes).ok()).map(restore).collect();
         Self {
@@ -173,11 +191,29 @@ impl Outbox {
 
     /// Withdraws the times of unsigned claims: the position that they rest on may have been wrong for a while.
     pub fn disown_position(&mut self) {
-        for draft in &mut self.drafts {
-            for (claim, _) in draft.claims.iter_mut().zip(&draft.marks).filter(|(_, mark)| !mark.counted) {
-                claim.measured = Err(Reason::PositionExpired);
-            }
+        self.drafts.iter_mut().for_each(|draft| disown(&mut draft.claims, &draft.marks, Reason::PositionExpired));
+    }
+
+    /// Withdraws the times of unsaved claims, since the clocks were stopped after this moment. Signed ones are signed
+    /// anew: the endpoint dropped any copy that left after the stop.
+    pub fn disown_clocks(&mut self, identity: &Identity, after: Stamp, turn: &mut Turn) {
+        self.drafts.iter_mut().for_each(|draft| disown(&mut draft.claims, &draft.marks, Reason::Suspended));
+        let runs = self.queued.iter().chain(self.flying.iter().map(|flying| &flying.signed));
+        let doubtful: Vec<_> = runs.filter(|it| it.at >= Some(after) && it.rests_on_clocks()).map(|it| it.id).collect();
+        for id in doubtful {
+            let Some(Signed { context, run, marks, .. }) = self.take(id) else { continue };
+            let mut claims = run.claims().to_vec();
+            disown(&mut claims, &marks, Reason::Suspended);
+            turn.act(Action::Write(Slot::Run(id), None));
+            let run = Run::sign(identity, context.hash, claims);
+            self.queue(context, run, marks, turn);
         }
+    }
+
+    /// Queues again the runs that the endpoint dropped, for coming late in a cell that left at `sent`.
+    pub fn came_late(&mut self, via: LinkId, sent: Stamp) {
+        let dropped = |flying: &mut Flying| flying.via == via && flying.left <= sent && flying.signed.rests_on_clocks();
+        self.flying.extract_if(.., dropped).for_each(|flying| self.queued.push_front(flying.signed));
     }
 
     pub fn offered(&mut self) {
@@ -207,7 +243,7 @@ impl Outbox {
 
     /// Sends an opening ahead of all else. It stays off the disk: while it is unsaved, no payload rests on it.
     pub fn open_session(&mut self, context: Arc<Sealed>, run: Run) {
-        self.queued.push_front(Signed { context, id: run.id(), run, marks: Vec::new() });
+        self.queued.push_front(Signed { context, id: run.id(), run, marks: Vec::new(), at: None });
     }
 
     pub fn close_session(&mut self, identity: &Identity, context: Arc<Sealed>, count: u64, turn: &mut Turn) {
@@ -218,7 +254,7 @@ impl Outbox {
     fn queue(&mut self, context: Arc<Sealed>, run: Run, marks: Vec<Mark>, turn: &mut Turn) {
         let id = run.id();
         turn.keep(Slot::Run(id), &(&context.context, &run));
-        self.queued.push_back(Signed { context, run, id, marks });
+        self.queued.push_back(Signed { context, run, id, marks, at: Some(turn.now) });
     }
 
     /// Queues again the runs whose answers are overdue, and returns whether that has happened twice in a row.
@@ -248,7 +284,11 @@ impl Outbox {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
                 run: signed.run.clone(),
             };
-            circuit.say(&Up::Claims(claims), turn.now);
+            if signed.rests_on_clocks() {
+                circuit.wire.send_timely(codec::encode(&Up::Claims(claims)), turn.now).ok();
+            } else {
+                circuit.say(&Up::Claims(claims), turn.now);
+            }
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout();
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying { signed, via: circuit.id(), left: turn.now, until });

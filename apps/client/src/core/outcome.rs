@@ -79,7 +79,9 @@ impl Core {
         // This turn began by looking at the position, after the reply had arrived.
         let measured = match self.watch.expired() {
             Some(_) => Err(Reason::PositionExpired),
-            None if turn.now.slept_since(first_payload) => Err(Reason::Suspended),
+            None if turn.now.slept_since(first_payload) || self.clocks.may_have_stopped_since(first_payload) => {
+                Err(Reason::Suspended)
+            }
             None => outcome.map_err(reason),
         };
         let (tag, relays, lease_age_ms) = (attempt.offer.tag, circuit.relays, self.leases.age_ms(under, turn.now));

@@ -35,6 +35,8 @@ pub enum Slot {
     /// A signed run that is not yet saved, with its context.
     Run(RunId),
     Contacts,
+    /// How far endpoints' dates were ahead of this machine's.
+    DateLeads,
 }
 
 /// All that one client had kept.

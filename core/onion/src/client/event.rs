@@ -6,6 +6,8 @@ use alibi_base::Stamp;
 use alibi_proof::Timings;
 use serde::{Deserialize, Serialize};
 
+use super::Lead;
+
 /// A round trip's or probe's number on its circuit.
 pub type Trip = u32;
 
@@ -55,6 +57,16 @@ pub enum Event {
         hop: usize,
     },
     Control(Vec<u8>),
+    /// The first word of the endpoint's clock, or word that the client's own were stopped at some moment after the one
+    /// given. It comes before the events of the cell that brought it.
+    Lead {
+        lead: Lead,
+        stopped_after: Option<Stamp>,
+    },
+    /// Timely messages that left at this moment came late, and the endpoint dropped them.
+    Late {
+        sent: Stamp,
+    },
     /// The circuit's last event, after every round trip's. Transmit once more, then drop it.
     Closed(Ending),
 }

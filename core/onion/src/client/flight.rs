@@ -37,6 +37,14 @@ pub struct CircuitState {
     pub usual_jitter: Duration,
     /// It follows a longer hold at once.
     pub usual_hold: Option<Duration>,
+    /// The pair that the cell being read has ended, for the date that follows it.
+    pub paired: Option<Paired>,
+}
+
+pub struct Paired {
+    pub sent: Stamp,
+    pub hold_us: u32,
+    pub is_payload: bool,
 }
 
 impl CircuitState {
@@ -231,6 +239,7 @@ impl Flight {
         (self.unsent, self.ask) = (Chunks::default(), None);
         if let Some(rtt_us) = self.pair(cell, 0, held, shared).filter(|_| chunk.index == 0 && self.flaw.is_none()) {
             shared.learn(rtt_us, (!self.is_probe()).then_some(held.hold_us));
+            shared.paired = Some(Paired { sent: self.sent[0], hold_us: held.hold_us, is_payload: !self.is_probe() });
         }
         match leg_us {
             Some(leg_us) => self.entry_rtt_us = self.entry_rtt_us.max(leg_us),

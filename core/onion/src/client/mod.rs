@@ -3,6 +3,7 @@
 mod build;
 mod event;
 mod flight;
+mod lead;
 mod planted;
 mod route;
 mod transmit;
@@ -15,15 +16,18 @@ use rand::prelude::*;
 
 use self::build::Builder;
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
-use self::flight::{Arrival, Cargo, CircuitState, Flight};
+use self::flight::{Arrival, Cargo, CircuitState, Flight, Paired};
+pub use self::lead::Lead;
+use self::lead::Leads;
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
-use crate::frame::{Frame, frames};
+use crate::frame::{Date, Frame, frames};
 use crate::layer::{CELL, Note};
 use crate::leg::{Heard, Leg};
 use crate::pace::Pacer;
 use crate::packet::{Cell, Kind, parse_header};
 use crate::stamping::Stamps;
+use crate::timing::steady_us;
 use crate::{Binding, IDLE_TIMEOUT, LinkId, MAX_MESSAGE_BYTES, RELAYS, SendError, WINDOW, control, create};
 
 /// How long a new circuit's first cell waits for something to carry. The endpoint sends nothing before it.
@@ -56,6 +60,9 @@ pub struct ClientCircuit {
     /// When a cell must leave even if it is empty.
     confirm_by: Option<Stamp>,
     last_sent: Stamp,
+    leads: Leads,
+    /// An echo counts microseconds from this, which tells the endpoint nothing of the machine.
+    began: Stamp,
 }
 
 enum State {
@@ -91,6 +98,7 @@ impl ClientCircuit {
             usual_rtt: route.expected_rtt,
             usual_jitter: Duration::ZERO,
             usual_hold: None,
+            paired: None,
         };
         Ok(Self {
             state: State::Building(Box::new(builder)),
@@ -106,6 +114,8 @@ impl ClientCircuit {
             inbound: control::Inbound::default(),
             confirm_by: None,
             last_sent: now,
+            leads: Leads::default(),
+            began: now,
         })
     }
 
@@ -179,7 +189,18 @@ impl ClientCircuit {
 
     /// Queues a message for the next cells, or for its deadline if none leaves sooner. It may precede `Ready`.
     pub fn send_control(&mut self, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
-        if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, deadline) }
+        if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, deadline, false) }
+    }
+
+    /// Queues a message that rests on the client's clocks. If they have stopped, or it is delayed, the endpoint drops
+    /// it and [`Event::Late`] follows.
+    pub fn send_timely(&mut self, message: Vec<u8>, now: Stamp) -> Result<(), SendError> {
+        if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, now, true) }
+    }
+
+    /// Takes word that the clocks were stopped before `now`, so that it does not find that stop again.
+    pub fn forget_lead(&mut self, now: Stamp) {
+        self.leads.forget(now);
     }
 
     /// Stops payload for good, resends included. Control messages and probes still flow, and the replies to
@@ -281,6 +302,7 @@ impl ClientCircuit {
                 note => return self.note(now, depth, note),
             }
         }
+        let (mut date, mut late) = (None, Vec::new());
         for frame in frames(self.onion.layers[RELAYS].open(&[], CELL.span(cell, RELAYS))?) {
             match frame {
                 Frame::Reply { trip, .. }
@@ -296,10 +318,37 @@ impl ClientCircuit {
                     self.end(Ending::Endpoint { reason });
                     break;
                 }
+                Frame::Late { arrived, echo } => late.push((self.echoed(echo, now), arrived)),
+                Frame::Date(left) => date = Some(left),
                 _ => {}
             }
         }
+        let paired = self.shared.paired.take();
+        if let Some(left_us) = date.map(Date::us).filter(|_| self.is_open()) {
+            let paired = paired.map(|Paired { sent, hold_us, is_payload }| {
+                let lead = Lead::new(sent, left_us - i64::from(hold_us), left_us, now);
+                (lead.without_wait(leg_us.unwrap_or(0)), is_payload)
+            });
+            let refused = late.iter().map(|(sent, arrived)| {
+                (Lead::new(*sent, arrived.us(), left_us, now).without_wait(leg_us.unwrap_or(0)), false)
+            });
+            for (lead, is_payload) in paired.into_iter().chain(refused) {
+                let news = self.leads.note(lead, is_payload, now);
+                news.into_iter().for_each(|event| self.shared.events.push_front(event));
+            }
+            self.shared.events.extend(late.into_iter().map(|(sent, _)| Event::Late { sent }));
+        }
         Some(())
+    }
+
+    fn echo(&self, now: Stamp) -> u32 {
+        (steady_us(now) - steady_us(self.began)) as u32
+    }
+
+    /// A moment no earlier than the one that this echo was made at, and within two microseconds of it.
+    fn echoed(&self, echo: u32, now: Stamp) -> Stamp {
+        let ago_ns = u64::from(self.echo(now).wrapping_sub(echo).saturating_sub(1)) * 1000;
+        Stamp { raw_ns: now.raw_ns.saturating_sub(ago_ns), boot_ns: now.boot_ns.saturating_sub(ago_ns), ..now }
     }
 
     fn note(&mut self, now: Stamp, hop: usize, note: Note) -> Option<()> {

@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::{ClientCircuit, State};
 use crate::channel::Channel;
-use crate::frame::{Draft, Frame};
+use crate::frame::{Date, Draft, Frame};
 use crate::layer::{CELL, Note};
 use crate::link::{Onward, Signal};
 use crate::packet::Cell;
@@ -103,7 +103,11 @@ impl ClientCircuit {
         tag: u64,
         out: &mut impl FnMut(Outgoing<'_>),
     ) {
-        self.outbound.fill(draft);
+        let messages = self.outbound.fill(draft);
+        if messages != 0 {
+            let by = Date::from_us(self.leads.deadline_us(now));
+            draft.end_with(&Frame::Deadline { by, messages, echo: self.echo(now) });
+        }
         (self.confirm_by, self.last_sent) = (None, now);
         self.onion.send(&mut draft.cell, RELAYS, signal, tag, out);
     }

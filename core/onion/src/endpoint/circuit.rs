@@ -12,7 +12,7 @@ use super::{Event, Handle};
 use crate::channel::Channel;
 use crate::client::Trip;
 use crate::create::{Check, Greeting, Opened, UNCONFIRMED_TIMEOUT};
-use crate::frame::{Draft, Frame, frames};
+use crate::frame::{Date, Draft, Frame, frames};
 use crate::layer::{CELL, CREATED};
 use crate::leg::{Heard, Leg};
 use crate::link::{Link, Signal};
@@ -20,13 +20,22 @@ use crate::message::{Chunk, Chunks};
 use crate::pace::Pacer;
 use crate::packet::{Cell, put};
 use crate::stamping::{self, STAMPERS, Seal, Stamps};
+use crate::timing::steady_us;
 use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, RELAYS, SendError, WINDOW, control, noise};
 
-/// What the client asked for in its create.
+/// What is fixed by the create.
 pub struct Mode {
     pub carries_payload: bool,
     pub time_legs: bool,
     pub seals: [Option<Seal>; STAMPERS],
+    /// The date less the steady clock, as the circuit began.
+    pub date_lead_us: i64,
+}
+
+impl Mode {
+    fn date(&self, now: Stamp) -> Date {
+        Date::from_us((steady_us(now) + self.date_lead_us) as u64)
+    }
 }
 
 /// A cell as it came.
@@ -114,9 +123,22 @@ impl Circuit {
                 // A cell that lacks a stamp is as good as lost.
                 let stamps = stamping::check(&self.mode.seals, cell)?;
                 (self.heard, self.greeting) = (arrival.now, None);
+                let (mut whole, arrived) = (Vec::new(), self.mode.date(arrival.now));
                 for frame in frames(CELL.plaintext(cell, RELAYS)) {
-                    self.frame(frame, stamps, leg_us, arrival);
+                    match frame {
+                        Frame::Control(fragment) if arrival.has_room => {
+                            let bit = fragment.bit();
+                            whole.extend(self.inbound.add(fragment).map(|message| (bit, message)));
+                        }
+                        Frame::Deadline { by, messages, echo } if arrived.us() > by.us() => {
+                            whole.retain(|(bit, _)| messages & bit == 0);
+                            self.notices.push(Frame::Late { arrived, echo });
+                        }
+                        frame => _ = self.frame(frame, stamps, leg_us, arrival),
+                    }
                 }
+                let circuit = arrival.handle;
+                arrival.events.extend(whole.into_iter().map(|(_, message)| Event::Control { circuit, message }));
             }
             Heard::Ack { trip, leg_us } => {
                 let job = self.jobs.get_mut(&trip)?;
@@ -155,9 +177,6 @@ impl Circuit {
                 self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
             }
             Frame::Resend { trip, wanted } => self.jobs.get_mut(&trip)?.resend(wanted),
-            Frame::Control(fragment) if arrival.has_room => {
-                arrival.events.push_back(Event::Control { circuit, message: self.inbound.add(fragment)? });
-            }
             _ => {}
         }
         Some(())
@@ -206,9 +225,10 @@ impl Circuit {
         if self.greeting.is_some() {
             return;
         }
+        let date = Frame::Date(self.mode.date(now));
         for (&trip, job) in &mut self.jobs {
             while job.has_unsent() && (job.is_probe || self.pacer.take(now)) {
-                let (mut draft, holds) = (Draft::new(), job.holds(now, trip));
+                let (mut draft, holds) = (dated_draft(), job.holds(now, trip));
                 let Some((frame, tag)) = job.next_cell(now, trip) else { break };
                 draft.push(&frame);
                 if let Some(holds) = holds.filter(|holds| !draft.try_push(holds)) {
@@ -216,17 +236,25 @@ impl Circuit {
                 }
                 self.notices.fill(&mut draft);
                 self.outbound.fill(&mut draft);
+                draft.end_with(&date);
                 let signal = if self.mode.time_legs { self.leg.time(now, rng, trip) } else { Signal::Plain };
                 send(&mut self.layer, &mut self.link, &mut draft, signal, tag, out);
             }
         }
         while !self.notices.is_empty() || self.outbound.claim_cell(now) {
-            let mut draft = Draft::new();
+            let mut draft = dated_draft();
             self.notices.fill(&mut draft);
             self.outbound.fill(&mut draft);
+            draft.end_with(&date);
             send(&mut self.layer, &mut self.link, &mut draft, Signal::Plain, 0, out);
         }
     }
+}
+
+fn dated_draft() -> Draft {
+    let mut draft = Draft::new();
+    draft.keep(Date::FRAME_BYTES);
+    draft
 }
 
 fn send(

@@ -6,6 +6,7 @@ mod notices;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use alibi_base::Stamp;
 use foldhash::HashMap;
@@ -17,6 +18,7 @@ use crate::create::{Create, EndpointOrders, Gate};
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::stamping::Seal;
 use crate::survey::{self, Load};
+use crate::timing::steady_us;
 use crate::{
     Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, RELAYS, SendError,
     keys,
@@ -92,6 +94,7 @@ pub struct Endpoint<T> {
     events: VecDeque<Event<T>>,
     in_place: bool,
     rise_us: u32,
+    date_lead_us: i64,
 }
 
 struct Entry<T> {
@@ -126,6 +129,7 @@ impl<T> Endpoint<T> {
             events: VecDeque::new(),
             in_place: true,
             rise_us: 0,
+            date_lead_us: 0,
         }
     }
 
@@ -133,6 +137,11 @@ impl<T> Endpoint<T> {
     /// every circuit that could carry payload, and the others carry on.
     pub fn stand(&mut self, in_place: bool, rise_us: u32) {
         (self.in_place, self.rise_us) = (in_place, rise_us);
+    }
+
+    /// Takes the wall clock, from which new circuits count their dates.
+    pub fn see_date(&mut self, date: Duration, now: Stamp) {
+        self.date_lead_us = date.as_micros() as i64 - steady_us(now);
     }
 
     /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge, or a cell that
@@ -193,7 +202,7 @@ impl<T> Endpoint<T> {
         };
         let link = self.gate.link(create, &orders.link_secret);
         let seals = orders.stamp_keys.map(|key| key.as_ref().map(Seal::new));
-        let mode = Mode { carries_payload, time_legs: orders.time_legs, seals };
+        let mode = Mode { carries_payload, time_legs: orders.time_legs, seals, date_lead_us: self.date_lead_us };
         let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting);
         circuit.greet(create.check, &mut self.loose.sink());
 
@@ -219,7 +228,7 @@ impl<T> Endpoint<T> {
     /// Queues a message for the circuit's next cells, or for its deadline if none leaves sooner.
     pub fn send_control(&mut self, circuit: Handle, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
         self.has_room().then_some(()).ok_or(SendError::Full)?;
-        self.change(circuit, |circuit, _| circuit.outbound.push(message, deadline))
+        self.change(circuit, |circuit, _| circuit.outbound.push(message, deadline, false))
     }
 
     /// Tells the client the reason, and gives `Closed`.

@@ -10,7 +10,7 @@ use super::sim::{LINK, Sim, berlin};
 use super::{RTT, working, working_with};
 use crate::{Position, Refusal};
 
-fn travelling(minutes: u64) -> Position {
+pub fn travelling(minutes: u64) -> Position {
     Position { fixed: false, age: Duration::from_secs(60 * minutes), ..berlin(0) }
 }
 
@@ -68,7 +68,7 @@ fn hours_of_short_sleeps_add_up() {
 
 #[test]
 fn a_reply_is_judged_by_the_disc_of_the_moment_when_it_came() {
-    let date = Duration::from_secs(1 << 30);
+    let date = Duration::from_secs(1000);
     let mut sim = working_with(44, |profile| profile.position = Position { date: Some(date), ..travelling(0) });
     let caught = sim.offer();
     sim.run(RTT - LINK / 2);

@@ -1,6 +1,7 @@
 //! The client's promises, on virtual time against real relays. Every test replays from its seed.
 
 mod bureau;
+mod clocks;
 mod entries;
 mod growth;
 mod history;

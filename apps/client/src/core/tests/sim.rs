@@ -94,6 +94,8 @@ pub struct Sim {
     pub last_mile: (f64, Duration),
     /// Added to payload cells only, as by someone who can tell them from probes.
     pub diversion: Duration,
+    /// The same, on their way back.
+    pub diversion_back: Duration,
     /// A relay, and the range of milliseconds that each packet to it takes longer.
     pub slow: Option<(usize, RangeInclusive<u64>)>,
     pub dead: BTreeSet<usize>,
@@ -102,6 +104,8 @@ pub struct Sim {
     in_flight: BTreeMap<(u64, u64), Packet>,
     storing: Option<(Stamp, u64)>,
     wake: Stamp,
+    /// How long the client's clocks have been stopped in all, and when they last went on.
+    stopped: (Duration, Stamp),
     offered: u64,
 }
 
@@ -169,19 +173,34 @@ impl Sim {
             queue: Duration::ZERO,
             last_mile: Default::default(),
             diversion: Duration::ZERO,
+            diversion_back: Duration::ZERO,
             slow: None,
             dead: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             storing: None,
             wake: now,
+            stopped: Default::default(),
             offered: 0,
         }
+    }
+
+    /// What the client's clocks show.
+    pub fn own_now(&self) -> Stamp {
+        let stopped_ns = self.stopped.0.as_nanos() as u64;
+        Stamp { raw_ns: self.now.raw_ns - stopped_ns, boot_ns: self.now.boot_ns - stopped_ns, ..self.now }
+    }
+
+    /// Stops the client and all its clocks while the network runs on. Its packets wait for it.
+    pub fn stop_clocks(&mut self, time: Duration) {
+        (self.stopped, self.wake) = ((self.stopped.0 + time, self.now + time), self.wake + time);
+        self.storing = self.storing.map(|(at, number)| (at + time, number));
+        self.run(time);
     }
 
     /// Kills the client, and starts it on whatever is on its disk.
     pub fn restart(&mut self) {
         self.core =
-            Core::new(self.profile.clone(), &self.disk, address(CLIENT).ip().into(), self.now, &mut self.shared);
+            Core::new(self.profile.clone(), &self.disk, address(CLIENT).ip().into(), self.own_now(), &mut self.shared);
         self.storing = None;
     }
 
@@ -197,7 +216,7 @@ impl Sim {
         self.offered += 1;
         self.core.offer(
             Offer::message(self.offered, "echo", vec![self.offered as u8; self.request_bytes]),
-            self.now,
+            self.own_now(),
             &mut self.shared,
         );
         self.offered
@@ -241,7 +260,11 @@ impl Sim {
             let Packet { from, to, mut bytes, tag } = first.remove();
             let (packet, mut sent) = (Incoming { from: address(from), bytes: &mut bytes, tag }, Sent::default());
             match to {
-                CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, now),
+                CLIENT if now < self.stopped.1 => {
+                    self.packet_count += 1;
+                    self.in_flight.insert((self.stopped.1.raw_ns, self.packet_count), Packet { from, to, bytes, tag });
+                }
+                CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
                 ENDPOINT => _ = self.endpoint.receive(now, packet, |_| Decision::Accept { data: (), welcome: vec![] }),
                 relay => _ = self.relays[relay].receive(now, packet, &mut sent),
             }
@@ -263,10 +286,14 @@ impl Sim {
     }
 
     fn turn(&mut self) {
+        if self.now < self.stopped.1 {
+            return;
+        }
         let mut sent = Sent::default();
         self.shared.store_failing = !self.disk_works;
-        self.core.advance(self.now, &mut self.shared);
-        self.wake = self.core.transmit(self.now, &mut self.shared, &mut |packet| sent.send(packet));
+        let now = self.own_now();
+        self.core.advance(now, &mut self.shared);
+        self.wake = self.core.transmit(now, &mut self.shared, &mut |packet| sent.send(packet)) + self.stopped.0;
         for action in self.shared.actions.drain(..) {
             match action {
                 Action::Tell(at, event) => {
@@ -295,6 +322,7 @@ impl Sim {
         for (to, bytes, tag) in sent.0 {
             self.packet_count += 1;
             let delay = LINK + self.queue + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
+            let delay = delay + if tag != 0 && to == CLIENT { self.diversion_back } else { Duration::ZERO };
             let slow = self.slow.clone().filter(|(relay, _)| *relay == to);
             let delay = delay + Duration::from_millis(slow.map_or(0, |(_, ms)| self.random.random_range(ms)));
             let (loss, jitter) = if from == CLIENT || to == CLIENT { self.last_mile } else { Default::default() };

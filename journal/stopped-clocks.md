@@ -1,0 +1,42 @@
+# A host that stops all of a client's clocks
+
+## The problem
+
+A virtual machine's raw, boot-time and wall clocks can all stand still while its host sleeps or migrates it. For hours, that
+froze her disc and her lease. In mid-flight, it takes the stop's length off a round trip. Nothing in that round trip shows it: a
+25 ms stop over a 25 ms detour on the way back gives the same four readings as an honest one. Some later contact with another clock is needed.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| The guest kernel's steal time or pause flag | A host that hides a stop from the clocks need not report it. Reasoned about, not built. |
+| Her own wall clock | It is often set right only later, or never. Kept as one witness, since it works offline. |
+| A probe after each reply | Two more cells, and an RTT before every claim. |
+| Bounding each RTT by the endpoint's clock over the exchanges around it | Sound against any stop, but it counts two more one-way trips' bends against the limit, which tight policies do not have. |
+| **A deadline on the claim's own cell** | The claim is the later contact. It costs 8 bytes of each backward cell, and a resend when a claim is late. |
+
+Leases were thought to carry the network's time. They carry only an age, so the date is new. It is a cell's last frame, which
+older programs take for the end of the cell.
+
+Her position keeps, for each endpoint, how far its date led hers when she confirmed. Comparing dates directly would leave a
+machine whose date is wrong unable to send at all. This way it confirms once more.
+
+## What failed
+
+- **A tolerance from the RTT's jitter.** A stop shortens an RTT, which raised the jitter by just enough to hide that stop. It now comes from each way alone, and a payload can add little to it.
+- **Deciding on one pair.** A relay that delayed each cell by 30 to 150 ms was taken for a stop. Waiting for three pairs of history missed a lone message, whose circuit has
+  had one probe. So a shift must repeat, and until it does or goes away the claim keeps its old deadline, which makes the further pairs.
+
+## Cost
+
+Simulated at scale 0.03 on measured pings, with no stop:
+
+| World | Proved | Claims refused as late | Stops wrongly seen |
+|---|---|---|---|
+| `fenwater-internet` | 27,355 | 16 | 0 |
+| `surge` | 37,624 | 29 | 0 |
+| `storms` | 47,093 | 28 | 1 |
+| `hostile` | 62,920 | 1,234 | 12 |
+
+Hostile relays can mimic a stop by moving delay from one way to the other. That makes round trips Unproved, as delay alone can.
