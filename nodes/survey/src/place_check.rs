@@ -2,11 +2,11 @@
 //!
 //! A move in any direction takes it farther from the anchors behind it, and no delay can bring them nearer again. So
 //! for every direction, two of the three nearest sites behind it must keep answering as promptly as they did after its
-//! survey. At a start, delay, loss and load can only withhold that confirmation.
+//! survey. Delay, loss and load can only withhold that confirmation.
 //!
 //! Routes change far more often than machines move. So a steady anchor that has confirmed its place once keeps it for as
-//! long as it runs, and any running anchor allows for what a witness's own routes have added. Whoever delays
-//! those routes can so excuse a running anchor's move, as silencing the witness would.
+//! long as it runs. And any anchor can do without one site, which is silent or whose own routes have grown, but only while
+//! its times to all the others are unchanged.
 
 use std::collections::VecDeque;
 use std::f64::consts::TAU;
@@ -22,7 +22,7 @@ use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 
 use crate::places::rtt_us;
-use crate::witness::{Certainty, SILENCE, Witness};
+use crate::witness::{Certainty, Heard, SILENCE, Witness};
 
 /// How long a confirmation lasts, and so how long an anchor that is moved while it runs can go on.
 const GOOD_FOR: Duration = Duration::from_secs(8);
@@ -37,8 +37,6 @@ const EAGER_FOR: Duration = Duration::from_secs(20);
 const DIRECTIONS: usize = 24;
 /// A site is behind a direction if it lies within 60° of the opposite one.
 const BEHIND_COSINE: f64 = -0.5;
-/// If all of those are silent, the sites within 90° stand in, since the move would take it farther from them too.
-const ASTERN_COSINE: f64 = 0.0;
 /// An anchor's rise is its own only if it shows toward this many sites: whoever asks, and three others.
 const RISEN_SITES: usize = 4;
 /// Of the nearest `JUDGES` sites that answer, `NEEDED` must be prompt. `KNOWN` are timed, so that some can fall silent.
@@ -48,12 +46,16 @@ const KNOWN: usize = 5;
 /// Anchors this close together have one voice, since they may be moved together.
 const SITE_M: f64 = 50_000.0;
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Site {
     place: Point,
     /// The cosine of its angle to each direction.
     cosines: [f64; DIRECTIONS],
+    /// Whether it is so near that it is behind every direction.
+    beside: bool,
     members: Vec<PublicKey>,
+    /// When it last gave the answer that the verdict needs of it.
+    word: Option<Stamp>,
     /// Whether the last verdict looked at it, and whether it is near enough to be timed.
     consulted: bool,
     wanted: bool,
@@ -67,13 +69,11 @@ enum Voice {
     /// They have been given up, so farther sites take their place.
     Gone,
     Silent,
-    Heard {
-        prompt: Option<Stamp>,
-    },
+    Heard,
 }
 
 /// Decides which anchors to challenge, and until when their answers confirm this one's place.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct PlaceCheck {
     own: PublicKey,
     run: CircuitKey,
@@ -163,7 +163,7 @@ impl PlaceCheck {
         if self.confirmed.is_some_and(|confirmed| now.slept_since(confirmed)) {
             // It may have been carried anywhere meanwhile, so it starts again.
             (self.confirmed, self.first_confirmed, self.beyond_doubt, self.started) = (None, None, false, now);
-            self.witnesses.values_mut().for_each(|witness| witness.prompt = None);
+            self.witnesses.values_mut().for_each(|witness| witness.heard = Heard::default());
             self.waiting.clear();
         }
         let vouched = self.weigh(now);
@@ -205,7 +205,7 @@ impl PlaceCheck {
     }
 
     fn certainty(&self) -> Certainty {
-        Certainty { learns: self.learns, running: self.beyond_doubt, settled: self.beyond_doubt && self.steady }
+        Certainty { learns: self.learns, settled: self.beyond_doubt && self.steady }
     }
 
     /// The least that its times have risen to every site that it asks, which it tells those who time it.
@@ -228,6 +228,10 @@ impl PlaceCheck {
         self.recalled.last_run
     }
 
+    pub fn remembered_us(&self) -> Vec<(PublicKey, u32)> {
+        self.recalled.rtts_us.iter().map(|&(witness, rtt_us)| (witness.key, rtt_us)).collect()
+    }
+
     /// The times that the directory should remember. None was measured after the place was last confirmed.
     pub fn learned(&self) -> Learned {
         let learned = |witness: &Witness| Some((witness.peer.key, witness.learned_us(self.confirmed?)?));
@@ -238,39 +242,59 @@ impl PlaceCheck {
     fn weigh(&mut self, now: Stamp) -> Option<Stamp> {
         let doubted = now >= self.confirmed_until();
         let voices: Vec<Voice> = self.sites.iter().map(|site| site.voice(now, doubted, &self.witnesses)).collect();
-        self.sites.iter_mut().for_each(|site| (site.consulted, site.wanted) = (false, false));
-        let mut vouched = Some(now);
-        for direction in 0..DIRECTIONS {
-            let (living, mut judges) = self.consult(&voices, direction, BEHIND_COSINE);
-            if living > 0 && judges.is_empty() {
-                judges = self.consult(&voices, direction, ASTERN_COSINE).1;
-            }
-            if living > 0 {
-                judges.sort_by(|a, b| b.cmp(a));
-                vouched = vouched.min(judges.iter().take(NEEDED).next_back().copied().flatten());
-            }
+        for site in &mut self.sites {
+            (site.consulted, site.wanted, site.word) = (false, false, site.last(&self.witnesses, |heard| heard.prompt));
         }
+        let by_all = (0..DIRECTIONS).map(|direction| self.consult(now, &voices, direction)).min().flatten();
+        let overdue = by_all.is_none_or(|vouched| vouched + RENEW_AFTER + TOGETHER <= now);
+        let vouched = if overdue { by_all.max(self.weigh_without_one(now, &voices)) } else { by_all };
         // An anchor in doubt is not cleared by having outlived all who knew it.
         let all_gone = voices.iter().any(|voice| matches!(voice, Voice::Gone))
             && voices.iter().all(|voice| matches!(voice, Voice::Gone | Voice::Unknown));
         vouched.filter(|_| !(doubted && all_gone))
     }
 
-    /// How many of the nearest sites behind a direction are not gone, and when each that answers was last prompt.
-    fn consult(&mut self, voices: &[Voice], direction: usize, cosine: f64) -> (usize, Vec<Option<Stamp>>) {
+    /// The latest moment that the nearest sites behind a direction vouch for.
+    fn consult(&mut self, now: Stamp, voices: &[Voice], direction: usize) -> Option<Stamp> {
         let (mut near, mut living, mut judges) = (0, 0, Vec::new());
-        for (site, voice) in self.sites.iter_mut().zip(voices).filter(|(site, _)| site.cosines[direction] <= cosine) {
+        for (site, voice) in self.sites.iter_mut().zip(voices).filter(|(site, _)| site.is_behind(direction)) {
             site.wanted |= near < KNOWN;
             near += usize::from(!matches!(voice, Voice::Gone));
             if judges.len() < JUDGES && living < KNOWN {
                 site.consulted = true;
-                living += usize::from(matches!(voice, Voice::Silent | Voice::Heard { .. }));
-                if let Voice::Heard { prompt } = voice {
-                    judges.push(*prompt);
-                }
+                living += usize::from(matches!(voice, Voice::Silent | Voice::Heard));
+                judges.extend(matches!(voice, Voice::Heard).then_some(site.word));
             }
         }
-        (living, judges)
+        judges.sort_by(|a, b| b.cmp(a));
+        living.min(NEEDED).checked_sub(1).map_or(Some(now), |last_needed| judges.get(last_needed).copied().flatten())
+    }
+
+    /// If just one site is silent or has risen, the latest moment at which every other was unchanged.
+    ///
+    /// Anyone who can delay packets can bring either about. So the others must show more than they usually do.
+    fn weigh_without_one(&mut self, now: Stamp, voices: &[Voice]) -> Option<Stamp> {
+        let all = &self.witnesses;
+        // A start is where a move is likeliest, so it gets no allowance for a witness's own routes.
+        let risen = |site: &Site| site.last(all, |heard| heard.risen).filter(|_| self.beyond_doubt);
+        let (odd, others): (Vec<_>, Vec<_>) = (self.sites.iter_mut().zip(voices))
+            .filter(|(site, voice)| site.consulted && matches!(voice, Voice::Silent | Voice::Heard))
+            .partition(|(site, voice)| matches!(voice, Voice::Silent) || risen(site) > site.word);
+        let [(odd, voice)] = <[_; 1]>::try_from(odd).ok()?;
+        let vouched = if matches!(voice, Voice::Silent) {
+            // Its silence may hide a move of any length, so another must see each move that it would.
+            let is_replaced = |direction| others.iter().any(|(other, _)| other.is_astern(direction));
+            (0..DIRECTIONS).filter(|&direction| odd.is_astern(direction)).all(is_replaced).then_some(now)?
+        } else {
+            odd.word = risen(odd);
+            odd.word?
+        };
+        let mut vouched = Some(vouched);
+        for (site, _) in others {
+            site.word = site.last(all, Heard::unchanged);
+            vouched = vouched.min(site.word);
+        }
+        vouched
     }
 }
 
@@ -281,10 +305,17 @@ impl Site {
         let (sin_lon, cos_lon) = y.atan2(x).sin_cos();
         let (east, north) = (b * cos_lon - a * sin_lon, c * x.hypot(y) - z * (a * cos_lon + b * sin_lon));
         let (bearing, beside) = (east.atan2(north), own.approx_distance_m(place) < SITE_M);
-        let cosines = std::array::from_fn(|direction| {
-            if beside { -1.0 } else { (TAU * direction as f64 / DIRECTIONS as f64 - bearing).cos() }
-        });
-        Self { place, cosines, members: vec![first], consulted: false, wanted: false }
+        let cosines = std::array::from_fn(|direction| (TAU * direction as f64 / DIRECTIONS as f64 - bearing).cos());
+        Self { place, cosines, beside, members: vec![first], word: None, consulted: false, wanted: false }
+    }
+
+    fn is_behind(&self, direction: usize) -> bool {
+        self.beside || self.cosines[direction] <= BEHIND_COSINE
+    }
+
+    /// Whether a move that way would lengthen the way to it at all. One that is beside may be moved along.
+    fn is_astern(&self, direction: usize) -> bool {
+        !self.beside && self.cosines[direction] <= 0.0
     }
 
     fn remembered<'a>(&'a self, all: &'a HashMap<PublicKey, Witness>) -> impl Iterator<Item = &'a Witness> + Clone {
@@ -298,7 +329,7 @@ impl Site {
         if members.clone().next().is_none() {
             Voice::Unknown
         } else if members.clone().any(|witness| !witness.is_silent(now) || doubted && witness.objects()) {
-            Voice::Heard { prompt: self.prompt(all) }
+            Voice::Heard
         } else if members.any(|witness| witness.listed.is_some() && (doubted || !witness.is_lost(now))) {
             Voice::Silent
         } else {
@@ -306,15 +337,14 @@ impl Site {
         }
     }
 
-    fn prompt(&self, all: &HashMap<PublicKey, Witness>) -> Option<Stamp> {
-        self.remembered(all).filter_map(|witness| witness.prompt).max()
+    fn last(&self, all: &HashMap<PublicKey, Witness>, kind: fn(&Heard) -> Option<Stamp>) -> Option<Stamp> {
+        self.remembered(all).filter_map(|witness| kind(&witness.heard)).max()
     }
 
     /// When its word needs renewing, unless it has none to give or is long overdue.
     fn renewal(&self, now: Stamp, started: Stamp, all: &HashMap<PublicKey, Witness>) -> Option<Stamp> {
         self.remembered(all).next().filter(|_| self.consulted)?;
-        let prompt = self.prompt(all);
-        (now < prompt.unwrap_or(started) + EAGER_FOR).then(|| prompt.map_or(now, |prompt| prompt + RENEW_AFTER))
+        (now < self.word.unwrap_or(started) + EAGER_FOR).then(|| self.word.map_or(now, |word| word + RENEW_AFTER))
     }
 
     /// The members to challenge: those not yet timed, and one of the others in turn if the site's word is getting old.
@@ -324,12 +354,11 @@ impl Site {
         let untimed = |key: &&PublicKey| all[*key].needs_timing() && (rested || !all[*key].is_silent(now));
         let mut due: Vec<_> = self.members.iter().filter(|_| self.wanted && learns).filter(untimed).copied().collect();
 
-        let prompt = self.prompt(all);
-        let old = prompt.is_none_or(|prompt| prompt + RENEW_AFTER <= now + TOGETHER);
+        let old = self.word.is_none_or(|word| word + RENEW_AFTER <= now + TOGETHER);
         // A site that is usually prompt gets time to answer before it is asked again.
         let usual_us = self.remembered(all).filter_map(|witness| witness.remembered_us).min();
         let answered = |asked: Stamp| asked + Duration::from_micros(usual_us.unwrap_or(0).into()) <= now;
-        let eager = now < prompt.unwrap_or(started) + EAGER_FOR && asked.is_none_or(answered);
+        let eager = now < self.word.unwrap_or(started) + EAGER_FOR && asked.is_none_or(answered);
         if self.consulted && old && (eager || rested) {
             due.extend(self.remembered(all).min_by_key(|witness| witness.asked).map(|witness| witness.peer.key));
         }

@@ -9,6 +9,10 @@ use alibi_records::snapshot::CircuitKey;
 /// An answer is prompt if it takes at most the remembered time, this part of it, and this much more.
 const SPARE_PART: u32 = 20;
 const SPARE_US: u32 = 1_000;
+/// It is unchanged if it is this near to the remembered time, on either side.
+const UNCHANGED_US: u32 = 500;
+/// An answer that came sooner than that outweighs later ones for this long, since a queue can only add to a time.
+const SOONER_FOR: Duration = Duration::from_secs(8);
 /// A witness is silent once a challenge has gone unanswered for this long.
 pub(crate) const SILENCE: Duration = Duration::from_secs(1);
 /// After this long it is lost: dead or cut off, and not just delayed.
@@ -30,9 +34,7 @@ const MOST_RISE_US: u32 = 5_000;
 pub(crate) struct Certainty {
     /// It is listed at its surveyed place.
     pub learns: bool,
-    /// It has confirmed its place since it started.
-    pub running: bool,
-    /// It is steady too, and has not been suspended since, so it cannot have moved.
+    /// It is steady, and has run without a suspend since it confirmed its place, so it cannot have moved.
     pub settled: bool,
 }
 
@@ -42,8 +44,7 @@ pub(crate) struct Witness {
     pub listed: Option<CircuitKey>,
     pub remembered_us: Option<u32>,
     pub asked: Option<Stamp>,
-    /// When the challenge left that last got a prompt answer.
-    pub prompt: Option<Stamp>,
+    pub heard: Heard,
     /// The run of it whose late answers count. A later run must first be listed, since it may be the one that moved.
     run: Option<CircuitKey>,
     unanswered_since: Option<Stamp>,
@@ -51,6 +52,18 @@ pub(crate) struct Witness {
     /// Its last two answers' times.
     latest_us: [Option<u32>; 2],
     lesson: Lesson,
+}
+
+/// When the challenge left that last got an answer of each kind.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Heard {
+    pub prompt: Option<Stamp>,
+    /// Late, but by no more than the witness's own routes have added.
+    pub risen: Option<Stamp>,
+    unchanged: Option<Stamp>,
+    sooner: Option<Stamp>,
+    /// The most that it has said they added. A steady witness stops saying so once its new times are remembered.
+    owned_us: u32,
 }
 
 /// What this anchor has measured, for the directory to remember.
@@ -67,9 +80,9 @@ struct Lesson {
 
 impl Witness {
     pub fn new(peer: Peer) -> Self {
-        let (listed, remembered_us, asked, prompt, run, unanswered_since, late_in_a_row, latest_us, lesson) =
-            Default::default();
-        Self { peer, listed, remembered_us, asked, prompt, run, unanswered_since, late_in_a_row, latest_us, lesson }
+        let (listed, remembered_us, asked, heard) = Default::default();
+        let (run, unanswered_since, late_in_a_row, latest_us, lesson) = Default::default();
+        Self { peer, listed, remembered_us, asked, heard, run, unanswered_since, late_in_a_row, latest_us, lesson }
     }
 
     pub fn ask(&mut self, now: Stamp) {
@@ -86,15 +99,14 @@ impl Witness {
             }
         }
         let usual_us = self.remembered_us.or(self.lesson.least_us.map(|(least_us, _)| least_us));
-        // A start is where a move is likeliest, so it gets no allowance for the witness's own routes.
-        let excused_us = if own.running { answer.load.rise_us.min(MOST_RISE_US) } else { 0 };
-        let prompt = usual_us
-            .is_some_and(|usual_us| rtt_us.saturating_sub(usual_us) <= usual_us / SPARE_PART + SPARE_US + excused_us);
+        let prompt = usual_us.is_some_and(|usual_us| rtt_us <= longest_prompt_us(usual_us));
         if prompt || self.listed == Some(run) || self.run.is_none_or(|known| known == run) {
             self.latest_us = [self.latest_us[1], Some(rtt_us)];
             (self.run, self.unanswered_since) = (Some(run), None);
             self.late_in_a_row = if prompt { 0 } else { self.late_in_a_row.saturating_add(1) };
-            self.prompt = self.prompt.max(prompt.then_some(sent));
+            if let Some(usual_us) = usual_us {
+                self.heard.take(sent, rtt_us, usual_us, answer.load.rise_us);
+            }
         }
     }
 
@@ -134,6 +146,29 @@ impl Witness {
 
     pub fn unlearn(&mut self) {
         self.lesson = Lesson::default();
+    }
+}
+
+fn longest_prompt_us(usual_us: u32) -> u32 {
+    usual_us.saturating_add(usual_us / SPARE_PART + SPARE_US)
+}
+
+impl Heard {
+    fn take(&mut self, sent: Stamp, rtt_us: u32, usual_us: u32, said_us: u32) {
+        let late_us = rtt_us.saturating_sub(longest_prompt_us(usual_us));
+        self.owned_us = if late_us == 0 { 0 } else { self.owned_us.max(said_us.min(MOST_RISE_US)) };
+        for (last, is_so) in [
+            (&mut self.prompt, late_us == 0),
+            (&mut self.risen, (1..=self.owned_us).contains(&late_us)),
+            (&mut self.unchanged, rtt_us.abs_diff(usual_us) <= UNCHANGED_US),
+            (&mut self.sooner, usual_us.saturating_sub(rtt_us) > UNCHANGED_US),
+        ] {
+            *last = is_so.then_some(sent).max(*last);
+        }
+    }
+
+    pub fn unchanged(&self) -> Option<Stamp> {
+        self.unchanged.filter(|&unchanged| self.sooner.is_none_or(|sooner| sooner + SOONER_FOR <= unchanged))
     }
 }
 

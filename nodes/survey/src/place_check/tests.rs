@@ -1,5 +1,7 @@
 //! One anchor on virtual time, among others that answer from where they truly are.
 
+mod moves;
+
 use std::sync::Arc;
 
 use alibi_base::Peer;
@@ -8,7 +10,7 @@ use alibi_proof::Disc;
 use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{Entry, Kind};
 
-use alibi_world::{Links, Options, Place, Settings, generate};
+use alibi_world::{Links, Place, Settings};
 
 use super::*;
 
@@ -34,6 +36,7 @@ const WORLD: [&str; 16] = [
 ];
 const MOROCCO: &str = "31.6,-8.0";
 
+#[derive(Clone)]
 struct Other {
     surveyed: Point,
     truth: Point,
@@ -45,12 +48,13 @@ struct Other {
     said_us: u32,
 }
 
+#[derive(Clone)]
 struct Scene {
     now: Stamp,
     anchors: Vec<Other>,
     memory: HashMap<PublicKey, u32>,
     check: PlaceCheck,
-    links: Links,
+    links: Arc<Links>,
     steady: bool,
 }
 
@@ -59,22 +63,25 @@ fn peer(number: u8) -> Peer {
 }
 
 impl Scene {
-    /// A network in which the first anchor has learned its times.
     fn new(places: &[&str]) -> Self {
-        let anchor = |place: &&str| {
-            let surveyed = place.parse().unwrap();
-            Other { surveyed, truth: surveyed, run: 0, listed_run: Some(0), alive: true, added_us: 0, said_us: 0 }
+        let places: Vec<Point> = places.iter().map(|place| place.parse().unwrap()).collect();
+        Self::on(Links::new(&Settings::default()).unwrap().into(), &places)
+    }
+
+    /// A network in which the first anchor has learned its times.
+    fn on(links: Arc<Links>, places: &[Point]) -> Self {
+        let anchor = |&surveyed: &Point| Other {
+            surveyed,
+            truth: surveyed,
+            run: 0,
+            listed_run: Some(0),
+            alive: true,
+            added_us: 0,
+            said_us: 0,
         };
         let (anchors, now): (Vec<_>, _) = (places.iter().map(anchor).collect(), Stamp::default() + RETRY);
         let check = PlaceCheck::new(now, peer(0).key, CircuitKey([0; 32]), anchors[0].surveyed, Recalled::default());
-        let mut scene = Self {
-            now,
-            anchors,
-            memory: HashMap::default(),
-            check,
-            links: Links::new(&Settings::default()).unwrap(),
-            steady: false,
-        };
+        let mut scene = Self { now, anchors, memory: HashMap::default(), check, links, steady: false };
         assert_eq!(scene.run(10, |_| 0), 100);
         scene
     }
@@ -118,9 +125,7 @@ impl Scene {
                 let other = &self.anchors[usize::from(node.0[0])];
                 if other.alive {
                     answers += 1;
-                    let [here, there] = [self.anchors[0].truth, other.truth].map(|at| Place::new(at.lat(), at.lon()));
-                    let rtt_us =
-                        (self.links.plain(here, there).delay_us + self.links.plain(there, here).delay_us) as u64;
+                    let rtt_us = self.rtt_us(self.anchors[0].truth, other.truth);
                     let answer = Answer {
                         nonce,
                         circuit_key: [other.run; 32],
@@ -141,6 +146,11 @@ impl Scene {
             self.now < self.check.confirmed_until()
         };
         (0..seconds * 10).filter(step).count()
+    }
+
+    fn rtt_us(&self, here: Point, there: Point) -> u64 {
+        let [here, there] = [here, there].map(|at| Place::new(at.lat(), at.lon()));
+        (self.links.plain(here, there).delay_us + self.links.plain(there, here).delay_us) as u64
     }
 
     fn go(&mut self, number: usize, place: &str) {
@@ -210,8 +220,11 @@ fn anchors_that_all_start_at_once_confirm_each_other() {
 fn anchors_moved_together_do_not_vouch_for_each_other() {
     let mut scene = Scene::new(&[WORLD[0], WORLD[0], WORLD[0], WORLD[0], WORLD[3]]);
     (0..4).for_each(|number| scene.go(number, MOROCCO));
-    scene.restart();
-    assert_eq!(scene.run(30, |_| 0), 0);
+    for alive in [true, false] {
+        scene.anchors[4].alive = alive;
+        scene.restart();
+        assert_eq!(scene.run(30, |_| 0), 0);
+    }
 }
 
 #[test]
@@ -286,31 +299,4 @@ fn a_restart_does_not_wait_for_a_dead_witness_that_another_can_replace() {
         scene.restart();
         assert!(scene.run(10, |_| 0) >= 80, "with {} dead", places[dead]);
     }
-}
-
-/// Restarts each of `fenwater`'s anchors at eight places around its own, with no added delay, which is the worst case.
-#[test]
-#[ignore = "a measurement"]
-fn how_far_an_anchor_can_move_unseen() {
-    let world = generate("fenwater", &Options { scale: 0.01, ..Options::default() }).unwrap();
-    let places = world.endpoints.iter().map(|end| end.place).chain(world.landmarks().map(|relay| relay.place));
-    let mut places: Vec<String> = places.map(|place| format!("{},{}", place.lat, place.lon)).collect();
-    let mut unseen = [0, 100, 200, 300, 500, 700, 1000, 1500, 2000, 3000].map(|km| (km, 0));
-    for _ in 0..places.len() {
-        places.rotate_left(1);
-        let mut scene = Scene::new(&places.iter().map(String::as_str).collect::<Vec<_>>());
-        let home = scene.anchors[0].surveyed;
-        for (km, count) in &mut unseen {
-            for bearing in (0..8).map(|eighth| TAU * f64::from(eighth) / 8.0) {
-                let degrees = f64::from(*km) / 111.0;
-                let lon = home.lon() + degrees * bearing.sin() / home.lat().to_radians().cos();
-                let lat = (home.lat() + degrees * bearing.cos()).clamp(-90.0, 90.0);
-                scene.anchors[0].truth = Point::from_degrees(lat, (lon + 540.0) % 360.0 - 180.0).unwrap();
-                scene.restart();
-                *count += usize::from(scene.run(1, |_| 0) > 0);
-            }
-        }
-    }
-    println!("of {} moves of each length, (km, unseen): {unseen:?}", 8 * places.len());
-    assert_eq!(unseen[0].1, 8 * places.len());
 }
