@@ -67,7 +67,7 @@ impl Session {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
         }
         if wanted.iter().any(|(group, _)| group.shard.is_none()) {
-            tell("An anchor that was surveyed after the copy, or out of service, waits for `resurvey`: see `alibi status`.".into());
+            tell("An anchor that was surveyed after the copy, was out of service or has lost its disk, waits for `resurvey`: see `alibi status`.".into());
         }
         self.folder.fill_homes(&wanted).await
     }

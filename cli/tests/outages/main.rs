@@ -6,26 +6,11 @@ mod switch;
 
 use std::fs;
 
-use common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, THIS_BUILD, VOLUNTEERS, echo_service, eventually};
+use common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, VOLUNTEERS, echo_service, eventually};
 use serde_json::Value;
-use switch::Switch;
+use switch::start;
 
 const ENDPOINT: u16 = 7400;
-
-fn start() -> (Network, Switch) {
-    let mut network = Network::empty(common::own_ip(), THIS_BUILD.into());
-    let switch = Switch::start(network.ip);
-    let (seams, faults) = (switch.clone(), network.path("faults"));
-    network.environment = Box::new(move |arguments| {
-        let home = arguments.iter().skip_while(|word| **word != "--home").nth(1);
-        let port = home.and_then(|home| home.rsplit('-').next()?.parse().ok()).unwrap_or(0);
-        let faults = format!("{}-{port}", faults.display());
-        vec![(alibi_net::seam::VARIABLE, seams.seam(port).to_string()), ("ALIBI_DISK_FAULTS", faults)]
-    });
-    let network = network.found(&format!("services.echo.address = \"{}\"", echo_service()));
-    network.join("ana");
-    (network, switch)
-}
 
 fn status(network: &Network) -> Value {
     let ran = network.run(&["status", "--json"]);

@@ -1,34 +1,61 @@
-//! Carries a test network's packets, by the seam that the lab uses, and loses those between chosen nodes.
+//! Carries a test network's packets, by the seam that the lab uses, and loses or delays those of chosen nodes.
+#![allow(dead_code, reason = "each test program uses a part")]
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
 
 use alibi_net::seam::{Frame, Seam};
 
+use crate::common::{Network, THIS_BUILD, echo_service, own_ip};
+
 /// A node's other sockets send from an address that starts so, and ends with the node's port.
 const OTHER_SOCKETS: u32 = 0x7fff_0000;
+
+/// A network on a switch, with a reporter called `ana`.
+pub fn start() -> (Network, Switch) {
+    let mut network = Network::empty(own_ip(), THIS_BUILD.into());
+    let switch = Switch::start(network.ip);
+    let (seams, faults) = (switch.clone(), network.path("faults"));
+    network.environment = Box::new(move |arguments| {
+        let home = arguments.iter().skip_while(|word| **word != "--home").nth(1);
+        let port = home.and_then(|home| home.rsplit('-').next()?.parse().ok()).unwrap_or(0);
+        let faults = format!("{}-{port}", faults.display());
+        vec![(alibi_net::seam::VARIABLE, seams.seam(port).to_string()), ("ALIBI_DISK_FAULTS", faults)]
+    });
+    let network = network.found(&format!("services.echo.address = \"{}\"", echo_service()));
+    network.join("ana");
+    (network, switch)
+}
 
 /// Nodes go by their ports.
 #[derive(Clone)]
 pub struct Switch {
     address: SocketAddrV4,
     cuts: Arc<Mutex<HashSet<(u16, u16)>>>,
+    delays: Arc<Mutex<HashMap<u16, Duration>>>,
 }
 
 impl Switch {
-    pub fn start(ip: Ipv4Addr) -> Self {
-        let socket = UdpSocket::bind((ip, 0)).unwrap();
+    fn start(ip: Ipv4Addr) -> Self {
+        let socket = Arc::new(UdpSocket::bind((ip, 0)).unwrap());
         let SocketAddr::V4(address) = socket.local_addr().unwrap() else { unreachable!() };
-        let switch = Self { address, cuts: Arc::default() };
-        let cuts = switch.cuts.clone();
-        std::thread::spawn(move || {
+        let switch = Self { address, cuts: Arc::default(), delays: Arc::default() };
+        let Self { cuts, delays, .. } = switch.clone();
+        thread::spawn(move || {
             let mut datagram = vec![0; 1 << 16];
             while let Ok(length) = socket.recv(&mut datagram) {
                 let mut frames = &datagram[..length];
                 while let Some((frame, _, rest)) = Frame::read(frames) {
                     if !cuts.lock().unwrap().contains(&(node_at(frame.from), node_at(frame.to))) {
-                        socket.send_to(&frames[..frames.len() - rest.len()], frame.to).ok();
+                        let (socket, bytes) = (socket.clone(), frames[..frames.len() - rest.len()].to_vec());
+                        let send = move || drop(socket.send_to(&bytes, frame.to));
+                        match delays.lock().unwrap().get(&node_at(frame.from)) {
+                            Some(&delay) => drop(thread::spawn(move || (thread::sleep(delay), send()))),
+                            None => send(),
+                        }
                     }
                     frames = rest;
                 }
@@ -38,13 +65,18 @@ impl Switch {
     }
 
     /// For the node with this port, or for a command with 0.
-    pub fn seam(&self, node: u16) -> Seam {
+    fn seam(&self, node: u16) -> Seam {
         Seam { earth: self.address, workers: 1, own: Ipv4Addr::from_bits(OTHER_SOCKETS + u32::from(node.max(1))) }
     }
 
     /// Loses what these nodes send to those.
     pub fn cut(&self, from: &[u16], to: &[u16]) {
         self.cuts.lock().unwrap().extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));
+    }
+
+    /// Sets how long what a node sends is held.
+    pub fn delay(&self, node: u16, ms: u64) {
+        self.delays.lock().unwrap().insert(node, Duration::from_millis(ms));
     }
 
     pub fn heal(&self) {

@@ -120,8 +120,16 @@ impl Request {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    Ticket { nonce: u64, ticket: Ticket },
-    Standing { nonce: u64, standing: Standing },
+    Ticket {
+        nonce: u64,
+        ticket: Ticket,
+    },
+    Standing {
+        nonce: u64,
+        standing: Standing,
+    },
+    /// Unasked, from a directory that was restored and may have forgotten the node.
+    Again,
 }
 
 /// Whether the directory lists a node, and if not, why.
@@ -144,11 +152,15 @@ pub enum Standing {
     Version(Mismatch),
     /// A landmark or endpoint no longer reaches the others as quickly as it did after its survey.
     Unconfirmed,
+    /// A landmark or endpoint of which the directory has lost its latest word.
+    Forgotten,
+    /// A volunteer that is listed as a restored directory had it, and has not registered since.
+    Unheard,
 }
 
 impl Standing {
     pub fn is_listed(self) -> bool {
-        matches!(self, Self::Volunteer | Self::Landmark | Self::Endpoint)
+        matches!(self, Self::Volunteer | Self::Landmark | Self::Endpoint | Self::Unheard)
     }
 }
 
@@ -165,6 +177,11 @@ impl std::fmt::Display for Standing {
                 "not listed: other anchors answer it later than after its survey, or not at all; if it has moved or \
                  its routes have changed, check its place and run `alibi admin resurvey`"
             }
+            Self::Forgotten => {
+                "suspended by a restore of the directory, or its old disks, which may have forgotten a move: check \
+                 its place and run `alibi admin resurvey`"
+            }
+            Self::Unheard => "listed as a volunteer relay, but not heard from since the directory was restored",
             Self::Banned => "not listed: the network's operator banned it",
             Self::Full => "not listed: too many relays are registered, in all or at this address",
             Self::Version(mismatch) => return write!(f, "not listed: the directory {mismatch}"),
@@ -179,6 +196,7 @@ pub struct Registrar {
     registries: Vec<SocketAddr>,
     nonce: u64,
     due: Stamp,
+    asked: Stamp,
     retry: Duration,
     /// When the latest standing came; `None` while a registration is under way.
     settled: Option<Stamp>,
@@ -207,6 +225,7 @@ impl Registrar {
             registries,
             nonce,
             due,
+            asked: due,
             retry: FIRST_RETRY,
             settled: None,
             standing: None,
@@ -258,7 +277,7 @@ impl Registrar {
             self.due = now + HOLD_POLL;
             return Vec::new();
         }
-        (self.settled, self.asking) = (None, true);
+        (self.settled, self.asking, self.asked) = (None, true, now);
         self.due = now + self.jittered(self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
         let ask = Request { nonce: self.nonce, registration: None }.encode();
@@ -285,6 +304,12 @@ impl Registrar {
                 (self.standing, self.settled) = (Some(standing), Some(now));
                 let wait = if self.confirmation.is_some() { ANCHOR_RETRY } else { NEGLECT };
                 (self.nonce, self.retry, self.due) = (self.random.random(), FIRST_RETRY, now + self.jittered(wait));
+                None
+            }
+            // Anyone can forge this, so it never makes the node ask more often than a first retry would.
+            Answer::Again if self.confirmation.is_none() => {
+                self.due = self.due.min(now.max(self.asked + FIRST_RETRY) + self.jittered(FIRST_RETRY));
+                self.settled = None;
                 None
             }
             _ => None,

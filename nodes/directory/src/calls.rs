@@ -1,5 +1,6 @@
 //! What a directory replica can be asked. Every call may be repeated safely.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
 use crate::view::Event;
-use crate::{FOLLOW_WAIT, Finding, Learned, Recalled, View};
+use crate::{FOLLOW_WAIT, Finding, Learned, Recalled, Testimony, View};
 
 macro_rules! call {
     ($call:ty, $name:literal, $reply:ty, $max_request:expr $(, $more:item)?) => {
@@ -81,6 +82,15 @@ call!(Report, "directory.report", (), 4 << 20);
 #[derive(Serialize, Deserialize)]
 pub struct Remember(pub Learned);
 call!(Remember, "directory.remember", Recalled, 1 << 20);
+
+/// From an anchor. The reply says whether the directory has gone back without a restore.
+#[derive(Serialize, Deserialize)]
+pub struct Testify {
+    pub testimony: Testimony,
+    /// The nodes that its snapshot listed and the present one lacks. They are asked to register again.
+    pub lost: Vec<SocketAddr>,
+}
+call!(Testify, "directory.testify", bool, 8 << 20);
 
 /// From a log replica: whether its shard is full.
 #[derive(Serialize, Deserialize)]

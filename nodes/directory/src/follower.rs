@@ -14,7 +14,7 @@ use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{broadcast, watch};
 
-use crate::calls::{Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull};
+use crate::calls::{Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
 use crate::view::Event;
 use crate::{Error, Finding, Learned, Recalled, View};
 
@@ -48,6 +48,8 @@ struct Following {
     read: watch::Sender<Option<Read>>,
     /// While the directory is behind this view, as on old disks: the last read of it, and the roster that it had.
     behind: Mutex<Option<(Read, Arc<Roster>)>>,
+    /// The view as it was when the directory first stopped following on from it.
+    before_gap: Mutex<Option<View>>,
     updates: broadcast::Sender<Update>,
     /// The last that the view had, the newest last.
     snapshots: Mutex<VecDeque<(SignedHead, Arc<Anchors>)>>,
@@ -63,6 +65,7 @@ impl Follower {
             view: RwLock::default(),
             read: watch::Sender::new(None),
             behind: Mutex::default(),
+            before_gap: Mutex::default(),
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
@@ -137,8 +140,22 @@ impl Follower {
     }
 
     /// For anchors: adds to the timings that confirm this one's place, and returns them all.
+    ///
+    /// If they are from a directory that has lost its latest history, [`Self::take_view_before_gap`] shows it by then.
     pub async fn remember(&self, learned: Learned) -> Result<Recalled, Error> {
-        self.0.group.call(&Remember(learned), TIMEOUT).await
+        let recalled = self.0.group.call(&Remember(learned), TIMEOUT).await?;
+        self.refresh().await.map(|()| recalled)
+    }
+
+    /// The view before the first gap since the last call. The directory may have been restored, or have gone back, or
+    /// this node may only have fallen far behind.
+    pub fn take_view_before_gap(&self) -> Option<View> {
+        self.0.before_gap.lock().take()
+    }
+
+    /// For anchors.
+    pub async fn testify(&self, call: &Testify) -> Result<bool, Error> {
+        self.0.group.call(call, TIMEOUT).await
     }
 
     /// For log replicas: has sessions start on other shards than this one's, or on it again.
@@ -190,6 +207,8 @@ impl Following {
         if let Some(roster) = refused {
             if behind.is_none() {
                 tracing::error!(snapshot = newest, "the directory has gone back behind this node; refusing it");
+                let view = self.view.read_recursive().clone();
+                self.before_gap.lock().get_or_insert(view);
             }
             if behind.as_ref().is_none_or(|(last, _)| *last < read) {
                 *behind = Some((read, roster));
@@ -205,7 +224,10 @@ impl Following {
     fn take_whole(&self, whole: View) {
         let mut view = self.view.write();
         if whole.position > view.position || (whole.position == view.position && whole.head != view.head) {
-            *view = whole;
+            let before = std::mem::replace(&mut *view, whole);
+            if before.head.is_some() {
+                self.before_gap.lock().get_or_insert(before);
+            }
             self.announce(&view, Update::Reset);
         }
     }

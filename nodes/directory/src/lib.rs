@@ -6,6 +6,7 @@
 mod admin;
 pub mod calls;
 mod checkup;
+mod doubts;
 mod follower;
 mod history;
 mod listing;
@@ -20,6 +21,7 @@ mod view;
 pub use admin::{Admin, log_shards};
 pub use alibi_replica::GroupError as Error;
 pub use checkup::{Checkup, Examine};
+pub use doubts::Testimony;
 pub use follower::{Follower, Read, Update};
 pub use listing::{Application, Fault, Finding, Listing};
 pub use memory::{Learned, Recalled};

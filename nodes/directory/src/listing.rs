@@ -11,6 +11,7 @@ use alibi_records::{Scope, merkle};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
+use crate::doubts::Doubts;
 
 /// Anyone may register, so the table is bounded, and one machine cannot fill it.
 const MAX_VOLUNTEERS: usize = 200_000;
@@ -58,9 +59,45 @@ pub struct Listing {
     records: BTreeMap<PublicKey, Record>,
     /// Records that are not absent, by address.
     crowding: BTreeMap<IpAddr, u32>,
+    /// Saved apart, since older formats lack it.
+    #[serde(skip)]
+    doubts: Doubts,
+}
+
+pub(crate) fn anchors_of(roster: &Roster) -> impl Iterator<Item = PublicKey> {
+    roster.nodes().filter(|node| node.role.surveyed().is_some()).map(|anchor| anchor.key)
 }
 
 impl Listing {
+    pub(crate) fn with_doubts(self, doubts: Doubts) -> Self {
+        Self { doubts, ..self }
+    }
+
+    pub(crate) fn doubts(&self) -> &Doubts {
+        &self.doubts
+    }
+
+    pub(crate) fn change_doubts(&mut self) -> &mut Doubts {
+        self.position += 1;
+        &mut self.doubts
+    }
+
+    pub(crate) fn surveyed(&mut self, key: &PublicKey) {
+        self.doubts.surveyed(key);
+    }
+
+    pub(crate) fn restored(&mut self, roster: &Roster) {
+        let is_volunteer =
+            |(key, record): &(&PublicKey, &Record)| self.standing(key, record, roster) == Standing::Volunteer;
+        let volunteers = self.records.iter().filter(is_volunteer).map(|(key, _)| *key).collect();
+        *self.change_doubts() = Doubts::restored(anchors_of(roster), volunteers);
+    }
+
+    /// The addresses of the volunteers that have not registered since a restore.
+    pub(crate) fn unheard(&self) -> Vec<SocketAddr> {
+        self.doubts.volunteers.iter().filter_map(|key| Some(self.last_run(key)?.0)).collect()
+    }
+
     pub fn position(&self) -> u64 {
         self.position
     }
@@ -69,7 +106,8 @@ impl Listing {
     pub fn settled(&self, application: &Application, roster: &Roster) -> Option<Standing> {
         let record = self.records.get(&application.key)?;
         let same = (record.ip, &record.descriptor) == (application.ip, &application.descriptor);
-        (same && !record.is_absent()).then(|| record.standing(&application.key, roster))
+        let heard = !record.is_absent() && !self.doubts.volunteers.contains(&application.key);
+        (same && heard).then(|| self.standing(&application.key, record, roster))
     }
 
     /// `None` if the ticket is older than what is on record, and the node must ask again.
@@ -92,7 +130,7 @@ impl Listing {
             return Some(Standing::Full);
         }
         let record = Record { ip, descriptor, fault: contradicted.then_some(Fault::Contradicted), changed_at: 0 };
-        let standing = record.standing(&key, roster);
+        let standing = self.standing(&key, &record, roster);
         self.replace(key, Some(record));
         Some(standing)
     }
@@ -132,6 +170,7 @@ impl Listing {
 
     fn replace(&mut self, key: PublicKey, new: Option<Record>) {
         self.position += 1;
+        self.doubts.volunteers.remove(&key);
         if let Some(old) = self.records.remove(&key).filter(|old| !old.is_absent()) {
             match self.crowding.get_mut(&old.ip) {
                 Some(count) if *count > 1 => *count -= 1,
@@ -154,16 +193,19 @@ impl Listing {
 
     /// Whether the next snapshot will list a node.
     pub fn lists(&self, key: &PublicKey, roster: &Roster) -> bool {
-        self.records.get(key).is_some_and(|record| record.standing(key, roster).is_listed())
+        self.records.get(key).is_some_and(|record| self.entry(key, record, roster).is_ok())
     }
 
     pub fn standings<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = (PublicKey, Standing)> + 'a {
-        self.records.iter().map(|(key, record)| (*key, record.standing(key, roster)))
+        self.records.iter().map(|(key, record)| match self.standing(key, record, roster) {
+            Standing::Volunteer if self.doubts.volunteers.contains(key) => (*key, Standing::Unheard),
+            standing => (*key, standing),
+        })
     }
 
     /// Whether the next snapshot's anchors would differ from the view's.
     pub fn changes_anchors(&self, view: &View) -> bool {
-        let entry = |node: &Member| self.records.get(&node.key)?.entry(&node.key, &view.roster).ok();
+        let entry = |node: &Member| self.entry(&node.key, self.records.get(&node.key)?, &view.roster).ok();
         let wanted: Vec<Entry> = view.roster.nodes().filter_map(entry).filter(Entry::is_anchor).collect();
         !wanted.iter().eq(view.anchors.entries())
     }
@@ -173,7 +215,7 @@ impl Listing {
         let wanted: BTreeMap<PublicKey, Entry> = self
             .records
             .iter()
-            .filter_map(|(key, record)| Some((*key, record.entry(key, &view.roster).ok()?)))
+            .filter_map(|(key, record)| Some((*key, self.entry(key, record, &view.roster).ok()?)))
             .collect();
         let listed: Vec<Entry> = wanted.values().filter(|e| view.entries.get(&e.key) != Some(e)).cloned().collect();
         let dropped: Vec<PublicKey> = view.entries.keys().filter(|key| !wanted.contains_key(key)).copied().collect();
@@ -193,6 +235,21 @@ impl Listing {
         };
         Some(Delta { head: head.sign(signing_key), listed, dropped })
     }
+
+    fn standing(&self, key: &PublicKey, record: &Record, roster: &Roster) -> Standing {
+        match self.entry(key, record, roster).map(|entry| entry.kind) {
+            Ok(Kind::Volunteer { .. }) => Standing::Volunteer,
+            Ok(Kind::Landmark { .. }) => Standing::Landmark,
+            Ok(Kind::Endpoint { .. }) => Standing::Endpoint,
+            Err(standing) => standing,
+        }
+    }
+
+    /// A node's entry, or why it has none.
+    fn entry(&self, key: &PublicKey, record: &Record, roster: &Roster) -> Result<Entry, Standing> {
+        let entry = record.entry(key, roster)?;
+        if self.doubts.suspends(key) { Err(Standing::Forgotten) } else { Ok(entry) }
+    }
 }
 
 impl Record {
@@ -201,16 +258,6 @@ impl Record {
         matches!(self.fault, Some(Fault::Silent | Fault::Unconfirmed))
     }
 
-    fn standing(&self, key: &PublicKey, roster: &Roster) -> Standing {
-        match self.entry(key, roster).map(|entry| entry.kind) {
-            Ok(Kind::Volunteer { .. }) => Standing::Volunteer,
-            Ok(Kind::Landmark { .. }) => Standing::Landmark,
-            Ok(Kind::Endpoint { .. }) => Standing::Endpoint,
-            Err(standing) => standing,
-        }
-    }
-
-    /// Its entry, or why it has none.
     fn entry(&self, key: &PublicKey, roster: &Roster) -> Result<Entry, Standing> {
         let Descriptor { port, ipv6, circuit_key, claimed, capacity, endorsement } = self.descriptor;
         if [key, &endorsement.operator].iter().any(|key| roster.role(key) == Some(&Role::Banned)) {

@@ -43,14 +43,14 @@ impl Memory {
         self.rtts_us.get(anchor).into_iter().flatten()
     }
 
-    /// A remembered time only ever falls, unless the anchor is steady, and so knows that it has not moved.
-    pub fn learn(&mut self, anchor: PublicKey, steady: bool, learned: Learned) {
+    /// A remembered time `may_rise` only if the anchor knows that it has not moved, as a steady one does.
+    pub fn learn(&mut self, anchor: PublicKey, may_rise: bool, learned: Learned) {
         if learned.epoch == self.epoch {
             let known = self.rtts_us.entry(anchor).or_default();
             for (witness, rtt_us) in learned.rtts_us {
                 known
                     .entry(witness)
-                    .and_modify(|known| *known = if steady { rtt_us } else { rtt_us.min(*known) })
+                    .and_modify(|known| *known = if may_rise { rtt_us } else { rtt_us.min(*known) })
                     .or_insert(rtt_us);
             }
         }

@@ -13,12 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::{
     ChangeRoster, Feed, Follow, GetDeltas, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember, Report,
-    SetFull,
+    SetFull, Testify,
 };
 use crate::checkup::Examine;
 use crate::history::History;
 use crate::reads::Reads;
-use crate::registry;
+use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
 
 /// The least time between snapshots.
@@ -63,9 +63,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         node.ready_when(|| false);
         let options = Options { data: home.data(), members: network.directory_peers(), operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;
-        registry::start(own.registry, &signing_key, &node, &network, replica.clone())?;
-        Server { node: node.clone(), replica: replica.clone(), network: Arc::new(network), reads: Arc::default() }
-            .serve_all();
+        let reminder = registry::start(own.registry, &signing_key, &node, &network, replica.clone())?;
+        let (network, reads) = (Arc::new(network), Arc::default());
+        Server { node: node.clone(), replica: replica.clone(), network, reads, reminder }.serve_all();
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
         let own = replica.clone();
@@ -112,6 +112,7 @@ struct Server {
     replica: Replica<State>,
     network: Arc<Network>,
     reads: Arc<Reads>,
+    reminder: Reminder,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -206,6 +207,7 @@ impl Server {
             }
             server.replica.local(|state| state.recall(&anchor))
         });
+        self.serve(Callers::Surveyors, Self::hear);
         self.serve(Callers::Gatekeepers, |server, replica, SetFull(full)| async move {
             server.replica.propose(&Command::SetFull { replica, full }).await.map(drop)
         });
@@ -236,6 +238,30 @@ impl Server {
         let with_people = self.allows(Callers::Gatekeepers, &caller);
         let feed = self.replica.local(|state| (!state.is_stale()).then(|| state.feed(after, with_people)))?;
         feed.ok_or(Unavailable::CatchingUp)
+    }
+
+    async fn hear(self, anchor: PublicKey, Testify { testimony, lost }: Testify) -> Result<bool, Unavailable> {
+        // One that a node read from its disk may be damaged.
+        let Ok(head) = testimony.head.verify(&self.network.snapshot_keys).map(|_| testimony.head.head) else {
+            return Ok(false);
+        };
+        let (restored, position) =
+            self.replica.read(|state| (state.is_before_restore(head.number), state.view.position)).await?;
+        if restored {
+            self.reminder.send(&lost);
+            return self
+                .replica
+                .propose(&Command::Testify { anchor, testimony: testimony.into() })
+                .await
+                .map(|_| false);
+        }
+        let known = self.read_history(head.number, move |history| history.snapshot(head.number)).await?;
+        let gone_back = position < testimony.position || known.is_none_or(|(known, _)| known.head != head);
+        if gone_back {
+            tracing::error!("the directory is on old disks, so it suspends every anchor; run `alibi admin restore`");
+            self.replica.propose(&Command::GoneBack(testimony.position)).await?;
+        }
+        Ok(gone_back)
     }
 
     /// Gives `read` the files.

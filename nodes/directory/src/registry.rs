@@ -24,6 +24,8 @@ use crate::state::State;
 /// Applications beyond this are dropped, and their senders try again.
 const MAX_WAITING: usize = 8192;
 const BATCH: usize = 2048;
+/// How often a volunteer that has not registered since a restore is asked to.
+const REMIND_EVERY: Duration = Duration::from_millis(500);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Waiting {
@@ -40,6 +42,27 @@ struct Registry {
     waiting: mpsc::Sender<Waiting>,
 }
 
+/// Asks nodes to register again.
+#[derive(Clone)]
+pub struct Reminder(Arc<Socket>);
+
+impl Reminder {
+    pub fn send(&self, nodes: &[SocketAddr]) {
+        let (mut outbox, again) = (Outbox::default(), codec::encode(&Answer::Again));
+        nodes.iter().for_each(|node| outbox.push(*node, None, 0, &again));
+        self.0.send(&mut outbox);
+    }
+
+    async fn remind_unheard(self, replica: Replica<State>) {
+        loop {
+            tokio::time::sleep(REMIND_EVERY).await;
+            if replica.leading().is_ok() {
+                self.send(&replica.local(|state| state.listing.unheard()).unwrap_or_default());
+            }
+        }
+    }
+}
+
 /// Starts a thread that reads the port, and a task that passes applications to the leader.
 pub fn start(
     address: SocketAddr,
@@ -47,8 +70,10 @@ pub fn start(
     node: &Node,
     network: &Network,
     replica: Replica<State>,
-) -> io::Result<()> {
+) -> io::Result<Reminder> {
     let socket = Arc::new(Socket::bind(address)?);
+    let reminder = Reminder(socket.clone());
+    tokio::spawn(reminder.clone().remind_unheard(replica.clone()));
     let (waiting, queue) = mpsc::channel(MAX_WAITING);
     tokio::spawn(commit(queue, Group::new(node, &network.directory_peers()), socket.clone()));
     let seal_key = hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0);
@@ -66,7 +91,7 @@ pub fn start(
             socket.send(&mut outbox);
         }
     })?;
-    Ok(())
+    Ok(reminder)
 }
 
 impl Registry {

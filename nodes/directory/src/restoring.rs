@@ -9,6 +9,7 @@ use alibi_records::snapshot::SnapshotId;
 use serde::{Deserialize, Serialize};
 
 use crate::View;
+use crate::listing::anchors_of;
 use crate::state::Command;
 
 /// A roster is sent in this many parts, so that each fits in a command.
@@ -26,12 +27,11 @@ pub struct Seen {
 
 impl Seen {
     pub fn of(view: &View) -> Self {
-        let anchors = view.roster.nodes().filter(|node| node.role.surveyed().is_some()).map(|anchor| anchor.key);
         Self {
             position: view.position,
             snapshot: view.snapshot(),
             members: view.roster.members().cloned().collect(),
-            unlisted: anchors.filter(|key| view.anchors.get(key).is_none()).collect(),
+            unlisted: anchors_of(&view.roster).filter(|key| view.anchors.get(key).is_none()).collect(),
         }
     }
 }
@@ -62,6 +62,6 @@ pub async fn restore(source: &Path, data: &Path, replicas: &[Peer], seen: &Seen,
         part.unlisted = seen.unlisted.iter().filter(|key| part.covers(key)).copied().collect();
         Command::Recall(part)
     };
-    let then: Vec<_> = (0..PARTS).map(recall).chain([Command::Leap { start }]).collect();
+    let then: Vec<_> = (0..PARTS).map(recall).chain([Command::Leap { start }, Command::Doubt]).collect();
     alibi_replica::restore(source, data, replicas, start, &then).await
 }

@@ -12,15 +12,16 @@ use alibi_replica::{Files, Machine};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Feed;
+use crate::doubts::Doubts;
 use crate::history::History;
-use crate::listing::{Application, Listing};
+use crate::listing::{Application, Listing, anchors_of};
 use crate::memory::Memory;
 use crate::restoring::RosterPart;
 use crate::view::Event;
-use crate::{Fault, Finding, Learned, Recalled, View};
+use crate::{Fault, Finding, Learned, Recalled, Testimony, View};
 
-/// Format 2 lacks what restores leave, and format 1 the memory of anchors' timings too.
-const FORMAT: u8 = 3;
+/// Format 3 lacks the doubts, format 2 all that restores leave, and format 1 the memory of anchors' timings too.
+const FORMAT: u8 = 4;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
 
@@ -33,7 +34,7 @@ pub struct State {
     pub founded: bool,
     /// Where the last restore had snapshots count on from.
     leapt_to: u64,
-    /// Anchors that may have moved since the copy from which the directory was restored. They wait for a survey.
+    /// Anchors that the operator knew at a restore to have been surveyed or unlisted since the copy. They wait for a survey.
     doubted: BTreeSet<PublicKey>,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
@@ -70,6 +71,14 @@ pub enum Command {
         replica: PublicKey,
         full: bool,
     },
+    /// Follows [`Command::Leap`].
+    Doubt,
+    Testify {
+        anchor: PublicKey,
+        testimony: Box<Testimony>,
+    },
+    /// An anchor has seen this position, and the directory has lost it without a restore.
+    GoneBack(u64),
 }
 
 impl Machine for State {
@@ -79,14 +88,20 @@ impl Machine for State {
     type Outcome = Vec<Option<Standing>>;
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
+        let mut doubts = Doubts::default();
         let decoded = match saved {
             None => Ok(Default::default()),
-            Some([FORMAT, state @ ..]) => codec::decode(state),
+            Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
+                doubts = saved;
+                older
+            }),
+            Some([3, state @ ..]) => codec::decode(state),
             Some([2, state @ ..]) => codec::decode(state).map(|(first, memory)| (first, memory, Default::default())),
             Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Memory::default(), Default::default())),
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
         let ((view, listing, founded), memory, (leapt_to, doubted)) = decoded.map_err(io::Error::other)?;
+        let listing = Listing::with_doubts(listing, doubts);
         Ok(Self { view, listing, memory, founded, leapt_to, doubted, history: History(files), recent: VecDeque::new() })
     }
 
@@ -98,7 +113,10 @@ impl Machine for State {
             }
             Command::Found(_) => {}
             Command::Roster { enrolled, removed } => {
-                enrolled.iter().map(|member| &member.key).chain(&removed).for_each(|key| _ = self.doubted.remove(key));
+                for key in enrolled.iter().map(|member| &member.key).chain(&removed) {
+                    self.doubted.remove(key);
+                    self.listing.surveyed(key);
+                }
                 self.change_roster(enrolled, removed);
             }
             Command::Redeem { invitation, client } => self.redeem(invitation, client),
@@ -120,12 +138,22 @@ impl Machine for State {
                 self.view.position = self.leapt_to;
                 self.recent.clear();
             }
+            Command::Doubt => self.listing.restored(&self.view.roster),
+            Command::Testify { anchor, testimony } => {
+                // A running anchor's times are the newest. Those on a disk may be older than the copy's.
+                let may_rise = !testimony.from_disk;
+                if let Some(rtts_us) = self.listing.change_doubts().hear(&anchor, *testimony) {
+                    self.memory.learn(anchor, may_rise, Learned { epoch: self.memory.epoch(), rtts_us });
+                }
+            }
+            Command::GoneBack(from) => self.listing.change_doubts().gone_back(from, anchors_of(&self.view.roster)),
         }
         Ok(Vec::new())
     }
 
     fn save(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, &self.view, &self.listing, self.founded, &self.memory, self.leapt_to, &self.doubted))
+        let Self { view, listing, founded, memory, leapt_to, doubted, .. } = self;
+        codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts()))
     }
 }
 
@@ -137,7 +165,11 @@ impl State {
 
     /// Whether it was restored, and has published nothing since. Its newest snapshot is then older than clients have used.
     pub fn is_stale(&self) -> bool {
-        self.view.number() < self.leapt_to
+        self.is_before_restore(self.view.number())
+    }
+
+    pub fn is_before_restore(&self, snapshot: u64) -> bool {
+        snapshot < self.leapt_to
     }
 
     fn register(&mut self, application: Application) -> Option<Standing> {

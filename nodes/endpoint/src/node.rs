@@ -48,7 +48,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let mut registrar = Registrar::new(&network, identity.clone(), descriptor, &mut rand::rng());
         let hold = registrar.hold();
         let confirmation = hold.confirmation.clone();
-        alibi_survey::start(identity.public(), node.clone(), directory.clone(), hold)?;
+        alibi_survey::start(home, node.clone(), directory.clone(), hold)?;
         let backend = Arc::new(Backend {
             key: identity.public(),
             log: Submitter::new(node.clone(), directory.clone()),

@@ -14,8 +14,7 @@ mod pages;
 mod status;
 mod uplink;
 
-use alibi_base::{Home, Identity};
-use alibi_records::Network;
+use alibi_base::Home;
 use alibi_records::registration::Hold;
 
 pub use admission::Admission;
@@ -25,7 +24,7 @@ pub use hook::{Controls, Hook};
 pub use status::Status;
 
 /// What a landmark runs beside its relay, on a thread of its own. The caller brings it, since a volunteer needs none of it.
-pub type Survey = fn(Identity, Network, Hold) -> anyhow::Result<()>;
+pub type Survey = fn(&Home, Hold) -> anyhow::Result<()>;
 
 /// Runs the relay of a home folder, until it fails.
 pub fn run(home: &Home, survey: Survey) -> anyhow::Result<()> {

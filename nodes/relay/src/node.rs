@@ -3,7 +3,7 @@
 use std::net::Ipv6Addr;
 use std::time::Duration;
 
-use alibi_base::{Home, Identity, PublicKey, Stamp, codec};
+use alibi_base::{Home, PublicKey, Stamp, codec};
 use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Socket};
 use alibi_onion::Incoming;
@@ -51,7 +51,7 @@ impl<H: Hook> Node<H> {
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         if config.landmark {
             let survey = survey.context("a relay with a hook cannot be a landmark")?;
-            start_survey(survey, identity.clone(), network.clone(), carrier.registrar.hold())?;
+            start_survey(survey, home.clone(), carrier.registrar.hold())?;
         }
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
         Ok(Self {
@@ -192,9 +192,9 @@ impl<H: Hook> Node<H> {
 }
 
 /// A landmark that cannot survey stops altogether, so that whatever supervises it starts it again.
-fn start_survey(survey: Survey, identity: Identity, network: Network, hold: Hold) -> std::io::Result<()> {
+fn start_survey(survey: Survey, home: Home, hold: Hold) -> std::io::Result<()> {
     let survey = move || {
-        if let Err(error) = survey(identity, network, hold) {
+        if let Err(error) = survey(&home, hold) {
             tracing::error!("the survey failed: {error:#}");
             std::process::exit(1);
         }

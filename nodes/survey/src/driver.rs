@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use alibi_base::{BadInput, Identity, PublicKey, Stamp};
+use alibi_base::{BadInput, Home, PublicKey, Stamp};
 use alibi_directory::{Follower, Update};
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
@@ -21,6 +21,7 @@ use tokio::task::JoinHandle;
 
 use crate::keeper::Keeper;
 use crate::surveyor::Surveyor;
+use crate::testifier::Testifier;
 use crate::vetting::vet;
 
 /// Challenges that fall due within this time share one wake-up.
@@ -40,11 +41,12 @@ struct Driver {
 }
 
 /// Surveys for ever, as a landmark does beside its relay.
-pub fn run(identity: Identity, network: Network, hold: Hold) -> anyhow::Result<()> {
+pub fn run(home: &Home, hold: Hold) -> anyhow::Result<()> {
+    let (identity, network) = (home.identity()?, Network::of(home)?);
     let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let node = Node::caller(&identity, toward.address)?;
-        start(identity.public(), node.clone(), Follower::start(&node, &network), hold)?;
+        start(home, node.clone(), Follower::start(&node, &network), hold)?;
         std::future::pending().await
     })
 }
@@ -52,7 +54,8 @@ pub fn run(identity: Identity, network: Network, hold: Hold) -> anyhow::Result<(
 /// Surveys on a new thread, so that no other work delays its stamps. Call this inside a tokio runtime.
 ///
 /// It first checks this node's own place, and only then lets it register.
-pub fn start(key: PublicKey, node: Node, directory: Follower, hold: Hold) -> io::Result<()> {
+pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold) -> io::Result<()> {
+    let (home, key) = (home.clone(), node.peer().key);
     let driver = Driver {
         surveyor: Surveyor::new(key, &mut rand::rng()),
         socket: Socket::bind(SocketAddr::new(node.peer().address.ip(), 0))?,
@@ -63,16 +66,17 @@ pub fn start(key: PublicKey, node: Node, directory: Follower, hold: Hold) -> io:
         reporting: None,
     };
     let survey =
-        move || driver.run(key, hold).unwrap_or_else(|error| tracing::error!(%error, "the survey has stopped"));
+        move || driver.run(&home, key, hold).unwrap_or_else(|error| tracing::error!(%error, "the survey has stopped"));
     std::thread::Builder::new().name("survey".into()).spawn(survey).map(drop)
 }
 
 impl Driver {
-    fn run(mut self, key: PublicKey, hold: Hold) -> io::Result<()> {
+    fn run(mut self, home: &Home, key: PublicKey, hold: Hold) -> io::Result<()> {
+        let testifier = Testifier::start(key, home, self.directory.clone(), self.runtime.clone());
         vet(key, hold.claimed, &self.socket, &self.directory, &self.runtime)?;
         let (mut inbox, mut outbox, mut arrivals) = (Inbox::default(), Outbox::default(), Arrivals::new()?);
         let mut updates = self.directory.subscribe();
-        let mut keeper = Keeper::start(key, hold, self.directory.clone(), self.runtime.clone());
+        let mut keeper = Keeper::start(key, hold, self.directory.clone(), self.runtime.clone(), testifier);
         self.follow(Update::Reset, &mut keeper);
         let (mut polled, mut reported) = (Stamp::default(), Stamp::default());
         loop {

@@ -13,11 +13,14 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::JoinHandle;
 
 use crate::place_check::PlaceCheck;
+use crate::testifier::Testifier;
 
 /// The least time between calls to the directory.
 const CALL_EVERY: Duration = Duration::from_millis(500);
 /// A lapsed anchor already ignores cells. Dropping it also ends its circuits, so a brief lapse is spared that.
 const DROP_AFTER: Duration = Duration::from_secs(5);
+/// A directory that was unread for this long may be back on disks that lack only times, which leaves no gap.
+const AWAY: Duration = Duration::from_secs(3);
 
 pub(crate) struct Keeper {
     pub check: PlaceCheck,
@@ -25,10 +28,14 @@ pub(crate) struct Keeper {
     hold: Hold,
     directory: Follower,
     runtime: Handle,
+    testifier: Testifier,
     /// The root of the anchors that the check last followed.
     anchors: Hash,
     /// Whether the directory's memory may have changed since it was last asked.
     outdated: bool,
+    /// Whether it may have lost times, so that the next call brings them all.
+    forgetful: bool,
+    listed: bool,
     call: Option<oneshot::Receiver<Recalled>>,
     called: Stamp,
     reporting: Option<JoinHandle<bool>>,
@@ -37,7 +44,7 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     /// Waits until the directory has said what it remembers.
-    pub fn start(key: PublicKey, hold: Hold, directory: Follower, runtime: Handle) -> Self {
+    pub fn start(key: PublicKey, hold: Hold, directory: Follower, runtime: Handle, testifier: Testifier) -> Self {
         let recalled = loop {
             if directory.view().roster.surveyed(&key).is_none() {
                 break Recalled::default();
@@ -57,8 +64,11 @@ impl Keeper {
             hold,
             directory,
             runtime,
+            testifier,
             anchors: Hash::ZERO,
             outdated: false,
+            forgetful: false,
+            listed: false,
             call: None,
             called,
             reporting,
@@ -88,13 +98,17 @@ impl Keeper {
 
     /// Exchanges news with the directory.
     pub fn confer(&mut self, now: Stamp) {
-        match self.call.as_mut().map(oneshot::Receiver::try_recv) {
+        let answer = self.call.as_mut().map(oneshot::Receiver::try_recv);
+        let told = self.testifier.poll(self.hold.run, self.check.remembered_us());
+        self.forgetful |= !self.directory.is_fresher_than(AWAY);
+        match answer {
+            _ if !told => (self.call, self.outdated) = (None, true),
             Some(Ok(recalled)) => {
                 self.call = None;
                 self.check.recall(recalled);
                 self.check.follow(&self.directory.view());
             }
-            Some(Err(TryRecvError::Closed)) => (self.call, self.outdated) = (None, true),
+            Some(Err(TryRecvError::Closed)) => (self.call, self.outdated, self.forgetful) = (None, true, true),
             Some(Err(TryRecvError::Empty)) | None => {}
         }
         if now < self.called + CALL_EVERY {
@@ -106,13 +120,19 @@ impl Keeper {
         let enrolled = view.roster.surveyed(&self.key).is_some();
         drop(view);
         self.hold.confirmation.set_listed(listed);
+        if !std::mem::replace(&mut self.listed, listed) && listed {
+            self.testifier.listed();
+        }
         self.note_lapse(now);
 
-        let learned = self.check.learned();
-        if enrolled && self.call.is_none() && (self.outdated || !learned.rtts_us.is_empty()) {
+        let mut learned = self.check.learned();
+        if self.forgetful {
+            learned.rtts_us.splice(..0, self.check.remembered_us());
+        }
+        if enrolled && told && self.call.is_none() && (self.outdated || !learned.rtts_us.is_empty()) {
             let ((answer, call), directory) = (oneshot::channel(), self.directory.clone());
             self.runtime.spawn(async move { directory.remember(learned).await.map(|recalled| answer.send(recalled)) });
-            (self.call, self.outdated) = (Some(call), false);
+            (self.call, self.outdated, self.forgetful) = (Some(call), false, false);
         }
     }
 

@@ -13,6 +13,7 @@ mod places;
 mod schedule;
 mod surveyor;
 mod targets;
+mod testifier;
 mod vetting;
 mod witness;
 

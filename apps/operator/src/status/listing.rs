@@ -25,6 +25,8 @@ pub struct Listing {
     volunteers: usize,
     landmarks: usize,
     endpoints: usize,
+    /// Volunteers that are listed, but have not registered since a restore.
+    unheard: usize,
     silent: usize,
     contradicted: usize,
     banned: usize,
@@ -75,6 +77,7 @@ impl Session {
             volunteers: view.entries.len() - anchors,
             landmarks: anchors - endpoints,
             endpoints,
+            unheard: standings.values().filter(|standing| **standing == Standing::Unheard).count(),
             silent: count(Standing::Silent),
             contradicted: count(Standing::Contradicted),
             banned: count(Standing::Banned),
@@ -97,7 +100,7 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
             "suspended, by timings that contradict its place or by a restore: check its place, and `resurvey` it"
                 .to_owned(),
         ),
-        Some(standing @ (Standing::Unconfirmed | Standing::NeedsSurvey)) => {
+        Some(standing @ (Standing::Unconfirmed | Standing::NeedsSurvey | Standing::Forgotten)) => {
             (Cause::PlaceUnconfirmed, standing.to_string())
         }
         Some(standing) => (Cause::AnchorUnlisted, standing.to_string()),
@@ -110,7 +113,12 @@ impl Listing {
         let down =
             down.map(|planner| Cause::PlannerDown.of(format!("planner {}", planner.address), "it does not answer"));
         let full = self.is_log_full.then(|| Cause::LogFull.of("log", "every shard is full, and still grows: add one"));
-        self.unlisted_landmarks.iter().cloned().chain(down).chain(full)
+        let unheard = (self.unheard > 0).then(|| {
+            let why =
+                "they have not registered since the restore, and any that restarted after the copy are out until then";
+            Cause::VolunteersUnheard.of(format!("{} volunteer relays", self.unheard), why)
+        });
+        self.unlisted_landmarks.iter().cloned().chain(unheard).chain(down).chain(full)
     }
 }
 

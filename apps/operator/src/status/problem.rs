@@ -31,6 +31,7 @@ pub enum Cause {
     CannotSave,
     PlaceUnconfirmed,
     AnchorUnlisted,
+    VolunteersUnheard,
     PlannerDown,
 }
 

@@ -1,6 +1,10 @@
 //! Whatever is restored, the operator's orders stand, reporters carry on, and saved receipts can be rechecked.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod forgetting;
+#[path = "../outages/switch.rs"]
+mod switch;
 
 use std::fs;
 use std::process::Command;
@@ -10,7 +14,7 @@ use alibi_log::Shards;
 use alibi_log::calls::Retain;
 use alibi_operator::{Folder, Session};
 use alibi_records::receipts::Day;
-use common::{FAR, Network, PLACE, Ran, eventually};
+use common::{FAR, Network, PLACE, Ran};
 
 impl Network {
     /// Stops a group's replicas, which are named as in `log-710`, and returns their names.
@@ -42,6 +46,25 @@ impl Network {
 
     fn copy(&self, from: &std::path::Path, to: &str) {
         assert!(Command::new("cp").arg("-r").args([from, &self.path(to)]).status().unwrap().success());
+    }
+
+    /// Copies the disks of the directory's replicas, and returns their names.
+    fn keep_directory_disks(&mut self) -> Vec<String> {
+        let replicas = self.stop("directory");
+        for name in &replicas {
+            self.copy(&self.home_of(name).join("data"), name);
+            self.start_node(name);
+        }
+        replicas
+    }
+
+    fn roll_back(&mut self, replicas: &[String]) {
+        self.stop("directory");
+        for name in replicas {
+            fs::remove_dir_all(self.home_of(name).join("data")).unwrap();
+            fs::rename(self.path(name), self.home_of(name).join("data")).unwrap();
+            self.start_node(name);
+        }
     }
 }
 
@@ -140,17 +163,9 @@ fn a_group_is_restored_from_its_last_survivor() {
 fn a_directory_on_old_disks_takes_no_order_until_it_is_restored() {
     let mut network = Network::start();
     network.add_editor("sacked");
-    let replicas = network.stop("directory");
-    for name in &replicas {
-        network.copy(&network.home_of(name).join("data"), name);
-        network.start_node(name);
-    }
+    let replicas = network.keep_directory_disks();
     network.run(&["admin", "revoke", "sacked"]).ok();
-    for name in network.stop("directory") {
-        fs::remove_dir_all(network.home_of(&name).join("data")).unwrap();
-        fs::rename(network.path(&name), network.home_of(&name).join("data")).unwrap();
-        network.start_node(&name);
-    }
+    network.roll_back(&replicas);
     network.run(&["admin", "members"]).fails(1, "may have forgotten orders");
     network.run(&["status"]).fails(1, "may have forgotten orders");
 
@@ -207,11 +222,8 @@ fn a_restored_directory_takes_no_anchors_place_on_trust() {
     network.restore(&["backup", "--group", "directory"]);
     network.kill("relay-7301");
     network.start_node("relay-7301");
-    let suspended = eventually("the mast has registered", || {
-        let status = network.run(&["status", "--json"]).out;
-        if status.contains("place_unconfirmed") { Ok(network.run(&["status"]).out) } else { Err(status) }
-    });
-    assert!(suspended.contains("1 landmarks") && suspended.contains("landmark mast"), "{suspended}");
+    network.await_suspended(&["mast"]);
+    network.run(&["status"]).fails(1, "1 landmarks");
     network.run(&["admin", "resurvey", "mast", PLACE]).ok();
     network.await_status("2 landmarks");
 }

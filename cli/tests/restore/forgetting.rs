@@ -1,0 +1,149 @@
+//! A directory forgets what happened to anchors and volunteers after the operator's last command.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+use crate::common::{Network, PLACE, VOLUNTEERS, eventually};
+use crate::switch::{self, Switch};
+
+const MAST: u16 = 7301;
+const WARSAW: &str = "52.2,21.0";
+/// Long enough for the way from Warsaw and back.
+const FROM_WARSAW_MS: u64 = 20;
+
+/// A network with a second landmark, in Warsaw, which is enrolled and not yet started.
+fn with_mast() -> (Network, Switch) {
+    let (network, switch) = switch::start();
+    let more = format!("[[landmark]]\nname = \"mast\"\naddress = \"{}\"\nplace = \"{WARSAW}\"", network.address(MAST));
+    fs::write(network.path("more.toml"), more).unwrap();
+    network.run(&["admin", "add", "more.toml"]).ok();
+    switch.delay(MAST, FROM_WARSAW_MS);
+    (network, switch)
+}
+
+impl Network {
+    fn restart(&mut self, name: &str) {
+        self.kill(name);
+        self.start_node(name);
+    }
+
+    fn await_log(&self, name: &str, words: &str) {
+        eventually(words, || self.log_of(name).contains(words).then_some(()).ok_or(()));
+    }
+
+    /// The mast comes too near to Paris, and is suspended. Delay then hides where it is. The operator is away.
+    fn move_the_mast(&mut self, switch: &Switch) {
+        switch.delay(MAST, 0);
+        self.await_log("relay-7301", "too fast to be at its stated place");
+        switch.delay(MAST, FROM_WARSAW_MS);
+    }
+
+    /// Waits until these anchors are suspended, and nothing else is wrong.
+    #[track_caller]
+    pub fn await_suspended(&self, names: &[&str]) {
+        eventually("the suspensions", || {
+            let status: Value = serde_json::from_str(&self.run(&["status", "--json"]).out).unwrap();
+            let problems = status["problems"].as_array().unwrap();
+            let is_of = |problem: &Value, name| {
+                let says = |field: &str, words| problem[field].as_str().unwrap().contains(words);
+                says("cause", "place_unconfirmed") && says("subject", name) && says("message", "by a restore")
+            };
+            let all_named = names.iter().all(|name| problems.iter().any(|problem| is_of(problem, *name)));
+            if all_named && problems.len() == names.len() { Ok(()) } else { Err(problems.clone()) }
+        });
+    }
+}
+
+#[test]
+fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_disks_are_lost() {
+    let (mut network, switch) = with_mast();
+    network.start_node("relay-7301");
+    network.await_status("2 landmarks");
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.move_the_mast(&switch);
+
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    network.await_suspended(&["mast"]);
+    network.send("ana", "harbour", "the bureau is back by itself").ok();
+
+    network.stop("directory");
+    ["relay-7300", "relay-7301", "endpoint-7400"].iter().for_each(|name| network.restart(name));
+    network.restore(&["backup", "--group", "directory"]);
+    network.await_suspended(&["mast"]);
+
+    network.stop("directory");
+    network.kill("relay-7300");
+    fs::remove_dir_all(network.home_of("relay-7300").join("data")).unwrap();
+    network.start_node("relay-7300");
+    network.restore(&["backup", "--group", "directory"]);
+    network.await_suspended(&["mast", "tower"]);
+    network.run(&["admin", "resurvey", "tower", PLACE]).ok();
+    network.await_suspended(&["mast"]);
+    network.run(&["admin", "resurvey", "mast", WARSAW]).ok();
+    network.await_status("2 landmarks");
+}
+
+#[test]
+fn times_that_the_copy_lacks_still_show_a_later_move() {
+    let (mut network, switch) = with_mast();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.start_node("relay-7301");
+    network.await_status("2 landmarks");
+    // Nothing shows when its first times are remembered, which takes about a second.
+    std::thread::sleep(Duration::from_secs(3));
+
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    network.await_status("2 landmarks");
+    switch.delay(MAST, 3 * FROM_WARSAW_MS);
+    network.restart("relay-7301");
+    network.await_log("relay-7301", "so it carries nothing");
+}
+
+#[test]
+fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() {
+    let (mut network, switch) = with_mast();
+    network.start_node("relay-7301");
+    network.await_status("2 landmarks");
+    let replicas = network.keep_directory_disks();
+    network.move_the_mast(&switch);
+
+    let others = ["relay-7300", "relay-7301", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
+    others.iter().for_each(|name| network.kill(name));
+    fs::remove_dir_all(network.home_of("relay-7301").join("data")).ok();
+    network.roll_back(&replicas);
+    others.iter().for_each(|name| network.start_node(name));
+    network.await_suspended(&["mast", "tower", "paris"]);
+}
+
+#[test]
+fn volunteers_return_at_once_after_a_restore_and_status_names_those_that_have_not() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.run(&["admin", "backup", "backup"]).ok();
+    for number in 0..VOLUNTEERS {
+        network.kill(&format!("volunteer-{number}"));
+    }
+    // The first stays away, and the last is new.
+    (1..=VOLUNTEERS).for_each(|number| network.start_volunteer(number));
+    network.await_log(&format!("volunteer-{VOLUNTEERS}"), "a surveyor has reached its port");
+
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    // This waits for the directory to serve.
+    network.run(&["admin", "members"]).ok();
+    let restored = Instant::now();
+    eventually("the running volunteers to register", || {
+        let relays = network.run(&["admin", "relays"]).ok();
+        let counts = ["listed as a volunteer", "not heard from"].map(|words| relays.matches(words).count());
+        if counts == [usize::from(VOLUNTEERS) + 1, 1] { Ok(()) } else { Err(relays) }
+    });
+    assert!(restored.elapsed() < Duration::from_secs(3), "{:?}", restored.elapsed());
+    network.run(&["status"]).fails(1, "1 volunteer relays: they have not registered since the restore");
+    network.start_volunteer(0);
+    network.await_status("7 volunteer relays");
+    network.send("ana", "harbour", "through restarted relays").ok();
+}

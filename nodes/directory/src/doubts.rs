@@ -1,0 +1,144 @@
+//! What a directory that has lost its latest history cannot vouch for, and how it finds out again.
+//!
+//! It may have forgotten any anchor's suspension, or the times that would show its move. The anchors know better. One
+//! that outlasted the loss speaks for itself. A disk may be as old as the directory's, so it needs most anchors' word.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alibi_base::PublicKey;
+use alibi_records::snapshot::SignedHead;
+use serde::{Deserialize, Serialize};
+
+/// The last that an anchor saw of the directory before a gap in what it followed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Testimony {
+    pub head: SignedHead,
+    pub position: u64,
+    /// Those in that snapshot.
+    pub anchors: BTreeSet<PublicKey>,
+    /// The times remembered for it, if the run that saw the snapshot is the one in it.
+    pub rtts_us: Option<Vec<(PublicKey, u32)>>,
+    /// Whether an earlier run left this.
+    pub from_disk: bool,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Doubts {
+    /// Those not surveyed since the loss.
+    anchors: BTreeMap<PublicKey, Evidence>,
+    /// Of the anchors at the restore, those that have testified and those that have not.
+    heard: usize,
+    unheard: BTreeSet<PublicKey>,
+    /// Volunteers that are listed as the copy had them, and have not registered since.
+    pub volunteers: BTreeSet<PublicKey>,
+    /// The positions from which it is known to have gone back without a restore.
+    gone_back_from: BTreeSet<u64>,
+}
+
+/// The newest snapshots that had an anchor by its own word, and that lacked it by anyone's.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Evidence {
+    listed_in: u64,
+    missing_from: u64,
+    from_disk: bool,
+}
+
+impl Doubts {
+    pub fn restored(anchors: impl Iterator<Item = PublicKey>, volunteers: BTreeSet<PublicKey>) -> Self {
+        let (unheard, anchors) = anchors.map(|key| (key, (key, Evidence::default()))).unzip();
+        Self { anchors, unheard, volunteers, ..Self::default() }
+    }
+
+    /// No testimony clears these, since the operator's orders may be lost too.
+    pub fn gone_back(&mut self, from: u64, anchors: impl Iterator<Item = PublicKey>) {
+        if self.gone_back_from.insert(from) {
+            self.anchors =
+                anchors.map(|key| (key, Evidence { missing_from: u64::MAX, ..Evidence::default() })).collect();
+        }
+    }
+
+    pub fn suspends(&self, anchor: &PublicKey) -> bool {
+        self.anchors.get(anchor).is_some_and(|evidence| {
+            evidence.listed_in <= evidence.missing_from || evidence.from_disk && self.heard <= self.unheard.len()
+        })
+    }
+
+    pub fn surveyed(&mut self, anchor: &PublicKey) {
+        self.anchors.remove(anchor);
+    }
+
+    /// Takes a testimony from before the restore. Returns the times to remember for its anchor, if they are news.
+    pub fn hear(&mut self, anchor: &PublicKey, testimony: Testimony) -> Option<Vec<(PublicKey, u32)>> {
+        let (number, from_disk) = (testimony.head.head.number, testimony.from_disk);
+        self.heard += usize::from(self.unheard.remove(anchor));
+        for (_, evidence) in self.anchors.iter_mut().filter(|(key, _)| !testimony.anchors.contains(key)) {
+            evidence.missing_from = evidence.missing_from.max(number);
+        }
+        // A start with no times is taken on trust.
+        let rtts_us = testimony.rtts_us.filter(|rtts_us| !(from_disk && rtts_us.is_empty()))?;
+        let evidence = self.anchors.get_mut(anchor).filter(|evidence| evidence.listed_in < number)?;
+        (evidence.listed_in, evidence.from_disk) = (number, from_disk);
+        // A witness that was surveyed meanwhile may be somewhere else.
+        Some(rtts_us.into_iter().filter(|(witness, _)| self.anchors.contains_key(witness)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::{Hash, Identity};
+    use alibi_records::snapshot::Head;
+
+    use super::*;
+
+    const KEYS: [PublicKey; 3] = [PublicKey([0; 32]), PublicKey([1; 32]), PublicKey([2; 32])];
+
+    fn saw(number: u64, anchors: &[PublicKey], same_run: bool) -> Testimony {
+        let (previous, anchors_root, relays_root) = (Hash::ZERO, Hash::ZERO, Hash::ZERO);
+        let head = Head { number, previous, anchors_root, anchor_count: 0, relays_root };
+        let (anchors, rtts_us) = (anchors.iter().copied().collect(), same_run.then(|| KEYS.map(|key| (key, 9)).into()));
+        Testimony {
+            head: head.sign(&Identity::from_seed([1; 32])),
+            position: number,
+            anchors,
+            rtts_us,
+            from_disk: false,
+        }
+    }
+
+    #[test]
+    fn only_its_own_word_clears_an_anchor_and_any_later_word_against_it_wins() {
+        let [a, b, c] = KEYS;
+        for newest_first in [false, true] {
+            let mut doubts = Doubts::restored(KEYS.into_iter(), BTreeSet::new());
+            // The first was cut off before its suspension, and the last was not yet listed after a restart.
+            let mut said = [(a, saw(5, &[a, c], true)), (b, saw(7, &[b, c], true)), (c, saw(7, &[b, c], false))];
+            said.rotate_left(usize::from(newest_first));
+            said.into_iter().for_each(|(anchor, testimony)| drop(doubts.hear(&anchor, testimony)));
+            assert_eq!(KEYS.map(|key| doubts.suspends(&key)), [true, false, true]);
+        }
+    }
+
+    #[test]
+    fn a_disk_clears_an_anchor_only_once_most_have_had_their_say() {
+        let [a, b, _] = KEYS;
+        for (newest, suspended) in [(&[a, b][..], false), (&[b], true)] {
+            let mut doubts = Doubts::restored(KEYS.into_iter(), BTreeSet::new());
+            for _ in 0..2 {
+                doubts.hear(&a, Testimony { from_disk: true, ..saw(5, &KEYS, true) });
+                assert!(doubts.suspends(&a));
+            }
+            doubts.hear(&b, Testimony { from_disk: true, ..saw(7, newest, true) });
+            assert_eq!(KEYS.map(|key| doubts.suspends(&key)), [suspended, false, true]);
+        }
+    }
+
+    #[test]
+    fn a_survey_outlasts_late_word_of_the_same_loss() {
+        let ([a, b, c], mut doubts) = (KEYS, Doubts::default());
+        doubts.gone_back(7, KEYS.into_iter());
+        doubts.surveyed(&a);
+        doubts.gone_back(7, KEYS.into_iter());
+        assert_eq!(doubts.hear(&b, saw(7, &[b], true)), Some([(b, 9), (c, 9)].into()));
+        assert_eq!(KEYS.map(|key| doubts.suspends(&key)), [false, true, true]);
+    }
+}

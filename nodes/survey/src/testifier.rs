@@ -1,0 +1,119 @@
+//! Tells the directory what this anchor last saw of it, in case it has been restored or has gone back to old disks.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use alibi_base::{Hash, Home, PublicKey, codec, files};
+use alibi_directory::calls::Testify;
+use alibi_directory::{Follower, Testimony, View};
+use alibi_records::snapshot::CircuitKey;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+/// Holds a testimony, from when the anchors or this one's times last changed.
+const FILE: &str = "testimony-1";
+const RETRY: Duration = Duration::from_millis(200);
+
+type Times = Vec<(PublicKey, u32)>;
+
+pub(crate) struct Testifier {
+    key: PublicKey,
+    directory: Follower,
+    runtime: Handle,
+    data: PathBuf,
+    /// The root of the anchors in the file, and its times.
+    written: (Hash, Times),
+    writing: Option<JoinHandle<()>>,
+    /// What it has told, or is telling. It is kept for a restore while the directory admits to having gone back.
+    testimony: Option<Testimony>,
+    telling: Option<JoinHandle<bool>>,
+}
+
+impl Testifier {
+    /// Waits until the directory has heard what an earlier run left on disk.
+    pub fn start(key: PublicKey, home: &Home, directory: Follower, runtime: Handle) -> Self {
+        runtime.block_on(directory.ready());
+        if let Some(testimony) = fs::read(home.data().join(FILE)).ok().and_then(|bytes| codec::decode(&bytes).ok()) {
+            runtime.block_on(tell(key, directory.clone(), testimony, Vec::new()));
+        }
+        let (writing, testimony, telling) = Default::default();
+        Self {
+            key,
+            directory,
+            runtime,
+            data: home.data(),
+            written: (Hash::ZERO, Times::new()),
+            writing,
+            testimony,
+            telling,
+        }
+    }
+
+    /// Returns whether the directory has heard all that there is to tell. Until then its memory is not to be taken.
+    pub fn poll(&mut self, run: CircuitKey, rtts_us: Times) -> bool {
+        if let Some(told) = self.telling.take_if(|telling| telling.is_finished())
+            && self.runtime.block_on(told).is_ok_and(|gone_back| !gone_back)
+        {
+            self.testimony = None;
+        }
+        if self.telling.is_none()
+            && let Some(before) = self.directory.take_view_before_gap()
+        {
+            self.testimony = self.testimony.take().or_else(|| self.testimony_of(&before, run, &rtts_us));
+            let view = self.directory.view();
+            let lost = before.entries.values().filter(|entry| !view.entries.contains_key(&entry.key));
+            let lost = lost.map(|entry| entry.address).collect();
+            let tell = |testimony| self.runtime.spawn(tell(self.key, self.directory.clone(), testimony, lost));
+            self.telling = self.testimony.clone().map(tell);
+        }
+        if self.telling.is_none() && self.writing.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.write(run, rtts_us);
+        }
+        self.telling.is_none()
+    }
+
+    /// Call this when the anchor is listed anew. What it saw before then no longer matters.
+    pub fn listed(&mut self) {
+        self.testimony = None;
+    }
+
+    fn write(&mut self, run: CircuitKey, rtts_us: Times) {
+        let view = self.directory.view();
+        let news = (view.anchors.root(), rtts_us);
+        // While an earlier run is still listed, what it left holds.
+        if news == self.written || view.anchors.get(&self.key).is_some_and(|entry| entry.circuit_key != run) {
+            return;
+        }
+        let Some(testimony) = self.testimony_of(&view, run, &news.1) else { return };
+        let (data, bytes) = (self.data.clone(), codec::encode(&Testimony { from_disk: true, ..testimony }));
+        self.written = news;
+        self.writing = Some(self.runtime.spawn_blocking(move || {
+            if let Err(error) = fs::create_dir_all(&data).and_then(|()| files::write_durably(&data.join(FILE), &bytes))
+            {
+                tracing::warn!(%error, "cannot keep what this node last saw of the directory");
+            }
+        }));
+    }
+
+    fn testimony_of(&self, view: &View, run: CircuitKey, rtts_us: &Times) -> Option<Testimony> {
+        let listed = view.anchors.get(&self.key).is_some_and(|entry| entry.circuit_key == run);
+        let (anchors, rtts_us) =
+            (view.anchors.entries().map(|entry| entry.key).collect(), listed.then(|| rtts_us.clone()));
+        Some(Testimony { head: view.head?, position: view.position, anchors, rtts_us, from_disk: false })
+    }
+}
+
+/// Returns whether the directory has gone back without a restore.
+async fn tell(key: PublicKey, directory: Follower, testimony: Testimony, lost: Vec<SocketAddr>) -> bool {
+    let call = Testify { testimony, lost };
+    while directory.view().roster.surveyed(&key).is_some() {
+        match directory.testify(&call).await {
+            Ok(gone_back) => return gone_back,
+            Err(error) => tracing::warn!(%error, "cannot tell the directory what this node last saw of it"),
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+    false
+}
