@@ -26,11 +26,17 @@ pub enum Command {
     Service(super::service::Service),
 }
 
+/// Enough for a batch of runs.
+const ENDPOINT_REUSED_BYTES: i32 = 1 << 20;
+
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Directory { home, create: true } => alibi_directory::create(&Home::new(home))?,
         Command::Directory { home, create: false } => alibi_directory::run(&Home::new(home))?,
-        Command::Endpoint { home } => alibi_endpoint::run(&Home::new(home))?,
+        Command::Endpoint { home } => {
+            alibi_net::memory::return_freed(ENDPOINT_REUSED_BYTES);
+            alibi_endpoint::run(&Home::new(home))?
+        }
         Command::Service(asked) => return super::service::run(asked),
     }
     Ok(ExitCode::SUCCESS)

@@ -7,6 +7,7 @@ pub mod codec;
 pub mod files;
 mod hash;
 mod home;
+mod in_use;
 mod keys;
 pub mod planted;
 mod private;
@@ -15,6 +16,7 @@ pub mod version;
 
 pub use hash::Hash;
 pub use home::Home;
+pub use in_use::InUse;
 pub use keys::{Identity, Peer, PublicKey, Signature};
 pub use private::Private;
 pub use stamp::Stamp;

@@ -58,7 +58,7 @@ impl Dialler {
     /// The handshake is its own task, so that it outlives a caller whose timeout is shorter than the link's RTT.
     fn dial(&self, peer: Peer) -> Result<Attempt, Error> {
         let mut config = ClientConfig::new(tls::client(&self.identity, peer.key));
-        config.transport_config(transport::settings(true, transport::CALLS_PER_CONNECTION));
+        config.transport_config(transport::settings(true, 0));
         let connecting = self.endpoint.connect_with(config, peer.address, "alibi");
         let connecting = connecting.map_err(|why| Error::Unreachable(why.to_string()))?;
         let (done, attempt) = watch::channel(None);

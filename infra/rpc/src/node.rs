@@ -102,6 +102,11 @@ impl Node {
         self.0.routes.add(None, move |caller, call| never_refusing(handler(caller, call)));
     }
 
+    /// Lifts the limit of [`Node::bind_for`] for these callers, as each connects.
+    pub fn allow_many_calls(&self, from: impl Fn(&PublicKey) -> bool + Send + Sync + 'static) {
+        *self.0.routes.many_calls.write() = Some(Box::new(from));
+    }
+
     /// For a node that does not always know who may call it. While `ready` is false, a key that is not allowed is refused
     /// all the same, but with [`Error::NotReady`] and not [`Error::Denied`].
     pub fn ready_when(&self, ready: impl Fn() -> bool + Send + Sync + 'static) {

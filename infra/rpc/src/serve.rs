@@ -39,6 +39,7 @@ pub(crate) struct Routes {
     /// Whether the node knows yet who may call. `None` says that it always has.
     pub ready: RwLock<Option<Ready>>,
     pub fellows: RwLock<Option<Arc<Fellows>>>,
+    pub many_calls: RwLock<Option<Allow>>,
     /// The newest connection from each key.
     callers: Mutex<HashMap<PublicKey, Connection>>,
 }
@@ -62,6 +63,7 @@ impl Routes {
         drop(std::mem::take(&mut *self.by_tag.write()));
         drop(self.ready.write().take());
         drop(self.fellows.write().take());
+        drop(self.many_calls.write().take());
         // A connection holds these routes, by its handshake's gate, and would keep the port open.
         drop(std::mem::take(&mut *self.callers.lock()));
     }
@@ -126,6 +128,9 @@ async fn serve_connection(incoming: Incoming, handshake: OwnedSemaphorePermit, r
     let Ok(Ok(connection)) = timeout(HANDSHAKE_TIME, incoming).await else { return };
     drop(handshake);
     let Some(caller) = tls::peer_key(&connection) else { return };
+    if routes.many_calls.read().as_ref().is_some_and(|from| from(&caller)) {
+        connection.set_max_concurrent_bi_streams(crate::transport::CALLS_PER_CONNECTION.into());
+    }
     routes.callers.lock().insert(caller, connection.clone());
     while let Ok((reply, request)) = connection.accept_bi().await {
         tokio::spawn(serve_call(routes.clone(), caller, request, reply));

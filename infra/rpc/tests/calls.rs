@@ -165,3 +165,28 @@ fn a_restarted_peer_resets_the_old_connection() {
     assert!(next == Ok(()) || next == Err(Error::Unreachable("reset by peer".into())), "{next:?}");
     assert_eq!(call(), Ok(()));
 }
+
+#[tokio::test]
+async fn only_the_named_callers_may_have_many_calls_under_way() {
+    let server = Node::bind_for(&Identity::from_seed([1; 32]), ([127, 0, 0, 1], 0).into(), 2).unwrap();
+    let ((quiet, busy), (started, mut polls)) = ((node(2), node(3)), tokio::sync::mpsc::unbounded_channel());
+    let busy_key = busy.peer().key;
+    server.allow_many_calls(move |key| *key == busy_key);
+    server.serve(
+        |_| true,
+        move |caller, Poll| {
+            started.send(caller).unwrap();
+            std::future::pending()
+        },
+    );
+    for caller in [&quiet, &busy].repeat(100) {
+        let (caller, peer) = (caller.clone(), server.peer());
+        tokio::spawn(async move { caller.call(peer, &Poll, PATIENCE).await });
+    }
+    let mut from_busy = 0;
+    for _ in 0..102 {
+        from_busy += u32::from(tokio::time::timeout(PATIENCE, polls.recv()).await.unwrap() == Some(busy_key));
+    }
+    assert_eq!(from_busy, 100);
+    assert!(tokio::time::timeout(Duration::from_millis(100), polls.recv()).await.is_err());
+}

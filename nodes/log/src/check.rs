@@ -64,8 +64,8 @@ impl Checker {
         Self { shard, directory, circuits: Circuits::default(), old }
     }
 
-    pub fn forget_idle(&self) {
-        self.circuits.forget_idle();
+    pub fn enter_period(&self, period: u32) {
+        self.circuits.enter_period(period);
     }
 
     /// Whether runs are waiting for the directory, or soon may be.

@@ -29,7 +29,7 @@ const CONTEXTS_BYTES: usize = 2 << 20;
 const SNAPSHOTS_BYTES: usize = 2 << 20;
 const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: FULL };
 /// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
-const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
+pub const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 type Answers = Vec<Result<Saved, NotSaved>>;
@@ -107,10 +107,10 @@ impl Intake {
 }
 
 async fn forget_idle_circuits(worker: Weak<Worker>) {
-    loop {
+    for period in 1.. {
         tokio::time::sleep(IDLE_CIRCUIT).await;
         let Some(worker) = worker.upgrade() else { return };
-        tokio::task::spawn_blocking(move || worker.checker.forget_idle());
+        tokio::task::spawn_blocking(move || worker.checker.enter_period(period));
     }
 }
 

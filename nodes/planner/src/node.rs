@@ -17,12 +17,18 @@ use crate::calls::{Ask, News, Survey, Tell};
 use crate::desk::Desk;
 use crate::hub::Hub;
 
+/// Landmarks are many, and each makes few calls at once.
+const CALLS_PER_LANDMARK: u32 = 32;
+/// Enough for the tables that are made again every second.
+const REUSED_BYTES: i32 = 1 << 20;
+
 struct Planner(Arc<Desk>);
 
 /// Serves plans until the process is stopped.
 pub fn run(home: &Home) -> anyhow::Result<()> {
     let (config, identity, network): (Config, _, _) = (home.config()?, home.identity()?, Network::of(home)?);
     let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
+    alibi_net::memory::return_freed(REUSED_BYTES);
     let planner = Planner(Desk::start(Planning::new(config))?);
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
         let directory = Follower::start(&Node::caller(&identity, toward.address)?, &network);
@@ -32,7 +38,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             return Err(BadInput::new("the roster does not list this key as a planner's").into());
         };
         planner.reset(&directory);
-        let node = Node::bind(&identity, address)?;
+        let (node, roster) = (Node::bind_for(&identity, address, CALLS_PER_LANDMARK)?, directory.clone());
+        node.allow_many_calls(move |key| !matches!(roster.view().roster.role(key), Some(Role::Landmark { .. })));
         planner.serve(&node, &directory);
         tracing::info!(%address, "planning");
 

@@ -1,11 +1,10 @@
 //! The one way from a claim to its verdict, for log and auditor alike.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::snapshot::{Entry, Kind};
 use alibi_base::planted::{Fault, planted};
-use alibi_base::{Hash, PublicKey};
+use alibi_base::{Hash, InUse, PublicKey};
 use alibi_proof::{Borders, Disc, Policy, Reason, Terms, Verdict};
 use quick_cache::sync::Cache;
 
@@ -24,31 +23,28 @@ pub struct Circuit {
     terms: Result<Arc<Terms>, Reason>,
     /// Its terms under the newest border set, if it names an older one.
     newest_terms: Option<Result<Arc<Terms>, Reason>>,
-    /// Whether it was looked up since the last [`Circuits::forget_idle`].
-    used: AtomicBool,
 }
 
 /// Remembers recent circuits. Those that differ only in their session or their volunteers share their geometry.
 pub struct Circuits {
-    by_hash: Cache<Hash, Arc<Circuit>>,
+    by_hash: InUse<Hash, Arc<Circuit>>,
     terms: Cache<Hash, Result<Arc<Terms>, Reason>>,
 }
 
 impl Default for Circuits {
     fn default() -> Self {
-        Self { by_hash: Cache::new(CACHED), terms: Cache::new(CACHED) }
+        Self { by_hash: InUse::new(CACHED), terms: Cache::new(CACHED) }
     }
 }
 
 impl Circuits {
     pub fn get(&self, hash: &Hash) -> Option<Arc<Circuit>> {
-        self.by_hash.get(hash).inspect(|circuit| circuit.used.store(true, Relaxed))
+        self.by_hash.get(hash)
     }
 
-    /// Forgets the circuits that were not used since the last call. If it is called now and then, memory follows the
-    /// circuits that are open, and not all that ever were.
-    pub fn forget_idle(&self) {
-        self.by_hash.retain(|_, circuit| circuit.used.swap(false, Relaxed));
+    /// Forgets the circuits that were not used in the period before this one.
+    pub fn enter_period(&self, period: u32) {
+        self.by_hash.enter_period(period);
         self.terms.retain(|_, terms| terms.as_ref().is_ok_and(|terms| Arc::strong_count(terms) > 1));
     }
 
@@ -65,8 +61,7 @@ impl Circuits {
         let (terms, newest) = (self.terms(context, borders, &context.policy), Borders::current());
         let newest_terms = (context.borders != newest.hash()).then(|| self.terms(context, newest, &context.policy));
         let (session, key) = (context.session.id(), ClientKey::new(context.session.client));
-        let circuit =
-            Arc::new(Circuit { context: context.clone(), hash, session, key, terms, newest_terms, used: true.into() });
+        let circuit = Arc::new(Circuit { context: context.clone(), hash, session, key, terms, newest_terms });
         self.by_hash.insert(hash, circuit.clone());
         Ok(circuit)
     }

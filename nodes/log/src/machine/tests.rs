@@ -365,9 +365,9 @@ fn only_idle_circuits_are_forgotten() {
     let circuits = Circuits::default();
     let [busy, idle] = [1, 4].map(|client| circuits.add(&context(client, 0)).unwrap().hash());
     let forgotten = Arc::downgrade(&circuits.get(&idle).unwrap());
-    for _ in 0..2 {
+    for period in 1..=2 {
         assert!(forgotten.upgrade().is_some());
-        circuits.forget_idle();
+        circuits.enter_period(period);
         assert!(circuits.get(&busy).is_some());
     }
     assert!(forgotten.upgrade().is_none() && circuits.get(&idle).is_none());

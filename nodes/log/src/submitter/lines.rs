@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_base::{Hash, Peer};
+use alibi_base::{Hash, InUse, Peer};
 use alibi_directory::Follower;
 use alibi_records::receipts::{NotSaved, Saved};
 use alibi_replica::{Group, GroupError, Unavailable};
@@ -17,11 +17,11 @@ use alibi_rpc::Node;
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{TRIAL_PAUSE, Waiting};
 use crate::calls::{Submit, Trial};
+use crate::intake::IDLE_CIRCUIT;
 
 /// A shard that has had a batch for this long, and has answered none meanwhile, is down. One that is only slow keeps its runs.
 pub const SHARD_SILENCE: Duration = Duration::from_secs(1);
@@ -42,7 +42,8 @@ pub struct Line {
     directory: Follower,
     group: Mutex<(Vec<Peer>, Group)>,
     /// Contexts that the leader most likely has, and so are not sent.
-    sent: Cache<Hash, ()>,
+    sent: InUse<Hash, ()>,
+    opened: Instant,
     answered: Mutex<Instant>,
     is_down: AtomicBool,
 }
@@ -68,7 +69,8 @@ impl Lines {
             node: self.node.clone(),
             directory: self.directory.clone(),
             group: Mutex::new((members, group)),
-            sent: Cache::new(REMEMBERED_CONTEXTS),
+            sent: InUse::new(REMEMBERED_CONTEXTS),
+            opened: Instant::now(),
             answered: Mutex::new(Instant::now()),
             is_down: AtomicBool::new(false),
         };
@@ -107,6 +109,7 @@ impl Lines {
 
 impl Line {
     async fn save(&self, batch: &[Waiting]) -> Vec<Result<Saved, NotSaved>> {
+        self.sent.enter_period(self.opened.elapsed().div_duration_f32(IDLE_CIRCUIT) as u32);
         let (mut call, mut attached) = (Submit::default(), HashSet::default());
         // One oversized context would have the whole batch refused.
         let mut add = |Waiting { context, run, .. }: &Waiting| {
@@ -127,7 +130,7 @@ impl Line {
             let (context, outcome) = (context?, outcomes.next().unwrap_or(Err(NotSaved::Unreachable)));
             match outcome {
                 Ok(_) if attached.contains(&context) => self.sent.insert(context, ()),
-                Err(NotSaved::NeedContext) => drop(self.sent.remove(&context)),
+                Err(NotSaved::NeedContext) => self.sent.remove(&context),
                 _ => {}
             }
             outcome

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use alibi_base::Hash;
+use alibi_base::{Hash, InUse};
 use alibi_proof::{Borders, Country, Disc, Policy, Reason, Regions, Terms};
-use quick_cache::sync::Cache;
 
 use crate::map::{NEVER, TICK_US, Ticks};
 use alibi_protocol::advice::{Cause, Goal};
@@ -16,12 +15,14 @@ const CELL_M: f32 = 20_000.0;
 /// Each takes a few hundred bytes at most, however long its policy is.
 const KEPT_GOALS: usize = 100_000;
 const KEPT_LEGS: usize = 1_000_000;
+/// What no request needs for one to two times this long is forgotten.
+const IDLE_S: u32 = 180;
 
 /// Remembers the geometry that is most in use.
 pub(super) struct Geometry {
-    goals: Cache<(Hash, Disc, Disc), Arc<Bounds>>,
+    goals: InUse<(Hash, Disc, Disc), Arc<Bounds>>,
     /// Most start or end at an anchor, so that many goals share them.
-    legs: Cache<(Hash, Disc, Disc), Leg>,
+    legs: InUse<(Hash, Disc, Disc), Leg>,
 }
 
 /// One client, endpoint and policy. Limits are in ticks.
@@ -68,13 +69,18 @@ impl Leg {
 
 impl Geometry {
     pub fn new() -> Self {
-        Self { goals: Cache::new(KEPT_GOALS), legs: Cache::new(KEPT_LEGS) }
+        Self { goals: InUse::new(KEPT_GOALS), legs: InUse::new(KEPT_LEGS) }
+    }
+
+    pub fn forget_idle(&self, now_s: u32) {
+        self.goals.enter_period(now_s / IDLE_S);
+        self.legs.enter_period(now_s / IDLE_S);
     }
 
     pub fn bounds(&self, goal: &Goal, endpoint: Disc) -> Result<Arc<Bounds>, Reason> {
         let Goal { client, policy, .. } = goal;
-        let hash = Hash::of("alibi plan policy", policy);
-        self.goals.get_or_insert_with(&(hash, **client, endpoint), || {
+        let key = (Hash::of("alibi plan policy", policy), **client, endpoint);
+        self.goals.get(&key).map(Ok).unwrap_or_else(|| {
             let terms = Terms::new(Borders::current(), policy, **client, &[], endpoint)?;
             let ways: Vec<[i32; 2]> = match terms.leg_limits() {
                 Some(ways) => ways.iter().map(|way| [way.entry_rtt_us, way.exit_rtt_us].map(limit)).collect(),
@@ -89,7 +95,9 @@ impl Geometry {
             let most_extra = |end: Disc| 2.0 * (regions.gap(end.centre).metres() as f32 + CELL_M) / metres_per_tick;
             let most_extras = [**client, endpoint].map(|end| (most_extra(end) as i32).min(UNLIMITED));
             let forbidden = Hash::of("alibi plan regions", &(&policy.never, &policy.areas, policy.margin_ppm));
-            Ok(Arc::new(Bounds { hopeless, direct, most_extras, ways, forbidden, metres_per_tick }))
+            let bounds = Arc::new(Bounds { hopeless, direct, most_extras, ways, forbidden, metres_per_tick });
+            self.goals.insert(key, bounds.clone());
+            Ok(bounds)
         })
     }
 

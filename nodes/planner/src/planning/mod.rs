@@ -15,11 +15,10 @@ mod scouting;
 mod search;
 mod setting;
 
-use alibi_base::Hash;
+use alibi_base::{Hash, InUse};
 use alibi_proof::Reason;
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
 use rand::CryptoRng;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -64,8 +63,8 @@ pub struct Planning {
     settings: Settings,
     geometry: Geometry,
     /// By the request, and the period in which it came.
-    refusals: Cache<(Hash, u32), Cause>,
-    bureaus: Cache<(Hash, u32), Vec<String>>,
+    refusals: InUse<(Hash, u32), Cause>,
+    bureaus: InUse<(Hash, u32), Vec<String>>,
     /// The present second, and the refusals in it that named other bureaus only as advice.
     advised: Mutex<(u32, u32)>,
 }
@@ -75,14 +74,18 @@ impl Planning {
         Self {
             settings,
             geometry: Geometry::new(),
-            refusals: Cache::new(KEPT_REFUSALS),
-            bureaus: Cache::new(KEPT_REFUSALS),
+            refusals: InUse::new(KEPT_REFUSALS),
+            bureaus: InUse::new(KEPT_REFUSALS),
             advised: Mutex::default(),
         }
     }
 
     pub fn answer(&self, map: &Map, request: &Request, random: &mut impl CryptoRng) -> Answer {
-        let key = (Hash::of("alibi plan request", request), map.now_s() / REFUSAL_KEPT_S);
+        let period = map.now_s() / REFUSAL_KEPT_S;
+        self.refusals.enter_period(period);
+        self.bureaus.enter_period(period);
+        self.geometry.forget_idle(map.now_s());
+        let key = (Hash::of("alibi plan request", request), period);
         let cause = match self.refusals.get(&key).map_or_else(|| self.advise(map, request, random), Err) {
             Ok(answer) => return answer,
             Err(cause) => cause,
