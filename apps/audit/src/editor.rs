@@ -120,8 +120,9 @@ impl Editor {
         for why in memory::check_and_update(memory, &self.shards, self.verifier.network(), &pinned).await? {
             tally.fault(Fault::Rewritten, || why);
         }
+        let with_eve = Filter { from: eve(filter), ..filter.clone() };
         for Pinned { shard, .. } in &pinned {
-            for loss in self.shards.read(*shard, &Losses).await?.iter().filter(|loss| loss.touches(filter)) {
+            for loss in self.shards.read(*shard, &Losses).await?.iter().filter(|loss| loss.touches(&with_eve)) {
                 tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
             }
         }
@@ -129,7 +130,7 @@ impl Editor {
         // A session may begin before the first day, or end after the last.
         if filter.from.is_some() || filter.to.is_some() {
             let mut sessions = BTreeSet::from_iter(tally.incomplete());
-            sessions.extend(self.open_as_it_begins(&pinned, filter).await?);
+            sessions.extend(self.open_as_it_begins(&pinned, filter, &mut tally).await?);
             let before = eve(filter).map(|eve| (None, Some(eve)));
             let after = filter.to.and_then(|day| day.0.checked_add(1)).map(|next| (Some(Day(next)), None));
             for sessions in Vec::from_iter(sessions).chunks(SESSIONS_A_READ) {
@@ -144,12 +145,23 @@ impl Editor {
     }
 
     /// The sessions that could send on the filter's first day, though the log may have nothing of them from that day.
-    async fn open_as_it_begins(&self, pinned: &[Pinned], filter: &Filter) -> anyhow::Result<Vec<SessionId>> {
+    /// If the day before was pruned they cannot be known, which is a fault of the `audit`.
+    async fn open_as_it_begins(
+        &self,
+        pinned: &[Pinned],
+        filter: &Filter,
+        audit: &mut Tally,
+    ) -> anyhow::Result<Vec<SessionId>> {
         let Some(eve) = eve(filter) else { return Ok(Vec::new()) };
         let (filter, mut tally) =
             (Filter { from: Some(eve), to: Some(eve), ..filter.clone() }, Tally::new(Question::default()));
         self.read(pinned, &filter, &mut tally, &mut |_| Ok(())).await?;
-        Ok(tally.unclosed())
+        let unclosed = tally.unclosed();
+        for record in tally.report().faults.remove(&Fault::Pruned).into_iter().flat_map(|found| found.examples) {
+            audit
+                .fault(Fault::Pruned, || format!("{record}, which may have opened sessions that went on the next day"));
+        }
+        Ok(unclosed)
     }
 
     pub async fn begin(&self, asked: &Filter) -> anyhow::Result<Reading> {

@@ -32,6 +32,10 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     assert_says(&printed, "4 Proved");
     assert_says(&printed, "shard 0: 2 receipts of");
     assert!(!printed.contains("rewritten"));
+    // A session that was opened today may send tomorrow and never be heard of again, but no later.
+    let from = |day: Day| room.alibi(&format!("audit --home editor --from {day}"), 1);
+    assert_says(&from(tomorrow), "may have opened sessions");
+    assert!(!from(Day(tomorrow.0 + 1)).contains("Pruned"));
     room.alibi("verify all.jsonl --network editor/network.toml", 0);
 
     assert!(!room.alibi("retention release case-7 --home operator", 0).contains("case-7"));
