@@ -10,6 +10,7 @@ use common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, VOLUNTEERS, ech
 use serde_json::Value;
 use switch::start;
 
+const LANDMARK: u16 = 7300;
 const ENDPOINT: u16 = 7400;
 
 fn status(network: &Network) -> Value {
@@ -121,4 +122,21 @@ fn status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_dow
     let status = await_problem(&network, &["bureau_down", "group_down", "replica_down"], "annex");
     assert_eq!(status["problems"][0]["message"], "it is down: none of its replicas answers");
     assert_eq!(status["bureaus"][1]["saves_to"], serde_json::json!([0]));
+}
+
+#[test]
+fn status_names_a_landmark_whose_routes_are_longer_or_that_is_dead_and_the_bureau_that_waits_for_it() {
+    let (mut network, switch) = start();
+    // Nothing shows when their first times are remembered, which takes about a second.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    switch.delay(LANDMARK, 20);
+    await_problem(&network, &["place_unconfirmed"], "tower");
+    switch.delay(LANDMARK, 0);
+    network.await_status("1 landmarks");
+
+    network.kill(&format!("relay-{LANDMARK}"));
+    await_problem(&network, &["landmark_down"], "tower");
+    network.kill(&format!("endpoint-{ENDPOINT}"));
+    network.start_node(&format!("endpoint-{ENDPOINT}"));
+    await_problem(&network, &["place_unconfirmed", "landmark_down"], BUREAU);
 }

@@ -52,7 +52,7 @@ impl Switch {
                     if !cuts.lock().unwrap().contains(&(node_at(frame.from), node_at(frame.to))) {
                         let (socket, bytes) = (socket.clone(), frames[..frames.len() - rest.len()].to_vec());
                         let send = move || drop(socket.send_to(&bytes, frame.to));
-                        match delays.lock().unwrap().get(&node_at(frame.from)) {
+                        match delays.lock().unwrap().get(&node_at(frame.from)).filter(|delay| !delay.is_zero()) {
                             Some(&delay) => drop(thread::spawn(move || (thread::sleep(delay), send()))),
                             None => send(),
                         }

@@ -12,7 +12,7 @@ use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
 use serde::Serialize;
 
-use super::{Cause, Problem, TIMEOUT};
+use super::{Cause, Problem, TIMEOUT, landmarks};
 use crate::Session;
 
 const RELAYS_IN_A_CIRCUIT: usize = 3;
@@ -38,7 +38,7 @@ pub struct Listing {
     #[serde(skip)]
     is_log_full: bool,
     #[serde(skip)]
-    unlisted_landmarks: Vec<Problem>,
+    landmark_problems: Vec<Problem>,
 }
 
 #[derive(Serialize)]
@@ -48,16 +48,21 @@ struct Planner {
 }
 
 impl Session {
-    pub(super) async fn listing(&self, view: &View, standings: &Standings) -> Listing {
+    pub(super) async fn listing(&self, view: &View, standings: &Standings) -> anyhow::Result<Listing> {
         let unlisted = || standings.iter().filter(|(key, _)| !view.entries.contains_key(key));
         let count = |wanted| unlisted().filter(|(_, standing)| **standing == wanted).count();
         let people = |wanted: fn(&Role) -> bool| view.roster.members().filter(|member| wanted(&member.role)).count();
         // Standings run ahead of the snapshot, and only what is in the snapshot can be used.
         let anchors = view.entries.values().filter(|entry| entry.is_anchor()).count();
         let endpoints = view.entries.values().filter(|entry| entry.endpoint_name().is_some()).count();
+        let listed = view.anchors.entries().filter(|entry| entry.endpoint_name().is_none()).map(|entry| entry.peer());
+        let (own, listed) = (self.node.peer().address.ip(), Vec::from_iter(listed));
+        let silent = tokio::task::spawn_blocking(move || landmarks::silent(own, &listed)).await??;
         let landmarks = view.roster.nodes().filter(|node| matches!(node.role, Role::Landmark { .. }));
-        let unlisted_landmarks = landmarks.filter_map(|node| {
-            let (cause, why) = why_unlisted(&node.key, view, standings)?;
+        let landmark_problems = landmarks.filter_map(|node| {
+            let down = silent.iter().any(|landmark| landmark.key == node.key);
+            let down = down.then(|| (Cause::LandmarkDown, "it is down, or cut off from this machine".to_owned()));
+            let (cause, why) = why_unlisted(&node.key, view, standings).or(down)?;
             Some(cause.of(format!("landmark {} ({:?})", node.name, node.key), why))
         });
         let planner = async |planner: Peer| {
@@ -70,7 +75,7 @@ impl Session {
             _ => None,
         };
         let full_shards: BTreeSet<_> = view.roster.nodes().filter_map(full_shard).collect();
-        Listing {
+        Ok(Listing {
             is_log_full: full_shards.len() == usize::from(view.roster.log_shards()),
             full_shards,
             snapshot: view.number(),
@@ -84,9 +89,9 @@ impl Session {
             reporters: people(|role| *role == Role::Client),
             editors: people(|role| matches!(role, Role::Editor { .. })),
             invitations: people(|role| *role == Role::Invitation),
-            unlisted_landmarks: unlisted_landmarks.collect(),
+            landmark_problems: landmark_problems.collect(),
             planners: join_all(view.roster.planners().into_iter().map(planner)).await,
-        }
+        })
     }
 }
 
@@ -118,7 +123,7 @@ impl Listing {
                 "they have not registered since the restore, and any that restarted after the copy are out until then";
             Cause::VolunteersUnheard.of(format!("{} volunteer relays", self.unheard), why)
         });
-        self.unlisted_landmarks.iter().cloned().chain(unheard).chain(down).chain(full)
+        self.landmark_problems.iter().cloned().chain(unheard).chain(down).chain(full)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bureaus;
 mod groups;
+mod landmarks;
 mod listing;
 mod problem;
 
@@ -70,6 +71,6 @@ impl Session {
             (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
         };
         let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings));
-        Ok(Status { groups, bureaus, listing: Some(listing), ..Status::default() })
+        Ok(Status { groups, bureaus, listing: Some(listing?), ..Status::default() })
     }
 }

@@ -31,6 +31,7 @@ pub enum Cause {
     CannotSave,
     PlaceUnconfirmed,
     AnchorUnlisted,
+    LandmarkDown,
     VolunteersUnheard,
     PlannerDown,
 }
