@@ -3,6 +3,7 @@
 mod budget;
 mod guards;
 mod memory;
+mod pings;
 mod step;
 #[cfg(test)]
 mod tests;
@@ -12,13 +13,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Peer, Stamp};
-use alibi_protocol::advice::{Answer, Cause, Feedback, GOOD_US, Goal, Outcome, Ping, Refusal, RelayId, Request, Route};
+use alibi_protocol::advice::{Answer, Cause, Feedback, GOOD_US, Goal, Outcome, Refusal, RelayId, Request, Route};
 use alibi_records::snapshot::Entry;
 use rand::rngs::StdRng;
 use rand::{CryptoRng, Rng, SeedableRng};
 
 use self::budget::Budget;
 pub use self::memory::Memory;
+use self::pings::Pings;
 pub use self::step::{Choice, Ending, Standpoint, Step};
 
 /// Circuits tried from one plan before a new one is asked for.
@@ -44,8 +46,6 @@ const SCOUTING_ROUNDS: u32 = 3;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
 /// The few that came from circuits alone are forgotten after each.
 const REFUSALS_PER_SCOUTING: u32 = 4;
-/// Pings that differ by more than this met queues, so a refusal that rests on them stands no longer than a crowd.
-const MOST_OWN_JITTER_US: u32 = 8_000;
 /// Proved round trips after which a circuit's entry is forgiven its earlier failures.
 const GOOD_SPELL: u32 = 20;
 /// A ping's time for each kilometre on an ordinary route, and the least on top of that which is put down to the last mile.
@@ -74,9 +74,7 @@ pub struct Chooser {
     avoided: Vec<(RelayId, Stamp)>,
     scouts: Vec<Peer>,
     scouting_rounds: u32,
-    pings: Vec<Ping>,
-    /// How far apart two times to one scout were: the sum, and the pairs.
-    scouts_apart_us: (u32, u32),
+    pings: Pings,
     budget: Budget,
     /// Since a circuit last passed its probes: the planner's refusals, and why the latest circuit failed.
     refusals: u32,
@@ -98,8 +96,7 @@ impl Chooser {
             avoided: Vec::new(),
             scouts: Vec::new(),
             scouting_rounds: 0,
-            pings: Vec::new(),
-            scouts_apart_us: (0, 0),
+            pings: Pings::default(),
             budget: Budget::default(),
             refusals: 0,
             trouble: None,
@@ -164,7 +161,7 @@ impl Chooser {
     pub fn answered(&mut self, now: Stamp, answer: Option<Answer>, standpoint: Standpoint) {
         let cause = match answer {
             Some(Answer::Plan(plan)) => {
-                self.memory.plan = Some(plan);
+                (self.memory.plan, self.pings.has_news) = (Some(plan), false);
                 if self.note_reoffered() && self.usable(standpoint).is_empty() {
                     return self.tries_left = 0;
                 }
@@ -191,12 +188,7 @@ impl Chooser {
 
     pub fn scouted(&mut self, address: SocketAddr, rtt_us: u32) {
         if let Some(scout) = self.scouts.iter().find(|scout| scout.address == address) {
-            let relay = RelayId::from(&scout.key);
-            if let Some(earlier) = self.pings.iter().find(|ping| ping.relay == relay) {
-                let (sum_us, pairs) = self.scouts_apart_us;
-                self.scouts_apart_us = (sum_us.saturating_add(earlier.rtt_us.abs_diff(rtt_us)), pairs + 1);
-            }
-            self.note_ping(relay, rtt_us);
+            self.pings.note_scout(RelayId::from(&scout.key), rtt_us);
         }
     }
 
@@ -205,7 +197,7 @@ impl Chooser {
         let Some(least_us) = choice.pings_us.get_mut(hop) else { return };
         *least_us = Some(least_us.map_or(rtt_us, |least_us| least_us.min(rtt_us)));
         if hop == 0 {
-            self.note_ping(choice.relays[0], rtt_us);
+            self.pings.note(choice.relays[0], rtt_us);
         }
     }
 
@@ -228,7 +220,7 @@ impl Chooser {
     pub fn ended(&mut self, now: Stamp, choice: &Choice, ending: Ending) {
         let Choice { relays, route, ample, .. } = *choice;
         let entry_excess_us =
-            choice.pings_us[0].zip(self.least_ping_us()).map_or(0, |(us, least)| us.saturating_sub(least));
+            choice.pings_us[0].zip(self.pings.least_us()).map_or(0, |(us, least)| us.saturating_sub(least));
         let mut avoid = |hop: u8, time| self.avoided.extend(relays.get(usize::from(hop)).map(|&id| (id, now + time)));
         let blame = |spoiled| Some(if spoiled { Outcome::Spoiled } else { Outcome::Tight });
         // A sign of congestion counts as several tries, since each takes a little more from those who have room.
@@ -247,6 +239,11 @@ impl Chooser {
                 // The relay is alive, so a new plan may name it. After an upgrade, every relay has restarted.
                 self.tries_left = 0;
                 (1.0, blame(true), Cause::ProbesFail)
+            }
+            // The plan guessed her first link, so its other routes are as likely to be wrong.
+            Ending::Late { by_us, .. } if self.pings.has_news && choice.pings_us[0] >= Some(by_us / 2) => {
+                self.tries_left = 0;
+                (1.0, blame(false), self.why_late(by_us))
             }
             Ending::Queued => (4.0, blame(false), Cause::Busy),
             // No later hop can make the entry's own answer slow, so this leads to no fresh entry at their will.
@@ -284,9 +281,9 @@ impl Chooser {
     /// the circuit missed.
     fn why_late(&self, by_us: u32) -> Cause {
         let excess_us = |relay: &Entry| {
-            let ping = self.pings.iter().find(|ping| ping.relay == RelayId::from(&relay.key))?;
+            let ping_us = self.pings.least_us_to(RelayId::from(&relay.key))?;
             let way_us = self.goal.client.centre.approx_distance_m(relay.place()) / 1000.0 * ORDINARY_US_PER_KM;
-            Some(ping.rtt_us.saturating_sub(way_us as u32))
+            Some(ping_us.saturating_sub(way_us as u32))
         };
         match self
             .memory
@@ -295,15 +292,11 @@ impl Chooser {
             .flat_map(|plan| &plan.relays)
             .filter_map(excess_us)
             .min()
-            .min(self.least_ping_us())
+            .min(self.pings.least_us())
         {
             Some(adds_us) if adds_us >= by_us.max(NOTABLE_LAST_MILE_US) => Cause::SlowLastMile { adds_us },
             _ => Cause::TooSlow { by_us },
         }
-    }
-
-    fn least_ping_us(&self) -> Option<u32> {
-        self.pings.iter().map(|ping| ping.rtt_us).min()
     }
 
     fn request(&self, may_scout: bool, standpoint: Standpoint) -> Request {
@@ -312,7 +305,7 @@ impl Chooser {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
             shunned: relays.chain(self.reoffered.iter().copied()).collect(),
-            pings: self.pings.clone(),
+            pings: self.pings.for_planner(self.jitter_us(standpoint)),
             may_scout,
             any_bureau: standpoint.any_bureau,
             jitter_us: self.jitter_us(standpoint),
@@ -322,7 +315,9 @@ impl Chooser {
 
     /// The standard deviation of her own link's RTT, or zero if nothing has shown it.
     fn jitter_us(&self, standpoint: Standpoint) -> u32 {
-        standpoint.jitter_us.or(self.scouts_apart_us.0.checked_div(self.scouts_apart_us.1)).unwrap_or(0)
+        // Her last circuit's jitter may have been a relay's, and while she is refused no other will correct it.
+        let by_circuit = standpoint.jitter_us.filter(|_| self.refusals < 2 || !self.pings.tell_jitter());
+        by_circuit.or(self.pings.jitter_us()).unwrap_or(0)
     }
 
     fn planned(&self) -> Vec<(Triple, Route)> {
@@ -385,14 +380,6 @@ impl Chooser {
         Some(Step::Build { hops, choice: Choice { relays, route, ping, late_stage: None, pings_us: [None; 3], ample } })
     }
 
-    fn note_ping(&mut self, relay: RelayId, rtt_us: u32) {
-        match self.pings.iter_mut().find(|ping| ping.relay == relay) {
-            Some(ping) => ping.rtt_us = ping.rtt_us.min(rtt_us),
-            None => self.pings.insert(0, Ping { relay, rtt_us }),
-        }
-        self.pings.truncate(Request::MOST_PINGS);
-    }
-
     fn report(&mut self, choice: &Choice, outcome: Outcome) {
         let pings_us = match choice.pings_us {
             [Some(entry), Some(middle), Some(exit)] => Some([entry, middle, exit]),
@@ -407,8 +394,8 @@ impl Chooser {
     /// A refusal stands for as long as its cause is likely to last.
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
         let doubled = |times: u32| (FIRST_REFUSAL * (1 << times.min(16))).min(LONGEST_REFUSAL);
-        let (apart_us, pairs) = self.scouts_apart_us;
-        let pings_met_queues = apart_us > pairs.saturating_mul(MOST_OWN_JITTER_US);
+        // A refusal that rests on such pings stands no longer than a crowd.
+        let pings_met_queues = self.pings.met_queues();
         let wait = match &refusal.cause {
             cause if cause.is_lasting() => LASTING_REFUSAL,
             cause if *cause == Cause::Busy || pings_met_queues => self.budget.spend(3.0, now).max(FIRST_REFUSAL),
@@ -425,7 +412,7 @@ impl Chooser {
             pings_met_queues || matches!(refusal.cause, Cause::SlowLastMile { .. }) && self.refusals > 1;
         self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
         if rests_on_pings || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
-            (self.pings, self.scouting_rounds, self.scouts_apart_us) = Default::default();
+            (self.pings, self.scouting_rounds) = Default::default();
         }
         self.tries_left = 0;
     }

@@ -191,3 +191,30 @@ fn a_refusal_stands_for_minutes_unless_it_rests_on_pings_that_met_queues() {
         assert!(asks.contains(&asked), "{asked}");
     }
 }
+
+#[test]
+fn a_plan_that_guessed_her_first_link_wrongly_gets_one_try() {
+    let mut client = Client::new(Memory::default(), 1);
+    let mut choice = client.build().unwrap();
+    client.chooser.pinged(&mut choice, 0, 150_000);
+    client.chooser.ended(client.now, &choice, Ending::Late { by_us: 100_000, far: true });
+    let Step::Ask(request) = client.chooser.next(client.now, client.standpoint) else { panic!("it kept the plan") };
+    assert_eq!(request.pings.iter().map(|ping| ping.rtt_us).collect::<Vec<_>>(), [150_000]);
+}
+
+#[test]
+fn an_entry_looks_no_better_for_being_pinged_often() {
+    let (mut random, relay) = (StdRng::seed_from_u64(1), id(&volunteer(0)));
+    let mut mean_us = |count| {
+        let reported_us = |_| {
+            let mut pings = Pings::default();
+            // A mobile link: 3 ms of jitter each way.
+            let mut way_us = || 10_000.0 - 3_000.0 * random.random::<f32>().ln();
+            (0..count).for_each(|_| pings.note(relay, (way_us() + way_us()) as u32));
+            pings.for_planner(4_243)[0].rtt_us
+        };
+        (0..500).map(reported_us).sum::<u32>() / 500
+    };
+    let (few_us, many_us) = (mean_us(2), mean_us(30));
+    assert!((few_us..few_us + 2_000).contains(&many_us), "{few_us} and {many_us}");
+}
