@@ -14,7 +14,7 @@ const RATE_SECONDS: f32 = 0.5;
 const LEAST_SHARE: f32 = 4.0;
 /// A relay sheds once it is this far ahead of its shedding load, in packets or in seconds if that is more. Chance
 /// alone seldom gets there, and a surge does so before the queue has spoiled every circuit.
-const EXCESS_PACKETS: f32 = 32.0;
+const EXCESS_PACKETS: f32 = 20.0;
 const EXCESS_SECONDS: f32 = 0.01;
 /// The excess that shedding one circuit is taken to cure, so that shedding stops as soon as the load fits.
 const RELIEF_PACKETS: f32 = 3.0;

@@ -25,6 +25,8 @@ const CIRCUIT_LOAD: f32 = 10.0;
 /// A relay of ten times this capacity makes one round trip in a hundred late.
 const RISKY_CAPACITY: f32 = 20.0;
 const MOST_RISK: f32 = 0.1;
+/// What a full relay's refusals and shedding cost a circuit, and the power of its fullness by which that falls.
+const FULL_RISK: (f32, i32) = (0.03, 6);
 /// How much one circuit's outcome moves a relay's suspicion.
 const OUTCOME_WEIGHT: f32 = 0.4;
 /// What is left of a suspicion a second later: half after two minutes. A shunned relay gets no good reports.
@@ -107,9 +109,9 @@ impl Node {
         self.expected_wait_us > CROWDED_US
     }
 
-    /// Clients on such a relay save their receipts later and keep no standby, so a short queue is not enough.
+    /// Clients on such a relay seldom keep a standby, so a short queue is not enough.
     pub fn is_nearly_full(&self) -> bool {
-        self.load > NEARLY_FULL * full_load(self.entry.capacity as f32)
+        self.fullness() > NEARLY_FULL
     }
 
     pub fn blame(&mut self, share: f32) {
@@ -133,9 +135,16 @@ impl Node {
         wait_us(load + CIRCUIT_LOAD, self.entry.capacity.max(1) as f32)
     }
 
-    /// The share of round trips that a circuit's own bursts would make late, on a relay so small.
+    /// The share of round trips that a circuit would lose to its own bursts on a relay so small, or to the crowd on one
+    /// so full.
     pub fn risk(&self) -> f32 {
-        (RISKY_CAPACITY / self.entry.capacity as f32).powi(2).min(MOST_RISK)
+        let small = (RISKY_CAPACITY / self.entry.capacity as f32).powi(2).min(MOST_RISK);
+        small.max(FULL_RISK.0 * self.fullness().min(1.0).powi(FULL_RISK.1))
+    }
+
+    /// Its load, over that at which it stops admitting.
+    fn fullness(&self) -> f32 {
+        self.load / full_load(self.entry.capacity.max(1) as f32)
     }
 
     /// Its chance in a draw, beside the others'.

@@ -12,7 +12,8 @@ use alibi_protocol::advice::RelayId;
 /// The middles that one draw looks at, and the entries and exits that it tries with each.
 const MIDDLES: usize = 8;
 const ENDS: usize = 4;
-/// However loose the bounds, a circuit takes at most twice as long as the fastest, or this much longer.
+/// However loose the bounds, a circuit takes at most this much longer than the fastest. Replies wait for that time, and
+/// so do offers while a circuit is replaced.
 const WANDER: i32 = 50_000 / TICK_US;
 
 /// What a draw asks of a circuit and of each of its volunteers, beyond its shape.
@@ -53,7 +54,7 @@ impl<'a> Draw<'_, 'a> {
     /// It fails if few circuits fit, and operators or earlier draws rule out those that it tries.
     pub fn from(&self, shapes: &[(&Field<'a>, Shape<'a>)], random: &mut impl Rng) -> Option<Forecast<'a>> {
         let fastest = shapes.iter().map(|(_, shape)| shape.rtt()).min()?;
-        let longest = fastest + fastest.max(WANDER);
+        let longest = fastest + WANDER;
         let shapes = shapes.iter().filter(|(_, shape)| shape.rtt() <= longest).choose_multiple(random, MIDDLES);
         let mut begun = Vec::new();
         for &&(field, shape) in &shapes {

@@ -68,6 +68,11 @@ pub(super) fn risk(slack: i32) -> f32 {
     [JITTER_RISK, STALL_RISK].iter().map(|(share, step_us)| share * (-(slack * TICK_US) as f32 / step_us).exp()).sum()
 }
 
+/// The jitter that a client measured, less that of the link which every time of hers takes in.
+pub(super) fn last_mile_jitter_us(measured_us: u32) -> f32 {
+    ((measured_us as f32).powi(2) - LINK_JITTER_US.powi(2)).max(0.0).sqrt()
+}
+
 /// The jitter of a stage or an outer leg, beside the usual. Slack past [`SAFE_SLACK`] is for stalls, which are alike
 /// everywhere, so that part is not weighed.
 #[derive(Debug, Clone, Copy, Default)]

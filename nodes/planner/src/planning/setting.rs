@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use super::Planning;
 use super::bounds::{Bounds, Leg};
 use super::scene::First;
-use super::score::{Class, Jitter, Stages};
+use super::score::{Class, Jitter, Stages, last_mile_jitter_us};
 use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, TICK_US, Ticks, Traffic, ticks};
 use alibi_protocol::advice::{Cause, Request};
 
@@ -23,9 +23,9 @@ const BELIEVED_DELAY_US: f32 = 300.0;
 /// Slow pings into fewer areas than this may only have met slow links, so others are still worth a ping.
 const TELLING_AREAS: usize = 8;
 
-/// The weighed slack that a leg needs before it is worth offering. Its time is the worst of several exchanges, and a
-/// never-twice session's count never fades, so with less she would wait for a new circuit every few round trips.
-const LEG_RESERVE: i32 = 650 / TICK_US;
+/// The weighed slack that a leg needs before it is worth offering. Its time is the worst of several exchanges, so with
+/// less, hardly more round trips would prove than not.
+const LEG_RESERVE: i32 = 200 / TICK_US;
 
 /// Times are in ticks, unless their names say otherwise.
 pub(super) struct Setting<'a> {
@@ -92,7 +92,7 @@ impl<'a> Setting<'a> {
     }
 
     pub fn own_jitter_us(&self) -> f32 {
-        self.request.jitter_us as f32
+        last_mile_jitter_us(self.request.jitter_us)
     }
 
     pub fn leg_jitters(&self) -> [Jitter; 2] {
@@ -259,7 +259,7 @@ impl<'a> Setting<'a> {
 
 /// Of the entry leg and the exit leg, which never-twice limits.
 fn leg_jitters(request: &Request) -> [Jitter; 2] {
-    [Jitter::of(1, request.jitter_us as f32), Jitter::of(1, 0.0)]
+    [Jitter::of(1, last_mile_jitter_us(request.jitter_us)), Jitter::of(1, 0.0)]
 }
 
 /// No link between two spots is faster than this.

@@ -78,6 +78,14 @@ fn full_relays_are_passed_over_until_none_is_left() {
 }
 
 #[test]
+fn nearly_full_relays_are_passed_over_while_others_have_room() {
+    let mut network = Iberia::new(|_, _| {});
+    let busy = |number| Timing { node: id(number), heard: Heard::Near { rtt_us: 600, load: 7500 } };
+    network.map.surveyed(&key(ENDPOINT), &(0..70).map(busy).collect::<Vec<_>>());
+    assert_eq!(network.share_of(70..100), 1.0);
+}
+
+#[test]
 fn it_takes_two_surveyors_to_have_a_relay_dropped() {
     let mut network = Iberia::new(|_, _| {});
     network.map.list(&landmark(200, MADRID));
