@@ -1,17 +1,25 @@
 //! Moving to another bureau, or to another instance of the same.
 
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::{Peer, PublicKey, Stamp};
+use alibi_onion::RELAYS;
+use alibi_onion::client::Route;
 use alibi_protocol::advice::{Answer, Cause};
 use alibi_protocol::service::{Reply, Request, Step};
+use alibi_records::snapshot::Entry;
 use alibi_stream::EXPIRY;
 
 use super::Core;
 use super::choosing::Stage;
 use super::circuit::Circuit;
+use super::dial;
 use super::flight::Attempt;
 use super::prospects::Errand;
 use super::turn::Turn;
 use crate::Bureaus;
+use crate::chooser::Choice;
+
+/// A circuit's relays, as they were drawn.
+type Way = (Box<[Entry; RELAYS]>, Choice);
 
 /// The streams that are open or opening.
 #[derive(Default)]
@@ -91,18 +99,20 @@ impl Core {
             && !self.circuits.iter().any(Circuit::is_chosen);
         if is_between_tries || !is_allowed || self.prospects.lacks_service(errand!(self, turn.now)) {
             match self.ranked_bureaus(turn.now).first() {
-                Some(&best) if best != current => self.turn_to(best, turn),
+                Some(&best) if best != current => _ = self.turn_to(best, turn),
                 _ => {}
             }
         }
     }
 
-    fn turn_to(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+    /// Returns whether it is in the same place as the last.
+    fn turn_to(&mut self, endpoint: PublicKey, turn: &mut Turn) -> bool {
         self.leave_all(turn);
         let place = |key| self.dialer.bureaus().find(|bureau| bureau.peer.key == key).map(|bureau| bureau.place);
         let same_place = self.choosing.goal().is_some_and(|goal| place(goal.endpoint) == place(endpoint));
         self.choosing.chooser().into_iter().for_each(|chooser| chooser.turn_to(endpoint, same_place));
         self.choosing.enter(Stage::Free);
+        same_place
     }
 
     /// Passes an answer on to the chooser, unless it is a refusal and another bureau is worth trying first.
@@ -133,13 +143,36 @@ impl Core {
         Stage::Free
     }
 
-    /// Takes word that an endpoint is silent. If another can take over, no time is spent on the rest of its circuits.
-    pub(super) fn endpoint_silent(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+    /// Takes word that an endpoint is silent. Returns whether it is the one in hand, and another can take over.
+    pub(super) fn passes_over(&mut self, endpoint: PublicKey, turn: &mut Turn) -> bool {
         let errand = errand!(self, turn.now);
-        if self.prospects.silent(endpoint, errand) && errand.current == Some(endpoint) {
-            self.leave_all(turn);
-            self.circuits.iter_mut().filter(|circuit| circuit.endpoint == endpoint).for_each(Circuit::close);
-            self.choosing.enter(Stage::Free);
+        self.prospects.silent(endpoint, errand) && errand.current == Some(endpoint)
+    }
+
+    /// The relays of a circuit that she holds, and on which payload was Proved.
+    pub(super) fn way_that_served(&self) -> Option<Way> {
+        let has_served = |circuit: &&Circuit| circuit.prover.as_ref().is_some_and(|prover| prover.service.proved > 0);
+        let held = self.circuits.iter().filter(|circuit| circuit.is_chosen());
+        let prover = held.filter(has_served).min_by_key(|circuit| circuit.role)?.prover.as_ref()?;
+        Some((prover.hops.clone().into(), prover.choice))
+    }
+
+    /// Spends no more time on a silent instance. She goes to the next by the `way` that led to this one, since the
+    /// relays of her contacts and of her plan may have died unseen, and a new route may not prove.
+    pub(super) fn leave_instance(&mut self, endpoint: PublicKey, way: Option<Way>, turn: &mut Turn) {
+        self.leave_all(turn);
+        self.circuits.iter_mut().filter(|circuit| circuit.endpoint == endpoint).for_each(Circuit::close);
+        self.choosing.enter(Stage::Free);
+        let next = self.prospects.ranked(errand!(self, turn.now)).first().map(|bureau| bureau.peer);
+        let Some(((hops, choice), next)) = way.zip(next) else { return };
+        let relays = hops.each_ref().map(|hop| Peer { key: hop.key, address: hop.address });
+        let entry = hops[0].as_entry(self.link.is_ipv6()).unwrap_or(relays[0]);
+        let mut route = Route::new([entry, relays[1], relays[2], next].map(Into::into));
+        if self.turn_to(next.key, turn) {
+            route.expected_rtt = choice.predicted_rtt() + self.lateness.get();
+            self.choosing.enter(Stage::Drawn { hops, choice });
         }
+        self.dialer.defer(turn.now + 2 * route.expected_rtt + dial::STAGGER);
+        self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));
     }
 }

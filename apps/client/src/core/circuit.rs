@@ -60,6 +60,7 @@ pub struct Circuit {
 pub struct Prover {
     pub context: Arc<Sealed>,
     pub terms: Terms,
+    pub hops: [Entry; RELAYS],
     /// The landmarks and the endpoint, which the snapshot in use must list just so.
     pub anchors: Vec<Entry>,
     /// What the lease of this edition says of them.
@@ -85,6 +86,7 @@ impl Prover {
         Box::new(Self {
             context,
             terms,
+            hops: std::array::from_fn(|hop| nodes[hop].clone()),
             anchors,
             vouched: Cell::default(),
             flights: HashMap::default(),

@@ -11,6 +11,7 @@ use alibi_protocol::service::ServiceList;
 use alibi_protocol::{Dismissal, Down, Up};
 use alibi_records::receipts::NotSaved;
 
+use super::choosing::Stage;
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
 use super::lease::Needs;
@@ -149,6 +150,14 @@ impl Core {
         if matches!(ending, Ending::Hop { cause: Cause::Silent, .. }) {
             self.lateness.timed_out();
         }
+        let endpoint = self.circuits[index].endpoint;
+        let moves_on =
+            *ending == (Ending::Hop { hop: RELAYS, cause: Cause::Silent }) && self.passes_over(endpoint, turn);
+        let way = moves_on.then(|| self.way_that_served()).flatten();
+        if way.is_some() {
+            // Relays that have proved payload are not to blame.
+            self.leave_all(turn);
+        }
         let circuit = &self.circuits[index];
         if circuit.prover.is_none() || matches!(ending, Ending::Endpoint { .. }) {
             self.dialer.failed(circuit.relays, ending);
@@ -170,8 +179,8 @@ impl Core {
         let circuit = &mut self.circuits[index];
         circuit.role = Role::Gone;
         self.outbox.reroute(circuit.id());
-        if *ending == (Ending::Hop { hop: RELAYS, cause: Cause::Silent }) {
-            self.endpoint_silent(self.circuits[index].endpoint, turn);
+        if moves_on {
+            self.leave_instance(endpoint, way, turn);
         }
         if self.control().is_none() {
             self.leases.rerouted();
@@ -271,8 +280,10 @@ impl Core {
             self.contacts_due = turn.after(CONTACTS_WAIT);
         }
         if self.circuits[control].health.is_silent() {
-            // No payload circuit is built until the doubt is settled, and that needs a way to the endpoint.
-            if self.leases.is_doubted() {
+            // A doubt or a plan needs a way to the endpoint. And once a new circuit has failed too, only one through
+            // other relays shows whether the silence is her own link's.
+            let has_failed = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.trouble().is_some());
+            if self.leases.is_doubted() || has_failed || matches!(self.choosing.stage, Stage::Asking { .. }) {
                 self.dial(turn);
             }
             return;

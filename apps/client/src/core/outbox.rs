@@ -28,7 +28,7 @@ const FIRST_SAVING: Duration = Duration::from_millis(300);
 const AWAITED: u8 = 16;
 /// Runs that may await the log's answer at once; one only, while it does not answer.
 const WINDOW: usize = 8;
-/// The first repeat is for a lost cell, and comes as soon as an answer is unusually late. Later ones wait longer by this.
+/// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
 
@@ -290,7 +290,7 @@ impl Outbox {
                 circuit.say(&Up::Claims(claims), turn.now);
             }
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout();
-            let until = turn.after(usual + (ANSWER_WAIT * self.stalls).min(LONGEST_ANSWER_WAIT));
+            let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying { signed, via: circuit.id(), left: turn.now, until });
         }
         self.flying.len() > before
