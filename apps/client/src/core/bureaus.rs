@@ -143,10 +143,16 @@ impl Core {
         Stage::Free
     }
 
-    /// Takes word that an endpoint is silent. Returns whether it is the one in hand, and another can take over.
-    pub(super) fn passes_over(&mut self, endpoint: PublicKey, turn: &mut Turn) -> bool {
-        let errand = errand!(self, turn.now);
-        self.prospects.silent(endpoint, errand) && errand.current == Some(endpoint)
+    /// Takes word that a circuit's endpoint is silent. Returns whether it is the one in hand, and another can take over.
+    pub(super) fn passes_over(&mut self, index: usize, turn: &mut Turn) -> bool {
+        let (errand, Circuit { endpoint, health, built, .. }) = (errand!(self, turn.now), &self.circuits[index]);
+        let (endpoint, since) = (*endpoint, health.silent_since().unwrap_or(*built));
+        // If it was heard by another way meanwhile, the fault is the exit's.
+        let was_heard =
+            |other: &Circuit| other.endpoint == endpoint && other.health.last_heard > since.max(other.built);
+        !self.circuits.iter().any(was_heard)
+            && self.prospects.silent(endpoint, errand)
+            && errand.current == Some(endpoint)
     }
 
     /// The relays of a circuit that she holds, and on which payload was Proved.

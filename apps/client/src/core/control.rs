@@ -151,8 +151,7 @@ impl Core {
             self.lateness.timed_out();
         }
         let endpoint = self.circuits[index].endpoint;
-        let moves_on =
-            *ending == (Ending::Hop { hop: RELAYS, cause: Cause::Silent }) && self.passes_over(endpoint, turn);
+        let moves_on = *ending == (Ending::Hop { hop: RELAYS, cause: Cause::Silent }) && self.passes_over(index, turn);
         let way = moves_on.then(|| self.way_that_served()).flatten();
         if way.is_some() {
             // Relays that have proved payload are not to blame.
