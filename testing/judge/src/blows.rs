@@ -1,6 +1,6 @@
 //! What each of a world's faults cost the clients that it hit.
 
-use alibi_world::{Action, Node, Which, World};
+use alibi_world::{Action, Event, Node, Which, World};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub(crate) struct Cost {
     pub unanswered: u64,
     /// From offer to saved.
     pub waits: Durations,
+    /// From offer to first sending.
+    pub holds: Durations,
 }
 
 impl Cost {
@@ -48,6 +50,7 @@ impl Cost {
         self.tally += other.tally;
         self.unanswered += other.unanswered;
         self.waits.merge(other.waits);
+        self.holds.merge(other.holds);
     }
 }
 
@@ -103,6 +106,7 @@ impl Blow {
         if first.offered_us >= at_us || first.sent.is_some() && saved_us.is_none_or(|saved_us| saved_us >= at_us) {
             client.cost.tally += Tally::of(offer);
             client.cost.unanswered += u64::from(offer.is_unanswered());
+            first.sent.iter().for_each(|sent| client.cost.holds.add(sent.sent_us - first.offered_us));
             saved_us.into_iter().for_each(|saved_us| client.cost.waits.add(saved_us - first.offered_us));
         }
     }
@@ -121,4 +125,15 @@ pub(crate) fn died_with_instance(world: &World, sent: &Sent) -> bool {
     let from = world.events.partition_point(|event| event.at_s * 1e6 < sent.sent_us as f64);
     let mut soon = world.events[from..].iter().take_while(|event| event.at_s * 1e6 < (sent.sent_us + HELD_US) as f64);
     soon.any(|event| matches!(event.action, Action::Kill(node) | Action::PowerLoss(node) if sent.went_to(node)))
+}
+
+/// Whether a request went to a bureau's instance that had died before it left, and was not back.
+pub(crate) fn found_instance_dead(world: &World, sent: &Sent) -> bool {
+    let earlier = &world.events[..world.events.partition_point(|event| event.at_s * 1e6 < sent.sent_us as f64)];
+    let is_dead = |event: &Event| match event.action {
+        Action::Kill(node) | Action::PowerLoss(node) if sent.went_to(node) => Some(true),
+        Action::Start(node) if sent.went_to(node) => Some(false),
+        _ => None,
+    };
+    earlier.iter().rev().find_map(is_dead).unwrap_or(false)
 }

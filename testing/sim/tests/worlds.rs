@@ -3,7 +3,7 @@
 use std::fs;
 
 use alibi_judge::Report;
-use alibi_world::{Action, Event, Node, Options, Which, World};
+use alibi_world::{Action, Event, Node, Options, Policy, Which, World};
 
 fn small(name: &str) -> World {
     alibi_world::generate(name, &Options { scale: 0.004, seed: 3, short: true, ..Options::default() }).unwrap()
@@ -71,4 +71,31 @@ fn a_network_whose_relays_all_restart_proves_again() {
         calm_but_for(relays().map(|it| (10.0, Action::Kill(it))).chain(relays().map(|it| (25.0, Action::Start(it)))));
     assert_eq!(share_proved(&report, 11..14), 0.0);
     assert!(share_proved(&report, 50..60) > 0.5);
+}
+
+/// Clients of bureaus that have three instances each. Their policy is so easy that no death leaves one without a route.
+fn with_instances(events: impl IntoIterator<Item = (f64, Action)>) -> Report {
+    let mut world = small("leader-loss");
+    (world.settings.duration_s, world.settings.infrastructure.endpoint_instances) = (20.0, 3);
+    let easy = Policy { never: "FJ".parse().unwrap(), never_twice: false };
+    world.clients.iter_mut().for_each(|client| client.policy = easy);
+    world.events = events.into_iter().map(|(at_s, action)| Event { at_s, action }).collect();
+    let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
+    assert_eq!(report.broken_promises, [""; 0]);
+    report
+}
+
+#[test]
+fn a_request_whose_relay_died_is_finished_at_the_instance_that_it_went_to() {
+    let dead = (0..small("leader-loss").relays.len()).step_by(8).map(|relay| (10.0, Action::Kill(Node::Relay(relay))));
+    let waits = with_instances(dead).waits;
+    assert!(waits.retried >= 10 && waits.unanswered == 0, "{waits:?}");
+}
+
+#[test]
+fn an_instances_death_costs_only_the_requests_that_went_to_it_and_holds_none_for_long() {
+    let waits = with_instances([(10.0, Action::Kill(Node::Instance(0, 0)))]).waits;
+    assert_eq!(waits.unanswered, waits.unanswered_by_dead_instance + waits.unanswered_after_instance_died);
+    let fault = &waits.faults[0];
+    assert!(fault.unanswered > 0 && fault.refused == 0 && fault.held_max_ms < Some(3_000.0), "{fault:?}");
 }

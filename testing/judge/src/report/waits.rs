@@ -17,6 +17,8 @@ pub struct Waits {
     pub unanswered: u64,
     /// Those of them that a bureau's instance may have held when it died. The share leaves them out.
     pub unanswered_by_dead_instance: u64,
+    /// Those of them that left for an instance after it had died. The share counts them.
+    pub unanswered_after_instance_died: u64,
     pub unanswered_share: Option<f64>,
     pub busy_share: Option<f64>,
     pub held_p99_ms: Option<f64>,
@@ -35,6 +37,7 @@ pub struct Aftermath {
     pub refused: u64,
     pub unanswered: u64,
     pub proved_saved: u64,
+    pub held_max_ms: Option<f64>,
     pub offer_to_saved_p99_ms: Option<f64>,
     pub offer_to_saved_p999_ms: Option<f64>,
     pub offer_to_saved_max_ms: Option<f64>,
@@ -48,6 +51,7 @@ impl Waits {
             retried: totals.retried,
             unanswered: totals.unanswered,
             unanswered_by_dead_instance: totals.died_with_instance,
+            unanswered_after_instance_died: totals.found_instance_dead,
             unanswered_share: ratio(unanswered as f64, (all.offered - all.refused) as f64),
             busy_share: ratio(reasons.refusal_reasons.get(BUSY).map_or(0.0, |&count| count as f64), all.offered as f64),
             held_p99_ms: summary.held.quantile_ms(0.99),
@@ -71,6 +75,7 @@ impl Aftermath {
             refused: cost.tally.refused,
             unanswered: cost.unanswered,
             proved_saved: cost.tally.proved_saved,
+            held_max_ms: cost.holds.quantile_ms(1.0),
             offer_to_saved_p99_ms: cost.waits.quantile_ms(0.99),
             offer_to_saved_p999_ms: cost.waits.quantile_ms(0.999),
             offer_to_saved_max_ms: cost.waits.quantile_ms(1.0),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use measures::{Durations, Progress, Tally, ratio};
 
-use crate::blows::{Cost, died_with_instance};
+use crate::blows::{Cost, died_with_instance, found_instance_dead};
 use crate::faults::Faults;
 use crate::offer::Offer;
 use crate::stops::SessionUse;
@@ -56,6 +56,7 @@ pub(crate) struct Totals {
     pub retried: u64,
     pub unanswered: u64,
     pub died_with_instance: u64,
+    pub found_instance_dead: u64,
     /// Circuits that carried payload in the whole run, those with a volunteer at each end, and those with a hostile one.
     pub circuits: u64,
     pub volunteer_circuits: u64,
@@ -174,6 +175,7 @@ impl Summary {
         } else {
             self.totals.unanswered += 1;
             self.totals.died_with_instance += u64::from(died_with_instance(world, first));
+            self.totals.found_instance_dead += u64::from(found_instance_dead(world, first));
         }
     }
 
@@ -223,6 +225,7 @@ impl Summary {
         ours.retried += theirs.retried;
         ours.unanswered += theirs.unanswered;
         ours.died_with_instance += theirs.died_with_instance;
+        ours.found_instance_dead += theirs.found_instance_dead;
         ours.circuits += theirs.circuits;
         ours.volunteer_circuits += theirs.volunteer_circuits;
         ours.hostile_circuits += theirs.hostile_circuits;
