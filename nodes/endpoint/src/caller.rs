@@ -1,13 +1,13 @@
 //! The client at the other end of a circuit, and whether it may be there.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use alibi_base::{Hash, PublicKey};
 use alibi_directory::View;
 use alibi_onion::endpoint::Hello;
 use alibi_protocol::Dismissal;
-use alibi_records::receipts::Context;
+use alibi_records::receipts::{Context, RunId};
 use alibi_records::roster::Role;
 
 use crate::once::{Sender, Senders};
@@ -28,8 +28,8 @@ pub struct Caller {
     contexts: VecDeque<(Hash, Arc<Context>)>,
     /// Landmarks that it has said it relies on.
     landmarks: Vec<PublicKey>,
-    /// Each errand holds a clone.
-    errands: Arc<()>,
+    /// Each errand's token, and the run that it is saving, if any.
+    errands: Vec<(Weak<()>, Option<RunId>)>,
 }
 
 impl Caller {
@@ -44,7 +44,7 @@ impl Caller {
             sender: None,
             contexts: VecDeque::new(),
             landmarks: Vec::new(),
-            errands: Arc::new(()),
+            errands: Vec::new(),
         };
         caller.may_stay(endpoint, view)?;
         greeting.is_signed(&hello.binding.0).then_some(()).ok_or(Dismissal::NotEnrolled)?;
@@ -83,7 +83,14 @@ impl Caller {
     }
 
     /// A token to hold during an errand, unless too many are under way.
-    pub fn errand(&self) -> Option<Arc<()>> {
-        (Arc::strong_count(&self.errands) <= MAX_ERRANDS).then(|| self.errands.clone())
+    pub fn errand(&mut self, run: Option<RunId>) -> Option<Arc<()>> {
+        self.errands.retain(|(token, _)| token.strong_count() > 0);
+        let token = (self.errands.len() < MAX_ERRANDS).then(|| Arc::new(()))?;
+        self.errands.push((Arc::downgrade(&token), run));
+        Some(token)
+    }
+
+    pub fn is_saving(&self, run: RunId) -> bool {
+        self.errands.iter().any(|(token, saving)| *saving == Some(run) && token.strong_count() > 0)
     }
 }

@@ -87,6 +87,10 @@ fn lease(
 fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Option<Answer> {
     let Claims { context, run } = claims;
     let id = run.id();
+    // The first copy's answer is still to come, and the answers to a long outage's repeats would all leave at once.
+    if caller.is_saving(id) {
+        return None;
+    }
     let refuse = |why| Some(Answer::Now(Down::NotSaved(id, why), Duration::ZERO));
     if let Some(context) = context {
         if context.session.client != caller.key || !context.fits() {
@@ -96,10 +100,10 @@ fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Opti
         caller.remember(*context);
     }
     let Some(context) = caller.context(&run.context) else { return refuse(NotSaved::NeedContext) };
-    let question = Question::Save { context, run };
-    later(caller, 0, question).or_else(|| refuse(NotSaved::Busy))
+    let Some(token) = caller.errand(Some(id)) else { return refuse(NotSaved::Busy) };
+    Some(Answer::Later(Question::Save { context, run }, Duration::ZERO, token))
 }
 
-fn later(caller: &Caller, within_ms: u16, question: Question) -> Option<Answer> {
-    Some(Answer::Later(question, Duration::from_millis(within_ms.into()), caller.errand()?))
+fn later(caller: &mut Caller, within_ms: u16, question: Question) -> Option<Answer> {
+    Some(Answer::Later(question, Duration::from_millis(within_ms.into()), caller.errand(None)?))
 }

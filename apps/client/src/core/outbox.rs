@@ -78,9 +78,17 @@ struct Signed {
     marks: Vec<Mark>,
     /// When it was signed, if by this program.
     at: Option<Stamp>,
+    /// Whether the log may have it. One that it cannot have may still take more claims.
+    has_left: bool,
+    /// Whether the log has turned it away for a cause of its own.
+    is_refused: bool,
 }
 
 impl Signed {
+    fn new(context: Arc<Sealed>, run: Run, marks: Vec<Mark>) -> Self {
+        Self { context, id: run.id(), run, marks, has_left: false, is_refused: false, at: None }
+    }
+
     /// Whether it has a claim that this program's clocks could make Proved.
     fn rests_on_clocks(&self) -> bool {
         self.run.claims().iter().any(|claim| may_prove(claim, &self.marks))
@@ -132,11 +140,8 @@ impl Outbox {
     pub fn new(kept: &Kept) -> Self {
         let runs = kept.iter().filter(|(slot, _)| matches!(slot, Slot::Run(_)));
         let restore = |(context, run): (Context, Run)| Signed {
-            context: Sealed::new(context),
-            id: run.id(),
-            run,
-            marks: Vec::new(),
-            at: None,
+            has_left: true,
+            ..Signed::new(Sealed::new(context), run, Vec::new())
         };
         let queued: VecDeque<_> = runs.filter_map(|(_, bytes)| codec::decode(bytes).ok()).map(restore).collect();
         Self {
@@ -235,15 +240,26 @@ impl Outbox {
             draft.claims.len() == MAX_CLAIMS || is_urgent(draft) || turn.reached(draft.since + gather)
         };
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
-            let Draft { context, claims, marks, .. } = self.drafts.remove(index);
+            let Draft { context, mut claims, mut marks, .. } = self.drafts.remove(index);
+            // Runs that piled up while the log was down would all leave when it is back, and crowd out payload.
+            let has_room = |last: &mut Signed| {
+                let held = last.run.claims().len();
+                !last.has_left && last.context.hash == context.hash && held > 0 && held + claims.len() <= MAX_CLAIMS
+            };
+            let joined = self.queued.pop_back_if(has_room);
+            if let Some(earlier) = &joined {
+                claims.extend(earlier.run.claims());
+                marks.extend(&earlier.marks);
+            }
             let run = Run::sign(identity, context.hash, claims);
             self.queue(context, run, marks, turn);
+            joined.into_iter().for_each(|earlier| turn.act(Action::Write(Slot::Run(earlier.id), None)));
         }
     }
 
     /// Sends an opening ahead of all else. It stays off the disk: while it is unsaved, no payload rests on it.
     pub fn open_session(&mut self, context: Arc<Sealed>, run: Run) {
-        self.queued.push_front(Signed { context, id: run.id(), run, marks: Vec::new(), at: None });
+        self.queued.push_front(Signed::new(context, run, Vec::new()));
     }
 
     pub fn close_session(&mut self, identity: &Identity, context: Arc<Sealed>, count: u64, turn: &mut Turn) {
@@ -252,16 +268,18 @@ impl Outbox {
     }
 
     fn queue(&mut self, context: Arc<Sealed>, run: Run, marks: Vec<Mark>, turn: &mut Turn) {
-        let id = run.id();
-        turn.keep(Slot::Run(id), &(&context.context, &run));
-        self.queued.push_back(Signed { context, run, id, marks, at: Some(turn.now) });
+        let signed = Signed { at: Some(turn.now), ..Signed::new(context, run, marks) };
+        turn.keep(Slot::Run(signed.id), &(&signed.context.context, &signed.run));
+        self.queued.push_back(signed);
     }
 
     /// Queues again the runs whose answers are overdue, and returns whether that has happened twice in a row.
     pub fn expire(&mut self, turn: &mut Turn) -> bool {
         let before = self.queued.len();
-        // They go to the back, so that a run which the log cannot take yet holds up no other.
-        self.queued.extend(self.flying.extract_if(.., |flying| turn.reached(flying.until)).map(|flying| flying.signed));
+        for Flying { signed, .. } in self.flying.extract_if(.., |flying| turn.reached(flying.until)) {
+            // A run that the log cannot take yet must hold up no other.
+            if signed.is_refused { self.queued.push_back(signed) } else { self.queued.push_front(signed) }
+        }
         let expired = self.queued.len() > before;
         self.stalls += u32::from(expired);
         expired && self.stalls > 1
@@ -291,7 +309,12 @@ impl Outbox {
             }
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout();
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
-            self.flying.push(Flying { signed, via: circuit.id(), left: turn.now, until });
+            self.flying.push(Flying {
+                signed: Signed { has_left: true, is_refused: false, ..signed },
+                via: circuit.id(),
+                left: turn.now,
+                until,
+            });
         }
         self.flying.len() > before
     }
@@ -343,6 +366,9 @@ impl Outbox {
             self.trouble = why;
         } else {
             self.trouble = why;
+            if let Some(flying) = self.flying.iter_mut().find(|flying| flying.signed.id == id) {
+                flying.signed.is_refused = !matches!(why, NotSaved::Unreachable | NotSaved::Busy | NotSaved::DiskFull);
+            }
         }
     }
 }

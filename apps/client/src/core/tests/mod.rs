@@ -228,6 +228,23 @@ fn a_session_opens_again_before_it_sends_on_a_later_day() {
 }
 
 #[test]
+fn the_claims_of_an_outage_leave_in_a_few_runs_and_each_is_on_disk_once_meanwhile() {
+    let mut sim = working(14);
+    let (runs, receipts) = (sim.bureau.runs, sim.bureau.receipts.len());
+    sim.bureau.log_down = true;
+    sim.load(40, 1.0);
+    sim.run_s(3);
+    let kept = sim.disk.iter().filter(|(slot, _)| matches!(slot, crate::store::Slot::Run(_)));
+    let decode = alibi_base::codec::decode::<(alibi_records::receipts::Context, alibi_records::receipts::Run)>;
+    let on_disk: usize = kept.map(|(_, bytes)| decode(bytes).unwrap().1.claims().len()).sum();
+    assert!(on_disk > 30 && on_disk == sim.history().len() - receipts, "{on_disk}");
+    sim.bureau.log_down = false;
+    sim.run_s(10);
+    assert!(sim.history().values().all(|trip| trip.is_proved()) && sim.core.is_idle());
+    assert!(sim.bureau.runs - runs <= 4, "{} runs", sim.bureau.runs - runs);
+}
+
+#[test]
 fn a_full_outbox_holds_payload_back_and_survives_a_restart() {
     let mut sim = working(12);
     sim.bureau.log_down = true;
