@@ -5,8 +5,8 @@
 
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use alibi_base::{Hash, InUse, Peer};
@@ -25,6 +25,8 @@ use crate::intake::IDLE_CIRCUIT;
 
 /// A shard that has had a batch for this long, and has answered none meanwhile, is down. One that is only slow keeps its runs.
 pub const SHARD_SILENCE: Duration = Duration::from_secs(1);
+/// The other shards that an endpoint may use. With more, a log that is slow everywhere would be sent ever more lines.
+const STAND_INS: usize = 2;
 const CALL_TIME: Duration = Duration::from_secs(8);
 const REMEMBERED_CONTEXTS: usize = 65_536;
 
@@ -54,6 +56,11 @@ impl Lines {
     }
 
     pub fn to(&self, shard: u16) -> Result<Arc<Line>, NotSaved> {
+        self.open(shard, false)
+    }
+
+    /// A new line that is `on_trial` counts as down until a trial passes.
+    fn open(&self, shard: u16, on_trial: bool) -> Result<Arc<Line>, NotSaved> {
         let mut known = self.known.lock();
         let place = match known.entry(shard) {
             Entry::Occupied(line) => return Ok(line.get().clone()),
@@ -74,7 +81,11 @@ impl Lines {
             answered: Mutex::new(Instant::now()),
             is_down: AtomicBool::new(false),
         };
-        Ok(place.insert(Arc::new(line)).clone())
+        let line = place.insert(Arc::new(line));
+        if on_trial {
+            line.put_on_trial();
+        }
+        Ok(line.clone())
     }
 
     /// Saves a batch whose sessions name the shard of `own`, and returns each run's outcome.
@@ -102,8 +113,9 @@ impl Lines {
     /// The best line to a shard that is neither full nor down.
     fn usable(&self, own: &Line) -> Option<Arc<Line>> {
         let mut open = self.directory.view().roster.open_shards();
-        open.sort_by_key(|&shard| (shard != own.shard, self.ranking.hash_one((own.shard, shard))));
-        open.into_iter().filter_map(|shard| self.to(shard).ok()).find(|line| !line.is_down.load(Relaxed))
+        open.sort_by_key(|&shard| (shard != own.shard, self.ranking.hash_one(shard)));
+        let mut lines = open.into_iter().take(1 + STAND_INS).filter_map(|shard| self.open(shard, true).ok());
+        lines.find(|line| !line.is_down.load(Relaxed))
     }
 }
 
@@ -144,27 +156,32 @@ impl Line {
         self.group().call(&trial, patience).await.map_err(|why| not_saved(&why))?
     }
 
-    /// Ends once the shard has answered nothing for [`SHARD_SILENCE`] from now on. It is then down until a trial passes.
+    /// Ends once the shard has answered nothing for [`SHARD_SILENCE`] from now on. It is then down.
     async fn fall_silent(self: &Arc<Self>) {
         let mut due = Instant::now() + SHARD_SILENCE;
         while Instant::now() < due {
             sleep_until(due).await;
             due = *self.answered.lock() + SHARD_SILENCE;
         }
-        if !self.is_down.swap(true, Relaxed) {
+        if self.put_on_trial() {
             tracing::warn!(self.shard, "a log shard saves nothing; its runs go to another, if there is one");
-            tokio::spawn(Self::await_return(Arc::downgrade(self)));
         }
     }
 
-    async fn await_return(line: Weak<Self>) {
-        while let Some(line) = line.upgrade() {
-            if line.trial(CALL_TIME).await.is_ok() {
-                tracing::info!(line.shard, "a log shard saves again");
-                return line.is_down.store(false, Relaxed);
+    /// Has it count as down until it passes a trial promptly, so that a shard which is slow too gets no more to do.
+    /// Returns whether it was up.
+    fn put_on_trial(self: &Arc<Self>) -> bool {
+        let was_up = !self.is_down.swap(true, Relaxed);
+        let line = Arc::downgrade(self);
+        let trials = async move {
+            while let Some(line) = line.upgrade() {
+                if line.trial(SHARD_SILENCE).await.is_ok() {
+                    return line.is_down.store(false, Relaxed);
+                }
+                sleep(TRIAL_PAUSE).await;
             }
-            sleep(TRIAL_PAUSE).await;
-        }
+        };
+        was_up.then(|| tokio::spawn(trials)).is_some()
     }
 
     /// The shard's replicas as the roster has them now.
