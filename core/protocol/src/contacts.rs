@@ -49,6 +49,8 @@ impl Contacts {
     const VOLUNTEERS: usize = 24;
     const IPV6_VOLUNTEERS: usize = 12;
     const LANDMARKS: usize = 6;
+    /// A relay that sends fewer packets a second may drop part of every plan, so it is named only if others are too few.
+    const LEAST_CAPACITY: u32 = 500;
 
     /// Every endpoint, and a few relays. `salt` picks which.
     pub fn sample<'a>(entries: impl Iterator<Item = &'a Entry>, salt: u64) -> Self {
@@ -63,7 +65,9 @@ impl Contacts {
             }
         }
         for relays in [&mut volunteers, &mut landmarks] {
-            relays.sort_by_cached_key(|entry| Hash::of_parts(&[&salt.to_le_bytes(), &entry.key.0]));
+            relays.sort_by_cached_key(|entry| {
+                (entry.capacity < Self::LEAST_CAPACITY, Hash::of_parts(&[&salt.to_le_bytes(), &entry.key.0]))
+            });
         }
         let contact = |entry: &&Entry| (entry.peer(), entry.place());
         let second = |entry: &&Entry| Some((entry.as_entry(true).filter(|it| *it != entry.peer())?, entry.place()));
@@ -83,5 +87,28 @@ impl Contacts {
     /// An address in the network, by which to tell which of a machine's own addresses it would use.
     pub fn an_address(&self) -> Option<SocketAddr> {
         self.landmarks.iter().chain(&self.volunteers).next().map(|(relay, _)| relay.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::PublicKey;
+    use alibi_records::snapshot::CircuitKey;
+
+    use super::*;
+
+    #[test]
+    fn tiny_relays_are_named_only_when_others_are_too_few() {
+        let volunteer = |number: u8| {
+            let (key, claimed) = (PublicKey([number; 32]), "40.42,-3.7".parse().unwrap());
+            let (address, capacity) = (([10, 0, 0, number], 9000).into(), if number < 70 { 30 } else { 5_000 });
+            let kind = Kind::Volunteer { claimed, ipv6: None };
+            Entry { key, address, circuit_key: CircuitKey(key.0), operator: key, capacity, kind }
+        };
+        let entries = Vec::from_iter((0..100).map(volunteer));
+        let tiny = |entries: &[Entry]| {
+            Contacts::sample(entries.iter(), 1).volunteers.iter().filter(|(relay, _)| relay.key.0[0] < 70).count()
+        };
+        assert_eq!((tiny(&entries), tiny(&entries[..80])), (0, Contacts::VOLUNTEERS - 10));
     }
 }
