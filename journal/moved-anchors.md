@@ -94,3 +94,36 @@ network most have a direction in which that landmark is one of only two witnesse
 
 The same 536 restarts as above, on today's landmarks, went unseen in 92%, 50%, 22%, 4.1%, 0.9% and 0.2% of moves of 100, 200, 300, 500, 700 and
 1,000 km, and in none longer. The documented figures before this change were 50%, 4% and 0.2% at 200, 500 and 1,000 km.
+
+## Delay that excused a move
+
+That measurement added no delay, and with those two allowances no delay was no longer the worst case. `how_far_an_anchor_can_move_unseen` now also
+adds it, in the best place. *Aside* is 5 ms on a witness's routes to all but the moved anchor, so that it owns to a rise that the anchor never sees.
+*Padded* also delays each shortened way to its old time. Unseen moves, by the rules of 0.3.0, of 0.4.0 and of now:
+
+| Delay | 500 km of `fenwater`'s 536 | The same on measured pings | 100 to 2,000 km of 448, among 8 anchors | The same on measured pings |
+|---|---|---|---|---|
+| None, running or restarted | 24, 24, 24 | 46, 46, 46 | 86, 86, 86 | 45, 45, 45 |
+| Running, aside at one witness | 24, 108, 24 | 46, 77, 46 | 86, 141, 86 | 45, 77, 45 |
+| Running, aside at all | 24, 526, 24 | 46, 150, 46 | 86, 282, 86 | 45, 125, 45 |
+| The same, padded | 24, 526, 24 | 46, 150, 46 | 86, 282, **100** | 45, 125, **56** |
+| Running, one witness silenced | 59, 59, 59 | 73, 73, 73 | 131, 131, 131 | 85, 85, 85 |
+| Restarted, one silenced | 59, 59, 59 | 73, 73, 73 | 87, 113, 87 | 45, 69, 45 |
+| The same, padded | 59, 59, 59 | 73, 73, 73 | 87, 113, **88** | 45, 69, **46** |
+
+The first rule is back, with one exception for both troubles: an anchor may do without *one* site while every other is within half a millisecond
+of its remembered time, on either side. The figures in bold are moves that lengthen the way to that site alone. With padding, the anchor then measures exactly
+what it would if it had stayed and that site had got into trouble, so no rule can tell the two apart. Among the 8 anchors there are 56 pairs of anchor and witness:
+
+| Option | Stopped by 3 ms at the witness | Kept out by its death until it is dropped | Padded misses, running and restarted |
+|---|---|---|---|
+| 0.3.0 | 27 | 27 | 86, 87 |
+| 0.4.0 | 0 | 5 | 282, 113 |
+| A silent site needs another on its side. Chosen. | 0 | 12 | 100, 88 |
+| So does a risen one | 12 | 12 | 87, 88 |
+| A silent site needs two others | 0 | 26 | 100, 87 |
+
+Whoever can pad every way can also silence that witness, which always hid more from a running anchor (131). So stopping honest anchors would have taken nothing from her.
+
+- **Instances vouched for each other.** Going by "those that answer" let instances that were moved together start while their only far witness was cut off.
+- **A steady witness's excuse ran out.** Once its new times were remembered it saw no rise, and its neighbours that were not steady stopped. They now keep what it has owned to.

@@ -30,6 +30,24 @@ The orders go into the restored replicas' write-ahead logs. Sending them afterwa
 
 Replaying a survey as a survey was wrong. It took the anchor's next start on trust, though it might have moved since. Such an anchor is now restored as suspended.
 
+## What the operator never saw
+
+Her folder knows nothing after her last command. A suspension since then was forgotten, and so were times that the copy lacked, so a moved anchor could be listed again.
+
+| Option | |
+|---|---|
+| Every anchor waits for a survey | Safe, but she would resurvey seventy anchors unseen, and each survey throws away the times that could show a move. |
+| The anchor notes its own suspension | A moved anchor often has a new disk. |
+| All are suspended, and only one that kept running can clear itself | Built first. After a loss of the whole site it is the first option again, which two existing tests showed. |
+| Each also keeps what it last saw on disk | Chosen. A disk may be old, so it counts once most anchors have spoken, and a newer snapshot that lacks the anchor overrules it. |
+
+The same word tells a directory that it is on old disks. Then nothing clears an anchor but a restore or a survey, since orders may be lost too.
+Three gaps remain. A directory on old disks serves until the first anchor that knows better reaches it, though only reporters who have seen nothing newer believe it.
+If every anchor's disk went back with it, no node knows. And a running anchor that was cut off before its suspension is listed until another speaks.
+
+Volunteers learned that the directory had forgotten them only by going unchallenged for 20 s. Polling it would cost every relay a wake-up every few seconds for ever,
+so the directory asks them instead: those in the copy until they answer, and those that only the anchors remember once for each anchor.
+
 ## Numbers
 
 A fixed leap is not enough, since two restores from one backup would leap alike. The start is the clock's milliseconds, or 2^24 above what the folder has
