@@ -1,7 +1,8 @@
 //! Who belongs to the cooperative, and as what. The roster is private: no snapshot holds it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use alibi_base::{Peer, PublicKey};
@@ -14,15 +15,17 @@ pub struct Roster {
     /// Reporters and invitations are kept apart, so that finding a node never scans them.
     people: foldhash::HashMap<PublicKey, Member>,
     nodes: BTreeMap<PublicKey, Member>,
-    /// Worked out when first wanted after a change. Every lease and every batch of receipts asks for these.
+    /// Worked out when first wanted after a change. Every lease and every batch of receipts needs it.
     #[serde(skip)]
-    shards: OnceLock<BTreeMap<u16, Shard>>,
+    index: OnceLock<Index>,
 }
 
 #[derive(Debug, Clone, Default)]
-struct Shard {
-    replicas: Vec<Peer>,
-    full: bool,
+struct Index {
+    shards: BTreeMap<u16, Vec<Peer>>,
+    open: Vec<u16>,
+    /// Each one's rank by key among its bureau's, and their number.
+    instances: BTreeMap<PublicKey, (usize, usize)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,31 +127,60 @@ impl Roster {
     }
 
     pub fn log_replicas(&self, of_shard: u16) -> Vec<Peer> {
-        self.shards().get(&of_shard).map(|shard| shard.replicas.clone()).unwrap_or_default()
+        self.index().shards.get(&of_shard).cloned().unwrap_or_default()
     }
 
     /// Shards are numbered from 0, with no gap.
     pub fn log_shards(&self) -> u16 {
-        (0..u16::MAX).find(|shard| !self.shards().contains_key(shard)).unwrap_or(u16::MAX)
+        (0..u16::MAX).find(|shard| !self.index().shards.contains_key(shard)).unwrap_or(u16::MAX)
     }
 
     /// The shards on which sessions start: those that are not full, unless all are.
     pub fn open_shards(&self) -> Vec<u16> {
-        let all_full = self.shards().values().all(|shard| shard.full);
-        self.shards().iter().filter(|(_, shard)| all_full || !shard.full).map(|(&number, _)| number).collect()
+        self.index().open.clone()
     }
 
-    fn shards(&self) -> &BTreeMap<u16, Shard> {
-        self.shards.get_or_init(|| {
-            let mut shards = BTreeMap::<u16, Shard>::new();
+    /// Which of so many things are an instance's own. Most of its clients pick those, since a client picks both
+    /// by one part of her key.
+    pub fn share_of(&self, instance: &PublicKey, things: usize) -> Range<usize> {
+        let (rank, count) = self.index().instances.get(instance).copied().unwrap_or((0, 1));
+        let [first, end] = [rank, rank + 1].map(|rank| rank * things / count);
+        first..end.max(first + 1).min(things)
+    }
+
+    /// Where an instance saves a session's runs. Those of a client who has come from another instance go with its own
+    /// clients', or it would come to call every shard.
+    pub fn shard_for(&self, instance: &PublicKey, named: u16) -> u16 {
+        let open = &self.index().open;
+        let own = &open[self.share_of(instance, open.len())];
+        if own.contains(&named) || open.binary_search(&named).is_err() {
+            named
+        } else {
+            own[usize::from(named) % own.len()]
+        }
+    }
+
+    fn index(&self) -> &Index {
+        self.index.get_or_init(|| {
+            let (mut index, mut full_shards) = (Index::default(), BTreeSet::new());
+            let mut bureaus = BTreeMap::<&str, Vec<PublicKey>>::new();
             for node in self.nodes() {
-                if let Role::Log { shard, address, full } = node.role {
-                    let shard = shards.entry(shard).or_default();
-                    shard.replicas.push(Peer { key: node.key, address });
-                    shard.full |= full;
+                match node.role {
+                    Role::Log { shard, address, full } => {
+                        index.shards.entry(shard).or_default().push(Peer { key: node.key, address });
+                        full_shards.extend(full.then_some(shard));
+                    }
+                    Role::Endpoint { .. } => bureaus.entry(&node.name).or_default().push(node.key),
+                    _ => {}
                 }
             }
-            shards
+            let all_full = full_shards.len() == index.shards.len();
+            index.open =
+                index.shards.keys().copied().filter(|shard| all_full || !full_shards.contains(shard)).collect();
+            for keys in bureaus.values() {
+                index.instances.extend(keys.iter().enumerate().map(|(rank, &key)| (key, (rank, keys.len()))));
+            }
+            index
         })
     }
 
@@ -163,7 +195,28 @@ impl Roster {
     }
 
     pub fn remove(&mut self, key: &PublicKey) -> Option<Member> {
-        self.shards.take();
+        self.index.take();
         self.people.remove(key).or_else(|| self.nodes.remove(key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_instance_saves_to_the_few_open_shards_of_its_own_clients() {
+        let (mut roster, surveyed) = (Roster::default(), Disc::new("48.85,2.35".parse().unwrap(), 0));
+        let member = |number, role| Member { key: PublicKey([number; 32]), name: "paris".into(), role };
+        let log = |shard: u8, full| {
+            member(100 + shard, Role::Log { shard: shard.into(), address: ([10, 0, 0, shard], 1).into(), full })
+        };
+        (0..4).for_each(|number| roster.insert(member(number, Role::Endpoint { surveyed, steady: true })));
+        (0..10).for_each(|shard| roster.insert(log(shard, false)));
+        let shards =
+            |roster: &Roster| Vec::from_iter((0..11).map(|named| roster.shard_for(&PublicKey([1; 32]), named)));
+        assert_eq!(shards(&roster), [2, 3, 2, 3, 4, 4, 2, 3, 4, 2, 10]);
+        [0, 1].into_iter().for_each(|shard| roster.insert(log(shard, true)));
+        assert_eq!(shards(&roster), [0, 1, 4, 5, 4, 5, 4, 5, 4, 5, 10]);
     }
 }

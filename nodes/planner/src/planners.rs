@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use alibi_base::{Hash, Peer, PublicKey};
 use alibi_directory::Follower;
 use alibi_protocol::advice::{Answer, Feedback, Goal, Request, Timing};
-use alibi_records::roster::{Role, Roster};
+use alibi_records::roster::Roster;
 use alibi_rpc::{Call, Node};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -44,15 +44,10 @@ struct State {
 /// A bureau's instances divide the planners as they divide its clients. So an instance keeps a few connections however
 /// many planners there are, and a client's requests reach the same planners by way of any bureau.
 pub fn own_and_others(roster: &Roster, instance: &PublicKey) -> [Vec<Peer>; 2] {
-    let name = roster.get(instance).map(|member| &member.name);
-    let instances =
-        roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }) && Some(&node.name) == name);
-    let (before, count) =
-        instances.fold((0, 0), |(before, count), it| (before + usize::from(it.key < *instance), count + 1));
     let mut planners = roster.planners();
-    let [first, end] = [before, before + 1].map(|instances| instances * planners.len() / usize::max(count, 1));
-    planners.rotate_left(first);
-    let others = planners.split_off((end - first).max(FEWEST_OWN).min(planners.len()));
+    let share = roster.share_of(instance, planners.len());
+    planners.rotate_left(share.start);
+    let others = planners.split_off(share.len().max(FEWEST_OWN).min(planners.len()));
     [planners, others]
 }
 
@@ -153,7 +148,7 @@ async fn pass_on_feedback(shared: Weak<State>) {
 mod tests {
     use alibi_proof::{Disc, Point, Policy};
 
-    use alibi_records::roster::Member;
+    use alibi_records::roster::{Member, Role};
 
     use super::*;
 

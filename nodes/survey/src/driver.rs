@@ -25,10 +25,15 @@ use crate::testifier::Testifier;
 use crate::vetting::vet;
 
 /// Challenges that fall due within this time share one wake-up.
-pub const TICK: Duration = Duration::from_millis(40);
+const TICK: Duration = Duration::from_millis(40);
 const OVERDUE_TICK: Duration = Duration::from_millis(10);
 /// How often timings and findings are passed on.
 pub const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+/// When to do what is due. What the last turn left over goes soon, or the tick would cap a busy surveyor's rate.
+pub fn next_turn(due: Stamp, last_turn: Stamp) -> Stamp {
+    if due < last_turn { last_turn + OVERDUE_TICK } else { due.max(last_turn + TICK) }
+}
 
 struct Driver {
     surveyor: Surveyor,
@@ -85,8 +90,7 @@ impl Driver {
                 .into_iter()
                 .flatten()
                 .fold(report_due, Stamp::min);
-            // What the last turn left over goes soon, or the tick would cap a busy surveyor's rate.
-            let due = if due < polled { polled + OVERDUE_TICK } else { due.max(polled + TICK) };
+            let due = next_turn(due, polled);
             // Stamps order by the raw clock. A wait that the other clock ended early would leave this loop spinning.
             self.socket.receive(&mut inbox, Some(clock::until(due)))?;
             let reading = arrivals.read();

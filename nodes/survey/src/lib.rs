@@ -17,7 +17,7 @@ mod testifier;
 mod vetting;
 mod witness;
 
-pub use driver::{REPORT_EVERY, TICK, run, start};
+pub use driver::{REPORT_EVERY, next_turn, run, start};
 pub use surveyor::Surveyor;
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use alibi_onion::{Incoming, NodeKeys};
 use alibi_protocol::advice::Answer;
 use alibi_protocol::service::{Failure, Reply, Request};
 use alibi_protocol::{Down, LeaseRequest};
-use alibi_records::receipts::NotSaved;
+use alibi_records::receipts::{Context, NotSaved};
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
 use rand::Rng;
@@ -168,7 +168,7 @@ impl Endpoint {
                 let answer = answer.and_then(|answer| self.summary(Some(&answer), now, network, random).vouch(answer));
                 (time.unwrap_or_default(), Input::Answer(waiting, Down::Plan { nonce, answer }))
             }
-            Question::Save { context, run } => match log.call(self.id, &context, network) {
+            Question::Save { context, run } => match log.call(self.id, self.shard_for(&context), network) {
                 Some((shard, time)) => {
                     let first = log.shards[shard].group.replicas[0];
                     network.count(first, "receipts", run.claims().len());
@@ -183,6 +183,10 @@ impl Endpoint {
             },
         };
         self.later(time, input, simulation);
+    }
+
+    fn shard_for(&self, context: &Context) -> u16 {
+        self.survey.follower.view.roster.shard_for(&self.key, context.session.shard)
     }
 
     fn later(&self, wait: Duration, input: Input, simulation: &mut Simulation<'_>) {

@@ -44,8 +44,8 @@ impl Log {
     }
 
     /// The shard that would save a run now, and how long that would take. Another stands in for one that is silent.
-    pub fn call(&self, caller: NodeId, context: &Context, network: &mut Network) -> Option<(usize, Duration)> {
-        let own = usize::from(context.session.shard);
+    pub fn call(&self, caller: NodeId, own: u16, network: &mut Network) -> Option<(usize, Duration)> {
+        let own = usize::from(own);
         let is_down = self.shards.get(own)?.group.leaderless_for(network) >= SHARD_SILENCE;
         let mut shards = [own].into_iter().chain((0..self.shards.len()).filter(|_| is_down));
         shards.find_map(|shard| Some((shard, self.shards[shard].group.call(caller, network)? + GATHER + SYNC)))

@@ -7,7 +7,7 @@ use alibi_earth::NodeId;
 use alibi_lab::parts::Member;
 use alibi_onion::survey::Answer;
 use alibi_onion::{Outgoing, Purpose};
-use alibi_survey::{REPORT_EVERY, Surveyor, TICK};
+use alibi_survey::{REPORT_EVERY, Surveyor, next_turn};
 use rand::rngs::StdRng;
 
 use crate::directory::Follower;
@@ -70,7 +70,7 @@ impl Survey {
         for (to, challenge) in self.surveyor.poll(now) {
             network.send(self.address, Outgoing { to, bytes: &challenge.encode(), tag: 0, purpose: Purpose::Survey });
         }
-        self.due = self.surveyor.deadline().into_iter().fold(self.report_due, Stamp::min).max(now + TICK);
+        self.due = next_turn(self.surveyor.deadline().into_iter().fold(self.report_due, Stamp::min), now);
         self.due
     }
 }

@@ -6,6 +6,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::PublicKey;
 use alibi_directory::Follower;
 use alibi_records::receipts::{Context, NotSaved, Run, Saved};
 use alibi_rpc::Node;
@@ -29,8 +30,10 @@ const TRIAL_PAUSE: Duration = Duration::from_millis(200);
 /// Batches runs for each shard's leader, and tries again through changes of leader. Clones share their queues.
 #[derive(Clone)]
 pub struct Submitter {
+    instance: PublicKey,
+    directory: Follower,
     lines: Arc<Lines>,
-    /// By the shard that the runs' sessions name.
+    /// By the shard that the runs should go to.
     queues: Arc<Mutex<HashMap<u16, Arc<Queue>>>>,
 }
 
@@ -47,7 +50,12 @@ struct Waiting {
 
 impl Submitter {
     pub fn new(node: Node, directory: Follower) -> Self {
-        Self { lines: Arc::new(Lines::new(node, directory)), queues: Arc::default() }
+        Self {
+            instance: node.peer().key,
+            directory: directory.clone(),
+            lines: Arc::new(Lines::new(node, directory)),
+            queues: Arc::default(),
+        }
     }
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
@@ -57,7 +65,8 @@ impl Submitter {
         if !run.is_well_formed() {
             return Err(NotSaved::Malformed);
         }
-        let queue = self.queue(context.session.shard)?;
+        let shard = self.directory.view().roster.shard_for(&self.instance, context.session.shard);
+        let queue = self.queue(shard)?;
         let _room = queue.room.try_acquire().map_err(|_| NotSaved::Busy)?;
         let mut lag_waits = LAG_WAITS_MS.into_iter();
         loop {
