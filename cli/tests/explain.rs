@@ -36,7 +36,7 @@ fn each_stage_has_its_own_limit_and_is_compared_with_real_routes() {
 
 #[test]
 fn no_route_has_a_landmark_as_its_entry() {
-    let two = "--from Madrid,ES --via Lisbon,PT --via Porto,PT --to Paris,FR --never ru";
+    let two = "--from Madrid,ES --via Lisbon,PT --via Coimbra,PT --to Paris,FR --never ru";
     assert_eq!(explain(two).0, Some(0));
     let (code, text) = explain(&format!("{two} --via Nantes,FR"));
     assert!(code == Some(2) && text.contains("entry is a volunteer's"), "{text}");
