@@ -215,3 +215,33 @@ async fn another_shard_saves_the_runs_of_one_that_is_down_and_readers_count_each
     room.alibi("verify all.jsonl --network editor/network.toml", 0);
     room.alibi("verify story.bundle --network editor/network.toml", 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_fills_under_load_stops_growing_and_each_of_its_replicas_can_be_filled_again() {
+    let mut room = Newsroom::start().await;
+    room.rig.logs.clear();
+    for number in 0..REPLICAS {
+        std::fs::write(room.rig.log_home(0, number).config_path(), "full_gb = 5e-5").unwrap();
+        room.rig.start_log(0, number).unwrap();
+    }
+    room.rig.add_shard(1).await.unwrap();
+    let writers = Writers::start(&room).await;
+    let is_closed = async || (room.rig.directory.view().roster.open_shards() == [1]).then_some(());
+    eventually("the shard to close", is_closed).await.unwrap();
+    writers.progress().await;
+
+    let size =
+        async |rig: &Rig| rig.status(0, rig.leader(0).await.unwrap()).await.map(|status| status.stored_bytes).unwrap();
+    let closed_at = size(&room.rig).await;
+    assert!(closed_at >= 50_000);
+    for number in 0..REPLICAS {
+        room.rig.logs.remove(&(0, number));
+        std::fs::remove_dir_all(room.rig.log_home(0, number).data()).unwrap();
+        room.rig.start_log(0, number).unwrap();
+        writers.progress().await;
+        assert_eq!(size(&room.rig).await, closed_at);
+        assert_eq!(room.rig.status(0, number).await.unwrap().stored_bytes, closed_at);
+    }
+    let told = writers.finish().await;
+    assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), told);
+}

@@ -7,7 +7,7 @@ use std::process::Command;
 use alibi_base::{Hash, Home, Identity};
 use serde_json::{Value, json};
 
-use crate::common::{FAR, Network, PLACE, THIS_BUILD, VOLUNTEERS};
+use crate::common::{FAR, Network, PLACE, THIS_BUILD, VOLUNTEERS, eventually};
 use crate::{LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbox, take_stored_ip, write_film};
 
 #[test]
@@ -21,6 +21,10 @@ fn all_that_a_release_stored_opens_whole() {
         assert!(unpacked.unwrap().success());
         exports_verify(&network);
         nodes_start(&mut network);
+        // Since 0.4, a segment has its snapshots from the start, and stays open through an upgrade.
+        if !network.path("backup/log-0/files/0.heads").exists() {
+            the_old_segment_gets_an_index(&network);
+        }
         if read(&network, "harbour.bundle").starts_with("{\"bundle\":1,") {
             a_first_format_bundle_passes_only_as_an_editors(&network);
             old_contacts_are_used_only_if_she_agrees(&network);
@@ -102,6 +106,15 @@ fn nodes_start(network: &mut Network) {
     }
     assert!(network.run(&["retention", "show"]).ok().contains("case-17"));
     log_holds(network, "all.jsonl");
+}
+
+fn the_old_segment_gets_an_index(network: &Network) {
+    eventually("the index", || {
+        network.run(&["admin", "backup", "indexed"]).ok();
+        fs::metadata(network.path("indexed/log-0/files/0.index"))
+    });
+    log_holds(network, "all.jsonl");
+    assert!(network.run(&["audit", "--home", "edna", "--story", "harbour"]).out.contains("2 Proved, 0 Unproved"));
 }
 
 /// The log gives an editor every receipt of an old export, and still extends what she saw before.
