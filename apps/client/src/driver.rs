@@ -25,6 +25,8 @@ use crate::{Event, Link, Offer, Position, Profile, machine};
 const LINK_LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Replies wait while timers run, so the socket is read again after this much of them.
 const LONGEST_STINT_NS: u64 = 200_000;
+/// A program that was kept from running for this long has work piled up.
+const STALL: Duration = Duration::from_millis(250);
 
 /// A client's number in its driver, counting from 0 in the order of [`Driver::add`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,6 +41,8 @@ pub struct Driver {
     seats: Vec<Seat>,
     listeners: HashMap<LinkId, ClientId>,
     timers: Timers,
+    /// When it should run next, at the latest.
+    expected: Option<Stamp>,
     /// Clients that have been fed since their last turn.
     stirred: Vec<ClientId>,
     events: Vec<(ClientId, Stamp, Event)>,
@@ -76,6 +80,7 @@ impl Driver {
             seats: Vec::new(),
             listeners: HashMap::default(),
             timers: Timers::default(),
+            expected: None,
             stirred: Vec::new(),
             events: Vec::new(),
             store,
@@ -177,7 +182,9 @@ impl Driver {
     /// Waits at most `max_wait` for packets or timers, handles them, and tells the events since the last call.
     pub fn poll(&mut self, max_wait: Duration, mut tell: impl FnMut(ClientId, Stamp, Event)) -> io::Result<()> {
         let wait = Duration::from_nanos(self.timers.next_ns().saturating_sub(clock::raw_ns())).min(max_wait);
+        self.expected = Some(self.note_stall() + wait);
         self.receive(if self.events.is_empty() { wait } else { Duration::ZERO })?;
+        self.note_stall();
 
         self.shared.store_failing = self.store.is_failing();
         let durable = self.store.durable();
@@ -227,10 +234,20 @@ impl Driver {
         self.turn(client);
     }
 
+    /// Reads the clock, and tells the clients if it is much later than it should be.
+    fn note_stall(&mut self) -> Stamp {
+        let now = clock::now();
+        let late = self.expected.as_mut().map(|expected| now.at_least_since(std::mem::replace(expected, now)));
+        if let Some(late) = late.filter(|late| *late > STALL) {
+            self.seats.iter_mut().for_each(|seat| seat.core.stalled(late, now, &mut self.shared));
+        }
+        now
+    }
+
     fn turn(&mut self, client: ClientId) {
+        let now = self.note_stall();
         let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
-        let now = clock::now();
         let local = match source {
             Source::Given(address) => Some(*address),
             Source::Machine { toward, looked, .. } => {

@@ -28,6 +28,8 @@ use crate::{Expiry, Refusal, bureau_names};
 /// The time that a planner gets at each ask. A busy one has turned the first away before it is repeated, and the
 /// second lets an endpoint try more than one.
 const PLANNER_WAITS_MS: [u64; 2] = [700, 2_000];
+/// A plan, or a circuit's handshakes, cost the network about as much as this many cells.
+const SET_UP_CELLS: f32 = 4.0;
 const SCOUT_WAIT: Duration = Duration::from_millis(500);
 const CHALLENGES: usize = 2;
 /// Feedback waits this long for a cell to ride on.
@@ -65,18 +67,21 @@ impl Core {
 
     /// Returns whether anything changed.
     fn take_step(&mut self, turn: &mut Turn) -> bool {
-        let next = match &mut self.choosing.stage {
+        let next = match &self.choosing.stage {
             Stage::Free => self.next_step(turn),
             Stage::Until(until) => turn.reached(*until).then_some(Stage::Free),
-            Stage::Asking { .. } | Stage::Drawn { .. } if !self.lateness.allows_set_up(turn) => None,
-            Stage::Asking { .. } => self.ask_for_plan(turn),
+            Stage::Asking { .. } => self.may_set_up(turn).then(|| self.ask_for_plan(turn)).flatten(),
             Stage::Scouting { challenges, until } => {
                 (challenges.iter().all(|challenge| challenge.answered) || turn.reached(*until)).then_some(Stage::Free)
             }
-            Stage::Drawn { .. } => self.build(turn),
+            Stage::Drawn { .. } => self.may_set_up(turn).then(|| self.build(turn)).flatten(),
             Stage::Built => None,
         };
         next.map(|stage| self.choosing.enter(stage)).is_some()
+    }
+
+    fn may_set_up(&mut self, turn: &mut Turn) -> bool {
+        turn.reached(self.lateness.queued_until()) && self.allowance.allows(turn)
     }
 
     fn next_step(&mut self, turn: &mut Turn) -> Option<Stage> {
@@ -162,6 +167,7 @@ impl Core {
             self.choosing.chooser()?.answered(turn.now, None, standpoint);
             return Some(Stage::Free);
         };
+        self.allowance.spend(SET_UP_CELLS);
         circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
         (*asks, *until) = (*asks + 1, turn.after(circuit.wire.timeout() + Duration::from_millis(wait_ms)));
         None
@@ -221,6 +227,7 @@ impl Core {
         };
         self.pace.into_iter().for_each(|gap| circuit.wire.set_pace(gap));
         self.dialer.defer(turn.now + 4 * route.expected_rtt + dial::STAGGER);
+        self.allowance.spend(SET_UP_CELLS);
         self.circuits.push(circuit);
         Some(Stage::Built)
     }

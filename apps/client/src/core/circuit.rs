@@ -12,6 +12,7 @@ use alibi_protocol::{Hello, Up};
 use alibi_records::snapshot::{CircuitKey, Entry};
 use foldhash::HashMap;
 
+use super::allowance::Allowance;
 use super::flight::Flight;
 use super::health::{Duty, Health};
 use super::lease::Leases;
@@ -25,6 +26,8 @@ use crate::chooser::Choice;
 /// The first probes of a new circuit, beside which its hops may be pinged.
 const PINGED_PROBES: u32 = 2;
 const JUST_HEARD: Duration = Duration::from_secs(1);
+/// What busy machines add now and then, on top of her link's jitter.
+const NO_QUEUE_US: u32 = 6_000;
 /// The packets that a cell costs on a timed leg.
 const TIMED_PACKETS: u32 = 3;
 
@@ -107,6 +110,11 @@ impl Prover {
             self.choice.late_stage = Some(stage as u8);
         }
         slack_us(&self.terms, &timings)
+    }
+
+    /// How long an answer spent in queues, beyond what jitter explains.
+    pub fn queue(&self, timings: &Timings, slack: &Slack) -> Duration {
+        time(timings.rtt_us.saturating_sub(self.least_rtt_us).saturating_sub(NO_QUEUE_US + slack.reach_us() as u32))
     }
 
     /// Whether the snapshot in use lists its anchors, or `None` if that is yet to be asked.
@@ -217,17 +225,35 @@ impl Circuit {
         now.at_most_since(self.health.last_heard) <= JUST_HEARD
     }
 
+    /// Lets it ask after overdue replies, if that is allowed. While it is silent, its probes do the asking.
+    pub fn mind_queries(&mut self, allowance: &mut Allowance, turn: &mut Turn) {
+        let wanted = self.wire.has_query() && !self.health.is_silent();
+        if wanted {
+            allowance.overdue(turn.now);
+        }
+        self.wire.hold_queries(!(wanted && allowance.take(turn)));
+    }
+
     /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
-    pub fn probe(&mut self, any_heard: Stamp, lateness: Duration, turn: &mut Turn) -> Option<usize> {
+    pub fn probe(
+        &mut self,
+        any_heard: Option<Stamp>,
+        lateness: Duration,
+        allowance: &mut Allowance,
+        turn: &mut Turn,
+    ) -> Option<usize> {
         self.is_open().then_some(())?;
-        match self.health.duty(self.wire.timeout() + lateness, any_heard, turn)? {
+        (self.health.is_due(turn) && allowance.take(turn)).then_some(())?;
+        match self.health.duty(self.wire.timeout() + lateness, any_heard, turn) {
             Duty::Dead { hop } => return Some(hop),
-            Duty::Probe { ping } => {
+            Duty::Probe { pinged } => {
                 self.wire.probe(turn.now).ok();
+                // A ping goes half of the way on average.
+                allowance.spend(pinged as f32 / 2.0);
                 let curious = self.role == Role::Trying
                     && self.health.probes <= PINGED_PROBES
                     && self.prover.as_ref().is_some_and(|prover| prover.choice.ping);
-                (0..RELAYS).filter(|_| ping || curious).for_each(|hop| self.wire.ping(hop));
+                (0..if curious { RELAYS } else { pinged }).for_each(|hop| self.wire.ping(hop));
             }
         }
         None

@@ -16,7 +16,7 @@ use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
 use super::lease::Needs;
 use super::outbox::Chance;
-use super::turn::{Turn, micros, time};
+use super::turn::{Turn, micros};
 use super::{Core, Phase};
 use crate::store::Slot;
 use crate::{Event, Refusal};
@@ -65,7 +65,8 @@ impl Core {
             WireEvent::Probed { outcome, .. } => {
                 circuit.health.heard_endpoint(turn.now);
                 if let (Ok(timings), Some(prover)) = (outcome, &circuit.prover) {
-                    self.lateness.answered(time(timings.rtt_us), time(prover.least_rtt_us), turn);
+                    let queue = prover.queue(&timings, &circuit.health.slack);
+                    self.queued(queue, turn.now);
                 }
                 self.probed(index, outcome.ok(), turn);
             }
@@ -77,6 +78,10 @@ impl Core {
                     (circuit.role, &mut circuit.prover, self.choosing.chooser())
                 {
                     chooser.pinged(&mut prover.choice, hop, micros(rtt));
+                }
+                if let Some(queue) = rtt.checked_sub(circuit.wire.timeout()) {
+                    // The whole circuit has more links to queue at.
+                    self.queued(queue * (RELAYS as u32 + 1) / (hop as u32 + 1), turn.now);
                 }
             }
             WireEvent::Crowded { hop } => self.leave(index, Left::Full { hop: hop as u8 }, turn),
@@ -191,8 +196,8 @@ impl Core {
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         self.mind_standby(turn);
         for index in 0..self.circuits.len() {
-            let circuit = &mut self.circuits[index];
-            if let Some(hop) = circuit.probe(self.last_heard, self.lateness.get(), turn) {
+            let (any_heard, circuit) = (self.any_heard(turn.now), &mut self.circuits[index]);
+            if let Some(hop) = circuit.probe(any_heard, self.lateness.get(), &mut self.allowance, turn) {
                 circuit.wire.close();
                 self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             } else if circuit.is_chosen()
@@ -216,7 +221,7 @@ impl Core {
             if self.outbox.expire(turn) {
                 circuit.answer_overdue(turn);
             }
-            self.outbox.send(circuit, turn)
+            self.outbox.may_send() && (riding || self.allowance.take(turn)) && self.outbox.send(circuit, turn)
         });
         if closing && idle && self.outbox.is_empty() {
             self.circuits.iter_mut().for_each(Circuit::close);
@@ -261,7 +266,10 @@ impl Core {
             timeout: self.circuits[control].wire.timeout() + self.lateness.get(),
         };
         let overdue = self.leases.is_overdue(turn.now);
-        if let Some(request) = self.leases.request(&needs, turn) {
+        if (riding || self.allowance.allows(turn))
+            && let Some(request) = self.leases.request(&needs, turn)
+        {
+            self.allowance.spend(f32::from(!riding));
             self.circuits[control].say(&Up::Lease(request), turn.now);
             if overdue {
                 self.circuits[control].answer_overdue(turn);

@@ -25,8 +25,6 @@ const STAGGER_PER_KM: Duration = Duration::from_micros(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// The wait between circuits while volunteers answer only late. It may be her own link that is so slow.
 const SLOW_WAIT: Duration = Duration::from_secs(30);
-/// When relays answer and no circuit opens, the network may be full of other clients' tries.
-const LONGEST_WAIT_IF_HEARD: Duration = Duration::from_secs(20);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
 /// region; for each circuit already tried through it; and at most by chance.
 const SHUNNED_M: f64 = 4e7;
@@ -126,11 +124,10 @@ impl Dialer {
         if hopeful.count() >= RACERS || !is_clear || !turn.reached(self.next_at) {
             return None;
         }
-        let longest = if self.trouble == Some(Refusal::BureauSilent) { LONGEST_WAIT_IF_HEARD } else { LONGEST_WAIT };
         let first = call.bureaus.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
         let way_m = call.from.zip(first).map_or(0.0, |(from, to)| from.approx_distance_m(to.place.centre));
         let stagger = self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3);
-        (self.next_at, self.last_dialled) = (turn.back_off(stagger, self.attempts as u32, longest), turn.now);
+        (self.next_at, self.last_dialled) = (turn.back_off(stagger, self.attempts as u32, LONGEST_WAIT), turn.now);
         self.attempts += 1;
         let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
         let mut bureaus: Vec<_> = call.bureaus.iter().filter_map(find).collect();

@@ -62,13 +62,10 @@ struct Silence {
 }
 
 pub enum Duty {
-    Probe {
-        ping: bool,
-    },
+    /// And ping so many relays, from the entry on.
+    Probe { pinged: usize },
     /// This is the first hop that does not answer.
-    Dead {
-        hop: usize,
-    },
+    Dead { hop: usize },
 }
 
 /// A circuit whose probes stay late.
@@ -206,15 +203,16 @@ impl Health {
         Ok(())
     }
 
-    /// What is due on an open circuit whose answers are overdue after `timeout`, when any circuit was last heard then.
-    pub fn duty(&mut self, timeout: Duration, any_heard: Stamp, turn: &mut Turn) -> Option<Duty> {
-        if self.is_fit() || !turn.reached(self.probe_at) {
-            return None;
-        }
+    pub fn is_due(&self, turn: &mut Turn) -> bool {
+        !self.is_fit() && turn.reached(self.probe_at)
+    }
+
+    /// What is due on an open circuit whose answers are overdue after `timeout`, when anything was last heard then.
+    pub fn duty(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> Duty {
         if self.awaited {
             let silence = self.fall_silent(turn.now);
             silence.lost += 1;
-            silence.witnessed += u8::from(any_heard > silence.since);
+            silence.witnessed += u8::from(any_heard > Some(silence.since));
             let hop = silence.answered.iter().rposition(|&answered| answered).map_or(0, |hop| hop + 1);
             let longest = match hop {
                 _ if silence.witnessed < WITNESSED => LONGEST_SILENCE,
@@ -222,13 +220,21 @@ impl Health {
                 _ => LEAST_SILENCE,
             };
             if silence.lost > WITNESSED.into() && silence.since + longest.max(SILENT_TIMEOUTS * timeout) <= turn.now {
-                return Some(Duty::Dead { hop });
+                return Duty::Dead { hop };
             }
         }
         let lost = self.silence.as_ref().map_or(0, |silence| silence.lost);
-        let wait = (timeout * (1 << lost.saturating_sub(WITNESSED.into()).min(8))).min(timeout.max(LONGEST_GAP / 4));
+        // While nothing at all answers, every other client may be asking too.
+        let unheard = self.is_unheard(any_heard);
+        let doublings = if unheard { lost } else { lost.saturating_sub(WITNESSED.into()) };
+        let wait = (timeout * (1 << doublings.min(8))).min(timeout.max(LONGEST_GAP / 4));
         (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
         // Most silences come of one lost packet, or stall, and a probe or two end them.
-        Some(Duty::Probe { ping: lost > 1 })
+        Duty::Probe { pinged: if unheard { 1 } else { RELAYS * usize::from(lost > 1) } }
+    }
+
+    /// Whether it is silent, and nothing else has answered since.
+    pub fn is_unheard(&self, any_heard: Option<Stamp>) -> bool {
+        self.silent_since().is_some_and(|since| any_heard <= Some(since))
     }
 }

@@ -7,18 +7,15 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 
-use super::turn::Turn;
-
 const STEP: Duration = Duration::from_millis(60);
 const MOST: Duration = Duration::from_millis(1_500);
-/// An answer this late has met an overload, and nothing is set up for so many times as long.
-const OVERLOAD: Duration = Duration::from_millis(250);
-const QUIET_TIMES: u32 = 12;
+/// A queue is taken to last this many times as long as it held an answer up.
+const QUEUE_LASTS: u32 = 4;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Lateness {
     by: Duration,
-    quiet_until: Stamp,
+    queued_until: Stamp,
 }
 
 impl Lateness {
@@ -30,20 +27,17 @@ impl Lateness {
         self.by = (2 * self.by + STEP).min(MOST);
     }
 
-    /// Takes the RTT of an answer. One that comes long after its time shows a network that is slow, and not broken.
-    pub fn answered(&mut self, rtt: Duration, expected: Duration, turn: &mut Turn) {
-        let late = rtt.saturating_sub(expected).min(MOST);
-        if late > 2 * STEP {
-            self.by = self.by.max(late);
+    /// Takes the time that an answer spent in queues. A long one shows a network that is slow, and not broken.
+    pub fn answered(&mut self, queue: Duration, now: Stamp) {
+        if queue > 2 * STEP {
+            self.by = self.by.max(queue.min(MOST));
         }
-        if late > OVERLOAD && self.quiet_until <= turn.now {
-            self.quiet_until = turn.back_off(late * QUIET_TIMES, 0, Duration::MAX);
-        }
+        self.queued_until = now + QUEUE_LASTS * queue.min(MOST);
     }
 
-    /// Whether to ask for what a new circuit needs, or build one.
-    pub fn allows_set_up(&self, turn: &mut Turn) -> bool {
-        turn.reached(self.quiet_until)
+    /// Until then no circuit is set up, and none is taken for dead because another hop or circuit answers.
+    pub fn queued_until(self) -> Stamp {
+        self.queued_until
     }
 
     /// A circuit has opened, or a round trip was Proved.

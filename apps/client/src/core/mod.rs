@@ -3,6 +3,7 @@
 //! Drive it so: feed it datagrams and orders; [`Core::advance`]; [`Core::transmit`] on a fresh reading of the clock;
 //! carry out its actions; sleep until the time that `transmit` returned.
 
+mod allowance;
 mod backlog;
 mod bureaus;
 mod choose;
@@ -78,6 +79,7 @@ pub struct Core {
     /// Oldest first.
     waiting: VecDeque<flight::Attempt>,
     backlog: backlog::Backlog,
+    allowance: allowance::Allowance,
     pace: Option<Duration>,
     status: Status,
     contacts_due: Stamp,
@@ -139,6 +141,7 @@ impl Core {
             circuits: Vec::new(),
             waiting: VecDeque::new(),
             backlog: backlog::Backlog::default(),
+            allowance: allowance::Allowance::default(),
             pace: None,
             status: Status::Waiting(now + payload::PATIENCE),
             contacts_due: now,
@@ -258,6 +261,23 @@ impl Core {
         self.status = Status::Waiting(turn.now + payload::PATIENCE);
     }
 
+    /// Takes word that the program has just been kept from running for so long.
+    pub fn stalled(&mut self, time: Duration, now: Stamp, shared: &mut DriverState) {
+        self.allowance.stalled(time, &mut Turn::new(now, shared));
+    }
+
+    /// When anything last answered, unless that was through a queue. There the nearer hops answer first, which says
+    /// nothing of the rest.
+    fn any_heard(&self, now: Stamp) -> Option<Stamp> {
+        (self.lateness.queued_until() <= now).then_some(self.last_heard)
+    }
+
+    /// Takes the time that an answer spent in queues.
+    fn queued(&mut self, queue: Duration, now: Stamp) {
+        self.lateness.answered(queue, now);
+        self.allowance.answered(queue, now);
+    }
+
     pub fn snapshot_stored(&mut self, number: u64) {
         self.leases.stored(number);
     }
@@ -270,7 +290,10 @@ impl Core {
             return false;
         };
         let taken = circuit.wire.receive(now, datagram);
-        self.last_heard = if taken { now } else { self.last_heard };
+        if taken {
+            self.last_heard = now;
+            self.allowance.heard();
+        }
         taken
     }
 
@@ -281,6 +304,7 @@ impl Core {
         self.look_at_position(turn);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
         self.drain(turn);
+        self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.allowance, turn));
         let mut riding = false;
         while self.phase != Phase::Closed {
             self.check_circuits(turn);

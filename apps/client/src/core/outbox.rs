@@ -292,11 +292,17 @@ impl Outbox {
         }
     }
 
+    /// Whether a run waits, and there is room for it.
+    pub fn may_send(&self) -> bool {
+        !self.queued.is_empty() && self.flying.len() < if self.stalls > 1 { 1 } else { WINDOW }
+    }
+
     /// Returns whether any run was sent.
     pub fn send(&mut self, circuit: &mut Circuit, turn: &mut Turn) -> bool {
         let before = self.flying.len();
-        let window = if self.stalls > 1 { 1 } else { WINDOW };
-        while let Some(signed) = self.queued.pop_front_if(|_| self.flying.len() < window) {
+        while self.may_send()
+            && let Some(signed) = self.queued.pop_front()
+        {
             let Sealed { context, hash } = &*signed.context;
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),

@@ -10,7 +10,7 @@ use super::Core;
 use super::circuit::Role;
 use super::flight::{Attempt, Flight, Left, cells};
 use super::outbox::Mark;
-use super::turn::{Action, Turn, time};
+use super::turn::{Action, Turn};
 use crate::{Event, Expiry};
 
 fn reason(flaw: Flaw) -> Reason {
@@ -91,9 +91,7 @@ impl Core {
         let held = first_payload.at_least_since(attempt.offered);
         self.outbox.push(&prover.context, claim, mark, replied.unwrap_or(turn.now), held);
 
-        measured
-            .into_iter()
-            .for_each(|timings| self.lateness.answered(time(timings.rtt_us), time(prover.least_rtt_us), turn));
+        let queue = measured.ok().map(|timings| prover.queue(&timings, &circuit.health.slack));
         let slack_us = measured.ok().and_then(|timings| prover.timed(timings));
         let is_held = matches!(circuit.role, Role::Active | Role::Standby);
         let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| circuit.health.timed(slack_us, turn));
@@ -124,6 +122,7 @@ impl Core {
         let again = attempt.again(first_payload, prover.process, turn.now).filter(|_| wanted);
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
         turn.tell(Event::Ended { tag, id, verdict, timings: measured.ok(), last_payload, cells, retry });
+        queue.into_iter().for_each(|queue| self.queued(queue, turn.now));
         again.into_iter().for_each(|attempt| self.wait_again(attempt));
         if measured.is_ok() && verdict == Verdict::Unproved(Reason::TooFast) {
             self.expire_position(Expiry::Contradicted, turn);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use alibi_onion::SendError;
 use alibi_protocol::advice::Cause;
-use alibi_protocol::service::MessageId;
+use alibi_protocol::service::{MessageId, Request};
 
 use super::circuit::Role;
 use super::flight::{Attempt, Flight, cells};
@@ -15,8 +15,8 @@ use crate::{Event, Offer, Refusal};
 
 /// How long an offer waits for a circuit, a lease or room before it is refused.
 pub const PATIENCE: Duration = Duration::from_secs(10);
-/// The same for all but the newest, once the client has said that it is blocked. More would only store up a surge for the
-/// end of the trouble.
+/// The same for all but the newest, once the client has said that it is blocked, or is offered far more than her
+/// allowance. More would only store up a surge for the end of the trouble.
 const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
 /// A reply that takes longer could not be Proved, since its lease would have run out.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -32,6 +32,9 @@ impl Core {
             Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
                 shared.offers += 1;
+                if matches!(offer.request, Request::Message { .. }) {
+                    self.allowance.offered(now);
+                }
                 self.waiting.push_back(Attempt {
                     offer,
                     offered: now,
@@ -107,7 +110,8 @@ impl Core {
         if clearance.is_err() {
             self.backlog.hold();
         }
-        let blocked = matches!(self.status, Status::Blocked { .. });
+        let exceeded = self.allowance.is_exceeded(self.waiting.len(), turn.now);
+        let blocked = exceeded || matches!(self.status, Status::Blocked { .. });
         let mut sent = false;
         while let Some(attempt) = self.waiting.pop_front() {
             let (attempt, cause) = match &clearance {
@@ -155,6 +159,10 @@ impl Core {
             .may_send(backlog::gap(prover.cells_per_s, circuit.built, &attempt, &self.waiting, turn.now), turn)
         {
             return Some((attempt, Refusal::Congested));
+        }
+        // Streams keep a pace of their own.
+        if attempt.is_message() && !self.allowance.take(turn) {
+            return Some((attempt, Cause::Busy.into()));
         }
         self.streams.leaving(&attempt.offer.request, circuit.endpoint, turn.now);
         let request = attempt.offer.request.encode(id);

@@ -16,6 +16,8 @@ const AFTER_START: Duration = Duration::from_secs(10);
 /// The waits between tries at a standby. Some clients have only one circuit that works.
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
+/// If her one circuit is silent and so is its entry, an overload gets this long to show itself.
+const UNSURE_WAIT: Duration = Duration::from_millis(600);
 /// A standby is probed this often, which also keeps it open.
 const PROBE_EVERY: Duration = Duration::from_secs(120);
 
@@ -40,11 +42,14 @@ impl Core {
     pub(super) fn wants_another(&self, active: usize, turn: &mut Turn) -> bool {
         let standby = self.in_role(Role::Standby).map(|standby| &self.circuits[standby].health);
         if let Some(since) = self.circuits[active].health.silent_since() {
-            let overdue = since + 2 * self.circuits[active].wire.timeout();
+            let is_unsure = standby.is_none() && self.circuits[active].health.is_unheard(self.any_heard(turn.now));
+            let overdue =
+                since + 2 * self.circuits[active].wire.timeout() + if is_unsure { UNSURE_WAIT } else { Duration::ZERO };
             return standby.is_none_or(|standby| standby.is_silent()) && turn.reached(overdue);
         }
         self.circuits[active].health.is_fit()
             && standby.is_none()
+            && !self.allowance.is_in_force(turn.now)
             // In a crowd it would take the place of somebody who has no circuit at all.
             && self.circuits[active].prover.as_ref().is_none_or(|prover| !prover.choice.is_crowded())
             && self.session.as_ref().is_some_and(|session| session.sent() > FEW_ROUND_TRIPS)

@@ -32,6 +32,7 @@ pub struct CircuitState {
     pub time_legs: bool,
     pub stamping: [bool; STAMPERS],
     pub payload_stopped: bool,
+    pub queries_held: bool,
     /// Smoothed figures. They set timers only.
     pub usual_rtt: Duration,
     pub usual_jitter: Duration,
@@ -176,8 +177,16 @@ impl Flight {
         !self.unsent.is_empty()
     }
 
-    pub fn deadline(&self) -> Stamp {
-        if self.ask.is_some() { Stamp::default() } else { self.due.min(self.expires) }
+    pub fn has_query(&self) -> bool {
+        self.ask == Some(Ask::Query)
+    }
+
+    fn may_ask(&self, shared: &CircuitState) -> bool {
+        self.ask.is_some() && !(self.has_query() && shared.queries_held)
+    }
+
+    pub fn deadline(&self, shared: &CircuitState) -> Stamp {
+        if self.may_ask(shared) { Stamp::default() } else { self.due.min(self.expires) }
     }
 
     /// The next request cell's frame and tag. The caller sends it after `now`.
@@ -197,7 +206,8 @@ impl Flight {
         Some((Frame::Request { trip, gap_us, chunk: Chunk::of(request, index) }, *tag))
     }
 
-    pub fn next_ask(&mut self) -> Option<Frame<'static>> {
+    pub fn next_ask(&mut self, shared: &CircuitState) -> Option<Frame<'static>> {
+        self.may_ask(shared).then_some(())?;
         Some(match self.ask.take()? {
             Ask::Query => Frame::Query { trip: self.trip },
             Ask::Resend => Frame::Resend { trip: self.trip, wanted: Chunks::EVERY.without(self.reply.received()) },

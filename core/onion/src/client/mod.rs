@@ -95,6 +95,7 @@ impl ClientCircuit {
             time_legs: route.time_legs,
             stamping: route.stamping,
             payload_stopped: !route.carries_payload(),
+            queries_held: false,
             usual_rtt: route.expected_rtt,
             usual_jitter: Duration::ZERO,
             usual_hold: None,
@@ -210,6 +211,16 @@ impl ClientCircuit {
         self.each_flight(Flight::stop_payload);
     }
 
+    /// Whether it is about to ask after a reply that is overdue.
+    pub fn has_query(&self) -> bool {
+        self.flights.iter().any(Flight::has_query)
+    }
+
+    /// While queries are held they gather, and then leave in one cell.
+    pub fn hold_queries(&mut self, held: bool) {
+        self.shared.queries_held = held;
+    }
+
     /// Sets the least time between payload cells, both ways, after a small burst.
     pub fn set_pace(&mut self, gap: Duration) {
         self.pacer.gap = gap.min(LONGEST_GAP);
@@ -234,8 +245,8 @@ impl ClientCircuit {
             State::Open => {
                 let flights = self.flights.iter().map(|flight| match (flight.has_unsent(), flight.is_probe()) {
                     (true, true) => at_once,
-                    (true, false) => flight.deadline().min(self.pacer.ready_at()),
-                    (false, _) => flight.deadline(),
+                    (true, false) => flight.deadline(&self.shared).min(self.pacer.ready_at()),
+                    (false, _) => flight.deadline(&self.shared),
                 });
                 flights.chain(self.outbound.deadline()).chain(self.confirm_by).chain([self.idle_at()]).min()
             }

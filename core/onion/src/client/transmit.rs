@@ -80,7 +80,7 @@ impl ClientCircuit {
     }
 
     fn send_the_rest(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask()).collect();
+        let asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask(&self.shared)).collect();
         let mut asks = asks.iter().peekable();
         while asks.peek().is_some() || self.confirm_by.is_some_and(|by| by <= now) || self.outbound.claim_cell(now) {
             let mut draft = self.draft();

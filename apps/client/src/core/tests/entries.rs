@@ -7,7 +7,8 @@ use alibi_base::codec;
 use alibi_protocol::{Contacts, MixedContacts};
 use alibi_records::snapshot::Kind;
 
-use super::sim::{LANDMARK, RELAYS, Sim, place};
+use super::history::Trip;
+use super::sim::{ENDPOINT, LANDMARK, RELAYS, Sim, place};
 use crate::Refusal;
 use crate::store::Slot;
 
@@ -100,5 +101,24 @@ fn no_plan_or_list_of_scouts_leads_her_to_the_cooperative() {
         sim.offer();
         sim.run_s(1);
         assert!(sim.core.leases.current().is_some() && saw_volunteers_only(&sim), "case {case}");
+    }
+}
+
+#[test]
+fn she_is_back_within_seconds_of_a_bureau_that_was_long_gone() {
+    for seed in 0..20 {
+        let mut sim = super::working(seed);
+        sim.dead.insert(ENDPOINT);
+        sim.load(30, 1.0);
+        let (before, down_s) = (sim.packet_count, 60 + seed);
+        sim.load(down_s, 1.0);
+        let packets_per_s = (sim.packet_count - before) / down_s;
+        sim.dead.clear();
+        sim.restart_endpoint();
+        let back = sim.now;
+        sim.load(40, 2.0);
+        let proved = sim.history().into_values().filter(Trip::is_proved).map(|trip| trip.sent.unwrap().at);
+        let took = proved.filter(|at| *at > back).min().unwrap().at_most_since(back);
+        assert!(took < Duration::from_secs(4) && packets_per_s <= 5, "seed {seed}: {took:?} {packets_per_s}");
     }
 }

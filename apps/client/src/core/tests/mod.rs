@@ -7,6 +7,7 @@ mod growth;
 mod history;
 mod printing;
 mod sim;
+mod storms;
 mod trouble;
 
 use std::collections::BTreeSet;

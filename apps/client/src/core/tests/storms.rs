@@ -1,0 +1,89 @@
+//! What a client sends when the whole network is overloaded, and how soon she is back afterwards.
+
+use std::time::Duration;
+
+use alibi_base::Stamp;
+
+use super::history::Trip;
+use super::sim::{ENDPOINT, Sim};
+use super::working;
+
+const USUAL_PER_S: f64 = 5.0;
+/// A cell crosses four links, and so does its answer.
+const PACKETS_A_CELL: u64 = 8;
+
+fn usual(seed: u64) -> Sim {
+    let mut sim = working(seed);
+    sim.load(40, USUAL_PER_S);
+    sim
+}
+
+fn sent_since(sim: &Sim, since: Stamp) -> Vec<Trip> {
+    sim.history().into_values().filter(|trip| trip.sent.is_some_and(|sent| sent.at >= since)).collect()
+}
+
+/// Whether each of a few offers leaves the moment that it is made, and proves.
+fn is_back(sim: &mut Sim) -> bool {
+    let offer = |_| {
+        sim.run(Duration::from_millis(200));
+        (sim.now, sim.offer())
+    };
+    let offers: Vec<_> = (0..10).map(offer).collect();
+    sim.run_s(5);
+    let trips = sim.history();
+    offers.iter().all(|(at, tag)| trips[tag].is_proved() && trips[tag].sent.unwrap().at == *at)
+}
+
+#[test]
+fn a_client_that_speeds_up_on_a_quiet_network_is_not_held_back() {
+    let mut sim = usual(400);
+    let start = sim.now;
+    sim.load(10, 8.0 * USUAL_PER_S);
+    assert!(sent_since(&sim, start).len() > 350 && sim.history().values().all(|trip| trip.refused.is_none()));
+}
+
+#[test]
+fn one_that_speeds_up_into_a_queue_sends_little_more_than_usual_and_is_back_once_she_slows() {
+    for seed in 410..430 {
+        let mut sim = usual(seed);
+        sim.slow = Some((ENDPOINT, 100..=400));
+        sim.load(1, 8.0 * USUAL_PER_S);
+        sim.slow = None;
+        let (start, packets) = (sim.now, sim.packet_count);
+        sim.load(9, 8.0 * USUAL_PER_S);
+        let (cells, sent) = ((sim.packet_count - packets) / PACKETS_A_CELL, sent_since(&sim, start).len() as u64);
+        assert!(
+            cells < 9 * 3 * USUAL_PER_S as u64 && sent > cells / 2,
+            "seed {seed}: {cells} cells, {sent} of payload"
+        );
+        sim.load(5, USUAL_PER_S);
+        assert!(is_back(&mut sim), "seed {seed}");
+    }
+}
+
+#[test]
+fn one_that_stays_fast_after_a_queue_is_soon_allowed_all_of_it() {
+    let mut sim = usual(440);
+    sim.slow = Some((ENDPOINT, 100..=400));
+    sim.load(1, 8.0 * USUAL_PER_S);
+    sim.slow = None;
+    sim.load(30, 8.0 * USUAL_PER_S);
+    assert!(is_back(&mut sim));
+}
+
+#[test]
+fn offers_that_piled_up_while_her_program_was_stopped_leave_little_faster_than_usual() {
+    for seed in 450..460 {
+        let mut sim = usual(seed);
+        sim.run_s(1);
+        sim.now = sim.now + Duration::from_secs(2);
+        sim.core.stalled(Duration::from_secs(2), sim.now, &mut sim.shared);
+        let start = sim.now;
+        (0..10).for_each(|_| _ = sim.offer());
+        sim.run(Duration::from_millis(500));
+        assert!(sent_since(&sim, start).len() <= 5, "seed {seed}");
+        sim.load(7, USUAL_PER_S);
+        assert!(is_back(&mut sim), "seed {seed}");
+        assert!(sent_since(&sim, start).iter().all(Trip::is_proved), "seed {seed}");
+    }
+}
