@@ -11,7 +11,7 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_proof::{Reason, Verdict};
-use alibi_protocol::{Claims, Up};
+use alibi_protocol::{Claims, Up, notice_wait};
 use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
 
 use super::circuit::Circuit;
@@ -313,7 +313,7 @@ impl Outbox {
             } else {
                 circuit.say(&Up::Claims(claims), turn.now);
             }
-            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout();
+            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + notice_wait(&signed.run);
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
                 signed: Signed { has_left: true, is_refused: false, ..signed },
