@@ -376,8 +376,13 @@ impl Chooser {
         self.tries_left = self.tries_left.saturating_sub(1);
         let ample = route.slack_us >= enough_us.saturating_add(GOOD_US as u32);
         // Pings would only add to a crowd's queue. Otherwise they show the planner which link it is wrong about.
+        // A new entry is always pinged, since nobody else can time that link.
         let ping = self.trouble.as_ref().map_or(!ample && !route.crowded, |cause| *cause != Cause::Busy);
-        Some(Step::Build { hops, choice: Choice { relays, route, ping, late_stage: None, pings_us: [None; 3], ample } })
+        let pinged_hops = if ping { relays.len() } else { self.pings.least_us_to(relays[0]).is_none().into() };
+        Some(Step::Build {
+            hops,
+            choice: Choice { relays, route, pinged_hops, late_stage: None, pings_us: [None; 3], ample },
+        })
     }
 
     fn report(&mut self, choice: &Choice, outcome: Outcome) {

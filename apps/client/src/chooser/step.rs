@@ -34,8 +34,8 @@ pub enum Step {
 pub struct Choice {
     pub relays: [RelayId; 3],
     pub route: Route,
-    /// Whether to ping each hop beside the probes, and call [`Chooser::pinged`].
-    pub ping: bool,
+    /// How many hops, from the entry on, to ping beside the probes. Give the times to [`Chooser::pinged`].
+    pub pinged_hops: usize,
     /// The stage that was late last, if it has several.
     pub late_stage: Option<u8>,
     pub(super) pings_us: [Option<u32>; 3],

@@ -160,10 +160,15 @@ impl Core {
             return None;
         }
         let circuit = &mut self.circuits[control];
+        let passes_probes = circuit.health.is_fit() && self.lateness.get().is_zero();
         if *asks > 0 {
             circuit.answer_overdue(turn);
         }
         let Some(&wait_ms) = PLANNER_WAITS_MS.get(usize::from(*asks)) else {
+            // An endpoint says so if it has no planner. So a relay may be dropping plans, and pass all that is shorter.
+            if circuit.role == Role::Spare && passes_probes && !circuit.has_flights() {
+                circuit.close();
+            }
             self.choosing.chooser()?.answered(turn.now, None, standpoint);
             return Some(Stage::Free);
         };
@@ -242,7 +247,7 @@ impl Core {
         {
             return self.expire_position(Expiry::Contradicted, turn);
         }
-        let slack_us = timings.and_then(|timings| prover.timed(timings));
+        let slack_us = timings.and_then(|timings| prover.timed(timings, &mut circuit.health.slack));
         if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
             self.leave(index, if queued { Ending::Queued } else { Ending::Late { by_us, far } }, turn);
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {

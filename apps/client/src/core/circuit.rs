@@ -18,7 +18,7 @@ use super::health::{Duty, Health};
 use super::lease::Leases;
 use super::outbox::Sealed;
 use super::service::Service;
-use super::slack::{Slack, slack_us};
+use super::slack::Slack;
 use super::turn::{Action, Turn, time};
 use crate::Outlook;
 use crate::chooser::Choice;
@@ -104,12 +104,12 @@ impl Prover {
     }
 
     /// Notes a probe's or round trip's times, and returns its slack.
-    pub fn timed(&mut self, timings: Timings) -> Option<i32> {
+    pub fn timed(&mut self, timings: Timings, slack: &mut Slack) -> Option<i32> {
         (self.least_rtt_us, self.last) = (self.least_rtt_us.min(timings.rtt_us), Some(timings));
         if let Some((stage, ..0)) = self.terms.tightest(&timings).filter(|_| !timings.stages.is_empty()) {
             self.choice.late_stage = Some(stage as u8);
         }
-        slack_us(&self.terms, &timings)
+        slack.measure(&self.terms, &timings)
     }
 
     /// How long an answer spent in queues, beyond what jitter explains.
@@ -250,10 +250,9 @@ impl Circuit {
                 self.wire.probe(turn.now).ok();
                 // A ping goes half of the way on average.
                 allowance.spend(pinged as f32 / 2.0);
-                let curious = self.role == Role::Trying
-                    && self.health.probes <= PINGED_PROBES
-                    && self.prover.as_ref().is_some_and(|prover| prover.choice.ping);
-                (0..if curious { RELAYS } else { pinged }).for_each(|hop| self.wire.ping(hop));
+                let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;
+                let curious = self.prover.as_ref().filter(|_| is_new).map_or(0, |prover| prover.choice.pinged_hops);
+                (0..pinged.max(curious)).for_each(|hop| self.wire.ping(hop));
             }
         }
         None

@@ -179,7 +179,7 @@ impl Health {
             Some(0..) => 1,
             Some(slack_us) => {
                 let before_us = self.last_miss_us.replace(slack_us);
-                let steady = before_us.is_some_and(|us| us.abs_diff(slack_us) as f32 <= self.slack.reach_us() / 2.0);
+                let steady = before_us.is_some_and(|us| self.slack.agree(us, slack_us));
                 match (far, steady) {
                     (true, true) => -2,
                     (true, false) if self.passed => {

@@ -92,7 +92,7 @@ impl Core {
         self.outbox.push(&prover.context, claim, mark, replied.unwrap_or(turn.now), held);
 
         let queue = measured.ok().map(|timings| prover.queue(&timings, &circuit.health.slack));
-        let slack_us = measured.ok().and_then(|timings| prover.timed(timings));
+        let slack_us = measured.ok().and_then(|timings| prover.timed(timings, &mut circuit.health.slack));
         let is_held = matches!(circuit.role, Role::Active | Role::Standby);
         let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| circuit.health.timed(slack_us, turn));
         if is_held {

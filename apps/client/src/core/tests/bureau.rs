@@ -35,6 +35,9 @@ pub struct Bureau {
     pub forges_heads: bool,
     pub lease_delay: Duration,
     pub planner_down: bool,
+    /// A relay drops every plan on the first circuit that asks for one.
+    pub loses_plans: bool,
+    pub first_asker: Option<Handle>,
     pub log_down: bool,
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
@@ -72,6 +75,7 @@ impl Bureau {
     fn answer(&mut self, circuit: Handle, message: Up, now: Stamp) {
         let (answer, delay, within_ms) = match message {
             Up::Lease(request) => (self.lease(&request, now), self.lease_delay, request.answer_within_ms),
+            Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
             Up::Contacts => (Down::Contacts(Contacts::sample(self.listed.iter(), 0)), Duration::ZERO, 0),

@@ -283,3 +283,11 @@ fn payload_that_is_all_diverted_or_dropped_brings_long_pauses_however_seldom_she
         );
     }
 }
+
+#[test]
+fn a_first_circuit_that_loses_every_plan_is_left_for_another() {
+    let mut sim = Sim::new(1, |_| {});
+    sim.bureau.loses_plans = true;
+    sim.run_s(10);
+    assert!(sim.bureau.first_asker.is_some() && sim.try_one().is_proved());
+}
