@@ -71,12 +71,14 @@ impl Driver {
     pub fn open(network: Network, folder: &Path, socket: Socket) -> anyhow::Result<Self> {
         let waker = socket.waker()?;
         let (store, kept) = Store::open(folder, move || waker.wake())?;
+        let mut shared = DriverState::new(network.snapshot_keys, StdRng::from_os_rng());
+        shared.boot = machine::Uptime::now()?.boot;
         Ok(Self {
             socket,
             inbox: Inbox::default(),
             arrivals: Arrivals::new()?,
             outbox: Outbox::default(),
-            shared: DriverState::new(network.snapshot_keys, StdRng::from_os_rng()),
+            shared,
             seats: Vec::new(),
             listeners: HashMap::default(),
             timers: Timers::default(),

@@ -7,17 +7,39 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_onion::client::Lead;
+use serde::{Deserialize, Serialize};
 
-use super::Core;
 use super::turn::Turn;
+use super::{Core, recall};
 use crate::position::DateLeads;
-use crate::store::Slot;
+use crate::store::{Kept, Slot};
 
 /// Dates that time daemons keep differ by far less.
 const DATE_TOLERANCE: Duration = Duration::from_secs(2);
+/// Two clocks drift apart by at most one part in this many.
+const DRIFT_PART: u32 = 2_500;
+
+/// An endpoint's date at one moment, by which the next program checks the claims that this one leaves unsaved.
+#[derive(Serialize, Deserialize)]
+struct LastDate {
+    date: Duration,
+    boot: String,
+    raw_ns: u64,
+    boot_ns: u64,
+}
+
+impl LastDate {
+    /// A restart of the machine leaves nothing to compare.
+    fn shows_stop(&self, date: Duration, boot: &str, now: Stamp) -> bool {
+        let passed = now.at_most_since(Stamp { raw_ns: self.raw_ns, boot_ns: self.boot_ns, ..now });
+        self.boot == boot && date > self.date + passed + passed / DRIFT_PART + DATE_TOLERANCE
+    }
+}
 
 #[derive(Default)]
 pub struct Clocks {
+    /// An earlier program's, until an endpoint has been heard.
+    last_date: Option<LastDate>,
     /// For each endpoint, the latest first.
     leads: Vec<(PublicKey, Lead)>,
     own_date: Option<(Duration, Stamp)>,
@@ -29,8 +51,9 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn new(date_leads: DateLeads) -> Self {
-        Self { date_leads, ..Self::default() }
+    pub fn new(kept: &Kept) -> Self {
+        let date_leads = recall(kept, Slot::DateLeads).unwrap_or_default();
+        Self { last_date: recall(kept, Slot::LastDate), date_leads, ..Self::default() }
     }
 
     pub fn may_have_stopped_since(&self, earlier: Stamp) -> bool {
@@ -56,6 +79,11 @@ impl Core {
         let earlier = leads.iter().find(|(key, _)| *key == endpoint).or(leads.first()).map(|(_, earlier)| earlier);
         let leapt_after = earlier.filter(|it| lead.gain_on(it, now) > DATE_TOLERANCE).map(|earlier| earlier.sent);
         stopped_after.or(leapt_after).into_iter().for_each(|after| self.clocks_stopped(after, turn));
+        let (Stamp { raw_ns, boot_ns, .. }, boot) = (now, turn.shared.boot.clone());
+        if self.clocks.last_date.take().is_some_and(|last| last.shows_stop(lead.earliest_date(now), &boot, now)) {
+            self.outbox.disown_clocks(None);
+        }
+        turn.keep(Slot::LastDate, &LastDate { date: lead.date(now), boot, raw_ns, boot_ns });
         self.clocks.leads.retain(|(key, _)| *key != endpoint);
         self.clocks.leads.insert(0, (endpoint, lead));
 
@@ -74,6 +102,6 @@ impl Core {
         self.clocks.leads.clear();
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.forget_lead(turn.now));
         self.leases.expire();
-        self.outbox.disown_clocks(&self.profile.identity, after, turn);
+        self.outbox.disown_clocks(Some(after));
     }
 }

@@ -124,7 +124,7 @@ impl Core {
         let mut core = Self {
             key: profile.identity.public(),
             watch: Watch::new(profile.position.clone(), now),
-            clocks: clocks::Clocks::new(recall(kept, Slot::DateLeads).unwrap_or_default()),
+            clocks: clocks::Clocks::new(kept),
             link,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             outbox: Outbox::new(kept),

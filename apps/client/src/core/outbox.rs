@@ -31,6 +31,8 @@ const WINDOW: usize = 8;
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
+/// A run's cells have left within this.
+const LEAVING: Duration = Duration::from_millis(10);
 
 /// A context, with its hash.
 #[derive(Debug)]
@@ -82,21 +84,23 @@ struct Signed {
     has_left: bool,
     /// Whether the log has turned it away for a cause of its own.
     is_refused: bool,
+    /// Whether the clocks may have been stopped before it was signed.
+    is_doubted: bool,
 }
 
 impl Signed {
     fn new(context: Arc<Sealed>, run: Run, marks: Vec<Mark>) -> Self {
-        Self { context, id: run.id(), run, marks, has_left: false, is_refused: false, at: None }
+        Self { context, id: run.id(), run, marks, has_left: false, is_refused: false, is_doubted: false, at: None }
     }
 
-    /// Whether it has a claim that this program's clocks could make Proved.
+    /// Whether it has a claim that the machine's clocks could make Proved.
     fn rests_on_clocks(&self) -> bool {
         self.run.claims().iter().any(|claim| may_prove(claim, &self.marks))
     }
 }
 
 fn may_prove(claim: &Claim, marks: &[Mark]) -> bool {
-    claim.measured.is_ok() && marks.iter().any(|mark| mark.id.seq == claim.seq && !mark.counted)
+    claim.measured.is_ok() && !marks.iter().any(|mark| mark.id.seq == claim.seq && mark.counted)
 }
 
 fn disown(claims: &mut [Claim], marks: &[Mark], reason: Reason) {
@@ -199,25 +203,31 @@ impl Outbox {
         self.drafts.iter_mut().for_each(|draft| disown(&mut draft.claims, &draft.marks, Reason::PositionExpired));
     }
 
-    /// Withdraws the times of unsaved claims, since the clocks were stopped after this moment. Signed ones are signed
-    /// anew: the endpoint dropped any copy that left after the stop.
-    pub fn disown_clocks(&mut self, identity: &Identity, after: Stamp, turn: &mut Turn) {
+    /// Withdraws the times of unsaved claims, since the clocks were stopped after this moment, or under an earlier
+    /// program. A run that is under way awaits its answer: if the endpoint took it, it left before the stop.
+    pub fn disown_clocks(&mut self, after: Option<Stamp>) {
         self.drafts.iter_mut().for_each(|draft| disown(&mut draft.claims, &draft.marks, Reason::Suspended));
-        let runs = self.queued.iter().chain(self.flying.iter().map(|flying| &flying.signed));
-        let doubtful: Vec<_> = runs.filter(|it| it.at >= Some(after) && it.rests_on_clocks()).map(|it| it.id).collect();
-        for id in doubtful {
-            let Some(Signed { context, run, marks, .. }) = self.take(id) else { continue };
+        let runs = self.queued.iter_mut().chain(self.flying.iter_mut().map(|flying| &mut flying.signed));
+        runs.filter(|signed| signed.at >= after && signed.rests_on_clocks()).for_each(|it| it.is_doubted = true);
+    }
+
+    fn sign_doubted_anew(&mut self, identity: &Identity, turn: &mut Turn) {
+        while let Some(index) = self.queued.iter().position(|signed| signed.is_doubted)
+            && let Some(Signed { context, run, id, marks, .. }) = self.queued.remove(index)
+        {
             let mut claims = run.claims().to_vec();
             disown(&mut claims, &marks, Reason::Suspended);
-            turn.act(Action::Write(Slot::Run(id), None));
             let run = Run::sign(identity, context.hash, claims);
             self.queue(context, run, marks, turn);
+            turn.act(Action::Write(Slot::Run(id), None));
         }
     }
 
     /// Queues again the runs that the endpoint dropped, for coming late in a cell that left at `sent`.
     pub fn came_late(&mut self, via: LinkId, sent: Stamp) {
-        let dropped = |flying: &mut Flying| flying.via == via && flying.left <= sent && flying.signed.rests_on_clocks();
+        let dropped = |Flying { signed, via: by, left, .. }: &mut Flying| {
+            *by == via && (*left..*left + LEAVING).contains(&sent) && signed.rests_on_clocks()
+        };
         self.flying.extract_if(.., dropped).for_each(|flying| self.queued.push_front(flying.signed));
     }
 
@@ -227,6 +237,7 @@ impl Outbox {
 
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
+        self.sign_doubted_anew(identity, turn);
         let gather = match chance {
             Chance { idle: true, closing, .. } if closing || self.gathering == 0 => Duration::ZERO,
             Chance { riding: true, .. } => GATHER * 2 / 3,
@@ -303,6 +314,12 @@ impl Outbox {
         while self.may_send()
             && let Some(signed) = self.queued.pop_front()
         {
+            if signed.is_doubted {
+                // It has only just been queued again, and the next turn signs it anew.
+                self.queued.push_front(signed);
+                turn.after(Duration::ZERO);
+                break;
+            }
             let Sealed { context, hash } = &*signed.context;
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),

@@ -35,6 +35,8 @@ pub struct DriverState {
     pub random: StdRng,
     pub actions: Vec<Action>,
     pub store_failing: bool,
+    /// Names this boot of the machine.
+    pub boot: String,
     /// Names this run of the program to endpoints.
     pub(super) sender: u64,
     /// The offers that it has taken.
@@ -52,6 +54,7 @@ impl DriverState {
             random,
             actions: Vec::new(),
             store_failing: false,
+            boot: String::new(),
             snapshot_keys,
             heads: VecDeque::new(),
         }

@@ -37,6 +37,8 @@ pub enum Slot {
     Contacts,
     /// How far endpoints' dates were ahead of this machine's.
     DateLeads,
+    /// An endpoint's date, and the machine's clocks then.
+    LastDate,
 }
 
 /// All that one client had kept.

@@ -51,6 +51,11 @@ impl Lead {
         Duration::from_micros((steady_us(now) + self.most_us_at(now)).try_into().unwrap_or(0))
     }
 
+    /// At most the endpoint's date, just after the pair has ended.
+    pub fn earliest_date(&self, now: Stamp) -> Duration {
+        Duration::from_micros((steady_us(now) + self.least_us).try_into().unwrap_or(0))
+    }
+
     /// How much the lead has certainly grown, whatever ways the cells took.
     pub fn gain_on(&self, earlier: &Self, now: Stamp) -> Duration {
         Duration::from_micros((self.least_us - earlier.most_us_at(now)).try_into().unwrap_or(0))

@@ -85,6 +85,43 @@ fn a_leap_of_her_own_date_withdraws_a_claim_that_no_endpoint_will_see_before_she
 }
 
 #[test]
+fn a_claim_left_unsaved_is_checked_by_the_next_command_on_the_same_boot() {
+    for (stop, boot, proved) in [(HOUR, "", false), (Duration::ZERO, "", true), (HOUR, "another", true)] {
+        let mut sim = working(67);
+        let caught = sim.offer();
+        sim.run(RTT - RTT / 16);
+        sim.dead.extend(0..=super::RELAYS);
+        sim.stop_clocks(stop);
+        sim.run_s(5);
+        let id = sim.history()[&caught].sent.unwrap().id;
+        sim.dead.clear();
+        sim.shared.boot = boot.into();
+        sim.restart();
+        sim.run_s(10);
+        assert_eq!(sim.bureau.receipts[&id].1.reason(), (!proved).then_some(Reason::Suspended));
+    }
+}
+
+/// The mock log panics if one round trip gets two different claims.
+#[test]
+fn a_claim_that_reached_the_endpoint_before_the_stop_is_not_signed_again() {
+    for stop_ms in [20, 100, 5_000] {
+        let mut sim = working(68);
+        let early = sim.offer();
+        sim.run(RTT + RTT / 8);
+        let caught = sim.offer();
+        sim.run(RTT / 8);
+        sim.core.see_date(HOUR, sim.own_now());
+        sim.core.see_date(2 * HOUR, sim.own_now());
+        sim.run(Duration::ZERO);
+        sim.stop_clocks(Duration::from_millis(stop_ms));
+        sim.run_s(5);
+        let trips = sim.history();
+        assert!(trips[&early].is_proved() && trips[&caught].verdict() == SUSPENDED);
+    }
+}
+
+#[test]
 fn jitter_queues_and_changes_of_route_are_never_taken_for_a_stop() {
     for (seed, never_twice) in [(62, false), (63, true)] {
         let mut sim = working_with(seed, |profile| {
