@@ -128,17 +128,22 @@ fn all_that_was_said_is_true(network: &Network, reporter: &str, sent: &[(String,
     assert!(!audit.out.contains("rewritten"), "{audit:?}");
     network.run(&["verify", "all.jsonl", "--network", "edna/network.toml"]).ok();
     let receipt = |line| serde_json::from_str::<Value>(line).unwrap();
-    let receipts: Vec<Value> = read(network, "all.jsonl").lines().map(receipt).collect();
+    let mut receipts: Vec<Value> = read(network, "all.jsonl").lines().map(receipt).collect();
+    receipts.sort_by_key(|receipt| receipt["seq"].as_u64());
     let stored = fs::read_dir(network.path("inbox/messages")).unwrap();
     let stored: Vec<String> = stored.map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap()).collect();
     for (message, ran) in sent {
         let copies = stored.iter().filter(|text| *text == message).count();
         let verdicts: Vec<_> = receipts.iter().filter(|it| it["story"] == **message).map(|it| &it["verdict"]).collect();
+        // An attempt that got no reply is Unproved, and may be followed by two more, each with its own receipt.
+        let attempts_fit = verdicts
+            .split_last()
+            .is_some_and(|(_, earlier)| earlier.len() <= 2 && earlier.iter().all(|verdict| *verdict == "unproved"));
         let is_true = match ran.code {
             Some(0) => copies == 1 && verdicts == ["proved"],
             Some(1) if ran.err.contains("nothing was sent") => copies == 0 && verdicts.is_empty(),
-            Some(1) if ran.err.contains("delivered, but") => copies == 1 && verdicts.len() == 1,
-            Some(1) => copies <= 1 && verdicts.len() == 1,
+            Some(1) if ran.err.contains("delivered, but") => copies == 1 && attempts_fit,
+            Some(1) => copies <= 1 && attempts_fit,
             _ => false,
         };
         assert!(is_true, "{message}: {copies} copies and receipts {verdicts:?}, after {ran:?}");
