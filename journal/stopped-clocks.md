@@ -27,7 +27,9 @@ machine whose date is wrong unable to send at all. This way it confirms once mor
 - **A tolerance from the RTT's jitter.** A stop shortens an RTT, which raised the jitter by just enough to hide that stop. It now comes from each way alone, and a payload can add little to it.
 - **Deciding on one pair.** A relay that delayed each cell by 30 to 150 ms was taken for a stop. Waiting for three pairs of history missed a lone message, whose circuit has
   had one probe. So a shift must repeat, and until it does or goes away the claim keeps its old deadline, which makes the further pairs.
-- **Signing every unsaved run again.** One that had passed the endpoint in time then got two receipts. A run that is under way now waits for its answer first.
+- **Signing every unsaved run again.** One that had passed the endpoint in time then got two receipts. A run that is under way now waits for its answer first. One whose
+  fate stays unknown is signed again only for a stop that no delay could mimic.
+- **Any three shifted pairs.** In an overloaded network, queues that moved from one way to the other passed for a stop. The pairs must now follow each other, and agree.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_onion::client::Lead;
+use alibi_onion::client::{Lead, Stop};
 use serde::{Deserialize, Serialize};
 
 use super::turn::Turn;
@@ -61,6 +61,10 @@ impl Clocks {
     }
 }
 
+fn leap(after: Stamp) -> Stop {
+    Stop { after, is_certain: true }
+}
+
 impl Core {
     /// Takes the wall clock, which can only age the position and withdraw times.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
@@ -71,17 +75,17 @@ impl Core {
     }
 
     pub(super) fn mind_own_date(&mut self, turn: &mut Turn) {
-        self.clocks.leapt_after.take().into_iter().for_each(|after| self.clocks_stopped(after, turn));
+        self.clocks.leapt_after.take().into_iter().for_each(|after| self.clocks_stopped(leap(after), turn));
     }
 
-    pub(super) fn see_lead(&mut self, index: usize, lead: Lead, stopped_after: Option<Stamp>, turn: &mut Turn) {
+    pub(super) fn see_lead(&mut self, index: usize, lead: Lead, stop: Option<Stop>, turn: &mut Turn) {
         let (endpoint, now, leads) = (self.circuits[index].endpoint, turn.now, &self.clocks.leads);
         let earlier = leads.iter().find(|(key, _)| *key == endpoint).or(leads.first()).map(|(_, earlier)| earlier);
         let leapt_after = earlier.filter(|it| lead.gain_on(it, now) > DATE_TOLERANCE).map(|earlier| earlier.sent);
-        stopped_after.or(leapt_after).into_iter().for_each(|after| self.clocks_stopped(after, turn));
+        stop.or(leapt_after.map(leap)).into_iter().for_each(|stop| self.clocks_stopped(stop, turn));
         let (Stamp { raw_ns, boot_ns, .. }, boot) = (now, turn.shared.boot.clone());
         if self.clocks.last_date.take().is_some_and(|last| last.shows_stop(lead.earliest_date(now), &boot, now)) {
-            self.outbox.disown_clocks(None);
+            self.outbox.disown_clocks(None, true);
         }
         turn.keep(Slot::LastDate, &LastDate { date: lead.date(now), boot, raw_ns, boot_ns });
         self.clocks.leads.retain(|(key, _)| *key != endpoint);
@@ -96,12 +100,12 @@ impl Core {
         self.look_at_position(turn);
     }
 
-    /// Every time since `after` may be too short, a lease's age included.
-    fn clocks_stopped(&mut self, after: Stamp, turn: &mut Turn) {
+    /// Every time since then may be too short, a lease's age included.
+    fn clocks_stopped(&mut self, stop: Stop, turn: &mut Turn) {
         self.clocks.stop_seen = Some(turn.now);
         self.clocks.leads.clear();
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.forget_lead(turn.now));
         self.leases.expire();
-        self.outbox.disown_clocks(Some(after));
+        self.outbox.disown_clocks(Some(stop.after), stop.is_certain);
     }
 }

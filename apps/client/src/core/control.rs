@@ -89,7 +89,7 @@ impl Core {
                 circuit.health.heard_endpoint(turn.now);
                 codec::decode(&bytes).into_iter().for_each(|message| self.hear(index, message, turn));
             }
-            WireEvent::Lead { lead, stopped_after } => self.see_lead(index, lead, stopped_after, turn),
+            WireEvent::Lead { lead, stop } => self.see_lead(index, lead, stop, turn),
             WireEvent::Late { sent } => self.outbox.came_late(circuit.id(), sent),
             WireEvent::Closed(ending) => self.closed(index, &ending, turn),
         }

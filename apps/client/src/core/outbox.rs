@@ -80,17 +80,22 @@ struct Signed {
     marks: Vec<Mark>,
     /// When it was signed, if by this program.
     at: Option<Stamp>,
-    /// Whether the log may have it. One that it cannot have may still take more claims.
-    has_left: bool,
+    /// The copies that the log may have. With none, it may still take more claims.
+    copies: u32,
     /// Whether the log has turned it away for a cause of its own.
     is_refused: bool,
-    /// Whether the clocks may have been stopped before it was signed.
-    is_doubted: bool,
+    /// Set if the clocks seem to have been stopped before it was signed, and true if that is certain.
+    stopped: Option<bool>,
 }
 
 impl Signed {
     fn new(context: Arc<Sealed>, run: Run, marks: Vec<Mark>) -> Self {
-        Self { context, id: run.id(), run, marks, has_left: false, is_refused: false, is_doubted: false, at: None }
+        Self { context, id: run.id(), run, marks, copies: 0, is_refused: false, stopped: None, at: None }
+    }
+
+    /// Signing it anew could give a round trip two receipts, and only a certain stop is worth that.
+    fn is_doubted(&self) -> bool {
+        self.stopped.is_some_and(|is_certain| is_certain || self.copies == 0)
     }
 
     /// Whether it has a claim that the machine's clocks could make Proved.
@@ -143,10 +148,8 @@ pub struct Chance {
 impl Outbox {
     pub fn new(kept: &Kept) -> Self {
         let runs = kept.iter().filter(|(slot, _)| matches!(slot, Slot::Run(_)));
-        let restore = |(context, run): (Context, Run)| Signed {
-            has_left: true,
-            ..Signed::new(Sealed::new(context), run, Vec::new())
-        };
+        let restore =
+            |(context, run): (Context, Run)| Signed { copies: 1, ..Signed::new(Sealed::new(context), run, Vec::new()) };
         let queued: VecDeque<_> = runs.filter_map(|(_, bytes)| codec::decode(bytes).ok()).map(restore).collect();
         Self {
             drafts: Vec::new(),
@@ -205,14 +208,15 @@ impl Outbox {
 
     /// Withdraws the times of unsaved claims, since the clocks were stopped after this moment, or under an earlier
     /// program. A run that is under way awaits its answer: if the endpoint took it, it left before the stop.
-    pub fn disown_clocks(&mut self, after: Option<Stamp>) {
+    pub fn disown_clocks(&mut self, after: Option<Stamp>, is_certain: bool) {
         self.drafts.iter_mut().for_each(|draft| disown(&mut draft.claims, &draft.marks, Reason::Suspended));
         let runs = self.queued.iter_mut().chain(self.flying.iter_mut().map(|flying| &mut flying.signed));
-        runs.filter(|signed| signed.at >= after && signed.rests_on_clocks()).for_each(|it| it.is_doubted = true);
+        runs.filter(|signed| signed.at >= after && signed.rests_on_clocks())
+            .for_each(|signed| signed.stopped = signed.stopped.max(Some(is_certain)));
     }
 
     fn sign_doubted_anew(&mut self, identity: &Identity, turn: &mut Turn) {
-        while let Some(index) = self.queued.iter().position(|signed| signed.is_doubted)
+        while let Some(index) = self.queued.iter().position(Signed::is_doubted)
             && let Some(Signed { context, run, id, marks, .. }) = self.queued.remove(index)
         {
             let mut claims = run.claims().to_vec();
@@ -225,10 +229,12 @@ impl Outbox {
 
     /// Queues again the runs that the endpoint dropped, for coming late in a cell that left at `sent`.
     pub fn came_late(&mut self, via: LinkId, sent: Stamp) {
-        let dropped = |Flying { signed, via: by, left, .. }: &mut Flying| {
-            *by == via && (*left..*left + LEAVING).contains(&sent) && signed.rests_on_clocks()
-        };
-        self.flying.extract_if(.., dropped).for_each(|flying| self.queued.push_front(flying.signed));
+        let may_be = |flying: &&Flying| flying.via == via && (flying.left..flying.left + LEAVING).contains(&sent);
+        let left = self.flying.iter().filter(may_be).map(|flying| flying.left).max();
+        let dropped = |it: &mut Flying| it.via == via && Some(it.left) == left && it.signed.rests_on_clocks();
+        for Flying { signed, .. } in self.flying.extract_if(.., dropped) {
+            self.queued.push_front(Signed { copies: signed.copies - 1, ..signed });
+        }
     }
 
     pub fn offered(&mut self) {
@@ -255,7 +261,7 @@ impl Outbox {
             // Runs that piled up while the log was down would all leave when it is back, and crowd out payload.
             let has_room = |last: &mut Signed| {
                 let held = last.run.claims().len();
-                !last.has_left && last.context.hash == context.hash && held > 0 && held + claims.len() <= MAX_CLAIMS
+                last.copies == 0 && last.context.hash == context.hash && held > 0 && held + claims.len() <= MAX_CLAIMS
             };
             let joined = self.queued.pop_back_if(has_room);
             if let Some(earlier) = &joined {
@@ -314,7 +320,7 @@ impl Outbox {
         while self.may_send()
             && let Some(signed) = self.queued.pop_front()
         {
-            if signed.is_doubted {
+            if signed.is_doubted() {
                 // It has only just been queued again, and the next turn signs it anew.
                 self.queued.push_front(signed);
                 turn.after(Duration::ZERO);
@@ -333,7 +339,7 @@ impl Outbox {
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + notice_wait(&signed.run);
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
-                signed: Signed { has_left: true, is_refused: false, ..signed },
+                signed: Signed { copies: signed.copies + 1, is_refused: false, ..signed },
                 via: circuit.id(),
                 left: turn.now,
                 until,

@@ -6,7 +6,7 @@ use alibi_base::Stamp;
 use alibi_proof::Timings;
 use serde::{Deserialize, Serialize};
 
-use super::Lead;
+use super::{Lead, Stop};
 
 /// A round trip's or probe's number on its circuit.
 pub type Trip = u32;
@@ -57,11 +57,11 @@ pub enum Event {
         hop: usize,
     },
     Control(Vec<u8>),
-    /// The first word of the endpoint's clock, or word that the client's own were stopped at some moment after the one
-    /// given. It comes before the events of the cell that brought it.
+    /// The first word of the endpoint's clock, or word that the client's own were stopped. It comes before
+    /// the events of the cell that brought it.
     Lead {
         lead: Lead,
-        stopped_after: Option<Stamp>,
+        stop: Option<Stop>,
     },
     /// Timely messages that left at this moment came late, and the endpoint dropped them.
     Late {

@@ -13,7 +13,7 @@ use crate::timing::{drift_apart_us, steady_us};
 
 /// The least stop that is looked for. Any less, and busy relays would make many claims late.
 const LEAST_STOP_US: i64 = 5_000;
-/// A shift that delays could mimic counts as a stop once this many pairs in a row have shown it.
+/// A shift that delays could mimic counts as a stop once this many pairs in a row have agreed on it.
 const SHIFTS_FOR_A_STOP: u32 = 3;
 
 /// How far an endpoint's date is ahead of the client's steady clock, by one cell each way.
@@ -21,24 +21,31 @@ const SHIFTS_FOR_A_STOP: u32 = 3;
 pub struct Lead {
     least_us: i64,
     most_us: i64,
+    /// How long the endpoint's cell waited for a token, which only some cells do. It may be the entry's word.
+    wait_us: u32,
     /// When the client's cell left.
     pub sent: Stamp,
 }
 
 impl Lead {
     /// From the dates at which the endpoint received the one cell and sent the other.
-    pub(super) fn new(sent: Stamp, reached_us: i64, left_us: i64, received: Stamp) -> Self {
-        Self { least_us: left_us - steady_us(received), most_us: reached_us - steady_us(sent), sent }
+    pub(super) fn new(sent: Stamp, reached_us: i64, left_us: i64, received: Stamp, wait_us: u32) -> Self {
+        Self { least_us: left_us - steady_us(received), most_us: reached_us - steady_us(sent), wait_us, sent }
     }
 
-    /// As if the endpoint's cell had not waited this long for a token, which only some cells do.
-    pub(super) fn without_wait(self, wait_us: u32) -> Self {
-        Self { least_us: self.most_us.min(self.least_us + i64::from(wait_us)), ..self }
+    /// The least lead, as if there had been no wait. It is higher the quicker the way back.
+    fn back_us(&self) -> i64 {
+        self.most_us.min(self.least_us + i64::from(self.wait_us))
+    }
+
+    /// How much the way out or the way back differs from these pairs'.
+    fn off_us(&self, out: &Self, back: &Self) -> i64 {
+        (self.most_us - out.most_us).abs().max((self.back_us() - back.back_us()).abs())
     }
 
     /// This, unless the earlier one's way back was quicker by more than the clocks can have drifted.
     fn quicker_back(self, earlier: Self) -> Self {
-        if self.least_us + drift_apart_us(self.sent, earlier.sent) >= earlier.least_us { self } else { earlier }
+        if self.back_us() + drift_apart_us(self.sent, earlier.sent) >= earlier.back_us() { self } else { earlier }
     }
 
     /// The most that the way out can seem to take at `now`, if it is no slower and no clock has stopped.
@@ -62,6 +69,15 @@ impl Lead {
     }
 }
 
+/// A stop of all the client's clocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stop {
+    /// They were still running then.
+    pub after: Stamp,
+    /// No delay could mimic it.
+    pub is_certain: bool,
+}
+
 /// What a circuit has seen of its endpoint's clock.
 #[derive(Default)]
 pub struct Leads {
@@ -72,7 +88,8 @@ pub struct Leads {
 
 struct Seen {
     pairs: u32,
-    shifts: u32,
+    /// The latest of the shifted pairs that agree, its end, and their number.
+    shifts: Option<(Lead, Stamp, u32)>,
     latest: Lead,
     /// The pairs whose ways out and back seemed quickest. A stop can make only the way back seem quicker.
     quickest_out: Lead,
@@ -90,7 +107,7 @@ impl Seen {
         let (running_until, quickest_out, quickest_back) = (Stamp::default(), lead, lead);
         Self {
             pairs: 1,
-            shifts: 0,
+            shifts: None,
             latest: lead,
             quickest_out,
             quickest_back,
@@ -110,27 +127,40 @@ impl Seen {
 
     /// Whether the way out seems slower, and the way back faster, than jitter explains.
     fn has_shifted(&self, lead: &Lead, now: Stamp) -> bool {
-        let faster_back_us = lead.least_us - self.quickest_back.least_us - drift_apart_us(now, self.quickest_back.sent);
+        let faster_back_us =
+            lead.back_us() - self.quickest_back.back_us() - drift_apart_us(now, self.quickest_back.sent);
         self.slower_out_us(lead, now).min(faster_back_us) > self.tolerance_us()
     }
 
-    /// Takes a pair, and returns whether the clocks have stopped.
-    fn shows_stop(&mut self, lead: Lead, is_payload: bool, now: Stamp) -> bool {
+    /// Takes a pair, and returns the stop that it shows, if any.
+    fn stop(&mut self, lead: Lead, is_payload: bool, now: Stamp) -> Option<Stop> {
+        let after = self.running_until;
         if lead.gain_on(&self.quickest_out, now).as_micros() > LEAST_STOP_US as u128 {
-            return true;
+            return Some(Stop { after, is_certain: true });
+        }
+        if !self.has_shifted(&lead, now) {
+            self.learn(lead, is_payload, now);
+            return None;
         }
         // A shift moves no deadline, so claims go on being refused until it is settled.
-        if self.has_shifted(&lead, now) {
-            self.shifts += 1;
-        } else {
-            self.learn(lead, is_payload, now);
-        }
-        self.shifts >= SHIFTS_FOR_A_STOP
+        let count = match self.shifts {
+            // Cells that were under way together met the same queues.
+            Some((_, ended, _)) if lead.sent < ended => return None,
+            Some((last, _, count)) if lead.off_us(&last, &last) <= self.tolerance_us() => count + 1,
+            // Queues come and go, and a stop stays as it is.
+            Some((last, ..)) => {
+                self.jitter_us += (lead.off_us(&last, &last) - self.jitter_us) / 4;
+                1
+            }
+            None => 1,
+        };
+        self.shifts = Some((lead, now, count));
+        (count >= SHIFTS_FOR_A_STOP).then_some(Stop { after, is_certain: false })
     }
 
     fn learn(&mut self, lead: Lead, is_payload: bool, now: Stamp) {
         if lead.sent >= self.latest.sent {
-            (self.latest, self.shifts) = (lead, 0);
+            (self.latest, self.shifts) = (lead, None);
         }
         let tolerance_us = self.tolerance_us();
         if self.slower_out_us(&lead, now) <= tolerance_us {
@@ -138,12 +168,11 @@ impl Seen {
             let confirmed = self.unconfirmed.take_if(|(_, ended)| *ended <= lead.sent);
             self.quickest_back = confirmed.map_or(self.quickest_back, |(it, _)| it.quicker_back(self.quickest_back));
         }
-        let off_us =
-            (lead.most_us - self.quickest_out.most_us).abs().max((lead.least_us - self.quickest_back.least_us).abs());
+        let off_us = lead.off_us(&self.quickest_out, &self.quickest_back);
         if is_payload {
             // One payload's detour or stop must not make room for itself.
             self.jitter_us += (off_us.min(tolerance_us) - self.jitter_us) / 16;
-            if self.unconfirmed.is_none_or(|(other, _)| lead.least_us > other.least_us) {
+            if self.unconfirmed.is_none_or(|(other, _)| lead.back_us() > other.back_us()) {
                 self.unconfirmed = Some((lead, now));
             }
         } else {
@@ -175,13 +204,10 @@ impl Leads {
         }
         let Some(seen) = &mut self.seen else {
             self.seen = Some(Seen::new(lead));
-            return Some(Event::Lead { lead, stopped_after: None });
+            return Some(Event::Lead { lead, stop: None });
         };
-        if !seen.shows_stop(lead, is_payload, now) {
-            return None;
-        }
-        let stopped_after = Some(seen.running_until);
+        let stop = Some(seen.stop(lead, is_payload, now)?);
         self.forget(now);
-        Some(Event::Lead { lead, stopped_after })
+        Some(Event::Lead { lead, stop })
     }
 }

@@ -17,8 +17,8 @@ use rand::prelude::*;
 use self::build::Builder;
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
 use self::flight::{Arrival, Cargo, CircuitState, Flight, Paired};
-pub use self::lead::Lead;
 use self::lead::Leads;
+pub use self::lead::{Lead, Stop};
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
 use crate::frame::{Date, Frame, frames};
@@ -336,13 +336,10 @@ impl ClientCircuit {
         }
         let paired = self.shared.paired.take();
         if let Some(left_us) = date.map(Date::us).filter(|_| self.is_open()) {
-            let paired = paired.map(|Paired { sent, hold_us, is_payload }| {
-                let lead = Lead::new(sent, left_us - i64::from(hold_us), left_us, now);
-                (lead.without_wait(leg_us.unwrap_or(0)), is_payload)
-            });
-            let refused = late.iter().map(|(sent, arrived)| {
-                (Lead::new(*sent, arrived.us(), left_us, now).without_wait(leg_us.unwrap_or(0)), false)
-            });
+            let lead = |sent, reached_us| Lead::new(sent, reached_us, left_us, now, leg_us.unwrap_or(0));
+            let paired = paired
+                .map(|Paired { sent, hold_us, is_payload }| (lead(sent, left_us - i64::from(hold_us)), is_payload));
+            let refused = late.iter().map(|(sent, arrived)| (lead(*sent, arrived.us()), false));
             for (lead, is_payload) in paired.into_iter().chain(refused) {
                 let news = self.leads.note(lead, is_payload, now);
                 news.into_iter().for_each(|event| self.shared.events.push_front(event));

@@ -131,8 +131,9 @@ impl Circuit {
                             whole.extend(self.inbound.add(fragment).map(|message| (bit, message)));
                         }
                         Frame::Deadline { by, messages, echo } if arrived.us() > by.us() => {
-                            whole.retain(|(bit, _)| messages & bit == 0);
-                            self.notices.push(Frame::Late { arrived, echo });
+                            if whole.extract_if(.., |(bit, _)| messages & *bit != 0).count() > 0 {
+                                self.notices.push(Frame::Late { arrived, echo });
+                            }
                         }
                         frame => _ = self.frame(frame, stamps, leg_us, arrival),
                     }
