@@ -33,7 +33,7 @@ pub enum Event {
     /// No payload left, and none will.
     Refused { tag: u64, cause: Refusal },
     /// The first payload cell is leaving.
-    Sent { tag: u64, id: ClaimId, relays: [PublicKey; 3], snapshot: u64, shard: u16 },
+    Sent { tag: u64, id: ClaimId, relays: [PublicKey; 3], instance: PublicKey, snapshot: u64, shard: u16 },
     /// A reply never waits for its verdict.
     Replied { tag: u64, reply: Reply },
     /// It is Unproved, and has been counted against its circuit. This comes at most once.

@@ -127,13 +127,15 @@ pub(crate) fn died_with_instance(world: &World, sent: &Sent) -> bool {
     soon.any(|event| matches!(event.action, Action::Kill(node) | Action::PowerLoss(node) if sent.went_to(node)))
 }
 
-/// Whether a request went to a bureau's instance that had died before it left, and was not back.
+/// Whether a request left for a bureau's instance that never held it, since it was dead by the time that it could arrive.
 pub(crate) fn found_instance_dead(world: &World, sent: &Sent) -> bool {
-    let earlier = &world.events[..world.events.partition_point(|event| event.at_s * 1e6 < sent.sent_us as f64)];
+    let Some((bureau, instance)) = sent.meant_for else { return false };
+    let is_it = |node| node == Node::Endpoint(bureau) || node == Node::Instance(bureau, instance);
     let is_dead = |event: &Event| match event.action {
-        Action::Kill(node) | Action::PowerLoss(node) if sent.went_to(node) => Some(true),
-        Action::Start(node) if sent.went_to(node) => Some(false),
+        Action::Kill(node) | Action::PowerLoss(node) if is_it(node) => Some(true),
+        Action::Start(node) if is_it(node) => Some(false),
         _ => None,
     };
-    earlier.iter().rev().find_map(is_dead).unwrap_or(false)
+    let earlier = world.events.partition_point(|event| event.at_s * 1e6 < (sent.sent_us + HELD_US) as f64);
+    world.events[..earlier].iter().rev().find_map(is_dead) == Some(true) && !died_with_instance(world, sent)
 }

@@ -64,6 +64,8 @@ pub struct Sent {
     pub endpoint: Option<usize>,
     /// Which of that bureau's instances its cells went to, if any got so far.
     pub instance: Option<usize>,
+    /// The bureau and instance that the client says it left for.
+    pub meant_for: Option<(usize, usize)>,
     /// Its payload cells, in both directions. It is 0 until the client has ended it: see [`Sent::least_cells`].
     pub cells: u32,
     /// Whether one of them never arrived.

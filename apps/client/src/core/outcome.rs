@@ -39,6 +39,7 @@ impl Core {
                 tag,
                 id,
                 relays,
+                instance: prover.context.context.endpoint.key,
                 snapshot: under.snapshot.number,
                 shard: prover.context.context.session.shard,
             },

@@ -70,7 +70,9 @@ impl Reporter {
     pub fn news(&self, event: Event) -> Option<What> {
         Some(match event {
             Event::Refused { tag, cause } => What::Refused { tag, cause: name(&cause) },
-            Event::Sent { tag, id, relays, snapshot, shard } => What::Sent { tag, id, relays, snapshot, shard },
+            Event::Sent { tag, id, relays, instance, snapshot, shard } => {
+                What::Sent { tag, id, relays, instance, snapshot, shard }
+            }
             Event::Replied { tag, reply: Reply::Body(body) } => {
                 What::Replied { tag, intact: body == echo::reply(&self.request(tag % Offer::TAGS)) }
             }

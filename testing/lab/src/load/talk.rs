@@ -115,6 +115,7 @@ pub enum What {
         tag: u64,
         id: ClaimId,
         relays: [PublicKey; 3],
+        instance: PublicKey,
         snapshot: u64,
         shard: u16,
     },

@@ -38,6 +38,7 @@ pub struct Recorder<'a> {
     kept: &'a [bool],
     policies: Vec<Policy>,
     relays: HashMap<PublicKey, usize>,
+    instances: HashMap<PublicKey, (usize, usize)>,
     open: HashMap<u64, Trip>,
     tags: HashMap<TripId, u64>,
     /// For each attempt at an offer that has more than one, the first one's tag.
@@ -68,6 +69,7 @@ fn claim_id(id: TripId) -> ClaimId {
 impl<'a> Recorder<'a> {
     pub fn new(stage: &'a Scenery, history: Sink, kept: &'a [bool]) -> Self {
         let relays = (0..stage.world.relays.len()).map(|relay| (stage.cast.member(stage.cast.relay(relay)).key, relay));
+        let instances = (0..).zip(&stage.cast.members).filter_map(|(id, it)| Some((it.key, stage.cast.instance(id)?)));
         Self {
             stage,
             timeline: Timeline::at(0.0),
@@ -76,6 +78,7 @@ impl<'a> Recorder<'a> {
             kept,
             policies: stage.world.clients.iter().map(|client| client.policy).collect(),
             relays: relays.collect(),
+            instances: instances.collect(),
             open: HashMap::default(),
             tags: HashMap::default(),
             firsts: HashMap::default(),
@@ -145,8 +148,10 @@ impl<'a> Recorder<'a> {
                 (trip.reason, trip.refused_us) = (Some(cause), Some(at_us));
                 self.finish(tag)?;
             }
-            What::Sent { tag, id, relays, snapshot, shard } => {
-                let sent = Sent { shard: shard.into(), ..self.sent(client, trip_id(id), relays, snapshot, at_us) };
+            What::Sent { tag, id, relays, instance, snapshot, shard } => {
+                let meant_for = self.instances.get(&instance).copied();
+                let sent =
+                    Sent { shard: shard.into(), meant_for, ..self.sent(client, trip_id(id), relays, snapshot, at_us) };
                 self.tags.insert(sent.id, tag);
                 self.sessions.insert(id.session);
                 let trip = self.trip(tag);
