@@ -10,7 +10,7 @@ use alibi_stream::EXPIRY;
 
 use super::Core;
 use super::choosing::Stage;
-use super::circuit::Circuit;
+use super::circuit::{Circuit, Role};
 use super::dial;
 use super::flight::Attempt;
 use super::prospects::Errand;
@@ -155,11 +155,10 @@ impl Core {
             && errand.current == Some(endpoint)
     }
 
-    /// The relays of a circuit that she holds, and on which payload was Proved.
-    pub(super) fn way_that_served(&self) -> Option<Way> {
-        let has_served = |circuit: &&Circuit| circuit.prover.as_ref().is_some_and(|prover| prover.service.proved > 0);
-        let held = self.circuits.iter().filter(|circuit| circuit.is_chosen());
-        let prover = held.filter(has_served).min_by_key(|circuit| circuit.role)?.prover.as_ref()?;
+    /// The relays of a circuit that has passed its probes. An exit that feigns silence can keep her so only once.
+    pub(super) fn way_that_served(&mut self, now: Stamp) -> Option<Way> {
+        let held = self.in_role(Role::Active).or(self.in_role(Role::Standby))?;
+        let prover = self.circuits[held].prover.as_ref().filter(|_| self.prospects.is_first_move(now))?;
         Some((prover.hops.clone().into(), prover.choice))
     }
 

@@ -157,9 +157,9 @@ impl Core {
         }
         let endpoint = self.circuits[index].endpoint;
         let moves_on = *ending == (Ending::Hop { hop: RELAYS, cause: Cause::Silent }) && self.passes_over(index, turn);
-        let way = moves_on.then(|| self.way_that_served()).flatten();
+        let way = moves_on.then(|| self.way_that_served(turn.now)).flatten();
         if way.is_some() {
-            // Relays that have proved payload are not to blame.
+            // Its relays are not to blame.
             self.leave_all(turn);
         }
         let circuit = &self.circuits[index];

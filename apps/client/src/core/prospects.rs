@@ -33,6 +33,8 @@ pub struct Prospects {
     all: Vec<Prospect>,
     /// The one in hand has been compared with the rest, and stays until a circuit to it fails.
     settled: bool,
+    /// Until when the latest instance that she left for its silence is passed over.
+    moved_until: Stamp,
 }
 
 struct Prospect {
@@ -220,6 +222,11 @@ impl Prospects {
         let others = self.eligible(errand).filter(|it| it.bureau.peer.key != key);
         let next = others.min_by_key(|it| it.passed_until).map(|it| it.bureau.peer.key).filter(|_| is_passed);
         next.and_then(|next| self.get_mut(next)).map(|next| next.passed_until = Stamp::default()).is_some()
+    }
+
+    /// Takes word that she leaves a silent instance. Returns whether she has not just left another.
+    pub fn is_first_move(&mut self, now: Stamp) -> bool {
+        std::mem::replace(&mut self.moved_until, now + PASSED_FOR) <= now
     }
 
     pub fn failed(&mut self, key: PublicKey) {
