@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_base::codec;
+use alibi_base::{Stamp, codec};
 use alibi_proof::{Reason, Verdict};
 
 use super::growth::travelling;
@@ -63,7 +63,10 @@ fn a_stop_in_a_stream_of_round_trips_costs_only_those_that_are_unsaved() {
     sim.run_s(3);
     let trips = sim.history();
     assert_eq!(trips[&caught].verdict(), SUSPENDED);
-    assert!(trips.iter().all(|(tag, trip)| trip.is_proved() || (caught - 60..caught + 5).contains(tag)));
+    // Claims gather for under two seconds, and a stop this short takes three more pairs in turn to show.
+    let at = trips[&caught].sent.unwrap().at;
+    let is_near = |sent: Stamp| sent < at + 10 * RTT && at < sent + Duration::from_secs(2);
+    assert!(trips.values().all(|trip| trip.is_proved() || trip.sent.is_some_and(|sent| is_near(sent.at))));
 }
 
 #[test]
