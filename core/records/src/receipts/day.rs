@@ -34,7 +34,9 @@ impl std::str::FromStr for Day {
 
     fn from_str(text: &str) -> Result<Self, BadInput> {
         // A moment stands for the UTC day that holds it.
-        let moment = || text.parse::<Timestamp>().ok().map(|moment| Offset::UTC.to_datetime(moment).date());
+        // Databases and git put a space before the zone.
+        let joined = text.replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
+        let moment = || joined.parse::<Timestamp>().ok().map(|moment| Offset::UTC.to_datetime(moment).date());
         let date = Date::strptime("%Y-%m-%d", text).ok().or_else(moment).or_else(|| text.parse().ok());
         let days = date.and_then(|date| u16::try_from(date.duration_since(EPOCH).as_secs() / SECONDS).ok());
         days.map(Self).ok_or_else(|| BadInput(format!("{text:?} is not a date from 1970 to 2148, such as 2027-01-31")))
@@ -65,7 +67,8 @@ mod tests {
     #[test]
     fn a_moment_stands_for_its_day_in_utc() {
         let days = ["2027-01-05", "2027-1-5", "2027-01-05T00:00:00Z", "2027-01-05 23:59", "2027-01-05T23:59:59.9Z"];
-        for text in days.into_iter().chain(["2027-01-06T01:00:00+02:00", "2027-01-04T22:00-05:00"]) {
+        let zoned = ["2027-01-06T01:00:00+02:00", "2027-01-04T22:00-05:00", "2027-01-04 22:00:00 -0500"];
+        for text in days.into_iter().chain(zoned).chain(["2027-01-05 00:00:00 UTC"]) {
             assert_eq!(text.parse::<Day>().unwrap().to_string(), "2027-01-05", "{text}");
         }
         for text in ["2027-02-30", "05/01/2027", "1969-12-31T23:59:59Z", "2027-01-05T25:00:00Z", "2200-01-01"] {
