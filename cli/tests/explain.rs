@@ -77,3 +77,11 @@ fn policies_are_taken_as_people_type_and_save_them() {
     });
     assert!(clean.contains("max_rtt_us") && clean == windows, "{clean} {windows}");
 }
+
+#[test]
+fn a_drawn_area_is_shown_back_with_where_it_lies() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, r#"{"type":"Polygon","coordinates":[[[2,48.5],[3,48.5],[3,49],[2,49],[2,48.5]]]}"#).unwrap();
+    let (code, text) = explain(&format!("--from 40,-4 --to 39,-9 --never-area {}", file.path().display()));
+    assert!(code == Some(0) && text.contains("Paris"), "{text}");
+}

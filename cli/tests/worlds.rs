@@ -74,6 +74,15 @@ fn a_directory_that_goes_back_in_time() {
     holds("rewind", 7, &[]);
 }
 
+/// A log that has restarted since remembers no snapshot but those that it stored.
+#[test]
+fn receipts_are_read_back_from_a_log_that_restarted_after_the_directory_went_back() {
+    let mut world = small("rewind", 7);
+    let (at_s, log) = (0.75 * world.settings.duration_s, Node::Log(Which::All));
+    world.events.extend([Action::Kill(log), Action::Start(log)].map(|action| Event { at_s, action }));
+    run_honestly(&world);
+}
+
 #[test]
 fn a_world_drawn_from_a_seed() {
     holds("seeded", 7, &["/detoured"]);

@@ -218,3 +218,13 @@ fn an_entry_looks_no_better_for_being_pinged_often() {
     let (few_us, many_us) = (mean_us(2), mean_us(30));
     assert!((few_us..few_us + 2_000).contains(&many_us), "{few_us} and {many_us}");
 }
+
+/// Whoever could predict the draws could wait on her next circuit. Any other kind of generator fails to compile here.
+#[test]
+fn relays_are_drawn_by_a_cryptographic_generator_with_a_seed_of_its_own() {
+    fn next(generator: &mut impl CryptoRng) -> u64 {
+        generator.next_u64()
+    }
+    let [one, other] = [1, 2].map(|seed| next(&mut Client::new(Memory::default(), seed).chooser.random));
+    assert_ne!(one, other);
+}
