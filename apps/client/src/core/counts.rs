@@ -6,7 +6,7 @@ use alibi_base::planted::{Fault, planted};
 use alibi_base::{PublicKey, Stamp};
 use alibi_proof::Reason;
 use alibi_protocol::advice::RelayId;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::turn::Turn;
 use crate::{DEFAULT_MAX_UNPROVED, Profile, Refusal};
@@ -29,6 +29,9 @@ pub struct Counts {
     never_twice: bool,
     /// By [`name`].
     circuits: HashMap<[RelayId; 3], Count>,
+    /// Of a stopped circuit, only this is kept once its round trips have ended.
+    stopped: HashSet<RelayId>,
+    any_faded: bool,
     /// The last two stops, the latest first.
     stops: [Option<Stamp>; 2],
     unproved: u32,
@@ -51,7 +54,6 @@ struct Count {
     unfinished: u32,
     guessed: u32,
     last_unproved: Stamp,
-    stopped: bool,
     /// The first order of its relays, and whether another shares the count, which then never fades.
     order: Option<[RelayId; 3]>,
     mixed: bool,
@@ -89,6 +91,8 @@ impl Counts {
             stop_after: profile.stop_after,
             never_twice: false,
             circuits: HashMap::default(),
+            stopped: HashSet::default(),
+            any_faded: false,
             stops: [None; 2],
             unproved: 0,
             last_reason: Reason::TimedOut,
@@ -105,7 +109,7 @@ impl Counts {
 
     /// Whether a count has faded, in a session that has not asked for never-twice.
     pub fn has_faded(&self) -> bool {
-        !self.never_twice && self.circuits.values().any(|count| count.faded > 0)
+        !self.never_twice && self.any_faded
     }
 
     /// From now on no count fades.
@@ -114,7 +118,7 @@ impl Counts {
     }
 
     pub fn has_stopped(&self, relays: [PublicKey; 3]) -> bool {
-        self.circuits.get(&name(relays)).is_some_and(|count| count.stopped) && !planted(Fault::PayloadAfterCount)
+        self.stopped.contains(&RelayId::of_circuit(name(relays))) && !planted(Fault::PayloadAfterCount)
     }
 
     /// Whether the session has had all the Unproved round trips that she allows it.
@@ -163,9 +167,12 @@ impl Counts {
 
     fn check(&mut self, relays: [PublicKey; 3], now: Stamp) {
         let most = u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE;
-        if let Some(count) = self.circuits.get_mut(&name(relays)).filter(|count| !count.stopped && count.parts > most) {
-            count.stopped = true;
-            self.stops = if count.rounded_up { self.stops } else { [Some(now), self.stops[0]] };
+        let (count, circuit) = (&self.circuits[&name(relays)], RelayId::of_circuit(name(relays)));
+        if count.parts > most && self.stopped.insert(circuit) && !count.rounded_up {
+            self.stops = [Some(now), self.stops[0]];
+        }
+        if count.unfinished == 0 && self.stopped.contains(&circuit) {
+            self.circuits.remove(&name(relays));
         }
     }
 
@@ -189,6 +196,7 @@ impl Counts {
         count.rounded_up |= guessed || !(CREDIT * u64::from(cells)).is_multiple_of(largest);
         (count.parts, count.faded) = (count.parts - credit, count.faded + credit);
         count.rounded_up &= count.parts > 0;
+        self.any_faded |= credit > 0;
     }
 
     /// Takes the end of a circuit that passed its probes and then lost payload, for no reason that the client has
