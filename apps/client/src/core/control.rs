@@ -217,6 +217,10 @@ impl Core {
         if closing && idle {
             self.close_session(turn);
         }
+        if control.is_some_and(|control| !self.circuits[control].health.is_silent()) {
+            let silent = self.circuits.iter().filter(|circuit| circuit.health.is_silent());
+            silent.for_each(|circuit| self.outbox.reroute(circuit.id()));
+        }
         let sent = control.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
             if self.outbox.expire(turn) {
                 circuit.answer_overdue(turn);
