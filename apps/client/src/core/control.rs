@@ -195,7 +195,9 @@ impl Core {
     /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         self.mind_standby(turn);
-        for index in 0..self.circuits.len() {
+        // The standby comes first, or a dead circuit's probes could use up all that she allows herself.
+        let standby = self.in_role(Role::Standby).filter(|&standby| !self.circuits[standby].health.is_silent());
+        for index in standby.into_iter().chain((0..self.circuits.len()).filter(|&index| Some(index) != standby)) {
             let (any_heard, circuit) = (self.any_heard(turn.now), &mut self.circuits[index]);
             if let Some(hop) = circuit.probe(any_heard, self.lateness.get(), &mut self.allowance, turn) {
                 circuit.wire.close();
