@@ -284,6 +284,10 @@ impl Flight {
     fn status(&mut self, now: Stamp, received: Chunks, replied: bool, shared: &mut CircuitState) {
         let missing = Chunks::all_of(self.cargo.request()).without(received);
         let overdue = std::mem::take(&mut self.overdue);
+        // Queries that are answered in time meet loss, and no queue. Backing off would only use up the round trip's time.
+        if !overdue && (replied || !missing.is_empty()) {
+            self.doublings = 0;
+        }
         if replied {
             // A status waits for no token, so it can overtake the reply.
             self.wait(Awaiting::Stragglers, now + shared.overtaking());
