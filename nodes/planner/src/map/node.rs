@@ -26,7 +26,7 @@ const CIRCUIT_LOAD: f32 = 10.0;
 const RISKY_CAPACITY: f32 = 20.0;
 const MOST_RISK: f32 = 0.1;
 /// What a full relay's refusals and shedding cost a circuit, and the power of its fullness by which that falls.
-const FULL_RISK: (f32, i32) = (0.03, 6);
+const FULL_RISK: (f32, i32) = (0.2, 10);
 /// How much one circuit's outcome moves a relay's suspicion.
 const OUTCOME_WEIGHT: f32 = 0.4;
 /// What is left of a suspicion a second later: half after two minutes. A shunned relay gets no good reports.
@@ -137,9 +137,10 @@ impl Node {
 
     /// The share of round trips that a circuit would lose to its own bursts on a relay so small, or to the crowd on one
     /// so full.
-    pub fn risk(&self) -> f32 {
+    pub fn risk(&self, traffic: Traffic) -> f32 {
         let small = (RISKY_CAPACITY / self.entry.capacity as f32).powi(2).min(MOST_RISK);
-        small.max(FULL_RISK.0 * self.fullness().min(1.0).powi(FULL_RISK.1))
+        let fullness = if traffic == Traffic::Present { self.fullness().min(1.0) } else { 0.0 };
+        small.max(FULL_RISK.0 * fullness.powi(FULL_RISK.1))
     }
 
     /// Its load, over that at which it stops admitting.

@@ -133,12 +133,13 @@ fn draw<'a>(
 ) {
     // With room to spare, a plan's circuits share no operator. With less, few relays may fit at all.
     let mut add = |shapes: &[(&Field<'a>, Shape<'a>)], routes: &mut Vec<Forecast<'a>>| {
+        let Some(traffic) = shapes.first().map(|(field, _)| field.scene.toward.traffic) else { return false };
         let sharing: &[bool] = if grade.slack > ROOMY_SLACK { &[false] } else { &[false, true] };
         let route = sharing.iter().find_map(|&shares| {
             let is_planned = |node: &Node| {
                 routes.iter().flat_map(|route| route.hops).any(|it| it.entry.operator == node.entry.operator)
             };
-            let takes = |node: &Node| node.risk() <= grade.risk && (shares || !is_planned(node));
+            let takes = |node: &Node| node.risk(traffic) <= grade.risk && (shares || !is_planned(node));
             Draw { weighed_slack: grade.slack, takes: &takes, drawn: routes }.from(shapes, random)
         });
         route.map(|route| routes.push(route)).is_some()
