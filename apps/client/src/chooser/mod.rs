@@ -245,6 +245,7 @@ impl Chooser {
                 self.tries_left = 0;
                 (1.0, blame(false), self.why_late(by_us))
             }
+            Ending::Slow => (1.0, blame(true), Cause::ProbesFail),
             Ending::Queued => (4.0, blame(false), Cause::Busy),
             // No later hop can make the entry's own answer slow, so this leads to no fresh entry at their will.
             Ending::Late { by_us, far: true } if entry_excess_us >= by_us => {

@@ -86,6 +86,8 @@ pub enum Ending {
     Late { by_us: u32, far: bool },
     /// Its probes missed the limit by widely varying amounts.
     Queued,
+    /// It proves, but far more slowly than it did, while another circuit is as quick as ever.
+    Slow,
     /// It passed its count of Unproved round trips. These three relays are never drawn together again. `explained` if
     /// the loss and jitter that the client has measured account for that.
     Stopped { explained: bool },

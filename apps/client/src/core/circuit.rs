@@ -19,6 +19,7 @@ use super::lease::Leases;
 use super::outbox::Sealed;
 use super::service::Service;
 use super::slack::Slack;
+use super::slowness::Slowness;
 use super::turn::{Action, Turn, time};
 use crate::Outlook;
 use crate::chooser::Choice;
@@ -74,6 +75,7 @@ pub struct Prover {
     /// The circuit key of the endpoint's process, which is new at each start.
     pub process: CircuitKey,
     pub service: Service,
+    pub slowness: Slowness,
     /// The cells of its latest reply.
     pub reply_cells: u32,
     pub least_rtt_us: u32,
@@ -97,6 +99,7 @@ impl Prover {
             choice,
             process: nodes[RELAYS].circuit_key,
             service: Service::default(),
+            slowness: Slowness::default(),
             reply_cells: 1,
             least_rtt_us: u32::MAX,
             last: None,
@@ -109,6 +112,7 @@ impl Prover {
         if let Some((stage, ..0)) = self.terms.tightest(&timings).filter(|_| !timings.stages.is_empty()) {
             self.choice.late_stage = Some(stage as u8);
         }
+        self.slowness.note(timings.rtt_us - self.least_rtt_us, slack.jitter_us());
         slack.measure(&self.terms, &timings)
     }
 

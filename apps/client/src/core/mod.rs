@@ -27,6 +27,7 @@ mod roll_call;
 mod service;
 mod session;
 mod slack;
+mod slowness;
 mod standby;
 #[cfg(test)]
 mod tests;

@@ -131,6 +131,7 @@ impl Core {
         if !verdict.is_proved() {
             self.heed_counts(turn);
         }
+        self.mind_slowness(turn);
     }
 
     fn wait_again(&mut self, attempt: Attempt) {

@@ -74,6 +74,10 @@ impl Slack {
         self.mean_us += (slack_us as f32 - self.mean_us).clamp(-most_us, most_us) / self.times.min(MEAN_TIMES) as f32;
     }
 
+    pub fn jitter_us(&self) -> f32 {
+        self.jitter_us
+    }
+
     /// The standard deviation of her link's RTT, once there are times enough to tell it.
     pub fn deviation_us(&self) -> Option<u32> {
         (self.steps >= TELLING_STEPS).then_some((DEVIATION * self.jitter_us) as u32)

@@ -291,3 +291,15 @@ fn a_first_circuit_that_loses_every_plan_is_left_for_another() {
     sim.run_s(10);
     assert!(sim.bureau.first_asker.is_some() && sim.try_one().is_proved());
 }
+
+#[test]
+fn a_circuit_that_proves_slowly_is_left_unless_the_standby_is_as_slow() {
+    for (is_everywhere, circuits) in [(false, 2), (true, 1)] {
+        let mut sim = working(1);
+        sim.load(30, 3.0);
+        let exit = node(&sim, sim.history()[&1].sent.unwrap().relays[2]);
+        sim.slow = Some(if is_everywhere { (ENDPOINT, 18..=24) } else { (exit, 9..=12) });
+        sim.load(10, 3.0);
+        assert_eq!(cost(&mut sim), (circuits, 0));
+    }
+}
