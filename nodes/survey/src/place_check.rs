@@ -277,11 +277,14 @@ impl PlaceCheck {
         let all = &self.witnesses;
         // A start is where a move is likeliest, so it gets no allowance for a witness's own routes.
         let risen = |site: &Site| site.last(all, |heard| heard.risen).filter(|_| self.beyond_doubt);
+        let is_missing = |site: &Site, voice: &Voice| {
+            matches!(voice, Voice::Silent) || site.remembered(all).all(|witness| witness.is_overdue(now))
+        };
         let (odd, others): (Vec<_>, Vec<_>) = (self.sites.iter_mut().zip(voices))
             .filter(|(site, voice)| site.consulted && matches!(voice, Voice::Silent | Voice::Heard))
-            .partition(|(site, voice)| matches!(voice, Voice::Silent) || risen(site) > site.word);
+            .partition(|(site, voice)| is_missing(site, voice) || risen(site) > site.word);
         let [(odd, voice)] = <[_; 1]>::try_from(odd).ok()?;
-        let vouched = if matches!(voice, Voice::Silent) {
+        let vouched = if is_missing(odd, voice) {
             // Its silence may hide a move of any length, so another must see each move that it would.
             let is_replaced = |direction| others.iter().any(|(other, _)| other.is_astern(direction));
             (0..DIRECTIONS).filter(|&direction| odd.is_astern(direction)).all(is_replaced).then_some(now)?

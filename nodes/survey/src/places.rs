@@ -25,7 +25,11 @@ pub(crate) fn rtt_us(sent: Stamp, answered: Stamp) -> u32 {
 
 /// Whether a signal could not go this far and back in this time.
 pub(crate) fn beats_light(apart: AtLeast, rtt_us: u32) -> bool {
-    Margin::LEAST.longest_short_of(apart + apart).is_some_and(|short_us| rtt_us <= short_us)
+    longest_too_soon_us(apart).is_some_and(|short_us| rtt_us <= short_us)
+}
+
+pub(crate) fn longest_too_soon_us(apart: AtLeast) -> Option<u32> {
+    Margin::LEAST.longest_short_of(apart + apart)
 }
 
 /// The nodes that answered too soon, and when each first did.

@@ -15,12 +15,14 @@ use alibi_proof::{Disc, Point};
 use foldhash::{HashMap, HashSet};
 use tokio::runtime::Handle;
 
-use crate::places::{beats_light, rtt_us};
+use crate::places::{beats_light, longest_too_soon_us, rtt_us};
 
 /// A busy machine can only make an answer late, so each anchor is asked several times.
 const VOLLEYS: u32 = 3;
 /// Light goes to the far side of the Earth and back in less, so no later answer can be too soon.
 const VOLLEY_WAIT: Duration = Duration::from_millis(200);
+/// Volleys are spread at least this much, so that one moment's queue does not spoil them all.
+const LEAST_WAIT: Duration = Duration::from_millis(30);
 /// After this many it starts again, on a list from which dead anchors may have been dropped.
 const MOST_VOLLEYS: u32 = 25;
 const RECHECK: Duration = Duration::from_secs(2);
@@ -69,6 +71,14 @@ impl Vetting {
         2 * self.answered.len() >= self.others.len()
     }
 
+    /// When to stop waiting for a volley that left at `sent`. Once enough have answered, only an answer that could
+    /// still be too soon is worth waiting for.
+    fn wait_until(&self, sent: Stamp) -> Stamp {
+        let too_soon_us = |&(index, _): &(usize, Stamp)| longest_too_soon_us(self.own.distance(self.others[index].1));
+        let longest_us = self.waiting.values().filter_map(too_soon_us).max().unwrap_or(0);
+        sent + if self.heard_enough() { Duration::from_micros(longest_us.into()).max(LEAST_WAIT) } else { VOLLEY_WAIT }
+    }
+
     /// `None` if it has found none, but too few answered for that to mean anything.
     pub fn conflicts(&self) -> Option<usize> {
         Some(self.too_soon.len()).filter(|&conflicts| conflicts > 0 || self.heard_enough())
@@ -79,9 +89,9 @@ impl Vetting {
         while let Some(challenges) = self.volley(clock::now()) {
             challenges.iter().for_each(|(peer, challenge)| outbox.push(peer.address, None, 0, &challenge.encode()));
             socket.send(&mut outbox);
-            let until = clock::now() + VOLLEY_WAIT;
-            while !self.waiting.is_empty() && clock::now() < until {
-                socket.receive(&mut inbox, Some(clock::until(until)))?;
+            let sent = clock::now();
+            while !self.waiting.is_empty() && clock::now() < self.wait_until(sent) {
+                socket.receive(&mut inbox, Some(clock::until(self.wait_until(sent))))?;
                 let now = clock::now();
                 let answers = inbox.datagrams().filter_map(|datagram| Answer::decode(datagram.bytes));
                 answers.for_each(|answer| self.answered(now, answer.nonce));

@@ -15,6 +15,8 @@ const UNCHANGED_US: u32 = 500;
 const SOONER_FOR: Duration = Duration::from_secs(8);
 /// A witness is silent once a challenge has gone unanswered for this long.
 pub(crate) const SILENCE: Duration = Duration::from_secs(1);
+/// It is overdue sooner, once a few challenges have.
+const OVERDUE: Duration = Duration::from_millis(300);
 /// After this long it is lost: dead or cut off, and not just delayed.
 const LOSS: Duration = Duration::from_secs(4);
 /// This many late answers in a row are not bad luck.
@@ -112,6 +114,11 @@ impl Witness {
 
     pub fn is_silent(&self, now: Stamp) -> bool {
         self.unanswered_since.is_some_and(|since| since + SILENCE <= now)
+    }
+
+    pub fn is_overdue(&self, now: Stamp) -> bool {
+        let usual = Duration::from_micros(self.remembered_us.unwrap_or(0).into());
+        self.unanswered_since.is_some_and(|since| since + usual + OVERDUE <= now) && !self.objects()
     }
 
     pub fn is_lost(&self, now: Stamp) -> bool {
