@@ -129,9 +129,17 @@ fn an_endpoint_without_the_directory_stops_serving_a_client_that_ignores_its_lea
     assert!(echoes_within(60));
 }
 
+/// The landmarks lose their disks too. One that remembered would stop every anchor, and no client would be tempted.
 #[test]
 fn an_older_snapshot_accepted() {
-    catches("OlderSnapshot", &small("rewind", 7), Fault::OlderSnapshot);
+    let mut world = small("rewind", 7);
+    let rollback = world.events.iter().position(|event| matches!(event.action, Action::Rollback(_))).unwrap();
+    let (at_s, relays) = (world.events[rollback].at_s, &world.relays);
+    let landmarks = (0..relays.len()).filter(|&relay| relays[relay].landmark).map(Node::Relay);
+    let anchors = landmarks.clone().chain((0..world.endpoints.len()).map(Node::Endpoint));
+    world.events.splice(rollback + 1..rollback + 1, landmarks.map(|node| Event { at_s, action: Action::Wipe(node) }));
+    world.events.splice(rollback..rollback, anchors.map(|node| Event { at_s, action: Action::Kill(node) }));
+    catches("OlderSnapshot", &world, Fault::OlderSnapshot);
 }
 
 /// Only the log fails. A restarted log replica waits for the directory, whose own outage could hold back the bug.

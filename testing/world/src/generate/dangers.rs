@@ -129,7 +129,7 @@ pub(super) fn clients(builder: &mut Builder) {
     }
 }
 
-/// More than the promises cover: every directory replica goes back to an old disk, and the anchors forget what
+/// More than the promises cover: every directory replica goes back to an old disk, and the endpoints forget what
 /// they knew. Clients, who remember newer snapshots, must still refuse the older ones.
 pub(super) fn rewind(builder: &mut Builder) {
     builder.add_relays();
@@ -140,14 +140,9 @@ pub(super) fn rewind(builder: &mut Builder) {
     for at_s in builder.beats(0.5, 1.5).take_while(|at_s| *at_s < duration_s / 3.0) {
         builder.at(at_s, Action::Wipe(Node::Relay(0)));
     }
-    // One that remembered would have every anchor suspended, and clients would be offered nothing.
-    let volunteers = builder.world.relays.len();
-    builder.add_landmarks();
-    let landmarks = (volunteers..builder.world.relays.len()).map(Node::Relay);
-    let anchors = landmarks.chain((0..builder.world.endpoints.len()).map(Node::Endpoint));
-    let kills = anchors.clone().map(Action::Kill);
-    for action in kills.chain([Action::Rollback(directory)]).chain(anchors.map(Action::Wipe)) {
-        builder.at(duration_s / 2.0, action);
+    builder.at(duration_s / 2.0, Action::Rollback(directory));
+    for endpoint in 0..builder.world.endpoints.len() {
+        builder.at(duration_s / 2.0, Action::Wipe(Node::Endpoint(endpoint)));
     }
 }
 
