@@ -112,7 +112,7 @@ impl Prover {
         if let Some((stage, ..0)) = self.terms.tightest(&timings).filter(|_| !timings.stages.is_empty()) {
             self.choice.late_stage = Some(stage as u8);
         }
-        self.slowness.note(timings.rtt_us - self.least_rtt_us, slack.jitter_us());
+        self.slowness.note(timings.rtt_us - self.least_rtt_us);
         slack.measure(&self.terms, &timings)
     }
 

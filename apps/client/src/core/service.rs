@@ -28,6 +28,8 @@ pub struct Service {
 pub struct OwnLink {
     /// Of the latest circuit that passed its probes.
     pub slack: Slack,
+    /// How many she has left for being slow.
+    pub slow_circuits: usize,
     /// The cells from entry relays, in which older circuits count ever less.
     sent: f32,
     lost: f32,

@@ -7,6 +7,8 @@ const ENDLESS_US: i32 = 100_000_000;
 /// The jitter of a connection that has not been measured, and the least of any.
 const FIRST_JITTER_US: f32 = 1_000.0;
 const LEAST_JITTER_US: f32 = 200.0;
+/// No more than this is put down to her link, since an entry relay can feign any.
+const MOST_JITTER_US: f32 = 7_000.0;
 /// The standard deviation of a last mile's RTT, in jitters.
 const DEVIATION: f32 = 0.92;
 /// A last mile is this many jitters later than usual in about one round trip of two thousand.
@@ -65,17 +67,14 @@ impl Slack {
         let Some(before_us) = self.own_part_us.replace(own_part_us) else { return };
         let step_us = (before_us.abs_diff(own_part_us) as f32).min(LONGEST_STEP * self.jitter_us);
         self.steps = (self.steps + 1).min(JITTER_STEPS);
-        self.jitter_us = (self.jitter_us + (step_us - self.jitter_us) / (self.steps + 1) as f32).max(LEAST_JITTER_US);
+        self.jitter_us = (self.jitter_us + (step_us - self.jitter_us) / (self.steps + 1) as f32)
+            .clamp(LEAST_JITTER_US, MOST_JITTER_US);
     }
 
     pub fn learn(&mut self, slack_us: i32) {
         let most_us = if self.times > 0 { self.reach_us() } else { f32::MAX };
         self.times = self.times.saturating_add(1);
         self.mean_us += (slack_us as f32 - self.mean_us).clamp(-most_us, most_us) / self.times.min(MEAN_TIMES) as f32;
-    }
-
-    pub fn jitter_us(&self) -> f32 {
-        self.jitter_us
     }
 
     /// The standard deviation of her link's RTT, once there are times enough to tell it.

@@ -10,29 +10,28 @@ use super::circuit::Role;
 use super::turn::Turn;
 use crate::chooser::Ending;
 
-/// An answer is slow if it is this much later than the circuit's quickest, and so many of her jitters more.
-const SLOW_US: f32 = 13_000.0;
-const SLOW_JITTERS: f32 = 1.5;
-/// A circuit is slow once its slow answers outnumber its quick ones by this many.
-const SLOW_LEAD: u8 = 5;
+/// An answer is slow if it is this much later than the circuit's quickest, as one in seven is on a mobile link. Her own
+/// jitter is left out of it, since an entry's delay comes to pass for that.
+const SLOW_US: u32 = 16_000;
+/// A circuit is slow if three quarters of its latest answers were. She looks at more of them with each circuit that she
+/// leaves, lest a bad link of her own have her leave them all.
+const LATEST: [u32; 4] = [8, 16, 32, 64];
 
 #[derive(Debug, Default)]
 pub struct Slowness {
-    /// The least that she has had on this circuit, since a relay's delay can come to pass for hers.
-    jitter_us: Option<f32>,
-    lead: u8,
-    latest_was_slow: bool,
+    /// A bit for each answer that was slow, the latest lowest.
+    answers: u64,
     /// When it was found to be slow.
     since: Option<Stamp>,
 }
 
 impl Slowness {
-    pub fn note(&mut self, over_least_us: u32, jitter_us: f32) {
-        let least_us = self.jitter_us.map_or(jitter_us, |least_us| least_us.min(jitter_us));
-        (self.jitter_us, self.latest_was_slow) =
-            (Some(least_us), over_least_us as f32 > SLOW_US + SLOW_JITTERS * least_us);
-        self.lead = if self.latest_was_slow { SLOW_LEAD.min(self.lead + 1) } else { self.lead.saturating_sub(1) };
-        self.since.take_if(|_| self.lead == 0);
+    pub fn note(&mut self, over_least_us: u32) {
+        self.answers = self.answers << 1 | u64::from(over_least_us > SLOW_US);
+    }
+
+    fn slow_among(&self, latest: u32) -> u32 {
+        (self.answers << (u64::BITS - latest)).count_ones()
     }
 }
 
@@ -43,14 +42,19 @@ impl Core {
         let [active, standby] = self.circuits.get_disjoint_mut([index, standby]).expect("their roles differ");
         let Some((ours, theirs)) = active.prover.as_mut().zip(standby.prover.as_ref()) else { return };
         let slowness = &mut ours.slowness;
-        if slowness.lead < SLOW_LEAD || !standby.health.is_fit() {
+        let latest = LATEST[self.own_link.slow_circuits.min(LATEST.len() - 1)];
+        if slowness.slow_among(latest) < latest * 3 / 4 {
+            return slowness.since = None;
+        }
+        if !standby.health.is_fit() {
             return;
         }
         if standby.health.last_heard <= *slowness.since.get_or_insert(turn.now) {
             standby.health.doubt(turn);
-        } else if theirs.slowness.latest_was_slow {
-            (slowness.lead, slowness.since) = (0, None);
+        } else if theirs.slowness.slow_among(1) > 0 {
+            *slowness = Slowness::default();
         } else {
+            self.own_link.slow_circuits += 1;
             self.leave(index, Ending::Slow, turn);
         }
     }
