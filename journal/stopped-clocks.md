@@ -33,13 +33,14 @@ machine whose date is wrong unable to send at all. This way it confirms once mor
 
 ## Cost
 
-Simulated at scale 0.03 on measured pings, with no stop:
+With no stop, so that every one seen is wrong:
 
-| World | Proved | Claims refused as late | Stops wrongly seen |
-|---|---|---|---|
-| `fenwater-internet` | 27,355 | 16 | 0 |
-| `surge` | 37,624 | 29 | 0 |
-| `storms` | 47,093 | 28 | 1 |
-| `hostile` | 62,920 | 1,234 | 12 |
+| World | Run as | Receipts | Claims refused as late | Receipts lost to a wrong stop |
+|---|---|---|---|---|
+| `fenwater-internet`, scale 0.03, measured pings | Real processes on 4 cores | 20,971 | 13 | 0 |
+| `storms`, scale 0.07 | The same | 229,804 | 1,911 | 0 |
+| `deaths`, `storms` and `flicker`, scale 0.03 | Simulated | 442,696 | Not counted | 0 |
+| `hostile`, scale 0.03 | Simulated | 133,567 | Not counted | 27 |
 
 Hostile relays can mimic a stop by moving delay from one way to the other. That makes round trips Unproved, as delay alone can.
+Stops themselves were tried only on virtual time, in the client's tests, and never on a real virtual machine.
