@@ -30,6 +30,7 @@ machine whose date is wrong unable to send at all. This way it confirms once mor
 - **Signing every unsaved run again.** One that had passed the endpoint in time then got two receipts. A run that is under way now waits for its answer first. One whose
   fate stays unknown is signed again only for a stop that no delay could mimic.
 - **Any three shifted pairs.** In an overloaded network, queues that moved from one way to the other passed for a stop. The pairs must now follow each other, and agree.
+- **The endpoint's wall clock as its date.** A step of one endpoint's looked like a certain stop to its clients, and some round trips got two receipts.
 
 ## Cost
 

@@ -73,6 +73,7 @@ pub fn run(
         rung,
         bells,
     };
+    worker.circuits.see_date(clock::wall(), clock::now());
     worker.follow(worker.backend.directory.subscribe());
     let (mut inbox, mut ready, mut next_tick) = (Inbox::default(), Vec::new(), Stamp::default());
     loop {

@@ -1,5 +1,6 @@
 //! Every circuit that ends on one socket.
 
+mod calendar;
 mod circuit;
 mod job;
 mod notices;
@@ -12,13 +13,13 @@ use alibi_base::Stamp;
 use foldhash::HashMap;
 use rand::CryptoRng;
 
+use self::calendar::Calendar;
 use self::circuit::{Arrival, Circuit, Mode};
 use crate::client::{Cause, Trip};
 use crate::create::{Create, EndpointOrders, Gate};
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::stamping::Seal;
 use crate::survey::{self, Load};
-use crate::timing::steady_us;
 use crate::{
     Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, RELAYS, SendError,
     keys,
@@ -94,7 +95,7 @@ pub struct Endpoint<T> {
     events: VecDeque<Event<T>>,
     in_place: bool,
     rise_us: u32,
-    date_lead_us: i64,
+    calendar: Calendar,
 }
 
 struct Entry<T> {
@@ -129,7 +130,7 @@ impl<T> Endpoint<T> {
             events: VecDeque::new(),
             in_place: true,
             rise_us: 0,
-            date_lead_us: 0,
+            calendar: Calendar::default(),
         }
     }
 
@@ -139,9 +140,9 @@ impl<T> Endpoint<T> {
         (self.in_place, self.rise_us) = (in_place, rise_us);
     }
 
-    /// Takes the wall clock, from which new circuits count their dates.
+    /// Takes the wall clock. Call it as the endpoint starts, and often after that.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
-        self.date_lead_us = date.as_micros() as i64 - steady_us(now);
+        self.calendar.see(date, now);
     }
 
     /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge, or a cell that
@@ -202,7 +203,7 @@ impl<T> Endpoint<T> {
         };
         let link = self.gate.link(create, &orders.link_secret);
         let seals = orders.stamp_keys.map(|key| key.as_ref().map(Seal::new));
-        let mode = Mode { carries_payload, time_legs: orders.time_legs, seals, date_lead_us: self.date_lead_us };
+        let mode = Mode { carries_payload, time_legs: orders.time_legs, seals, date_lead_us: self.calendar.lead_us };
         let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting);
         circuit.greet(create.check, &mut self.loose.sink());
 
