@@ -1,8 +1,9 @@
-//! How many cells a second a client allows herself while she is part of a crowd that overloads the network.
+//! How many cells a second a client allows herself while the network may be overloaded.
 //!
 //! An overload makes everybody's round trips late, and those who then ask again, probe and rebuild keep it going. The
-//! network did carry her usual rate. So if she has sped up and meets a queue, she keeps near that rate, with cells of
-//! every kind counted. It ends by itself once she no longer offers more.
+//! network did carry her usual rate. So while she meets a queue she keeps near that, with cells of every kind counted.
+//! If she has sped up she is probably part of the cause, and her messages are paced too, until she slows down or the
+//! allowance has grown to fit them.
 
 use std::time::Duration;
 
@@ -11,32 +12,42 @@ use rand::Rng;
 
 use super::turn::Turn;
 
-/// The time over which her usual rate of messages is taken, and the cells a second that she needs beside them.
+/// The time over which her usual rate of offers is taken, and the cells a second that she needs beside them.
 const USUAL_S: f32 = 12.0;
 const UPKEEP_PER_S: f32 = 0.35;
-/// She has sped up when she is this many messages ahead of twice her usual rate.
-const AHEAD: f32 = 3.0;
+/// She has sped up when she is this many messages ahead of twice her usual rate, and of her allowance.
+const AHEAD: f32 = 5.0;
 /// The allowance begins at this many times her usual rate.
 const FIRST_TIMES: f32 = 1.2;
-/// Her own haste may cause a shorter queue than this at a small relay.
+/// A shorter queue than this may be her own, at a small relay.
 const CROWD_QUEUE: Duration = Duration::from_millis(12);
 /// A queue of this length costs her a cell, and any queue this much of her rate.
 const QUEUE_PER_CELL: Duration = Duration::from_millis(150);
 const FALL_PER_S: f32 = 0.1;
 /// With no queue the rate rises slowly at first, and then ever faster. It has doubled in about 11 s.
 const RISE_S: f32 = 25.0;
+/// How long it outlasts its cause, at most.
 const LASTS: Duration = Duration::from_secs(2);
+/// Enough to find out whether the trouble is only her circuit's. Each message that she is ahead takes one.
+const FIRST_CELLS: f32 = 5.0;
+/// A queue keeps it in force for this many times its own length.
+const QUEUE_TIMES: u32 = 20;
+/// How long it waits for any answer at all. By then an overload would have let one through.
+const AWAITS: Duration = Duration::from_millis(1_200);
 
 #[derive(Debug, Default)]
 pub struct Allowance {
-    /// Her messages, and the time that they took, in which the past counts ever less.
-    messages: f32,
+    /// Her offers, and the time that they took, in which the past counts ever less.
+    offers: f32,
     seconds: f32,
     ahead: f32,
+    /// Those that were ahead when pacing began, and so are no part of her usual rate.
+    surplus: f32,
     updated: Stamp,
-    /// It is in force until then, and while it `awaits` any answer at all.
-    until: Stamp,
-    awaits: bool,
+    /// It is in force until the latest of these: for a queue, for an overdue answer, and for her own speed.
+    queued_until: Stamp,
+    awaits_until: Stamp,
+    paced_until: Stamp,
     per_s: f32,
     /// The cells that may leave now. Below zero it is a debt.
     saved: f32,
@@ -45,12 +56,20 @@ pub struct Allowance {
 }
 
 impl Allowance {
+    fn until(&self) -> Stamp {
+        self.queued_until.max(self.awaits_until).max(self.paced_until)
+    }
+
     pub fn is_in_force(&self, now: Stamp) -> bool {
-        self.awaits || now < self.until
+        now < self.until()
+    }
+
+    fn paces_messages(&self, now: Stamp) -> bool {
+        now < self.paced_until.max(self.awaits_until) || now < self.queued_until && self.has_sped_up()
     }
 
     fn usual_per_s(&self) -> f32 {
-        self.messages / self.seconds.max(1.0) + UPKEEP_PER_S
+        (self.offers - self.surplus).max(0.0) / self.seconds.max(1.0) + UPKEEP_PER_S
     }
 
     fn has_sped_up(&self) -> bool {
@@ -59,56 +78,72 @@ impl Allowance {
 
     fn update(&mut self, now: Stamp) {
         let seconds = now.at_least_since(self.updated).as_secs_f32();
+        let mut room_per_s = 2.0 * self.usual_per_s();
         if self.is_in_force(now) {
-            self.saved = (self.saved + seconds * self.per_s).min(2.0 + self.per_s / 4.0);
-        } else if self.messages > 0.0 {
-            let kept = (-seconds / USUAL_S).exp();
-            (self.messages, self.seconds) = (self.messages * kept, self.seconds * kept + USUAL_S * (1.0 - kept));
+            self.saved = (self.saved + seconds * self.per_s).min(self.saved.max(2.0 + self.per_s / 4.0));
+            room_per_s = room_per_s.max(self.per_s);
         }
-        self.ahead = (self.ahead - 2.0 * seconds * self.usual_per_s()).max(0.0);
-        self.updated = self.updated.max(now);
+        if self.offers > 0.0 && !self.paces_messages(now) {
+            let kept = (-seconds / USUAL_S).exp();
+            self.surplus = (self.surplus - seconds * room_per_s).max(0.0);
+            (self.offers, self.seconds) = (self.offers * kept, self.seconds * kept + USUAL_S * (1.0 - kept));
+        }
+        (self.ahead, self.updated) = ((self.ahead - seconds * room_per_s).max(0.0), self.updated.max(now));
     }
 
-    fn begin(&mut self, saved: f32, now: Stamp) {
+    /// Call it before any of the times is put off.
+    fn begin(&mut self, now: Stamp) {
+        self.update(now);
         if !self.is_in_force(now) {
+            let saved = (FIRST_CELLS - self.ahead).max(1.0);
             (self.per_s, self.saved, self.calm_since) = (FIRST_TIMES * self.usual_per_s(), saved, now);
         }
     }
 
-    /// Takes word of a new message.
-    pub fn offered(&mut self, now: Stamp) {
+    /// Takes word of a new offer. A stream keeps a pace of its own, so its steps only add to her usual rate.
+    pub fn offered(&mut self, is_message: bool, now: Stamp) {
         self.update(now);
-        self.messages += f32::from(!self.is_in_force(now));
-        self.ahead = (self.ahead + 1.0).min(2.0 * AHEAD);
-        if now < self.until && self.has_sped_up() && self.saved < 1.0 {
-            self.until = self.until.max(now + LASTS);
+        if !is_message {
+            return self.offers += 1.0;
+        }
+        if !self.paces_messages(now) {
+            self.offers += 1.0;
+            self.surplus = (self.surplus + 1.0).min(AHEAD + self.usual_per_s());
+        }
+        self.ahead = (self.ahead + 1.0).min(1.5 * AHEAD);
+        if self.has_sped_up() && now < self.queued_until.max(self.paced_until) {
+            self.paced_until = self.paced_until.max(now + LASTS);
+        } else if self.has_sped_up() && now < self.awaits_until {
+            self.awaits_until = now + AWAITS;
         }
     }
 
     /// Takes word that an answer is overdue. A queue can grow so fast that this is the first sign of it.
     pub fn overdue(&mut self, now: Stamp) {
-        self.update(now);
-        if self.has_sped_up() {
-            self.begin(1.0, now);
-            self.awaits = true;
-        }
+        self.begin(now);
+        self.awaits_until = now + AWAITS;
+    }
+
+    /// Takes word that a relay is full. Then the queue is that relay's, which does its own shedding.
+    pub fn lift(&mut self) {
+        (self.queued_until, self.awaits_until, self.paced_until) = Default::default();
     }
 
     pub fn heard(&mut self) {
-        self.awaits = false;
+        self.awaits_until = Stamp::default();
     }
 
     /// Takes word of an answer that met so long a queue.
     pub fn answered(&mut self, queue: Duration, now: Stamp) {
         self.update(now);
-        if self.is_in_force(now) && self.saved < 1.0 {
+        if now < self.paced_until && self.saved < 1.0 {
             let rise = (now.at_least_since(self.calm_since).as_secs_f32() / RISE_S).powi(2).min(1.0);
             let step = if queue.is_zero() { rise } else { -FALL_PER_S };
-            self.per_s = (self.per_s + step).max(self.usual_per_s());
+            self.per_s = (self.per_s + step).max(self.usual_per_s() / FIRST_TIMES);
         }
-        if queue > CROWD_QUEUE && self.has_sped_up() {
-            self.begin(0.0, now);
-            self.until = self.until.max(now + LASTS);
+        if queue > CROWD_QUEUE {
+            self.begin(now);
+            self.queued_until = self.queued_until.max(now + (QUEUE_TIMES * queue).min(LASTS));
         }
         if !queue.is_zero() {
             self.calm_since = now;
@@ -118,9 +153,14 @@ impl Allowance {
 
     /// Takes word that the program was kept from running for so long. All that fell due meanwhile would leave at once.
     pub fn stalled(&mut self, time: Duration, turn: &mut Turn) {
-        self.update(turn.now);
-        self.begin(turn.shared.random.random(), turn.now);
-        self.until = self.until.max(turn.back_off(2 * time, 0, 2 * LASTS));
+        self.begin(turn.now);
+        self.saved = self.saved.min(turn.shared.random.random());
+        self.paced_until = self.paced_until.max(turn.back_off(2 * time, 0, 2 * LASTS));
+    }
+
+    /// Unless she has sped up or hears nothing, her messages need not wait, and all else gets what they leave.
+    pub fn allows_message(&mut self, turn: &mut Turn) -> bool {
+        !self.paces_messages(turn.now) || self.allows(turn)
     }
 
     /// Whether a cell may leave. If not, there will be a turn when one may.
@@ -133,7 +173,7 @@ impl Allowance {
         let allowed = wait < Duration::from_millis(1);
         if !allowed {
             turn.after(wait);
-            turn.reached(self.until);
+            turn.reached(self.until());
         }
         allowed
     }
@@ -152,8 +192,8 @@ impl Allowance {
 
     /// Whether far more offers wait than it can let out. That holds until they are gone.
     pub fn is_exceeded(&mut self, waiting: usize, now: Stamp) -> bool {
-        self.exceeded &= waiting > 1;
-        self.exceeded |= self.is_in_force(now) && waiting as f32 > 2.0 * self.per_s + AHEAD;
+        let most = if self.exceeded { 1.0 } else { 2.0 * self.per_s + AHEAD };
+        self.exceeded = now < self.paced_until && waiting as f32 > most;
         self.exceeded
     }
 }

@@ -29,7 +29,7 @@ use crate::{Expiry, Refusal, bureau_names};
 /// second lets an endpoint try more than one.
 const PLANNER_WAITS_MS: [u64; 2] = [700, 2_000];
 /// A plan, or a circuit's handshakes, cost the network about as much as this many cells.
-const SET_UP_CELLS: f32 = 4.0;
+pub const SET_UP_CELLS: f32 = 4.0;
 const SCOUT_WAIT: Duration = Duration::from_millis(500);
 const CHALLENGES: usize = 2;
 /// Feedback waits this long for a cell to ride on.
@@ -80,7 +80,7 @@ impl Core {
         next.map(|stage| self.choosing.enter(stage)).is_some()
     }
 
-    fn may_set_up(&mut self, turn: &mut Turn) -> bool {
+    pub(super) fn may_set_up(&mut self, turn: &mut Turn) -> bool {
         turn.reached(self.lateness.queued_until()) && self.allowance.allows(turn)
     }
 
@@ -270,6 +270,9 @@ impl Core {
         service.unexplained = service.unexplained.max(u32::from(service.proved == 0 && circuit.has_flights()));
         self.own_link.add(circuit.wire.link_loss());
         circuit.retire();
+        if matches!(ending, Ending::Full { .. }) {
+            self.allowance.lift();
+        }
         let ending = match ending {
             Ending::Stopped { .. } => Ending::Stopped { explained: self.own_link.explains(&service) },
             other => other,

@@ -11,6 +11,7 @@ use alibi_protocol::service::ServiceList;
 use alibi_protocol::{Dismissal, Down, Up};
 use alibi_records::receipts::NotSaved;
 
+use super::choose::SET_UP_CELLS;
 use super::choosing::Stage;
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
@@ -227,7 +228,7 @@ impl Core {
             if self.outbox.expire(turn) {
                 circuit.answer_overdue(turn);
             }
-            self.outbox.may_send() && (riding || self.allowance.take(turn)) && self.outbox.send(circuit, turn)
+            self.outbox.send(circuit, riding, &mut self.allowance, turn)
         });
         if closing && idle && self.outbox.is_empty() {
             self.circuits.iter_mut().for_each(Circuit::close);
@@ -292,11 +293,14 @@ impl Core {
             self.circuits[control].say(&Up::Contacts, turn.now);
             self.contacts_due = turn.after(CONTACTS_WAIT);
         }
-        if self.circuits[control].health.is_silent() {
+        if let Some(since) = self.circuits[control].health.silent_since() {
             // A doubt or a plan needs a way to the endpoint. And once a new circuit has failed too, only one through
             // other relays shows whether the silence is her own link's.
             let has_failed = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.trouble().is_some());
-            if self.leases.is_doubted() || has_failed || matches!(self.choosing.stage, Stage::Asking { .. }) {
+            let is_needed =
+                self.leases.is_doubted() || has_failed || matches!(self.choosing.stage, Stage::Asking { .. });
+            // A slow log or planner makes it seem silent too, until its first probe is back.
+            if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.lateness.get()) {
                 self.dial(turn);
             }
             return;
@@ -311,6 +315,9 @@ impl Core {
     }
 
     fn dial(&mut self, turn: &mut Turn) {
+        if !self.may_set_up(turn) {
+            return;
+        }
         let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| circuit.relays);
         let (policy, bureaus) = (&self.profile.policy, &self.ranked_bureaus(turn.now));
         let call =
@@ -322,6 +329,7 @@ impl Core {
             && let Some(mut route) = self.dialer.dial(&call, racing, turn)
         {
             route.expected_rtt += self.lateness.get();
+            self.allowance.spend(SET_UP_CELLS);
             self.dialer.delay(2 * self.lateness.get());
             self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));
         }

@@ -224,17 +224,12 @@ impl Health {
             }
         }
         let lost = self.silence.as_ref().map_or(0, |silence| silence.lost);
-        // While nothing at all answers, every other client may be asking too.
-        let unheard = self.is_unheard(any_heard);
-        let doublings = if unheard { lost } else { lost.saturating_sub(WITNESSED.into()) };
+        let unheard = self.silent_since().is_some_and(|since| any_heard <= Some(since));
+        let doublings = lost.saturating_sub(WITNESSED.into());
         let wait = (timeout * (1 << doublings.min(8))).min(timeout.max(LONGEST_GAP / 4));
         (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
-        // Most silences come of one lost packet, or stall, and a probe or two end them.
+        // Most silences come of one lost packet, or stall, and a probe or two end them. While nothing at all answers,
+        // every other client may be asking too, and the entry is the first to show a queue.
         Duty::Probe { pinged: if unheard { 1 } else { RELAYS * usize::from(lost > 1) } }
-    }
-
-    /// Whether it is silent, and nothing else has answered since.
-    pub fn is_unheard(&self, any_heard: Option<Stamp>) -> bool {
-        self.silent_since().is_some_and(|since| any_heard <= Some(since))
     }
 }

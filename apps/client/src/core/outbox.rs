@@ -14,6 +14,7 @@ use alibi_proof::{Reason, Verdict};
 use alibi_protocol::{Claims, Up, notice_wait};
 use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
 
+use super::allowance::Allowance;
 use super::circuit::Circuit;
 use super::turn::{Action, Turn};
 use crate::store::{Kept, Slot};
@@ -309,17 +310,12 @@ impl Outbox {
         }
     }
 
-    /// Whether a run waits, and there is room for it.
-    pub fn may_send(&self) -> bool {
-        !self.queued.is_empty() && self.flying.len() < if self.stalls > 1 { 1 } else { WINDOW }
-    }
-
-    /// Returns whether any run was sent.
-    pub fn send(&mut self, circuit: &mut Circuit, turn: &mut Turn) -> bool {
-        let before = self.flying.len();
-        while self.may_send()
-            && let Some(signed) = self.queued.pop_front()
-        {
+    /// Returns whether any run was sent. If a data cell is about to leave, the first is `riding` on it.
+    pub fn send(&mut self, circuit: &mut Circuit, riding: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
+        let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW });
+        while let Some(signed) = self.queued.pop_front_if(|_| {
+            self.flying.len() < window && (riding && self.flying.len() == before || allowance.take(turn))
+        }) {
             if signed.is_doubted() {
                 // It has only just been queued again, and the next turn signs it anew.
                 self.queued.push_front(signed);

@@ -26,15 +26,13 @@ impl Core {
     /// Returns whether the offer was taken in, and so calls for a turn.
     pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut DriverState) -> bool {
         self.streams.offered(&offer.request, now);
+        self.allowance.offered(matches!(offer.request, Request::Message { .. }), now);
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             _ if self.waiting.len() >= MOST_WAITING => Refusal::Congested,
             Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
                 shared.offers += 1;
-                if matches!(offer.request, Request::Message { .. }) {
-                    self.allowance.offered(now);
-                }
                 self.waiting.push_back(Attempt {
                     offer,
                     offered: now,
@@ -154,16 +152,16 @@ impl Core {
         if attempt.earlier.is_some_and(|earlier| earlier.process != prover.process) {
             return Some((attempt, Refusal::BureauChanged));
         }
+        if attempt.is_message() && !self.allowance.allows_message(turn) {
+            return Some((attempt, Cause::Busy.into()));
+        }
         if !self
             .backlog
             .may_send(backlog::gap(prover.cells_per_s, circuit.built, &attempt, &self.waiting, turn.now), turn)
         {
             return Some((attempt, Refusal::Congested));
         }
-        // Streams keep a pace of their own.
-        if attempt.is_message() && !self.allowance.take(turn) {
-            return Some((attempt, Cause::Busy.into()));
-        }
+        self.allowance.spend(f32::from(attempt.is_message()));
         self.streams.leaving(&attempt.offer.request, circuit.endpoint, turn.now);
         let request = attempt.offer.request.encode(id);
         let cells = cells(&request);

@@ -16,8 +16,6 @@ const AFTER_START: Duration = Duration::from_secs(10);
 /// The waits between tries at a standby. Some clients have only one circuit that works.
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
-/// If her one circuit is silent and so is its entry, an overload gets this long to show itself.
-const UNSURE_WAIT: Duration = Duration::from_millis(600);
 /// A standby is probed this often, which also keeps it open.
 const PROBE_EVERY: Duration = Duration::from_secs(120);
 
@@ -42,9 +40,7 @@ impl Core {
     pub(super) fn wants_another(&self, active: usize, turn: &mut Turn) -> bool {
         let standby = self.in_role(Role::Standby).map(|standby| &self.circuits[standby].health);
         if let Some(since) = self.circuits[active].health.silent_since() {
-            let is_unsure = standby.is_none() && self.circuits[active].health.is_unheard(self.any_heard(turn.now));
-            let overdue =
-                since + 2 * self.circuits[active].wire.timeout() + if is_unsure { UNSURE_WAIT } else { Duration::ZERO };
+            let overdue = since + 2 * self.circuits[active].wire.timeout();
             return standby.is_none_or(|standby| standby.is_silent()) && turn.reached(overdue);
         }
         self.circuits[active].health.is_fit()

@@ -62,6 +62,22 @@ fn one_that_speeds_up_into_a_queue_sends_little_more_than_usual_and_is_back_once
 }
 
 #[test]
+fn one_that_has_not_sped_up_spends_on_probes_and_circuits_no_more_than_she_would_on_messages() {
+    let mut packets = 0;
+    for seed in 430..440 {
+        let mut sim = usual(seed);
+        sim.slow = Some((ENDPOINT, 300..=900));
+        let before = sim.packet_count;
+        sim.load(10, USUAL_PER_S);
+        packets += sim.packet_count - before;
+        sim.slow = None;
+        sim.load(15, USUAL_PER_S);
+        assert!(is_back(&mut sim), "seed {seed}");
+    }
+    assert!(packets < 10 * 10 * USUAL_PER_S as u64 * PACKETS_A_CELL, "{packets}");
+}
+
+#[test]
 fn one_that_stays_fast_after_a_queue_is_soon_allowed_all_of_it() {
     let mut sim = usual(440);
     sim.slow = Some((ENDPOINT, 100..=400));
