@@ -9,10 +9,10 @@ use alibi_records::snapshot::Entry;
 use alibi_stream::EXPIRY;
 
 use super::Core;
-use super::choosing::Stage;
 use super::circuit::{Circuit, Role};
 use super::dial;
 use super::flight::Attempt;
+use super::progress::Activity;
 use super::prospects::Errand;
 use super::turn::Turn;
 use crate::Bureaus;
@@ -61,7 +61,7 @@ macro_rules! errand {
     ($core:expr, $now:expr) => {
         Errand {
             now: $now,
-            current: $core.choosing.goal().map(|goal| goal.endpoint).or($core.streams.at($now)),
+            current: $core.progress.goal().map(|goal| goal.endpoint).or($core.streams.at($now)),
             request: $core.waiting.front().map(|Attempt { offer, .. }| &offer.request),
             has_streams: $core.streams.at($now).is_some(),
             awaits_reply: $core.circuits.iter().any(Circuit::has_flights)
@@ -90,12 +90,12 @@ impl Core {
 
     /// Turns to the most promising instance, between two tries at a circuit or if the one in hand will not do.
     pub(super) fn steer(&mut self, turn: &mut Turn) {
-        let Some(current) = self.choosing.goal().map(|goal| goal.endpoint) else { return };
+        let Some(current) = self.progress.goal().map(|goal| goal.endpoint) else { return };
         let is_allowed = self.prospects.name(current).is_some();
         if is_allowed && self.prospects.len() == 1 {
             return;
         }
-        let is_between_tries = matches!(self.choosing.stage, Stage::Free | Stage::Until(_))
+        let is_between_tries = matches!(self.progress.activity, Activity::Free | Activity::Until(_))
             && !self.circuits.iter().any(Circuit::is_chosen);
         if is_between_tries || !is_allowed || self.prospects.lacks_service(errand!(self, turn.now)) {
             match self.ranked_bureaus(turn.now).first() {
@@ -109,16 +109,16 @@ impl Core {
     fn turn_to(&mut self, endpoint: PublicKey, turn: &mut Turn) -> bool {
         self.leave_all(turn);
         let place = |key| self.dialer.bureaus().find(|bureau| bureau.peer.key == key).map(|bureau| bureau.place);
-        let same_place = self.choosing.goal().is_some_and(|goal| place(goal.endpoint) == place(endpoint));
-        self.choosing.chooser().into_iter().for_each(|chooser| chooser.turn_to(endpoint, same_place));
-        self.choosing.enter(Stage::Free);
+        let same_place = self.progress.goal().is_some_and(|goal| place(goal.endpoint) == place(endpoint));
+        self.progress.chooser().into_iter().for_each(|chooser| chooser.turn_to(endpoint, same_place));
+        self.progress.enter(Activity::Free);
         same_place
     }
 
     /// Passes an answer on to the chooser, unless it is a refusal and another bureau is worth trying first.
     pub(super) fn take_answer(&mut self, answer: Option<Answer>, turn: &mut Turn) {
         let (errand, standpoint) = (errand!(self, turn.now), self.standpoint());
-        self.choosing.enter(Stage::Free);
+        self.progress.enter(Activity::Free);
         let answer = match answer {
             Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => {
                 let Some(refusal) = self.prospects.refused(errand, refusal) else { return };
@@ -129,18 +129,18 @@ impl Core {
         if let (Some(Answer::Plan(plan)), Some(current)) = (&answer, errand.current) {
             self.prospects.planned(current, plan);
         }
-        self.choosing.chooser().into_iter().for_each(|chooser| chooser.answered(turn.now, answer.clone(), standpoint));
+        self.progress.chooser().into_iter().for_each(|chooser| chooser.answered(turn.now, answer.clone(), standpoint));
     }
 
     /// Takes word that the snapshot does not list the instance in hand.
-    pub(super) fn endpoint_unlisted(&mut self, turn: &mut Turn) -> Stage {
+    pub(super) fn endpoint_unlisted(&mut self, turn: &mut Turn) -> Activity {
         self.leave_all(turn);
         self.dialer.stale = true;
         self.take_answer(Some(Answer::Refused(Cause::UnknownEndpoint.into())), turn);
-        if self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.is_refusing()) {
+        if self.progress.chooser.as_ref().is_some_and(|chooser| chooser.is_refusing()) {
             self.leases.doubt();
         }
-        Stage::Free
+        Activity::Free
     }
 
     /// Takes word that a circuit's endpoint is silent. Returns whether it is the one in hand, and another can take over.
@@ -167,7 +167,7 @@ impl Core {
     pub(super) fn leave_instance(&mut self, endpoint: PublicKey, way: Option<Way>, turn: &mut Turn) {
         self.leave_all(turn);
         self.circuits.iter_mut().filter(|circuit| circuit.endpoint == endpoint).for_each(Circuit::close);
-        self.choosing.enter(Stage::Free);
+        self.progress.enter(Activity::Free);
         let next = self.prospects.ranked(errand!(self, turn.now)).first().map(|bureau| bureau.peer);
         let Some(((hops, choice), next)) = way.zip(next) else { return };
         let relays = hops.each_ref().map(|hop| Peer { key: hop.key, address: hop.address });
@@ -175,7 +175,7 @@ impl Core {
         let mut route = Route::new([entry, relays[1], relays[2], next].map(Into::into));
         if self.turn_to(next.key, turn) {
             route.expected_rtt = choice.predicted_rtt() + self.lateness.get();
-            self.choosing.enter(Stage::Drawn { hops, choice });
+            self.progress.enter(Activity::Drawn { hops, choice });
         }
         self.dialer.defer(turn.now + 2 * route.expected_rtt + dial::STAGGER);
         self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));

@@ -11,12 +11,12 @@ use alibi_protocol::service::ServiceList;
 use alibi_protocol::{Dismissal, Down, Up};
 use alibi_records::receipts::NotSaved;
 
-use super::choose::SET_UP_CELLS;
-use super::choosing::Stage;
+use super::build::SET_UP_CELLS;
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
 use super::lease::Needs;
 use super::outbox::Chance;
+use super::progress::Activity;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
 use crate::store::Slot;
@@ -76,7 +76,7 @@ impl Core {
                 self.last_heard = turn.now;
                 circuit.health.heard_relay(hop);
                 if let (Role::Trying, Some(prover), Some(chooser)) =
-                    (circuit.role, &mut circuit.prover, self.choosing.chooser())
+                    (circuit.role, &mut circuit.prover, self.progress.chooser())
                 {
                     chooser.pinged(&mut prover.choice, hop, micros(rtt));
                 }
@@ -113,10 +113,10 @@ impl Core {
             Down::ComeBack { after_ms } => {
                 let at = turn.back_off(Duration::from_millis(after_ms.into()), 0, Duration::MAX);
                 self.leases.come_back(at);
-                self.choosing.ask_at = at;
+                self.progress.ask_at = at;
             }
             Down::NoLease { nonce } => self.leases.declined(nonce, turn),
-            Down::Plan { nonce, answer } if self.choosing.awaits(nonce) => {
+            Down::Plan { nonce, answer } if self.progress.awaits(nonce) => {
                 match answer.map(|answer| answer.check(|head| turn.shared.verify(head))) {
                     // One that the snapshot does not bear out is as good as lost.
                     Some(None) => {}
@@ -189,7 +189,7 @@ impl Core {
         }
         if self.control().is_none() {
             self.leases.rerouted();
-            self.choosing.rerouted();
+            self.progress.rerouted();
         }
     }
 
@@ -249,22 +249,22 @@ impl Core {
         let Some(control) = self.control() else { return };
         let chosen = || self.circuits.iter().filter(|circuit| circuit.is_chosen());
         let provers = || chosen().filter_map(|circuit| circuit.prover.as_ref());
-        let for_payload = self.choosing.goal().is_some() && self.choosing.refusal.is_none();
+        let for_payload = self.progress.goal().is_some() && self.progress.refusal.is_none();
         // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.
         let awaits_reply = self.circuits.iter().any(Circuit::has_flights);
-        let queueing = self.choosing.refusal.as_ref().is_some_and(Refusal::is_busy);
+        let queueing = self.progress.refusal.as_ref().is_some_and(Refusal::is_busy);
         let due = if queueing {
             self.leases.is_doubted()
         } else {
             self.leases.is_due(for_payload, riding || awaits_reply, turn)
         };
         let all_asked = provers().map(|prover| prover.vouched(&self.leases).is_some()).min() == Some(true);
-        if !due && all_asked && self.choosing.drawn().is_empty() {
+        if !due && all_asked && self.progress.drawn().is_empty() {
             return self.leases.suffices();
         }
-        let entries = provers().flat_map(|prover| &prover.anchors).chain(self.choosing.drawn());
+        let entries = provers().flat_map(|prover| &prover.anchors).chain(self.progress.drawn());
         let landmarks = entries.filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
-        let endpoint = self.choosing.goal().map(|goal| goal.endpoint);
+        let endpoint = self.progress.goal().map(|goal| goal.endpoint);
         let needs = Needs {
             anchors: &Vec::from_iter(BTreeSet::from_iter(landmarks.map(|entry| entry.key).chain(endpoint))),
             relays: &chosen().flat_map(|circuit| circuit.relays).collect::<Vec<_>>(),
@@ -296,9 +296,9 @@ impl Core {
         if let Some(since) = self.circuits[control].health.silent_since() {
             // A doubt or a plan needs a way to the endpoint. And once a new circuit has failed too, only one through
             // other relays shows whether the silence is her own link's.
-            let has_failed = self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.trouble().is_some());
+            let has_failed = self.progress.chooser.as_ref().is_some_and(|chooser| chooser.trouble().is_some());
             let is_needed =
-                self.leases.is_doubted() || has_failed || matches!(self.choosing.stage, Stage::Asking { .. });
+                self.leases.is_doubted() || has_failed || matches!(self.progress.activity, Activity::Asking { .. });
             // A slow log or planner makes it seem silent too, until its first probe is back.
             if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.lateness.get()) {
                 self.dial(turn);

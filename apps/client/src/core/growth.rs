@@ -42,7 +42,7 @@ impl Core {
             circuit.health.slack.shift(after_us - before_us);
             tight.extend((after_us < GOOD_US).then_some(index));
         }
-        self.choosing.chooser().into_iter().for_each(|chooser| chooser.widen(client));
+        self.progress.chooser().into_iter().for_each(|chooser| chooser.widen(client));
         tight.into_iter().for_each(|index| self.leave(index, Ending::Closed, turn));
     }
 

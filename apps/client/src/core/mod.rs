@@ -5,9 +5,8 @@
 
 mod allowance;
 mod backlog;
+mod build;
 mod bureaus;
-mod choose;
-mod choosing;
 mod circuit;
 mod clocks;
 mod control;
@@ -22,6 +21,7 @@ mod lease;
 mod outbox;
 mod outcome;
 mod payload;
+mod progress;
 mod prospects;
 mod roll_call;
 mod service;
@@ -40,12 +40,12 @@ use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
 use alibi_protocol::{Contacts, MixedContacts};
-use choosing::Choosing;
 use circuit::{Circuit, Role};
 use dial::Dialer;
 pub use knock::Knock;
 use lease::Leases;
 use outbox::Outbox;
+use progress::Progress;
 use serde::de::DeserializeOwned;
 use session::Session;
 use turn::Turn;
@@ -75,7 +75,7 @@ pub struct Core {
     dialer: Dialer,
     prospects: prospects::Prospects,
     streams: bureaus::OpenStreams,
-    choosing: Choosing,
+    progress: Progress,
     circuits: Vec<Circuit>,
     /// Oldest first.
     waiting: VecDeque<flight::Attempt>,
@@ -138,7 +138,7 @@ impl Core {
             dialer,
             prospects: prospects::Prospects::default(),
             streams: bureaus::OpenStreams::default(),
-            choosing: Choosing::new(recall(kept, Slot::Choices).unwrap_or_default()),
+            progress: Progress::new(recall(kept, Slot::Choices).unwrap_or_default()),
             circuits: Vec::new(),
             waiting: VecDeque::new(),
             backlog: backlog::Backlog::default(),
@@ -195,7 +195,7 @@ impl Core {
         self.close();
         self.circuits.iter_mut().for_each(Circuit::close);
         self.abandoned = true;
-        self.choosing.restart();
+        self.progress.restart();
     }
 
     /// Round trips that have left finish under the old policy; the rest take the new one.
@@ -237,7 +237,7 @@ impl Core {
         if self.link.is_left_for(&link) {
             // Entry relays still answer to the old address.
             self.circuits.iter_mut().for_each(Circuit::close);
-            self.choosing.restart();
+            self.progress.restart();
         }
         if link.source.is_some() {
             self.link = link;
@@ -258,7 +258,7 @@ impl Core {
     /// Stops all payload, and plans anew.
     fn start_over(&mut self, turn: &mut Turn) {
         self.leave_all(turn);
-        self.choosing.restart();
+        self.progress.restart();
         self.status = Status::Waiting(turn.now + payload::PATIENCE);
     }
 
@@ -286,7 +286,7 @@ impl Core {
     /// `now` must be no earlier than the datagram's arrival. Returns whether a circuit took it.
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.iter_mut().find(|circuit| circuit.id() == id) else {
-            self.choosing.scout_answered(datagram, now);
+            self.progress.scout_answered(datagram, now);
             self.dialer.receive(datagram, now);
             return false;
         };
@@ -325,7 +325,7 @@ impl Core {
     pub fn transmit(&mut self, now: Stamp, shared: &mut DriverState, out: &mut impl FnMut(Outgoing<'_>)) -> Stamp {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.transmit(now, out));
-        self.choosing.send_challenges(now, out);
+        self.progress.send_challenges(now, out);
         self.dialer.roll_call.transmit(now, out);
         let again = self.drain(turn);
         for gone in self.circuits.extract_if(.., |circuit| circuit.role == Role::Gone && !circuit.has_flights()) {

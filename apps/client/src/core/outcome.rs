@@ -116,7 +116,7 @@ impl Core {
             self.lateness.in_time();
             self.prospects.proved(circuit.endpoint);
             self.counts.proved(relays, cells, replied.unwrap_or(turn.now));
-            self.choosing.chooser().into_iter().for_each(|it| it.proved(&prover.choice, prover.service.proved, cells));
+            self.progress.chooser().into_iter().for_each(|it| it.proved(&prover.choice, prover.service.proved, cells));
         }
 
         let wanted = replied.is_none() && !self.abandoned;

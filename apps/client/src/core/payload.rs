@@ -52,7 +52,7 @@ impl Core {
     /// What makes waiting pointless.
     fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
         self.watch.expired().map(Refusal::Position).or_else(|| self.counts.bar(turn)).or_else(|| {
-            match self.choosing.refusal.clone()? {
+            match self.progress.refusal.clone()? {
                 // Circuits that break say less than why none at all will open.
                 Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {
                     Some(self.dialer.trouble(self.link.is_ipv6()))
@@ -69,7 +69,7 @@ impl Core {
         if !self.leases.allow_payload(turn.now) {
             return Err(no_lease());
         }
-        let no_circuit = || match self.choosing.chooser.as_ref().and_then(|chooser| chooser.trouble()) {
+        let no_circuit = || match self.progress.chooser.as_ref().and_then(|chooser| chooser.trouble()) {
             Some(cause) => self.with_growth(cause.clone().into()),
             None => Refusal::NoCircuit,
         };

@@ -49,7 +49,7 @@ impl Core {
             // In a crowd it would take the place of somebody who has no circuit at all.
             && self.circuits[active].prover.as_ref().is_none_or(|prover| !prover.choice.is_crowded())
             && self.session.as_ref().is_some_and(|session| session.sent() > FEW_ROUND_TRIPS)
-            && self.choosing.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now))
+            && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now))
             && self.standby.next_at.is_some_and(|at| turn.reached(at))
     }
 

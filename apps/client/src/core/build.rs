@@ -1,4 +1,4 @@
-//! Getting a circuit that can prove: it follows the chooser's steps, and checks every plan before it trusts it.
+//! Getting a circuit that can prove, by the chooser's steps, and leaving one that cannot.
 
 use std::time::Duration;
 
@@ -14,12 +14,12 @@ use alibi_records::snapshot::Entry;
 use rand::Rng;
 
 use super::Core;
-use super::choosing::{Scouted, Stage};
 use super::circuit::{Circuit, Prover, Role};
 use super::dial;
 use super::health::TooLate;
 use super::lease::Listing;
 use super::outbox::Sealed;
+use super::progress::{Activity, Scouted};
 use super::prospects::Prospects;
 use super::session::Session;
 use super::turn::{Action, Turn};
@@ -42,11 +42,11 @@ impl Core {
         while self.wants_circuit(turn) && self.take_step(turn) {
             self.steer(turn);
         }
-        self.choosing.release_challenges(turn);
+        self.progress.release_challenges(turn);
     }
 
     fn wants_circuit(&self, turn: &mut Turn) -> bool {
-        let under_way = !matches!(self.choosing.stage, Stage::Free);
+        let under_way = !matches!(self.progress.activity, Activity::Free);
         self.watch.expired().is_none()
             && (self.phase == super::Phase::Open || !self.waiting.is_empty())
             && self.counts.bar(turn).is_none()
@@ -67,33 +67,33 @@ impl Core {
 
     /// Returns whether anything changed.
     fn take_step(&mut self, turn: &mut Turn) -> bool {
-        let next = match &self.choosing.stage {
-            Stage::Free => self.next_step(turn),
-            Stage::Until(until) => turn.reached(*until).then_some(Stage::Free),
-            Stage::Asking { .. } => self.may_set_up(turn).then(|| self.ask_for_plan(turn)).flatten(),
-            Stage::Scouting { challenges, until } => {
-                (challenges.iter().all(|challenge| challenge.answered) || turn.reached(*until)).then_some(Stage::Free)
-            }
-            Stage::Drawn { .. } => self.may_set_up(turn).then(|| self.build(turn)).flatten(),
-            Stage::Built => None,
+        let next = match &self.progress.activity {
+            Activity::Free => self.next_step(turn),
+            Activity::Until(until) => turn.reached(*until).then_some(Activity::Free),
+            Activity::Asking { .. } => self.may_set_up(turn).then(|| self.ask_for_plan(turn)).flatten(),
+            Activity::Scouting { challenges, until } => (challenges.iter().all(|challenge| challenge.answered)
+                || turn.reached(*until))
+            .then_some(Activity::Free),
+            Activity::Drawn { .. } => self.may_set_up(turn).then(|| self.build(turn)).flatten(),
+            Activity::Built => None,
         };
-        next.map(|stage| self.choosing.enter(stage)).is_some()
+        next.map(|activity| self.progress.enter(activity)).is_some()
     }
 
     pub(super) fn may_set_up(&mut self, turn: &mut Turn) -> bool {
         turn.reached(self.lateness.queued_until()) && self.allowance.allows(turn)
     }
 
-    fn next_step(&mut self, turn: &mut Turn) -> Option<Stage> {
-        if self.choosing.chooser.is_none() {
+    fn next_step(&mut self, turn: &mut Turn) -> Option<Activity> {
+        if self.progress.chooser.is_none() {
             let goal = self.goal(turn.now)?;
             let endpoint = goal.endpoint;
-            self.choosing.pursue(goal, *self.watch.position().disc, &mut turn.shared.random);
+            self.progress.pursue(goal, *self.watch.position().disc, &mut turn.shared.random);
             // The plan that was kept may be for a bureau to which she turned later.
             let is_for_this_place = self.profile.bureaus.is_one();
-            self.choosing.chooser()?.turn_to(endpoint, is_for_this_place);
+            self.progress.chooser()?.turn_to(endpoint, is_for_this_place);
         }
-        let endpoint = self.choosing.goal()?.endpoint;
+        let endpoint = self.progress.goal()?.endpoint;
         if matches!(self.leases.listing(&endpoint), Listing::Absent) && !self.leases.is_doubted() {
             return Some(self.endpoint_unlisted(turn));
         }
@@ -101,12 +101,12 @@ impl Core {
         if standpoint.holds.is_some() {
             self.standby.tried(turn);
         }
-        Some(match self.choosing.chooser()?.next(turn.now, standpoint) {
-            Step::Ask(request) => Stage::Asking {
+        Some(match self.progress.chooser()?.next(turn.now, standpoint) {
+            Step::Ask(request) => Activity::Asking {
                 request: request.into(),
                 nonce: turn.shared.random.random(),
                 asks: 0,
-                until: self.choosing.ask_at,
+                until: self.progress.ask_at,
             },
             Step::Scout(relays) => {
                 let challenge = |&relay| {
@@ -115,17 +115,17 @@ impl Core {
                     Scouted { relay, nonce, sent: None, answered: false }
                 };
                 let challenges = relays.iter().cycle().take(CHALLENGES * relays.len()).map(challenge).collect();
-                Stage::Scouting { challenges, until: turn.after(SCOUT_WAIT) }
+                Activity::Scouting { challenges, until: turn.after(SCOUT_WAIT) }
             }
             Step::Build { hops, choice } => {
                 // In a crowd most tries are turned away, so offers are not held, nor the lease renewed, for each.
-                self.choosing.refusal.take_if(|refusal| !refusal.is_busy());
-                Stage::Drawn { hops, choice }
+                self.progress.refusal.take_if(|refusal| !refusal.is_busy());
+                Activity::Drawn { hops, choice }
             }
-            Step::Wait(until) => Stage::Until(until),
+            Step::Wait(until) => Activity::Until(until),
             Step::Refuse { refusal, until } => {
-                self.choosing.refusal = standpoint.holds.is_none().then_some(Refusal::Plan(refusal));
-                Stage::Until(until)
+                self.progress.refusal = standpoint.holds.is_none().then_some(Refusal::Plan(refusal));
+                Activity::Until(until)
             }
         })
     }
@@ -134,7 +134,7 @@ impl Core {
     fn goal(&mut self, now: Stamp) -> Option<Goal> {
         let policy = &self.profile.policy;
         if let Err(reason) = policy.check().and_then(|_| Borders::current().regions(policy)) {
-            self.choosing.refusal = Some(Cause::BadPolicy(reason).into());
+            self.progress.refusal = Some(Cause::BadPolicy(reason).into());
             return None;
         }
         let policy = policy.clone();
@@ -145,17 +145,17 @@ impl Core {
         else {
             // A bureau may be newer than our contacts, so it is unknown only if new ones lack it too.
             self.dialer.stale |= !self.dialer.is_current;
-            self.choosing.refusal = self.dialer.is_current.then_some(Refusal::UnknownBureau { known });
+            self.progress.refusal = self.dialer.is_current.then_some(Refusal::UnknownBureau { known });
             return None;
         };
         Some(Goal { client: self.watch.disc().into(), endpoint, policy })
     }
 
-    fn ask_for_plan(&mut self, turn: &mut Turn) -> Option<Stage> {
+    fn ask_for_plan(&mut self, turn: &mut Turn) -> Option<Activity> {
         // No plan can be checked under a key that she lacks, and that is not the planners' fault.
         let control = self.control().filter(|_| self.leases.trouble(false) != Refusal::UnknownSigner)?;
         let standpoint = self.standpoint();
-        let Stage::Asking { request, nonce, asks, until } = &mut self.choosing.stage else { return None };
+        let Activity::Asking { request, nonce, asks, until } = &mut self.progress.activity else { return None };
         if !turn.reached(*until) {
             return None;
         }
@@ -169,8 +169,8 @@ impl Core {
             if circuit.role == Role::Spare && passes_probes && !circuit.has_flights() {
                 circuit.close();
             }
-            self.choosing.chooser()?.answered(turn.now, None, standpoint);
-            return Some(Stage::Free);
+            self.progress.chooser()?.answered(turn.now, None, standpoint);
+            return Some(Activity::Free);
         };
         self.allowance.spend(SET_UP_CELLS);
         circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
@@ -179,8 +179,8 @@ impl Core {
     }
 
     /// Builds the drawn circuit, once a snapshot has given the endpoint's entry.
-    fn build(&mut self, turn: &mut Turn) -> Option<Stage> {
-        let endpoint = match self.leases.listing(&self.choosing.goal()?.endpoint) {
+    fn build(&mut self, turn: &mut Turn) -> Option<Activity> {
+        let endpoint = match self.leases.listing(&self.progress.goal()?.endpoint) {
             _ if self.leases.is_doubted() => return None,
             Listing::NotAsked => return None,
             Listing::Listed(entry) if entry.endpoint_name().is_some_and(|name| self.profile.bureaus.allows(name)) => {
@@ -189,7 +189,7 @@ impl Core {
             _ => return Some(self.endpoint_unlisted(turn)),
         };
         let open_shards = &self.leases.current()?.open_shards;
-        let Stage::Drawn { hops, choice } = &self.choosing.stage else { return None };
+        let Activity::Drawn { hops, choice } = &self.progress.activity else { return None };
         let profile = &self.profile;
         let session = self.session.get_or_insert_with(|| {
             let (nonce, story) = (turn.shared.random.random(), profile.story.clone());
@@ -227,14 +227,14 @@ impl Core {
         else {
             let ending = if stopped { Ending::Stopped { explained: true } } else { Ending::Broken { hop: None } };
             let choice = *choice;
-            self.choosing.chooser()?.ended(turn.now, &choice, ending);
-            return Some(Stage::Free);
+            self.progress.chooser()?.ended(turn.now, &choice, ending);
+            return Some(Activity::Free);
         };
         self.pace.into_iter().for_each(|gap| circuit.wire.set_pace(gap));
         self.dialer.defer(turn.now + 4 * route.expected_rtt + dial::STAGGER);
         self.allowance.spend(SET_UP_CELLS);
         self.circuits.push(circuit);
-        Some(Stage::Built)
+        Some(Activity::Built)
     }
 
     /// Takes a probe's timings, or `None` if it came back without.
@@ -251,10 +251,10 @@ impl Core {
         if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
             self.leave(index, if queued { Ending::Queued } else { Ending::Late { by_us, far } }, turn);
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {
-            self.choosing.chooser().into_iter().for_each(|chooser| chooser.accepted(&prover.choice));
-            self.choosing.refusal = None;
-            self.choosing.enter(Stage::Free);
-            self.choosing.keep(turn);
+            self.progress.chooser().into_iter().for_each(|chooser| chooser.accepted(&prover.choice));
+            self.progress.refusal = None;
+            self.progress.enter(Activity::Free);
+            self.progress.keep(turn);
             self.take_on(index, turn);
         }
     }
@@ -263,8 +263,8 @@ impl Core {
     pub(super) fn leave(&mut self, index: usize, ending: Ending, turn: &mut Turn) {
         let Some(circuit) = Some(&mut self.circuits[index]).filter(|circuit| circuit.is_chosen()) else { return };
         let Some(&Prover { choice, mut service, .. }) = circuit.prover.as_deref() else { return };
-        if circuit.role == Role::Trying || matches!(self.choosing.stage, Stage::Until(_)) {
-            self.choosing.enter(Stage::Free);
+        if circuit.role == Role::Trying || matches!(self.progress.activity, Activity::Until(_)) {
+            self.progress.enter(Activity::Free);
         }
         // Round trips in flight count as one, lest a relay swallow them unnoticed.
         service.unexplained = service.unexplained.max(u32::from(service.proved == 0 && circuit.has_flights()));
@@ -277,7 +277,7 @@ impl Core {
             Ending::Stopped { .. } => Ending::Stopped { explained: self.own_link.explains(&service) },
             other => other,
         };
-        self.choosing.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, &choice, ending));
+        self.progress.chooser().into_iter().for_each(|chooser| chooser.ended(turn.now, &choice, ending));
         if ending != Ending::Closed {
             self.prospects.failed(self.circuits[index].endpoint);
         }
@@ -310,9 +310,10 @@ impl Core {
 
     pub(super) fn send_feedback(&mut self, turn: &mut Turn) {
         let active = self.control().filter(|&control| self.circuits[control].role == Role::Active);
-        let asking = self.control().filter(|_| matches!(self.choosing.stage, Stage::Asking { .. } | Stage::Until(_)));
+        let asking =
+            self.control().filter(|_| matches!(self.progress.activity, Activity::Asking { .. } | Activity::Until(_)));
         if let Some(control) = active.or(asking)
-            && let Some(chooser) = self.choosing.chooser()
+            && let Some(chooser) = self.progress.chooser()
         {
             for feedback in chooser.take_feedback() {
                 self.circuits[control].say(&Up::Feedback(feedback), turn.now + FEEDBACK_WAIT);

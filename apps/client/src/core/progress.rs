@@ -17,7 +17,7 @@ use crate::store::Slot;
 const GOALS_REMEMBERED: usize = 4;
 
 #[derive(Default)]
-pub enum Stage {
+pub enum Activity {
     /// The chooser's next step is due.
     #[default]
     Free,
@@ -49,11 +49,11 @@ pub struct Scouted {
 }
 
 #[derive(Default)]
-pub struct Choosing {
+pub struct Progress {
     pub chooser: Option<Box<Chooser>>,
     /// Under which its memory is kept.
     name: Option<Hash>,
-    pub stage: Stage,
+    pub activity: Activity,
     /// By the hash of each one's goal, the latest first.
     memories: Vec<(Hash, Memory)>,
     /// The endpoint has asked for no request before this.
@@ -64,7 +64,7 @@ pub struct Choosing {
     spent: Vec<u64>,
 }
 
-impl Choosing {
+impl Progress {
     pub fn new(memories: Vec<(Hash, Memory)>) -> Self {
         Self { memories, ..Self::default() }
     }
@@ -85,7 +85,7 @@ impl Choosing {
 
     /// Drops the goal. The caller has stopped its circuit.
     pub fn restart(&mut self) {
-        self.enter(Stage::Free);
+        self.enter(Activity::Free);
         if let Some((name, chooser)) = self.name.zip(self.chooser.take()) {
             self.memories.insert(0, (name, chooser.memory().clone()));
             self.memories.truncate(GOALS_REMEMBERED);
@@ -93,8 +93,8 @@ impl Choosing {
         self.refusal = None;
     }
 
-    pub fn enter(&mut self, stage: Stage) {
-        if let Stage::Scouting { challenges, .. } = std::mem::replace(&mut self.stage, stage) {
+    pub fn enter(&mut self, activity: Activity) {
+        if let Activity::Scouting { challenges, .. } = std::mem::replace(&mut self.activity, activity) {
             self.spent.extend(challenges.iter().map(|challenge| challenge.nonce));
         }
     }
@@ -109,22 +109,22 @@ impl Choosing {
 
     /// The relays of a circuit that waits to be built.
     pub fn drawn(&self) -> &[Entry] {
-        if let Stage::Drawn { hops, .. } = &self.stage { &hops[..] } else { &[] }
+        if let Activity::Drawn { hops, .. } = &self.activity { &hops[..] } else { &[] }
     }
 
     /// Lets a request whose circuit is gone be made again at once.
     pub fn rerouted(&mut self) {
-        if let Stage::Asking { asks, until, .. } = &mut self.stage {
+        if let Activity::Asking { asks, until, .. } = &mut self.activity {
             (*asks, *until) = (0, Stamp::default());
         }
     }
 
     pub fn awaits(&self, nonce: u32) -> bool {
-        matches!(self.stage, Stage::Asking { nonce: ours, .. } if ours == nonce)
+        matches!(self.activity, Activity::Asking { nonce: ours, .. } if ours == nonce)
     }
 
     pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let Stage::Scouting { challenges, .. } = &mut self.stage else { return };
+        let Activity::Scouting { challenges, .. } = &mut self.activity else { return };
         for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
             let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
             out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
@@ -133,7 +133,7 @@ impl Choosing {
     }
 
     pub fn scout_answered(&mut self, datagram: &[u8], now: Stamp) {
-        if let (Stage::Scouting { challenges, .. }, Some(chooser)) = (&mut self.stage, &mut self.chooser)
+        if let (Activity::Scouting { challenges, .. }, Some(chooser)) = (&mut self.activity, &mut self.chooser)
             && let Some(answer) = Answer::decode(datagram)
             && let Some(challenge) = challenges.iter_mut().find(|challenge| challenge.nonce == answer.nonce)
             && let Some(sent) = challenge.sent
