@@ -99,3 +99,20 @@ fn an_instances_death_costs_only_the_requests_that_went_to_it_and_holds_none_for
     let fault = &waits.faults[0];
     assert!(fault.unanswered > 0 && fault.refused == 0 && fault.held_max_ms < Some(3_000.0), "{fault:?}");
 }
+
+#[test]
+fn clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory() {
+    let mut world = small("leader-loss");
+    world.settings.duration_s = 45.0;
+    let easy = Policy { never: "FJ".parse().unwrap(), never_twice: false };
+    world.clients.iter_mut().for_each(|client| (client.policy, client.endpoint) = (easy, None));
+    let cut = |bureau| {
+        let from = Some(Node::Directory(Which::All));
+        Event { at_s: 0.0, action: Action::Cut { node: Node::Endpoint(bureau), from, one_way: false } }
+    };
+    world.events = (0..world.endpoints.len()).step_by(2).map(cut).collect();
+    let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
+    assert_eq!(report.broken_promises, [""; 0]);
+    let (before, after) = (share_proved(&report, 0..20), share_proved(&report, 33..45));
+    assert!(before > 0.8 && after > 0.95 * before, "{before} {after}");
+}

@@ -1,5 +1,7 @@
 //! Moving to another bureau, or to another instance of the same.
 
+use std::time::Duration;
+
 use alibi_base::{Peer, PublicKey, Stamp};
 use alibi_onion::RELAYS;
 use alibi_onion::client::Route;
@@ -20,6 +22,10 @@ use crate::chooser::Choice;
 
 /// A circuit's relays, as they were drawn.
 type Way = (Box<[Entry; RELAYS]>, Choice);
+
+/// Once this many instances have declined a lease within this time, the directory is taken to be down for all.
+const MOST_LEASELESS: usize = 3;
+const LEASELESS_FOR: Duration = Duration::from_secs(30);
 
 /// The streams that are open or opening.
 #[derive(Default)]
@@ -153,6 +159,37 @@ impl Core {
         !self.circuits.iter().any(was_heard)
             && self.prospects.silent(endpoint, errand)
             && errand.current == Some(endpoint)
+    }
+
+    /// Takes word that an instance cannot read the directory. Her circuits stay, since the directory may be down for all.
+    pub(super) fn lease_declined(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+        self.leaseless.retain(|(key, at)| *key != endpoint && turn.now < *at + LEASELESS_FOR);
+        self.leaseless.push((endpoint, turn.now));
+    }
+
+    pub(super) fn gives_no_lease(&self, endpoint: PublicKey) -> bool {
+        self.leaseless.iter().any(|(key, _)| *key == endpoint)
+    }
+
+    /// The instances that are worth asking for a lease which others have declined.
+    pub(super) fn others_to_ask(&self, now: Stamp) -> Vec<PublicKey> {
+        let mut others = self.ranked_bureaus(now);
+        others.retain(|key| !self.gives_no_lease(*key) && self.leaseless.len() < MOST_LEASELESS);
+        others
+    }
+
+    /// Takes word that an instance can read the directory. If the one in hand could not, it is cut off, and is left.
+    pub(super) fn lease_given(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+        let errand = errand!(self, turn.now);
+        let Some(current) = errand.current.filter(|key| *key != endpoint && self.gives_no_lease(*key)) else {
+            return self.leaseless.clear();
+        };
+        self.leaseless.retain(|(key, _)| *key != endpoint);
+        let passed: Vec<_> = self.leaseless.iter().filter(|(key, _)| self.prospects.silent(*key, errand)).collect();
+        if passed.iter().any(|(key, _)| *key == current) {
+            let way = self.way_that_served(turn.now);
+            self.leave_instance(current, way, turn);
+        }
     }
 
     /// The relays of a circuit that has passed its probes. An exit that feigns silence can keep her so only once.

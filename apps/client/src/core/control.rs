@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::chooser::Ending as Left;
-use alibi_base::codec;
+use alibi_base::{PublicKey, codec};
 use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
 use alibi_protocol::service::ServiceList;
@@ -30,7 +30,10 @@ impl Core {
     /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail.
     pub(super) fn control(&self) -> Option<usize> {
         let open = self.circuits.iter().enumerate().filter(|(_, circuit)| circuit.is_open());
-        open.min_by_key(|(_, circuit)| (circuit.health.is_silent(), circuit.role)).map(|(index, _)| index)
+        open.min_by_key(|(_, circuit)| {
+            (circuit.health.is_silent(), self.gives_no_lease(circuit.endpoint), circuit.role)
+        })
+        .map(|(index, _)| index)
     }
 
     /// Handles the circuits' events. Returns whether any of them calls for more decisions.
@@ -102,6 +105,7 @@ impl Core {
                 if !self.leases.answered(&lease, turn) {
                     return;
                 }
+                self.lease_given(self.circuits[index].endpoint, turn);
                 for index in [Role::Standby, Role::Active].map(|role| self.in_role(role)).into_iter().flatten() {
                     if let Some(hop) =
                         self.circuits[index].relays.iter().position(|relay| lease.unlisted.contains(relay))
@@ -115,7 +119,10 @@ impl Core {
                 self.leases.come_back(at);
                 self.progress.ask_at = at;
             }
-            Down::NoLease { nonce } => self.leases.declined(nonce, turn),
+            Down::NoLease { nonce } => {
+                self.leases.declined(nonce, turn);
+                self.lease_declined(self.circuits[index].endpoint, turn);
+            }
             Down::Plan { nonce, answer } if self.progress.awaits(nonce) => {
                 match answer.map(|answer| answer.check(|head| turn.shared.verify(head))) {
                     // One that the snapshot does not bear out is as good as lost.
@@ -286,7 +293,7 @@ impl Core {
 
     /// Dials while no circuit is open, and otherwise closes those that are of no more use.
     pub(super) fn keep_control(&mut self, turn: &mut Turn) {
-        let Some(control) = self.control() else { return self.dial(turn) };
+        let Some(control) = self.control() else { return self.dial(&self.ranked_bureaus(turn.now), turn) };
         self.send_feedback(turn);
         self.dialer.stale |= turn.reached(self.contacts_due + CONTACTS_LIFE);
         if self.dialer.stale && turn.reached(self.contacts_due) {
@@ -301,9 +308,12 @@ impl Core {
                 self.leases.is_doubted() || has_failed || matches!(self.progress.activity, Activity::Asking { .. });
             // A slow log or planner makes it seem silent too, until its first probe is back.
             if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.lateness.get()) {
-                self.dial(turn);
+                self.dial(&self.ranked_bureaus(turn.now), turn);
             }
             return;
+        }
+        if self.gives_no_lease(self.circuits[control].endpoint) && !self.others_to_ask(turn.now).is_empty() {
+            return self.dial(&self.others_to_ask(turn.now), turn);
         }
         let answers_due = self.leases.is_asking() || self.dialer.stale && self.contacts_due > turn.now;
         for (_, circuit) in self.circuits.iter_mut().enumerate().filter(|(index, _)| *index != control) {
@@ -314,12 +324,12 @@ impl Core {
         }
     }
 
-    fn dial(&mut self, turn: &mut Turn) {
+    fn dial(&mut self, bureaus: &[PublicKey], turn: &mut Turn) {
         if !self.may_set_up(turn) {
             return;
         }
         let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| circuit.relays);
-        let (policy, bureaus) = (&self.profile.policy, &self.ranked_bureaus(turn.now));
+        let policy = &self.profile.policy;
         let call =
             Call { from: Some(self.watch.position().disc.centre), policy, bureaus, ipv6_only: self.link.is_ipv6() };
         // A client that asks for nothing has no use for the network.

@@ -84,6 +84,8 @@ pub struct Core {
     pace: Option<Duration>,
     status: Status,
     contacts_due: Stamp,
+    /// The instances that have lately said that they cannot read the directory, and when they said so.
+    leaseless: Vec<(PublicKey, Stamp)>,
     phase: Phase,
     /// Whether offers have stopped waiting.
     abandoned: bool,
@@ -146,6 +148,7 @@ impl Core {
             pace: None,
             status: Status::Waiting(now + payload::PATIENCE),
             contacts_due: now,
+            leaseless: Vec::new(),
             phase: Phase::Open,
             abandoned: false,
             wake: now,
