@@ -21,7 +21,7 @@ from pathlib import Path
 
 from faults import Faults
 from findings import Findings, Json, read_lines
-from network import PLACE, Network, await_true
+from network import Network, await_true
 from receipts import check_receipts
 from restores import Restores
 
@@ -50,6 +50,7 @@ class Send:
 
 class Service(socketserver.StreamRequestHandler):
     received: defaultdict[str, list[tuple[float, str]]] = defaultdict(list)  # noqa: RUF012
+    slow_share = SLOW_SHARE
 
     def handle(self) -> None:
         try:
@@ -58,7 +59,7 @@ class Service(socketserver.StreamRequestHandler):
             return
         self.received[message.partition(" ")[0]].append((time.monotonic(), message))
         draw = random.Random(message)
-        time.sleep(draw.uniform(0, SLOW_S) if draw.random() < SLOW_SHARE else 0)
+        time.sleep(draw.uniform(0, SLOW_S) if draw.random() < self.slow_share else 0)
         with contextlib.suppress(ConnectionError):
             self.wfile.write(digest(message).encode())
 
@@ -98,10 +99,10 @@ def export(network: Network, name: str, findings: Findings, *scope: str) -> list
     return list(read_lines(path)) if path.exists() else None
 
 
-def edit(network: Network, stop: threading.Event, findings: Findings) -> dict[str, Json]:
+def edit(network: Network, stop: threading.Event, findings: Findings, every_s: float = 3) -> dict[str, Json]:
     """Audits during the faults, and returns every receipt that was ever seen."""
     seen: dict[str, Json] = {}
-    while not stop.wait(3):
+    while not stop.wait(every_s):
         receipts = export(network, "interim.jsonl", findings)
         if receipts is not None:
             (network.folder / "interim.jsonl").unlink()
@@ -184,7 +185,21 @@ def check_searches(network: Network, receipts: list[Json], findings: Findings) -
     findings.counts["days of receipts"] = len({receipt["date"] for receipt in receipts})
 
 
-def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, Json], findings: Findings) -> None:
+def check(
+    network: Network,
+    names: list[str],
+    sends: list[Send],
+    outages: list[tuple[float, float]],
+    seen: dict[str, Json],
+    findings: Findings,
+) -> None:
+    def empty_outbox(name: str) -> None:
+        await_true(f"{name} can send again", lambda: network.run("doctor", "--home", name).returncode == 0)
+
+    with ThreadPoolExecutor(len(names)) as pool:
+        list(pool.map(empty_outbox, names))
+    with (network.folder / "sends.jsonl").open("w") as file:
+        file.writelines(json.dumps(asdict(send) | {"message": digest(send.message)}) + "\n" for send in sends)
     receipts = export(network, "receipts.jsonl", findings) or []
     verdicts = check_receipts(receipts, findings)
     for key, receipt in seen.items():
@@ -203,18 +218,14 @@ def check(network: Network, sends: list[Send], faults: Faults, seen: dict[str, J
     check_searches(network, receipts, findings)
     check_snapshots(sends, by_story, findings)
     for send in sends:
-        check_send(send, by_story[send.story], faults.outages, findings)
+        check_send(send, by_story[send.story], outages, findings)
     findings.require(not network.crashed, "no node ends by itself", network.crashed)
-    findings.counts.update(faults.done)
 
 
 def drive(network: Network, options: argparse.Namespace) -> Findings:
     findings, stop = Findings(), threading.Event()
-    network.run("admin", "add-editor", "editor", "--all-stories", "--out", "editor", check=True)
     names = [f"reporter-{number}" for number in range(options.reporters)]
-    for name in names:
-        invitation = network.run("admin", "invite", name, check=True).stdout.strip()
-        network.run("join", invitation, "--home", name, "--at", PLACE, "--fixed", "--never", "WS", check=True)
+    network.enrol(names)
     faults = Restores(network, options.seed, findings) if options.restores else Faults(network, options.seed)
     network.recover()
     with ThreadPoolExecutor(len(names) + 1) as pool:
@@ -228,14 +239,8 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
         finally:
             stop.set()
         sends = list(itertools.chain.from_iterable(reporter.result() for reporter in reporters))
-
-        def empty_outbox(name: str) -> None:
-            await_true(f"{name} can send again", lambda: network.run("doctor", "--home", name).returncode == 0)
-
-        list(pool.map(empty_outbox, names))
-    with (network.folder / "sends.jsonl").open("w") as file:
-        file.writelines(json.dumps(asdict(send) | {"message": digest(send.message)}) + "\n" for send in sends)
-    check(network, sends, faults, editor.result(), findings)
+    check(network, names, sends, faults.outages, editor.result(), findings)
+    findings.counts.update(faults.done)
     if isinstance(faults, Restores):
         faults.restore_the_log()
     return findings

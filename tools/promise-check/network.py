@@ -29,10 +29,19 @@ def port_of(name: str) -> int:
     return int(name.rsplit("-", 1)[1])
 
 
+def is_set(ip: str, gauge: str, port: int) -> bool:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with direct.open(f"http://{ip}:{port}/metrics", timeout=2) as reply:
+            return f"alibi_replica_{gauge} 1" in reply.read().decode()
+    except OSError:
+        return False
+
+
 class Network:
-    def __init__(self, program: Path, folder: Path) -> None:
+    def __init__(self, program: Path, folder: Path, ip: str | None = None) -> None:
         self.program, self.folder = program, folder
-        self.ip = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{random.randrange(1, 255)}"
+        self.ip = ip or f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{random.randrange(1, 255)}"
         self.homes = folder / "alibi-network" / "hosts" / self.ip
         self.commands: dict[str, list[str]] = {}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
@@ -55,18 +64,28 @@ class Network:
         )
         self.run("init", "layout.toml", check=True)
         self.learn_homes()
+        self.add_volunteers()
+        self.recover()
+        await_true("all is well", lambda: f"{VOLUNTEERS} volunteer relays" in self.run("status").stdout)
+
+    def add_volunteers(self) -> None:
         for port in range(7500, 7500 + VOLUNTEERS):
             self.commands[f"volunteer-{port}"] = (
                 f"relay --home volunteer-{port} --listen {self.ip}:{port} --place {PLACE} --rate-mbit 1000 "
                 "--network alibi-network/network.toml"
             ).split()
-        self.recover()
-        await_true("all is well", lambda: f"{VOLUNTEERS} volunteer relays" in self.run("status").stdout)
 
     def learn_homes(self) -> None:
         for home in sorted(self.homes.iterdir()):
             program, port = home.name.split("-")
             self.commands[home.name] = [program, "--home", str(home), "--metrics", f"{self.ip}:{port}"]
+
+    def enrol(self, reporters: list[str]) -> None:
+        """Also makes an editor of all stories."""
+        self.run("admin", "add-editor", "editor", "--all-stories", "--out", "editor", check=True)
+        for name in reporters:
+            invitation = self.run("admin", "invite", name, check=True).stdout.strip()
+            self.run("join", invitation, "--home", name, "--at", PLACE, "--fixed", "--never", "WS", check=True)
 
     def kill(self, *names: str) -> None:
         """Freezes them all first, so that none outlives another."""
@@ -99,12 +118,7 @@ class Network:
         self.start(name)
 
     def is_set(self, gauge: str, name: str) -> bool:
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        try:
-            with direct.open(f"http://{self.ip}:{port_of(name)}/metrics", timeout=2) as reply:
-                return f"alibi_replica_{gauge} 1" in reply.read().decode()
-        except OSError:
-            return False
+        return is_set(self.ip, gauge, port_of(name))
 
     def recover(self) -> None:
         """Starts and resumes every node, and waits until no replica's disk counts as lost."""

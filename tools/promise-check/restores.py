@@ -7,8 +7,15 @@ from faults import Faults
 from findings import Findings, read_lines
 from network import DIRECTORY, PLACE, SHARDS, Network, await_true
 
-ADDED_SHARD = [7120, 7121, 7122]
 HELD = [word for reporter in range(6) for word in ("--story", f"m{reporter}-0")]
+
+
+def add_shard(network: Network, first_port: int) -> None:
+    addresses = [f"{network.ip}:{first_port + number}" for number in range(3)]
+    (network.folder / "more.toml").write_text(f"log_shards = [{addresses}]\n")
+    network.run("admin", "add", "more.toml", check=True)
+    network.learn_homes()
+    network.recover()
 
 
 class Restores(Faults):
@@ -32,11 +39,7 @@ class Restores(Faults):
         self.admin("resurvey", "tower", PLACE, "--steady", str(self.rounds % 2 == 0).lower())
         network.run("retention", "hold", f"case-{self.rounds}", *HELD, check=True)
         if self.rounds == 1:
-            addresses = [f"{network.ip}:{port}" for port in ADDED_SHARD]
-            (network.folder / "more.toml").write_text(f"log_shards = [{addresses}]\n")
-            self.admin("add", "more.toml")
-            network.learn_homes()
-            network.recover()
+            add_shard(network, 7120)
 
     def round(self) -> None:
         network, require = self.network, self.findings.require
