@@ -30,6 +30,8 @@ apart, but triples the disk and needs a protocol between them. The layout must n
 
 ## A dead shard
 
+Sessions no longer move: [any shard saves any run](stand-in-shards.md). This is how they did.
+
 Moving at once would stop payload whenever the whole log is down, which the outbox otherwise rides out. So the new session takes over only
 when its opening is saved. The first version left its circuits at the move, since a context names its session. That would have had half
 of all clients build at once, so contexts are now sealed anew, and a round trip in flight ends in the session in which it left.
