@@ -91,3 +91,26 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
     let receipts = audit(&bureau.network, "leak").0.len();
     assert!(receipts < bytes.len() / PIECE_BYTES * 3 / 2, "it did not resume: {receipts} receipts");
 }
+
+#[test]
+fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_dead() {
+    let mut network = Network::start();
+    add_endpoint(&mut network, "paris", 2, &format!("services.echo.address = \"{}\"", echo_service()));
+    // Her key picks her instance, so among eight some have the dead one.
+    let reporters = Vec::from_iter((0..8).map(|number| format!("reporter-{number}")));
+    for reporter in &reporters {
+        network.join(reporter);
+        network.send(reporter, "harbour", "before").ok();
+    }
+    network.kill("endpoint-7400");
+    let send = |reporter: &String| {
+        let start = Instant::now();
+        network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
+        start.elapsed()
+    };
+    let times: Vec<_> = std::thread::scope(|scope| {
+        let sending = Vec::from_iter(reporters.iter().map(|reporter| scope.spawn(move || send(reporter))));
+        sending.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(times.iter().all(|time| *time < Duration::from_secs(3)), "{times:?}");
+}
