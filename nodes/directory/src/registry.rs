@@ -56,8 +56,10 @@ impl Reminder {
     async fn remind_unheard(self, replica: Replica<State>) {
         loop {
             tokio::time::sleep(REMIND_EVERY).await;
-            if replica.leading().is_ok() {
-                self.send(&replica.local(|state| state.listing.unheard()).unwrap_or_default());
+            // Each replica that is in touch asks, since a volunteer's list of them may lack the leader.
+            let unheard = replica.local(|state| state.listing.unheard()).unwrap_or_default();
+            if !unheard.is_empty() && replica.status().has_quorum {
+                self.send(&unheard);
             }
         }
     }
