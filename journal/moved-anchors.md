@@ -127,3 +127,12 @@ Whoever can pad every way can also silence that witness, which always hid more f
 
 - **Instances vouched for each other.** Going by "those that answer" let instances that were moved together start while their only far witness was cut off.
 - **A steady witness's excuse ran out.** Once its new times were remembered it saw no rise, and its neighbours that were not steady stopped. They now keep what it has owned to.
+- **A moved witness left its mark.** Its neighbours learned its short times, and stopped once it was home again. A time that beats light is no longer learned.
+- **A start beside a dead witness** took 2 s, by when clients had backed off: offers waited up to 4.8 s. The first check now waits only for answers that could still be
+  too soon, and the second does without a witness after 300 ms. Offers wait 1.6 s at most.
+
+## What 2 ms at a bureau costs
+
+The `outages` world starts a hijack in the same second, which had been counted too. Without it, five seeds at scale 0.03 on real processes gave 2.5 to 4.4 s from offer to saved at p99.9,
+and a p99 of 2.4 s, as with no fault. The longest were 2.7, 2.7, 2.8, 8.0 and 14.6 s. No anchor is involved: in the run that was traced, the delay took the last of one client's slack, and her offers
+were held until she had found another circuit. The hijack alone held another client's for 5.2 s.

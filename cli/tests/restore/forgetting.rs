@@ -40,6 +40,14 @@ impl Network {
         switch.delay(MAST, FROM_WARSAW_MS);
     }
 
+    #[track_caller]
+    fn await_return_without_the_mast(&self) {
+        self.await_suspended(&["mast"]);
+        self.send("ana", "harbour", "the bureau is back by itself").ok();
+        // The anchors note their return within half a second.
+        std::thread::sleep(Duration::from_secs(1));
+    }
+
     /// Waits until these anchors are suspended, and nothing else is wrong.
     #[track_caller]
     pub fn await_suspended(&self, names: &[&str]) {
@@ -66,13 +74,12 @@ fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_dis
 
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
-    network.await_suspended(&["mast"]);
-    network.send("ana", "harbour", "the bureau is back by itself").ok();
+    network.await_return_without_the_mast();
 
     network.stop("directory");
     ["relay-7300", "relay-7301", "endpoint-7400"].iter().for_each(|name| network.restart(name));
     network.restore(&["backup", "--group", "directory"]);
-    network.await_suspended(&["mast"]);
+    network.await_return_without_the_mast();
 
     network.stop("directory");
     network.kill("relay-7300");

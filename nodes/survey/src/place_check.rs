@@ -21,7 +21,7 @@ use alibi_records::roster::Role;
 use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 
-use crate::places::rtt_us;
+use crate::places::{longest_too_soon_us, rtt_us};
 use crate::witness::{Certainty, Heard, SILENCE, Witness};
 
 /// How long a confirmation lasts, and so how long an anchor that is moved while it runs can go on.
@@ -138,6 +138,8 @@ impl PlaceCheck {
             let mut witness = before.remove(&peer.key).unwrap_or_else(|| Witness::new(peer));
             (witness.peer, witness.listed) = (peer, listed.map(|entry| entry.circuit_key));
             witness.remembered_us = known.map(|known| known.1);
+            witness.too_soon_us =
+                view.roster.surveyed(&self.own).and_then(|own| longest_too_soon_us(own.distance(surveyed)));
             self.witnesses.insert(peer.key, witness);
             places.push((self.claimed.approx_distance_m(surveyed.centre), surveyed.centre, peer.key));
         }

@@ -45,6 +45,8 @@ pub(crate) struct Witness {
     pub peer: Peer,
     pub listed: Option<CircuitKey>,
     pub remembered_us: Option<u32>,
+    /// An answer within this time shows that one of the two is misplaced, and is no standard for later ones.
+    pub too_soon_us: Option<u32>,
     pub asked: Option<Stamp>,
     pub heard: Heard,
     /// The run of it whose late answers count. A later run must first be listed, since it may be the one that moved.
@@ -82,9 +84,21 @@ struct Lesson {
 
 impl Witness {
     pub fn new(peer: Peer) -> Self {
-        let (listed, remembered_us, asked, heard) = Default::default();
+        let (listed, remembered_us, too_soon_us, asked, heard) = Default::default();
         let (run, unanswered_since, late_in_a_row, latest_us, lesson) = Default::default();
-        Self { peer, listed, remembered_us, asked, heard, run, unanswered_since, late_in_a_row, latest_us, lesson }
+        Self {
+            peer,
+            listed,
+            remembered_us,
+            too_soon_us,
+            asked,
+            heard,
+            run,
+            unanswered_since,
+            late_in_a_row,
+            latest_us,
+            lesson,
+        }
     }
 
     pub fn ask(&mut self, now: Stamp) {
@@ -94,7 +108,7 @@ impl Witness {
 
     pub fn answered(&mut self, sent: Stamp, rtt_us: u32, answer: &Answer, own: Certainty) {
         let run = CircuitKey(answer.circuit_key);
-        if own.learns && self.listed == Some(run) {
+        if own.learns && self.listed == Some(run) && self.too_soon_us < Some(rtt_us) {
             self.lesson.take(sent, rtt_us);
             if own.settled {
                 self.lesson.follow(sent, rtt_us);

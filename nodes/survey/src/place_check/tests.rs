@@ -236,6 +236,15 @@ fn a_lone_witness_that_restarted_elsewhere_does_not_stop_an_honest_anchor() {
 }
 
 #[test]
+fn a_witness_that_answered_too_soon_for_a_while_leaves_no_standard_behind() {
+    let mut scene = Scene::new(&[WORLD[0], WORLD[10]]);
+    for place in [WORLD[0], WORLD[10]] {
+        scene.go(1, place);
+        assert_eq!(scene.run(20, |_| 0), 200);
+    }
+}
+
+#[test]
 fn neither_a_cut_nor_the_objector_s_death_clears_a_moved_anchor() {
     let mut scene = Scene::new(&[WORLD[0], WORLD[3], WORLD[14]]);
     scene.go(0, MOROCCO);
