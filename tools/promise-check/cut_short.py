@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Kills the endpoint while it writes to a slow service, which must not take a part of the message for the whole."""
+"""Kills the endpoint as it connects or writes to a service, which must not take a part of the message for the whole."""
 
 import argparse
 import socket
@@ -10,9 +10,10 @@ import time
 from pathlib import Path
 
 from findings import Findings
-from network import PLACE, Network
+from network import Network, await_true
 
 MESSAGE = "x" * 65_000
+ENDPOINT = "endpoint-7400"
 
 
 def slow_listener() -> socket.socket:
@@ -26,21 +27,47 @@ def slow_listener() -> socket.socket:
     return listener
 
 
-def check(network: Network, findings: Findings) -> None:
-    listener = slow_listener()
-    network.found(listener.getsockname()[1])
-    invitation = network.run("admin", "invite", "reporter", check=True).stdout.strip()
-    network.run("join", invitation, "--home", "reporter", "--at", PLACE, "--fixed", "--never", "WS", check=True)
+def is_connecting(port: int) -> bool:
+    return f":{port:04X} 02 " in Path("/proc/net/tcp").read_text()
+
+
+def kill_while_it_writes(network: Network, listener: socket.socket) -> socket.socket:
     with subprocess.Popen([network.program, "send", "--home", "reporter", MESSAGE], cwd=network.folder) as send:
         connection, _ = listener.accept()
         time.sleep(0.5)
-        network.kill("endpoint-7400")
+        network.kill(ENDPOINT)
         send.kill()
-    try:
-        length = len(connection.makefile("rb").read())
-        findings.require(length == len(MESSAGE), "a message that ends cleanly is whole", f"{length} bytes")
-    except ConnectionResetError:
-        findings.counts["messages ended by a reset"] += 1
+    return connection
+
+
+def kill_as_it_connects(network: Network, listener: socket.socket) -> socket.socket:
+    """A full queue delays the handshake, which the kernel then finishes while the endpoint is paused."""
+    listener.listen(0)
+    with (
+        socket.create_connection(listener.getsockname()),
+        subprocess.Popen([network.program, "send", "--home", "reporter", MESSAGE], cwd=network.folder) as send,
+    ):
+        await_true("the endpoint connects", lambda: is_connecting(listener.getsockname()[1]))
+        network.pause(ENDPOINT)
+        listener.accept()
+        connection, _ = listener.accept()
+        network.kill(ENDPOINT)
+        send.kill()
+    return connection
+
+
+def check(network: Network, findings: Findings) -> None:
+    listener = slow_listener()
+    network.found(listener.getsockname()[1])
+    network.enrol(["reporter"])
+    for kill in (kill_while_it_writes, kill_as_it_connects):
+        network.recover()
+        await_true("all is well", lambda: network.run("status").returncode == 0)
+        try:
+            length = len(kill(network, listener).makefile("rb").read())
+            findings.require(length == len(MESSAGE), "a message that ends cleanly is whole", (kill.__name__, length))
+        except ConnectionResetError:
+            findings.counts["messages ended by a reset"] += 1
 
 
 def main() -> int:
