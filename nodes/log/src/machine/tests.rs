@@ -242,6 +242,28 @@ async fn an_index_finds_exactly_what_a_scan_does() {
 }
 
 #[tokio::test]
+async fn no_reader_of_a_growing_segment_waits_for_another() {
+    let (mut log, mut rng) = (new_log(Limits::FORMAT_1).await, StdRng::seed_from_u64(0));
+    let (dictionaries, mut held) = (Arc::<crate::store::Dictionaries>::default(), Vec::new());
+    for exit in 0..20 {
+        let runs: Vec<_> =
+            (0..50).map(|client| context(client, exit)).map(|it| (it.clone(), run(&it, &mut rng))).collect();
+        log.apply(append(&log, Day(1), &runs)).unwrap();
+        let (done, pages) = mpsc::channel();
+        for reader in 0..10 {
+            let (mut view, size, done) = (log.view(dictionaries.clone()), log.head().size, done.clone());
+            std::thread::spawn(move || done.send(view.page(&story(reader % 5), size, Cursor::default()).unwrap()).ok());
+        }
+        for _ in 0..10 {
+            let page = pages.recv_timeout(std::time::Duration::from_secs(20)).expect("a reader is stuck");
+            assert_eq!(page.records.len(), 10 * (usize::from(exit) + 1));
+        }
+        // As a reader does that is still at work when the segment grows.
+        held.push(dictionaries.get(&log.files, &log.state.segments[0]).unwrap());
+    }
+}
+
+#[tokio::test]
 async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
     let (mut log, mut rng, context) = (new_log(SMALL).await, StdRng::seed_from_u64(0), context(1, 1));
     let mut old_run = || {

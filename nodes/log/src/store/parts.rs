@@ -10,7 +10,7 @@ use alibi_proof::{Disc, Policy};
 use alibi_records::receipts::{Anchor, Context, Hop, Session};
 use alibi_replica::Files;
 use foldhash::HashMap;
-use parking_lot::{ArcRwLockReadGuard, RawRwLock, RwLock, RwLockUpgradableReadGuard};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ pub enum Part {
 }
 
 /// The reading side: parts by number.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Dictionary {
     /// Each with its hash once needed, if it is a context.
     parts: Vec<(Part, OnceLock<Hash>)>,
@@ -108,7 +108,7 @@ pub fn assemble(number: u32, part: impl Fn(u32) -> io::Result<Part>) -> io::Resu
 }
 
 /// The dictionaries that were read lately. A segment only grows, so none goes stale.
-pub struct Dictionaries(Cache<u64, Arc<RwLock<Dictionary>>>);
+pub struct Dictionaries(Cache<u64, Arc<Mutex<Arc<Dictionary>>>>);
 
 impl Default for Dictionaries {
     fn default() -> Self {
@@ -117,16 +117,15 @@ impl Default for Dictionaries {
 }
 
 impl Dictionaries {
-    /// A dictionary with at least this much of the segment.
-    pub fn get(&self, files: &Files, segment: &Segment) -> io::Result<ArcRwLockReadGuard<RawRwLock, Dictionary>> {
+    /// A dictionary with at least this much of the segment. It holds no lock, since its reader will wait for shared
+    /// threads: one that must grow while it is in use is copied.
+    pub fn get(&self, files: &Files, segment: &Segment) -> io::Result<Arc<Dictionary>> {
         let shared = self.0.get_or_insert_with(&segment.leaves.start, || io::Result::Ok(Arc::default()))?;
-        let dictionary = shared.upgradable_read();
-        if dictionary.bytes < segment.parts_bytes {
-            RwLockUpgradableReadGuard::upgrade(dictionary).catch_up(files, segment)?;
-        } else {
-            drop(dictionary);
+        let mut newest = shared.lock();
+        if newest.bytes < segment.parts_bytes {
+            Arc::make_mut(&mut newest).catch_up(files, segment)?;
         }
-        Ok(shared.read_arc())
+        Ok(newest.clone())
     }
 }
 

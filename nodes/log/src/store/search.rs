@@ -1,12 +1,11 @@
 //! Finding the records of one segment that a filter takes: by its index if it has one yet, and else by a scan.
 
 use std::io;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use alibi_base::Hash;
 use alibi_records::receipts::Context;
 use alibi_replica::Files;
-use parking_lot::{ArcRwLockReadGuard, RawRwLock};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -30,7 +29,7 @@ pub struct Search<'a> {
 
 enum Contexts {
     Indexed(Index),
-    Whole(ArcRwLockReadGuard<RawRwLock, Dictionary>),
+    Whole(Arc<Dictionary>),
 }
 
 /// What was found in one tile.
