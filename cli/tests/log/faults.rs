@@ -245,3 +245,34 @@ async fn a_shard_that_fills_under_load_stops_growing_and_each_of_its_replicas_ca
     let told = writers.finish().await;
     assert_eq!(room.read(&room.editor, &Filter::default()).await.unwrap(), told);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_goes_on_in_another_shard_once_its_own_is_full() {
+    let mut room = Newsroom::start().await;
+    room.rig.add_shard(1).await.unwrap();
+    let mut reporter = room.reporter("story", never(&["RU"])).await;
+    room.save(&reporter.open()).await;
+    room.save(&reporter.run(room.snapshot, [true])).await;
+    room.rig.logs.retain(|(shard, _), _| *shard != 0);
+    for number in 0..REPLICAS {
+        std::fs::write(room.rig.log_home(0, number).path().join("node.toml"), "full_gb = 1e-7").unwrap();
+        room.rig.start_log(0, number).unwrap();
+    }
+    let is_full = async || (room.rig.directory.view().roster.open_shards() == [1]).then_some(());
+    eventually("the shard to be full", is_full).await.unwrap();
+
+    let leader = room.rig.log_peer(1, room.rig.leader(1).await.unwrap()).unwrap();
+    let operator = Node::caller(&room.rig.operator, leader.address).unwrap();
+    let proved = async || operator.call(leader, &GetStatus, PATIENCE).await.unwrap().unwrap().totals.proved;
+    // The first runs may leave before the endpoint has found the other shard prompt.
+    for _ in 0..100 {
+        if proved().await == 0 {
+            room.save(&reporter.run(room.snapshot, [true])).await;
+        }
+    }
+    let before = proved().await;
+    room.save(&reporter.run(room.snapshot, [true; 3])).await;
+    assert_eq!(proved().await, before + 3);
+    room.save(&reporter.close()).await;
+    room.alibi("audit --home editor", 0);
+}

@@ -94,3 +94,21 @@ impl Caller {
         self.errands.iter().any(|(token, saving)| *saving == Some(run) && token.strong_count() > 0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_is_being_saved_only_while_its_errand_lasts_and_errands_are_bounded() {
+        let (sender, contexts, landmarks, errands) = Default::default();
+        let mut caller = Caller { key: PublicKey([1; 32]), guest: false, sender, contexts, landmarks, errands };
+        let (run, other) = (RunId([1; 16]), RunId([2; 16]));
+        let saving = caller.errand(Some(run));
+        assert!(caller.is_saving(run) && !caller.is_saving(other));
+        let rest = Vec::from_iter(std::iter::from_fn(|| caller.errand(None)));
+        assert_eq!(rest.len(), MAX_ERRANDS - 1);
+        drop(saving);
+        assert!(!caller.is_saving(run) && caller.errand(Some(run)).is_some());
+    }
+}
