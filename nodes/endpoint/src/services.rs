@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
 use alibi_stream::{Bell, Streams, end_cleanly};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, ToSocketAddrs};
+use tokio::net::{TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -82,12 +83,22 @@ impl Services {
 /// Until [`end_cleanly`], losing the connection resets it, so a service never takes part of a message for the whole.
 pub async fn connect(address: impl ToSocketAddrs) -> Result<TcpStream, Failure> {
     let connected = async {
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        stream.set_zero_linger()?;
-        stream.set_nodelay(true)?;
-        io::Result::Ok(stream)
+        for address in lookup_host(address).await.ok()? {
+            if let Ok(stream) = connect_to(address).await {
+                return Some(stream);
+            }
+        }
+        None
     };
-    connected.await.map_err(|_| Failure::Unreachable)
+    timeout(CONNECT_TIMEOUT, connected).await.ok().flatten().ok_or(Failure::Unreachable)
+}
+
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // The kernel may finish the handshake although this process never runs again.
+    socket.set_zero_linger()?;
+    socket.set_nodelay(true)?;
+    socket.connect(address).await
 }
 
 async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
@@ -163,5 +174,13 @@ mod tests {
         assert_eq!(over, Reply::Failed(Failure::ReplyTooLarge));
         let listed = vec!["framed".to_owned(), "plain".to_owned()];
         assert_eq!(ask(&services, &address, b"").await, Reply::Failed(Failure::Unlisted { listed }));
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_is_given_up_as_it_opens_is_reset_and_not_an_empty_message() {
+        let service = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(futures_util::FutureExt::now_or_never(connect(service.local_addr().unwrap())).is_none());
+        let read = io::Read::read(&mut service.accept().unwrap().0, &mut [0]);
+        assert_eq!(read.map_err(|error| error.kind()), Err(io::ErrorKind::ConnectionReset));
     }
 }
