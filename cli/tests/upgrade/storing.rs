@@ -1,9 +1,10 @@
 //! Has a release store one of everything, for `opening` to read.
 
-use std::fs;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::{fs, io};
 
-use crate::common::{FAR, Network, eventually};
+use crate::common::{FAR, Network, Ran, eventually};
 use crate::{
     LISTINGS, SEND_FILM, STORED, STORED_IP, inbox_service, released_program, start_inbox, take_stored_ip, write_film,
 };
@@ -31,8 +32,7 @@ fn a_release_stores_one_of_everything() {
     save("invitation.txt", network.invite("stringer"));
     LISTINGS.iter().for_each(|(name, command)| save(name, network.run(command).ok()));
 
-    network.names().iter().filter(|name| name.starts_with("log-")).for_each(|name| network.kill(name));
-    network.run(&["send", "--home", "ana", "--story", "late", "unsaved"]).fails(1, "not saved yet");
+    leave_an_unsaved_claim(&mut network);
     network.names().iter().for_each(|name| network.kill(name));
 
     let version = network.run(&["--version"]).ok();
@@ -77,4 +77,23 @@ fn leave_half_an_upload(network: &mut Network) {
     sender.kill().unwrap();
     sender.wait().unwrap();
     start_inbox(network);
+}
+
+/// The log dies while a message waits in front of the inbox, so after it has saved the session's opening.
+fn leave_an_unsaved_claim(network: &mut Network) {
+    network.kill("inbox");
+    let door = TcpListener::bind(network.address(7800)).unwrap();
+    let mut send = network.command(&["send", "--home", "ana", "--story", "late", "unsaved"]);
+    let sender = send.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut endpoint = door.accept().unwrap().0;
+    drop(door);
+    network.names().iter().filter(|name| name.starts_with("log-")).for_each(|name| network.kill(name));
+
+    start_inbox(network);
+    let mut inbox = eventually("the inbox listens", || TcpStream::connect(network.address(7800)));
+    io::copy(&mut endpoint, &mut inbox).unwrap();
+    inbox.shutdown(Shutdown::Write).unwrap();
+    io::copy(&mut inbox, &mut endpoint).unwrap();
+    drop(endpoint);
+    Ran::from(sender.wait_with_output().unwrap()).fails(1, "not saved yet");
 }
