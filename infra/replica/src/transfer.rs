@@ -2,6 +2,7 @@
 //!
 //! Every replica's file is a prefix of the same bytes, so a copy is written in place, and only where it is missing.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
@@ -23,7 +24,8 @@ use crate::{Files, blocking};
 const FEWEST_CHUNKS: usize = 4;
 /// Enough for a gigabit a second between replicas that are 200 ms apart.
 const MOST_CHUNKS: usize = 28;
-const LONGEST_QUEUE: Duration = Duration::from_millis(40);
+const LONGEST_QUEUE: Duration = Duration::from_millis(100);
+const RATE_OVER: Duration = Duration::from_secs(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -134,7 +136,7 @@ impl Copy<'_> {
         let (mut under_way, mut window) = (FuturesOrdered::new(), Window::default());
         let (mut last, mut broken) = (None, Vec::new());
         loop {
-            while under_way.len() < window.chunks
+            while under_way.len() < window.chunks()
                 && let Some((end, blocks)) = chunks.next()
             {
                 under_way.push_back(self.chunk(end, blocks, reuse));
@@ -146,7 +148,7 @@ impl Copy<'_> {
             if last.replace((of, crc_after)).is_some_and(|(end, crc)| end == of && crc != crc_before) {
                 broken.push(of);
             }
-            fetched_in.into_iter().for_each(|time| window.note(time));
+            fetched_in.into_iter().for_each(|time| window.note(Instant::now(), time));
         }
     }
 
@@ -192,22 +194,24 @@ struct Copied<'a> {
 }
 
 /// How many chunks are under way: enough to fill a long link, but not its queue, in which heartbeats wait too.
+#[derive(Default)]
 struct Window {
-    chunks: usize,
-    quickest: Duration,
-}
-
-impl Default for Window {
-    fn default() -> Self {
-        Self { chunks: FEWEST_CHUNKS, quickest: Duration::MAX }
-    }
+    quickest: Option<Duration>,
+    /// When each of the latest was done.
+    done: VecDeque<Instant>,
 }
 
 impl Window {
-    fn note(&mut self, fetched_in: Duration) {
-        self.quickest = self.quickest.min(fetched_in);
-        let has_queued = fetched_in > self.quickest + LONGEST_QUEUE;
-        self.chunks = if has_queued { self.chunks - 1 } else { self.chunks + 1 }.clamp(FEWEST_CHUNKS, MOST_CHUNKS);
+    fn note(&mut self, now: Instant, fetched_in: Duration) {
+        self.quickest = Some(self.quickest.map_or(fetched_in, |quickest| quickest.min(fetched_in)));
+        self.done.push_back(now);
+        while self.done.pop_front_if(|at| now - *at > RATE_OVER).is_some() {}
+    }
+
+    /// The sender spreads what it is asked for over a round trip, so even on an empty link a chunk may take two.
+    fn chunks(&self) -> usize {
+        let under_way = 2 * self.quickest.unwrap_or_default() + LONGEST_QUEUE;
+        ((self.done.len() as f64 * under_way.div_duration_f64(RATE_OVER)) as usize).clamp(FEWEST_CHUNKS, MOST_CHUNKS)
     }
 }
 
@@ -218,14 +222,17 @@ mod tests {
     #[test]
     fn the_window_fills_a_long_link_and_not_a_slow_links_queue() {
         let settled = |rtt_ms: u64, chunks_per_s: u32| {
-            let (mut window, each) = (Window::default(), Duration::from_secs(1) / chunks_per_s);
-            for _ in 0..100 {
-                window.note((Duration::from_millis(rtt_ms) + each).max(each * window.chunks as u32));
+            let (mut window, mut now) = (Window::default(), Instant::now());
+            let least = Duration::from_millis(rtt_ms) + Duration::from_secs(1) / chunks_per_s;
+            for _ in 0..1000 {
+                let gap = (least / window.chunks() as u32).max(Duration::from_secs(1) / chunks_per_s);
+                now += gap;
+                window.note(now, if window.done.is_empty() { least } else { gap * window.chunks() as u32 });
             }
-            window.chunks
+            window.chunks()
         };
         assert!(settled(200, 120) >= 24);
-        assert!((6..=8).contains(&settled(20, 100)));
-        assert!(settled(200, 10) <= FEWEST_CHUNKS + 1);
+        assert!(settled(20, 50) <= 10);
+        assert_eq!(settled(100, 5), FEWEST_CHUNKS);
     }
 }
