@@ -28,6 +28,7 @@ const HASH_BYTES: usize = 33;
 const PAGE_TILES: usize = 16_384;
 const PAGE_SEGMENTS: usize = 64;
 const TILES_AT_ONCE: usize = 1024;
+const MANY_TILES: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -101,6 +102,13 @@ impl View {
         }
         if segment.naming == Naming::Lacking {
             return Err(ReadError::LacksSnapshots);
+        }
+        // A story that has many tiles here is likely to in the next segment too, and will need most of both indexes.
+        if tiles.len() >= MANY_TILES {
+            for segment in [segment].into_iter().chain(self.segment_of(segment.end())) {
+                self.files.prefetch(&segment.index_file(), std::iter::once(0..segment.index_bytes));
+                self.files.prefetch(&segment.tiles_file(), std::iter::once(0..segment.tiles_bytes()));
+            }
         }
         let (mut page, mut gathered) = (Page { day: segment.day, next: from, ..Page::default() }, Gathered::default());
         let (mut bytes, mut last) = (0, from.leaf);
