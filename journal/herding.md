@@ -66,5 +66,17 @@ ends). Hostile relays had 53.7% of the volunteers' capacity, which predicts 28.8
 
 Seed 21 gave 15.8% against 31.8% by the volunteers' capacity. With a tenth hostile (`fenwater`, scale 0.2, seed 21) it was 0.72% against 0.84%.
 
+The prediction now draws from volunteers alone, since the same gap was later taken for a fault again (13.3% against 1.2%, on seed 9701; the volunteers' capacity
+gives 26%, and first circuits were as often hostile as later ones). To see whether spoiling steers clients, three relays in ten were made to delay every circuit on which the next relay was
+not theirs, and the same relays were then made harmless (`fenwater` 0.05, simulated):
+
+| Hostile at both ends: harmless, steering | Seed 31 | Seed 32 | Seed 33 |
+|---|---|---|---|
+| Of circuits | 10.3%, 12.0% | 9.3%, 10.6% | 4.0%, 4.8% |
+| Of round trips | 11.2%, 10.2% | 7.4%, 4.3% | 3.6%, 1.2% |
+| Of clients, ever in 90 s | 11.9%, 16.6% | 9.3%, 14.0% | 4.4%, 6.8% |
+
+So steering wins no traffic, but it makes clients build more circuits, and half as many again are seen at least once.
+
 Reading the chooser did show one gap, which no lab relay uses: an entry could say that the next hop was full until the client
 came back with one of its friends, and never be held to account. A circuit that finds no room now counts against its entry too.
