@@ -24,10 +24,9 @@ use crate::tag::{Mark, Payload};
 use crate::{Common, Settings};
 
 /// Packets for one host share a datagram up to this length. A smaller MTU fragments it.
-const BUNDLE_BYTES: usize = 24_000;
-/// A packet waits for company for half of what its delay has over the time allowed for its transit.
-const TRANSIT_NS: u64 = 1_000_000;
-const LONGEST_GATHER_NS: u64 = 20_000_000;
+const BUNDLE_BYTES: usize = 12_000;
+/// A packet waits for company for half of its delay. Between virtual machines, fewer datagrams arrive sooner.
+const LONGEST_GATHER_NS: u64 = 40_000_000;
 /// A host that starts asks the others for the time this often, and for longer than their wall clocks may differ.
 const GREETINGS: usize = 10;
 const GREET_EVERY: Duration = Duration::from_millis(40);
@@ -101,7 +100,7 @@ impl Trunk {
         bundle.packets.extend_from_slice(datagram);
         bundle.packets.extend(codec::encode(&(due_ns, page.as_deref())));
         drop(page);
-        let leave_by_ns = now_ns + (due_ns.saturating_sub(now_ns + TRANSIT_NS) / 2).min(LONGEST_GATHER_NS);
+        let leave_by_ns = now_ns + (due_ns.saturating_sub(now_ns) / 2).min(LONGEST_GATHER_NS);
         bundle.leave_by_ns = Some(bundle.leave_by_ns.map_or(leave_by_ns, |earlier| earlier.min(leave_by_ns)));
         if bundle.packets.len() >= BUNDLE_BYTES {
             bundle.leave_by_ns = Some(now_ns);
