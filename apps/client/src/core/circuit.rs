@@ -116,8 +116,12 @@ impl Prover {
         slack.measure(&self.terms, &timings)
     }
 
-    /// How long an answer spent in queues, beyond what jitter explains.
+    /// How long an answer spent in queues, beyond what jitter explains. On a crowded route they are its relays' own, and
+    /// those do their own shedding.
     pub fn queue(&self, timings: &Timings, slack: &Slack) -> Duration {
+        if self.choice.is_crowded() {
+            return Duration::ZERO;
+        }
         time(timings.rtt_us.saturating_sub(self.least_rtt_us).saturating_sub(NO_QUEUE_US + slack.reach_us() as u32))
     }
 
