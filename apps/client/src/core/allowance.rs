@@ -190,10 +190,16 @@ impl Allowance {
         self.saved = (self.saved - cells).max(-self.per_s);
     }
 
-    /// Whether far more offers wait than it can let out. That holds until they are gone.
+    /// Whether as many offers wait as it can let out in a second or so.
+    pub fn is_full(&mut self, waiting: usize, now: Stamp) -> bool {
+        let is_full = now < self.paced_until && self.has_sped_up() && waiting as f32 >= 2.0 + self.per_s;
+        self.exceeded |= is_full;
+        is_full
+    }
+
+    /// Whether it has been full since no offer last waited.
     pub fn is_exceeded(&mut self, waiting: usize, now: Stamp) -> bool {
-        let most = if self.exceeded { 1.0 } else { 2.0 * self.per_s + AHEAD };
-        self.exceeded = now < self.paced_until && waiting as f32 > most;
+        self.exceeded &= now < self.paced_until && waiting > 1;
         self.exceeded
     }
 }

@@ -23,15 +23,16 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const MOST_WAITING: usize = 1024;
 
 impl Core {
-    /// Returns whether the offer was taken in, and so calls for a turn.
+    /// Returns whether it calls for a turn.
     pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut DriverState) -> bool {
         self.streams.offered(&offer.request, now);
         self.allowance.offered(matches!(offer.request, Request::Message { .. }), now);
-        let cause = match &self.status {
-            _ if self.phase != Phase::Open => Refusal::Closed,
-            _ if self.waiting.len() >= MOST_WAITING => Refusal::Congested,
-            Status::Blocked { cause, barred: true } => cause.clone(),
+        let (tag, cause) = match &self.status {
+            _ if self.phase != Phase::Open => (offer.tag, Refusal::Closed),
+            _ if self.waiting.len() >= MOST_WAITING => (offer.tag, Refusal::Congested),
+            Status::Blocked { cause, barred: true } => (offer.tag, cause.clone()),
             _ => {
+                let is_full = self.allowance.is_full(self.waiting.len(), now);
                 shared.offers += 1;
                 self.waiting.push_back(Attempt {
                     offer,
@@ -40,12 +41,17 @@ impl Core {
                     number: shared.offers,
                     earlier: None,
                 });
-                self.backlog.offered();
                 self.outbox.offered();
-                return true;
+                // It takes the oldest one's place, which needs no turn: a burst's turns would take much of the machine.
+                let may_go = |oldest: &mut Attempt| is_full && oldest.is_message() && oldest.earlier.is_none();
+                let Some(oldest) = self.waiting.pop_front_if(may_go) else {
+                    self.backlog.offered();
+                    return true;
+                };
+                (oldest.offer.tag, Cause::Busy.into())
             }
         };
-        shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
+        shared.actions.push(Action::Tell(now, Event::Refused { tag, cause }));
         false
     }
 
