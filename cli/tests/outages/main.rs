@@ -122,6 +122,13 @@ fn status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_dow
     let status = await_problem(&network, &["bureau_down", "group_down", "replica_down"], "annex");
     assert_eq!(status["problems"][0]["message"], "it is down: none of its replicas answers");
     assert_eq!(status["bureaus"][1]["saves_to"], serde_json::json!([0]));
+
+    // Trying the dead shard takes seconds, which must not add up when several people ask.
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| assert_eq!(self::status(&network)["bureaus"][1]["saves_to"], serde_json::json!([0])));
+        }
+    });
 }
 
 #[test]

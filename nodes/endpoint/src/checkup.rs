@@ -1,5 +1,6 @@
 //! Trying all that saving a receipt needs, when the operator asks.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,24 +9,25 @@ use alibi_directory::{Checkup, Examine};
 use alibi_net::clock;
 use alibi_rpc::{Error, GetRelease, Node};
 use futures_util::future::join_all;
-use tokio::sync::Mutex;
+use quick_cache::sync::Cache;
 use tokio::time::timeout;
 
 use crate::backend::Backend;
 
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+const KEPT_CHECKUPS: usize = 64;
 
 struct Examinee {
     node: Node,
     backend: Arc<Backend>,
     directory: Vec<Peer>,
-    /// The last checkup, with the nonce that it was for.
-    last: Mutex<Option<(u64, Checkup)>>,
+    /// By nonce. A question waits only for its own checkup, since one can take most of the time allowed.
+    checkups: Cache<u64, Checkup>,
 }
 
 /// Answers the directory's replicas, which pass on the operator's question.
 pub fn serve(node: &Node, backend: Arc<Backend>, directory: Vec<Peer>) {
-    let examinee = Arc::new(Examinee { node: node.clone(), backend, directory, last: Mutex::default() });
+    let examinee = Arc::new(Examinee { node: node.clone(), backend, directory, checkups: Cache::new(KEPT_CHECKUPS) });
     let gate = examinee.clone();
     let is_replica = move |key: &PublicKey| gate.directory.iter().any(|replica| replica.key == *key);
     node.serve(is_replica, move |_, Examine { nonce, .. }| {
@@ -36,11 +38,9 @@ pub fn serve(node: &Node, backend: Arc<Backend>, directory: Vec<Peer>) {
 
 impl Examinee {
     async fn answer(&self, nonce: u64) -> Checkup {
-        let mut last = self.last.lock().await;
-        match &*last {
-            Some((asked, checkup)) if *asked == nonce => checkup.clone(),
-            _ => last.insert((nonce, self.check().await)).1.clone(),
-        }
+        let Ok(checkup) =
+            self.checkups.get_or_insert_async(&nonce, async { Ok::<_, Infallible>(self.check().await) }).await;
+        checkup
     }
 
     async fn check(&self) -> Checkup {
