@@ -39,9 +39,9 @@ pub struct Config {
 }
 
 impl Default for Config {
-    /// A new replica copies this much in 40 minutes at a gigabit a second.
+    /// A new replica copies this much in an hour at 42 MB/s, which a link of 100 ms allows.
     fn default() -> Self {
-        Self { full_gb: 250.0 }
+        Self { full_gb: 150.0 }
     }
 }
 
