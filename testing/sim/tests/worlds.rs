@@ -116,3 +116,17 @@ fn clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory() {
     let (before, after) = (share_proved(&report, 0..20), share_proved(&report, 33..45));
     assert!(before > 0.8 && after > 0.95 * before, "{before} {after}");
 }
+
+/// In cells of their own, a run's notices would come to a third of a packet for each round trip.
+#[test]
+fn a_busy_clients_claims_and_their_notices_ride_on_payload() {
+    let mut world = small("leader-loss");
+    (world.settings.warmup_s, world.settings.duration_s) = (25.0, 10.0);
+    world.events.clear();
+    world.clients.truncate(20);
+    world.clients.iter_mut().for_each(|client| client.per_minute = 600.0);
+    let findings = alibi_sim::simulate(&world, None).unwrap();
+    let report = findings.report(&world).unwrap();
+    let control = findings.packets.for_each_of(report.offered - report.refused)["control_or_probe"];
+    assert!(report.proved_saved > 1_500 && control < 0.64, "{control} control packets for each");
+}
