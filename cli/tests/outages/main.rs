@@ -5,6 +5,7 @@ mod common;
 mod switch;
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, VOLUNTEERS, echo_service, eventually};
 use serde_json::Value;
@@ -135,7 +136,7 @@ fn status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_dow
 fn status_names_a_landmark_whose_routes_are_longer_or_that_is_dead_and_the_bureau_that_waits_for_it() {
     let (mut network, switch) = start();
     // Nothing shows when their first times are remembered, which takes about a second.
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    std::thread::sleep(Duration::from_secs(3));
     switch.delay(LANDMARK, 20);
     await_problem(&network, &["place_unconfirmed"], "tower");
     switch.delay(LANDMARK, 0);
@@ -146,4 +147,31 @@ fn status_names_a_landmark_whose_routes_are_longer_or_that_is_dead_and_the_burea
     network.kill(&format!("endpoint-{ENDPOINT}"));
     network.start_node(&format!("endpoint-{ENDPOINT}"));
     await_problem(&network, &["place_unconfirmed", "landmark_down"], BUREAU);
+}
+
+#[test]
+fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_cut_off_from_the_directory() {
+    let (mut network, switch) = start();
+    let (second, echo) = (network.address(ENDPOINT + 1), echo_service());
+    let site =
+        format!("name = \"paris\"\naddress = \"{second}\"\nplace = \"{PLACE}\"\nservices.echo.address = \"{echo}\"");
+    fs::write(network.path("more.toml"), format!("[[endpoint]]\n{site}")).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    network.await_status("2 endpoints");
+    // Her key picks her instance, so among eight some have the one that is cut off.
+    let reporters = Vec::from_iter((0..8).map(|number| format!("reporter-{number}")));
+    for reporter in &reporters {
+        network.join(reporter);
+        network.send(reporter, "harbour", "before").ok();
+    }
+    switch.cut(&[ENDPOINT], &DIRECTORY_PORTS);
+    switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
+    // The instance must have found out for itself.
+    std::thread::sleep(Duration::from_secs(7));
+    for reporter in &reporters {
+        let start = Instant::now();
+        network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
+        assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
+    }
 }

@@ -10,6 +10,8 @@ use alibi_protocol::{Down, Lease, LeaseRequest};
 
 /// How long a client waits to hear that the directory cannot be read.
 pub const READ_PATIENCE: Duration = Duration::from_secs(3);
+/// A read this old shows that the directory is out of reach, and a lease on it is due for renewal as soon as it arrives.
+pub(crate) const OLD_READ: Duration = Duration::from_secs(7);
 
 /// An endpoint's copy of the directory.
 pub trait Directory {

@@ -25,8 +25,6 @@ const GRID_NS: u64 = 8_000_000;
 const ASKS_PER_MS: usize = 1;
 const SOONEST_MS: usize = 700;
 const LATEST_MS: usize = 3_000;
-/// A lease on a read this old is due for renewal as soon as it arrives.
-const OLD_READ_MS: u32 = 7_000;
 /// How often a retry looks for the reply to its first attempt, which another thread may have.
 const RETRY_LOOK: Duration = Duration::from_millis(10);
 
@@ -148,7 +146,7 @@ impl Reception {
     pub fn tell(&mut self, circuit: Handle, message: &Down, due: Stamp) {
         let _lost = self.circuits.send_control(circuit, codec::encode(message), due);
         let in_need = match message {
-            Down::Lease(lease) => lease.read_age_ms > OLD_READ_MS,
+            Down::Lease(lease) => Duration::from_millis(lease.read_age_ms.into()) > leases::OLD_READ,
             other => matches!(other, Down::NoLease { .. } | Down::Plan { answer: None, .. }),
         };
         if in_need {
