@@ -75,7 +75,7 @@ impl Map {
                 return drop(self.nodes.insert(id, Node::new(entry.clone(), entry.place().into(), 0)));
             }
         }
-        let place = self.places.join(entry.place(), &self.links);
+        let place = self.places.join(entry.place(), entry.is_anchor(), &self.links);
         let mut node = Node::new(entry.clone(), self.places.all()[place].spot, place);
         node.suspicion = suspicion;
         self.supplies.add(&mut node);

@@ -21,6 +21,12 @@ pub(crate) fn ticks(time_us: f32) -> Ticks {
 const CELLS_PER_DEGREE: f64 = 16.0;
 /// This bounds the tables. A relay that would need one more place joins the nearest.
 const MOST_PLACES: usize = 2048;
+/// Volunteers leave the rest to landmarks, whose limits follow from where they truly are.
+const VOLUNTEERS_PLACES: usize = 1792;
+/// Past this many, a volunteer joins the nearest from ever farther off, up to this RTT. So the last places go to
+/// relays that are far from all others, in whatever order they come.
+const EXACT_PLACES: usize = 1280;
+const FARTHEST_JOINED_US: f32 = 1_000.0;
 
 type Cell = (i16, i16);
 
@@ -81,10 +87,11 @@ impl Places {
     }
 
     /// Counts a relay in, and returns its place.
-    pub fn join(&mut self, point: Point, links: &Links) -> usize {
+    pub fn join(&mut self, point: Point, is_landmark: bool, links: &Links) -> usize {
         let cell = |degrees: f64, most: f64| (degrees.min(most - 1e-6) * CELLS_PER_DEGREE).floor() as i16;
         let cell = (cell(point.lat(), 90.0), cell(point.lon(), 180.0));
-        let number = self.by_cell.get(&cell).copied().unwrap_or_else(|| self.open(cell, links));
+        let number = self.by_cell.get(&cell).copied().or_else(|| self.stand_in(&point.into(), is_landmark));
+        let number = number.unwrap_or_else(|| self.open(cell, links));
         self.all[number].relays += 1;
         number
     }
@@ -129,6 +136,16 @@ impl Places {
         rtts_us
     }
 
+    /// The place that must do for a spot that has none of its own, if there is too little room for another.
+    fn stand_in(&self, spot: &Spot, is_landmark: bool) -> Option<usize> {
+        let past = self.by_cell.len().checked_sub(if is_landmark { MOST_PLACES } else { EXACT_PLACES })?;
+        let nearest =
+            self.by_cell.values().copied().min_by_key(|&number| (spot.nearness(&self.all[number].spot), number))?;
+        let fullness = past as f32 / (VOLUNTEERS_PLACES - EXACT_PLACES) as f32;
+        let is_near = spot.floor_us(&self.all[nearest].spot) <= fullness * FARTHEST_JOINED_US;
+        (is_landmark || is_near || fullness >= 1.0).then_some(nearest)
+    }
+
     fn open(&mut self, cell: Cell, links: &Links) -> usize {
         let middle = |index: i16| (f64::from(index) + 0.5) / CELLS_PER_DEGREE;
         let spot = Spot::from(Point::from_degrees(middle(cell.0), middle(cell.1)).expect("a cell is on the map"));
@@ -138,13 +155,9 @@ impl Places {
                 self.all[number] = place;
                 number
             }
-            None if self.all.len() < MOST_PLACES => {
+            None => {
                 self.all.push(place);
                 self.all.len() - 1
-            }
-            None => {
-                let nearness = |&number: &usize| spot.nearness(&self.all[number].spot);
-                return (0..MOST_PLACES).min_by_key(nearness).expect("there are places");
             }
         };
         self.by_cell.insert(cell, number);
@@ -165,5 +178,28 @@ impl Places {
         if from == to {
             (self.within[0][from], self.within[1][from]) = (hopeful, sure);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_of_places_moves_no_landmark_and_no_remote_volunteer() {
+        let (mut places, links) = (Places::default(), Links::default());
+        let mut moved_us = |lat: f64, lon: f64, is_landmark| {
+            let point = Point::from_degrees(lat, lon).unwrap();
+            let place = places.join(point, is_landmark, &links);
+            Spot::from(point).floor_us(&places.all()[place].spot)
+        };
+        for town in 0..3_000 {
+            assert!(
+                moved_us(45.0 + f64::from(town / 60) / 5.0, f64::from(town % 60) / 5.0, false) < FARTHEST_JOINED_US
+            );
+        }
+        assert!(moved_us(-1.28, 36.82, false) < 50.0);
+        (0..1_000).for_each(|far| _ = moved_us(-60.0 + f64::from(far / 100) * 3.0, f64::from(far % 100) * 1.7, false));
+        assert!(moved_us(25.2, 55.27, true) < 50.0);
     }
 }
