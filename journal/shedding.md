@@ -211,3 +211,28 @@ So pacing wins a seventh at three times the capacity, is less steady there, and 
 
 With shedding, the death is not the only dip. Taking it out of `surge-3x` left worst windows of 83%, 77%, 87% and 80% of the best on seeds 421 to 424, presumably from the onset. Pacing was not run without the death. With it, 0.2.0 gave
 1,558, 1,562 and 1,575 a second and 88%, 87% and 89% on the first three, and the next release 1,616, 1,573 and 1,648 with 87%, 81% and 90%.
+
+## After the standby and the stages
+
+With real processes, `surge` at scale 0.5 fell from 79% of the story's offers in 0.3.0 to 62% in 0.4.0 (seed 21). The simulator gave 67%, and showed why. Time-outs had gone from 300 ms to an RTT and
+15 ms, so at the onset every round trip in a queue was asked after, and relays were sent two and a half times their capacity. And plans kept to the routes with the most slack until their relays were quite full.
+
+| Simulated, seed 21, one run each | Points | |
+|---|---|---|
+| A relay's fullness counts in a circuit's risk | +5 | Kept |
+| A busy client's saved notice rides on a reply | +4 | Kept |
+| Shed at 20 packets of excess, not 32; at 12 | +3; +1 | The first. At 40 a real run did as well |
+| Every time-out 105 to 135 ms longer | +2 to +6 | No: it slows the recovery from every loss |
+| No time-out under 130 ms | +2 to +3, and 2 in a real run | No, for the same reason |
+| Longer time-outs only on crowded routes | None | The harm is done at the onset, before any route is crowded |
+| Pass the shed cell on; shed fewer circuits; catch up more slowly; admit up to 0.7 or 0.9 ms | None, or a loss | |
+| Wait twice as long after a refusal, and keep the plan | -26 | Clients came back in waves |
+
+| Real processes, 8 cores | Seed 21 | Seed 22 | Seed 23 |
+|---|---|---|---|
+| `surge --scale 0.5`: 0.3.0, then these changes | 79%, 66% | 76%, 70% | 83%, 74% |
+| `surge-3x`, a second | 1,627, 2,950 | 1,649, 2,698 | |
+
+The simulator gives these changes 79% and 80% on the first two seeds. So `surge` is **still short of 0.3.0**, and the cause of the gap between simulated and real runs is not known. It is not the client's
+allowance, the threshold for shedding or the time-outs: with all three eased, a real run gave 66%. The changes ran in the development profile and 0.3.0 as released, and the Earth was several times
+as often late under them.

@@ -44,11 +44,18 @@ Simulated, one run each, with release 0.4.0 and then with these changes. Seeds 1
 
 | `fenwater-internet` | Proved a second | Unproved | Never-twice | Overhead at p99 | `Busy` |
 |---|---|---|---|---|---|
+| Scale 1, seed 63 | 11,516, 11,681 | 5,207, 5,752 | 43.7%, 45.1% | 12.7, 12.2 ms | 0.45%, 0.34% |
+| 0.5, seed 61 | 5,720, 5,734 | 2,711, 3,138 | 50.2%, 51.2% | 15.0, 11.8 ms | 0.21%, 0.11% |
+| 0.5, seed 62 | 5,796, 5,894 | 2,652, 2,920 | 49.7%, 51.0% | 16.3, 10.6 ms | 0.23%, 0.05% |
 | 0.5, seed 16 | 5,925, 5,987 | 2,457, 2,927 | 46.0%, 47.7% | 15.6, 14.4 ms | 0.30%, 0.14% |
 | 0.5, seed 17 | 5,803, 5,861 | 2,982, 3,179 | 46.8%, 48.5% | 34.6, 21.5 ms | 0.30%, 0.17% |
 | 0.4, seed 18, any bureau, before the rule for slow circuits | 7,080, 7,133 | 2,729, 2,869 | 88.8%, 89.7% | 12.7, 11.6 ms | 0.02%, 0 |
 
-Seed 17 still misses: the only volunteer in Indonesia delays every reply, and its clients have no other entry.
+Unproved is a count over 20 s. Two seeds still miss, each for want of volunteers. On seed 17 the only one in Indonesia delays every reply, and its clients have no other entry. On
+seed 63, four fifths of `Busy` is around Egypt and Nigeria, whose clients fill one entry each, of under 700 packets a second.
+
+Four runs with real processes at scale 1 shared their host, and lost 8% to 23% of their time to it. In three the planners, on about one core, had not got through the cold start. The fourth
+proved 11,324 a second, with 25 ms at p99 and 0.05% `Busy`. So the aim for the overhead has not been shown on real processes.
 
 ## The gap to the ceiling
 
