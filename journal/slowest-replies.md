@@ -52,7 +52,7 @@ Simulated, one run each, with release 0.4.0 and then with these changes. Seeds 1
 | 0.4, seed 18, any bureau, before the rule for slow circuits | 7,080, 7,133 | 2,729, 2,869 | 88.8%, 89.7% | 12.7, 11.6 ms | 0.02%, 0 |
 
 Unproved is a count over 20 s. Two seeds still miss, each for want of volunteers. On seed 17 the only one in Indonesia delays every reply, and its clients have no other entry. On
-seed 63, four fifths of `Busy` is around Egypt and Nigeria, whose clients fill one entry each, of under 700 packets a second.
+seed 63, nine tenths of `Busy` is around Egypt and Nigeria, whose clients fill one entry each, of under 700 packets a second.
 
 Four runs with real processes at scale 1 shared their host, and lost 8% to 23% of their time to it. In three the planners, on about one core, had not got through the cold start. The fourth
 proved 11,324 a second, with 25 ms at p99 and 0.05% `Busy`. So the aim for the overhead has not been shown on real processes.
