@@ -18,13 +18,15 @@ from split import write_world
 Figures = dict[tuple[str, str], float]
 
 # Counts that clients cause. The sample's are spread evenly over a role that is divided by clients' keys.
-DIVIDED = {"endpoint": "packets a second", "planner": "requests a second", "log": "receipts a second"}
-UNDIVIDED = {"packets a second", "bytes of roster"}
+DIVIDED = {"endpoint": "cells a second", "planner": "requests a second", "log": "receipts a second"}
+UNDIVIDED = {"cells a second", "bytes of roster"}
+# Clients cause only a part of these, or only up to a limit, so neither the count nor its multiple would be right.
+MIXED = {"small packets a second", "reports of circuits a second"}
 LIMITS = {
     ("client", "bytes of contacts"): (32 << 10, "a control message"),
     ("endpoint", "bytes of roster"): (128 << 20, "a reply of the directory"),
     ("log", "bytes of roster"): (128 << 20, "a reply of the directory"),
-    ("landmark", "packets a second"): (150_000, "its capacity"),
+    ("landmark", "cells a second"): (150_000, "its capacity"),
 }
 
 
@@ -41,6 +43,8 @@ def simulate(options: argparse.Namespace, scale: int) -> Figures:
     figures = {}
     for role, tallies in census.items():
         for what, tally in tallies.items():
+            if what in MIXED and role != "directory":
+                continue
             figures[role, what] = tally["most"]
             if DIVIDED.get(role) == what:
                 figures[role, what] = tally["sum"] * times / tally["nodes"]

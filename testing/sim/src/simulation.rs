@@ -9,6 +9,7 @@ use alibi_client::core::DriverState;
 use alibi_directory::PUBLISH_INTERVAL;
 use alibi_earth::{Courier, NodeId};
 use alibi_lab::parts::{Arrivals, Cue, News, Part, Recorder, Scenery, Timeline, What};
+use alibi_onion::CELL_BYTES;
 use alibi_planner::NEWS_EVERY;
 use alibi_protocol::Contacts;
 use alibi_world::{Node, Place};
@@ -192,7 +193,7 @@ impl<'a> Simulation<'a> {
         match due {
             Due::Packet(frame, bytes) => {
                 if let Some(node) = self.network.courier.deliver(&frame, now_ns) {
-                    self.network.count(node, "packets", 1);
+                    self.network.count(node, if bytes.len() == CELL_BYTES { "cells" } else { "small packets" }, 1);
                     self.give(node, Input::Packet(frame, bytes));
                 }
             }
