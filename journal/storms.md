@@ -1,0 +1,87 @@
+# Storms
+
+**Problem.** On 8 cores, `storms` at scale 0.1 needed 22 s to get over a freeze of 2 s, and 35 to 50 s after a burst of eight times the load.
+
+## What held the rate down
+
+A throwaway build counted each client's cells, refusals and states by the second. The machine carried about 8,000 cells a second, and the usual load was 3,300.
+
+| In the second after the freeze | |
+|---|---|
+| Payload that had piled up, and left at once | 5,000 cells |
+| Queries, probes and pings about it | 31,000 cells, and 6,000 creates |
+| The queue | Over a second, for ten seconds |
+| Live circuits taken for dead in the next six seconds, since a nearer hop answered first | 4,200, new ones included |
+
+Clients then sat out up to 18 s of quiet after one late answer, and 26 s of back-off. In the burst, half of what was sent was Unproved, 200 to 400 circuits were stopped each second, and ten seconds of held
+offers were still leaving after it had ended. Planners' penalties were a small part: about 30 clients of 3,000 stayed refused.
+
+So the back-offs were a symptom. They follow the loss of a circuit, and the circuits were lost to traffic that nothing counted. The simulator cannot show any of this.
+
+## Designs
+
+Seed 641, in the development profile, one run each. The same machine's speed varied by a sixth from run to run, so only large differences mean anything. The usual rate is 2,570 a second.
+
+| | Back after the freeze | Proved a second in the burst | Back after it |
+|---|---|---|---|
+| As before | Over 16 s | 1,800 to 4,300 | Over 16 s |
+| A limit on messages alone, and new circuits sit out a queue too | Over 14 s | 1,400 | Over 14 s |
+| One allowance for probes, claims, leases and set-up as well, from the first late answer | 2 s | 2,050 | Over 14 s |
+| From the first overdue answer, with queries held and counted | | 5,040 | 5 s |
+| Only for a client that has sped up, and rising slowly from 1.5 times her rate | 1 s | 5,490 | 1 s |
+| With no notice taken of the program's own stall, in several builds | From 1 s to over 14 s | | |
+
+- **Limiting messages alone** left the room to probes: 3,000 a second kept the machine full at two thirds of its usual payload.
+- **Waiting for a late answer** is too late. At eight times the load the queue grows by 2 s a second, so no answer comes, and 25,000 cells asked after them.
+- **Holding every client's messages** cost a lossy link its tail: the reply overhead's p99 in `fenwater-internet` went from 10 to 64 ms in the simulator. So messages wait only if she has sped up, or hears nothing.
+- **Holding only clients that had sped up** collapsed on a fuller machine. The thousand slowest never show it in time, and each built a third circuit and dialled. So all else waits for anyone who meets a queue.
+- **Starting at 1.5 times her rate** gave a flat 5,600 to 6,500 from the third second where the machine could carry that, and 3,400 to 4,000 at scale 0.14, where it could not. Starting at 1.2 and rising faster gave 6,500 there. That was chosen.
+- **Slowing down when the log is slow**, or when a claim comes late, held the rate at its floor, and did not get the log its processor back.
+- **Slower probes and a later third circuit** while nothing answers were built. The allowance does the same, and they lengthened the longest hold after a relay's death, so they were taken out.
+
+- **Holding the excess for a second** cost a turn and a timer for each of 23,000 offers a second. The clients took a core more, the log got none for twelve seconds, and its catching up kept the machine full
+  after the burst. Refusing the oldest as each new one comes took the return from over 14 s to 1 s.
+- **Pacing on crowded routes** cost `surge` two points, and `surge-3x` two of its fifteen. Their relays shed for themselves, so those queues are now ignored.
+
+## On seeds that nothing was tuned on
+
+`bench/world.py storms --out DIR`, and then `bench/storms.py DIR`, on 8 cores in the development profile. Half the cores poll for the Earth. The other four, which run the ends, the log and the judge, fill first.
+
+| Scale, seed | 0.08, 714 | 0.1, 711 | 0.1, 712 | 0.12, 713 |
+|---|---|---|---|---|
+| Busy: those four when calm, and all eight over the run | 56%, 43% | 68%, 54% | 66%, 52% | 66%, 51% |
+| Back to 95% after the freeze | 1 s | 2 s | 1 s | 1 s |
+| After the burst | 0 s | 1 s | 1 s | 4 s |
+| After 45 s without the directory | 1 s | 1 s, and a 3 s dip 38 s later | 1 s | 1 s |
+| Proved a second in the burst, over the usual rate | 2.2 | 1.7 | 1.4 | 1.1 |
+| The burst's lowest second, of its highest so far | 100% | 82% | 100% | 97% |
+| Of its highest at any time | 34% | 19% | 19% | 23% |
+
+**The burst's goodput is not steady**, in either design. Its first second is lost: what leaves before anybody can know of the queue is Unproved. It then rises, and its last second is inflated by offers that are served afterwards.
+The flat design's lowest second was 37% of its highest. The 79% before came of serving early offers up to 10 s late. **A burst also proves less than it did**, where the machine has room: the released program proved 2.7 times
+its usual rate in one, and lost about 40% of that gain afterwards.
+
+**A fuller machine still misses.** At scale 0.14, with those four cores 73% busy, the return took 13 s. The offers alone fill them, the lab runs replicas at the lowest priority, and the log then has ten seconds to catch up.
+Whenever they are full, a quarter of round trips are 50 to 250 ms late although the Earth has cores to spare. The guess is that a worker waits for a lock that a starved thread holds; it was not tested.
+
+From cold at scale 0.2, about 80% busy, the first seconds proved 45% to 75% of the full rate, which came after 15 to 20 s, on two seeds. The old client in the same profile fell to 14%, and had not recovered after 30 s.
+Its released build, which is faster, had the full rate at once.
+
+## What each part is worth
+
+In the simulator, one run each, as the story's share in `surge` and `surge-3x` at scale 0.5 on seed 14. Runs differ by a point or two in `surge`, and half a point in `surge-3x`.
+
+| Removed | `surge` | `surge-3x` | |
+|---|---|---|---|
+| Nothing | 80.8% | 14.5% | |
+| The least wait between tries in a crowd | 72.4% | 13.6% | Kept |
+| Avoiding a full relay for 3 s | 78.5% | 13.2% | Kept |
+| Tolerant circuits | 79.5% | 11.8% | Kept |
+| Weights for kinds of failure, in the debt | 79.2% | 13.3% | Kept |
+| Letting an old circuit's backlog out more slowly | 80.7% | 13.3% | Kept |
+| Telling a queue from other lateness on a new circuit | 80.2% | 14.2% | Kept: on a full machine it spares relays the blame |
+| The allowance, as it then was | 82.0% | 14.3% | As it is now, the shares are 84.0% and 15.4%; before it, 76.5% and 13.7% with an older planner |
+
+The allowance replaced the long quiet after a late answer. A dial's wait of 20 s went too: its three creates already span 8 s, so a client is back within 4 s of her bureau, for 4 packets a second.
+
+So there are more mechanisms than before, and not fewer: all but one of those that were tried without cost something measurable. The client and the planner have 336 named constants, against 296 in 0.4.0 and 216 in 0.3.0.
