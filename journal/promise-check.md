@@ -446,3 +446,67 @@ Two figures were worse than those above, and their causes were not sought:
 
 Not repeated: real power losses and partitions, steps of the date, `routes.py` and the second reference checker, the simulated and the other worlds, and groups of five. The changes to a resurvey's radius, a dropped node's
 port and the advice to confirm were read, but no run aimed at them.
+
+## The check of 0.5.0
+
+It ran on the release build of `d0d57f2`, with seeds from 12001, once each, on virtual machines of 1 to 8 cores. None of P1 to P6 broke, and no request ran twice.
+
+| Run | Faults | Record |
+|---|---|---|
+| `storms` at scale 0.15, `deaths` at 0.1, `outages` at 0.05, and `hostile`, `stages`, `rewind`, `replicas`, `clients`, `churn`, `graze` and `flicker` at 0.02 | Their own | 1,729,060 told saved, 9,868 detoured; 19,057 circuits passed their count |
+| Eleven machines | 18 outages; a real power loss of the leader's host, and one of all but the reporters' | 50,459 sends, of which 50,421 were Proved and saved |
+| The black box three times, once with restores | 114 of replicas, 8 restores of the directory and 1 of the log | 17,095 sends; 123 messages were sent again |
+| `stand_ins.py` | 16 shards stopped in mid-session, a pruning under a hold, and a stand-in's restore | 16 receipts lay in two shards, and each was counted once. 12 sessions left only an opening, and each failed its audit. |
+| `suspended.py`, which 0.4.0 fails | 8 restores from before a suspension | The landmark stayed out each time |
+| `streams.py`, `revoked.py`, `addresses.py` and `cut_short.py` | 60 of replicas | 9,844 connections; 198 tries by the revoked, all refused; 538 packets, all to volunteers; 2 resets |
+
+The second reference checker passed the 79,447 Proved receipts of `hostile` and `rewind`, and `routes.py` the 73,269 of `hostile` and `stages`.
+
+On the eleven machines, 24 reporters each ran one `alibi send` after another. The cost is the longest that any of them went without a message Proved and saved. `status` named each cause.
+The cuts were routing rules that drop what comes in, and no shard could stand in for the first four rows.
+
+| Outage | Cost |
+|---|---|
+| The log's leader is cut off from the bureau, both ways or either one; or from the directory | 1.0 to 1.3 s |
+| It does not hear its group; its group does not hear it | 2.3 s; 1.2 s |
+| It is cut off from two followers, or a follower from all | 0.3 s |
+| One of five replicas is dead, and two restart in turn | 1.2 s |
+| A whole shard is down | 1.6 s |
+| The directory's leader is cut off from the bureau; an instance from a shard | 1.0 s; 0.5 s |
+| An instance is dead, or restarts while a landmark is dead | 2.7 s |
+| **An instance is cut off from the directory** | **4.4 s, where the aim is 3 s** |
+| A landmark's routes are 3 ms longer. It stopped, alone. | 2.3 s |
+| An instance's date, or the reporters', leaps 20 times | 0.3 s; 0.6 s, and 30 sends were not Proved |
+| The leader's host loses power; all ten do, and are started 2 s later | 1.7 s; 5.0 s |
+
+The miss falls on commands begun in the cut's first 6 s, which took about 3.3 s each. After that the instance declines at once.
+
+Not checked here: clocks that really stop, anchors that move or lie at more than one site on real machines, a full shard, a control without `fsync`, `send-file`, and real machines under more than 100 sends a second.
+By reading: if a client is certain that its clocks stopped, it signs anew a run whose fate is unknown. The log may then hold a Proved and an Unproved receipt of one id, and an audit counts both and fails.
+
+### What it found
+
+The first four were on builds of the hour before, and were mended.
+
+- **A service was given an empty message that nobody sent.** The endpoint set a connection to reset only once it was open, so its death in between ended it cleanly. `cut_short.py` now aims at that moment.
+- **An instance that was cut off from the directory refused half the reporters** for as long as the cut lasted, though the other was sound.
+- **While a shard was down, the second of two overlapping calls of `status` took every bureau for dead.**
+- **Four round trips of `clients` had both a Proved and an Unproved receipt.** The mend for a step of an endpoint's date removed that, on the same seed and three others.
+- **The proxy may refuse more.** `streams.py` had 8,172 connections refused, most as too slow or broken. Side by side on three seeds, 0.4.0 refused 1,355, 1,052 and 1,825, and this build 3,851, 38 and 7,578.
+  They carried as many whole: 8,065 and 8,002. The cause was not sought.
+- **`deaths` left 0.087% unanswered**, where the aim is 0.02%.
+
+The set-up of `suspended.py` was rewritten three times, since its first ways of bringing about a suspension brought none. What it requires did not change.
+
+### Changed tests
+
+These were read, not run.
+
+| Change | Verdict |
+|---|---|
+| The client's four tests of shards were deleted | Obsolete, since a client no longer changes shard. The log's new tests allow 3 s where these allowed 5, and read the receipts back. The long outage of every shard is now 40 s, not 120. A session that *opens* while its shard is down is left to `stand_ins.py` and `hosts.py`. |
+| `rewind` | The world is as it was. But its landmarks now stop every anchor, so it no longer tempts a client with an old snapshot. The planted bug's test wipes them, and its honest twin is as strict a test of P4 as `rewind` was. |
+| The rolling upgrade allows two Unproved attempts before the last | The old one was wrong, since a retry has its own receipt. Exit 0 still needs exactly one, Proved, and no message may arrive twice. |
+| An old release's unsaved claim is made by killing the log after the opening | The old way could not work once an opening must be saved first. It requires the same. |
+| Old contacts, bundles of format 1, a restored anchor, and anchors moved together | Stricter |
+| The judge | Its promises are unchanged. It gained counts, and the unanswered share still includes requests sent to an instance that was already dead. |
