@@ -41,7 +41,7 @@ Longer gathering gained no share. It took about a twentieth off the network's CP
 
 A fifth of the payload's hops between hosts have a delay under 0.5 ms, and those arrived 0.2 to 0.5 ms late. Hops of over 1 ms were mostly under 0.05 ms late. So about
 0.5 ms of a round trip is still the lab's. The p99 comes with stalls of 30 ms to 1 s between a bundle's leaving and its being read, which a host saw every few seconds.
-Their cause was not found. The one run with the old wire had none that showed, and it sent fewer datagrams, so the two may be linked.
+Their cause was not found. The one run with the old wire had none that showed, and it sent fewer datagrams, so the two may be linked. [A later search](ten-times.md#the-stalls-between-hosts) found two causes.
 
 ## On a new seed
 
@@ -87,11 +87,11 @@ The wire was later on a hundred hosts. The median host delivered 3% of its packe
 
 The rest is not explained. `ProbesFail` refused 11.3% of all offers, against 2.0% at scale 3, evenly on all hosts, and landmarks carried 8.9% of hops, against 11.5%.
 `NoWayAround` fell from 6.1% to 0.9%, although it was 6.0% for the first 30,000 of the same clients on ten hosts. So planners probably offered circuits to clients
-who have none. One suspect is a link's time taken from the difference of two pings, which a stall on the nearer makes too short.
+who have none. One suspect is a link's time taken from the difference of two pings, which a stall on the nearer makes too short. [That guess was wrong](ten-times.md#the-11-of-probesfail).
 
 ### Instances and shards
 
 A client's shard and her instance of a bureau were drawn independently, so every instance sent to every shard. Now both are the same fraction of her key, scaled to each count.
 Ten instances and sixteen shards then make 24 pairs where they made 160, for every bureau, with no new message or setting. Her second choice is still drawn at random, so a dead instance's
 clients spread over all the others. Having each instance offer its own few shards in its leases would have ended a session at each change of bureau. The pairs are counted in a unit test;
-what this saves at ten times the load has not been measured.
+in a running network [this was not enough](ten-times.md#what-grew-with-the-square).
