@@ -27,6 +27,23 @@ the files in the page cache and only eight snapshots. Seconds, three runs each:
 
 The open segment is still scanned. It had about 60 and 20 MB here, and may have 256.
 
+### Cold, and with dates
+
+A replica drops what it writes from the page cache, so a first audit is always cold. And an audit with dates read its open sessions again on all days, the chosen ones
+included. Release builds on 8 cores, at 200 million receipts, in seconds:
+
+| | Cold | Warm | Cold, with dates | Warm, with dates |
+|---|---|---|---|---|
+| Before | 0.83 to 0.90 | 0.44 to 0.45 | 1.13 to 1.42 | 0.72 to 0.91 |
+| Only the other days are read again; 16 tiles are asked of the disk at once | 0.81 to 1.01 | 0.55 to 0.63 | 0.74 to 0.77 | 0.52 to 0.57 |
+| And the next segment's index is read ahead | 0.76 to 0.85 | 0.49 to 0.56 | 0.70 to 0.77 | 0.45 to 0.50 |
+
+The rows are separate sittings on a shared host, so only the dates' gain is clear of the noise there. At 20 million, cold audits went from 0.8 s to 0.6. Cold means the guest's cache, and not
+its host's. While the host was busy and a replica was being filled, single audits took 0.5 to 1.3 s. The replica spends about 1.3 CPU-seconds on one, on four threads.
+
+Those threads once deadlocked. A reader held the open segment's dictionary while it waited for them, a second waited to extend it, and the threads' own tasks queued behind
+the second. It took 100 readers of a growing segment to show it. A dictionary is now handed out with no lock, and copied if it must grow while in use.
+
 ## A shard's size
 
 | Option | |
@@ -36,6 +53,23 @@ The open segment is still scanned. It had about 60 and 20 MB here, and may have 
 | A full shard takes no more sessions | Chosen. Clients could already move to another shard. |
 
 If every shard is full they all stay open, since refusing receipts would stop every reporter. So the bound needs an operator who adds shards.
+
+## Filling a replica
+
+The bound had been worked out from a copy on loopback. Between two machines 100 ms apart, a shard of 250 GB would have taken two and a half hours.
+`logbench --grow-to 200000000 --refill`, with 8 GB:
+
+| Chunks of 1 MB under way | MB/s at 100 ms |
+|---|---|
+| Four, and one file after another | 28 |
+| One more for each that came within 40 ms of the quickest, and one fewer for each that did not; files overlap | 27 |
+| The same, allowing twice the quickest | About 35. It swung between 4 and 16, since the sender's pacing looks like a queue. |
+| As many as the last 2 s delivered in two round trips and 100 ms. Chosen. | 46 under load, 60 without |
+| Bare calls, 16 at once, with no disk: what this link carries | 64 |
+| The same with BBR for Cubic | 55, losing a quarter of the packets |
+
+A fixed large window would be simpler, but on a slow link with deep buffers the leader's heartbeats would wait behind it. With no delay it copies 108 to 110 MB/s.
+So the default size became 150 GB.
 
 ## Batches
 

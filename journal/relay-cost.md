@@ -42,6 +42,21 @@ relay; and waiting to gather a batch, which would buy CPU with the very delay th
 
 The lab's own share of a hop is in [polling-lanes.md](polling-lanes.md).
 
+## Waiting for keys
+
+A saturated relay with 1,000 circuits took 2.3 µs a cell, of which its three AES-GCM calls take 0.9 when their keys are in the cache. The hottest instructions
+outside them were the first reads of a circuit, which is 2.2 kB. So a relay now prefetches the next cell's circuit. In the development profile, five runs each:
+
+| Change | Round trips for each relay CPU-second | A second |
+|---|---|---|
+| None | 51,500 (45,800 to 55,900) | 123,000 |
+| Prefetching, which was kept | 64,200 (63,200 to 69,400) | 150,000 |
+| And sending after every 100 packets | 62,500 (58,100 to 64,500) | 171,000 |
+| Or reading 4 trains at a time, and not 32 | 65,000 (59,900 to 71,100) | 173,000 |
+
+Smaller batches only let three saturated relays overlap more. It does nothing for a relay that sleeps between packets, as nearly all do, since that has no next cell.
+Sealing a cell took 311 ns with ring, 282 with AWS-LC and 382 with graviola, so the library stayed.
+
 ## Memory
 
 A relay with a few circuits has 1 MiB of its own. It was 9.5 MiB resident, because the kernel maps the one `alibi` program and
