@@ -51,12 +51,16 @@ Doubting a circuit at the first late notice gained about 0.2 s, but would hold p
 ## The log's return
 
 While the log was down, each client queued a run every two seconds, and the endpoint queued every repeat. All of it left when the log came back, and the queues that this made spoiled payload.
-A client now joins runs that have never left, and the endpoint drops a repeat of one that it is saving. Here `fenwater` at scale 0.1, on 8 cores, lost its whole log for 20 s. It usually proves about 80% of offers.
+So a client joined runs that had never left, and the endpoint dropped a repeat of one that it was saving. Here `fenwater` at scale 0.1, on 8 cores, lost its whole log for 20 s. It usually proves about 80% of offers.
 
 | Worst second after the return | Seed 21 | Seed 22 | Seed 23 |
 |---|---|---|---|
 | 0.4.0 | 70% | 47% | 63% |
-| Now | 75% | 69% | 77% |
+| With both | 75% | 69% | 77% |
 
 On seed 5 it was 55% before and 72% after. With only the joining it was 30%, and with only the dropping 19%, in one run each on a host that was not always quiet. At scale 0.12, which fills that machine, an
 earlier form of the change still fell to about 50% for 15 s and more.
+
+**The joining was taken out again.** The long search flagged 6 of 521 worlds for receipts that were logged twice, alike. In the one that was traced, a client's disk was rolled back to a moment
+when it held a run that was later joined to others. She sent that run, and the log knows a retry only by its run. Readers count each id once, so no audit was wrong, but retries must be idempotent.
+No regrouping of claims that are on disk can be, unless the log remembers each claim.

@@ -81,7 +81,7 @@ struct Signed {
     marks: Vec<Mark>,
     /// When it was signed, if by this program.
     at: Option<Stamp>,
-    /// The copies that the log may have. With none, it may still take more claims.
+    /// The copies that the log may have.
     copies: u32,
     /// Whether the log has turned it away for a cause of its own.
     is_refused: bool,
@@ -258,20 +258,10 @@ impl Outbox {
             draft.claims.len() == MAX_CLAIMS || is_urgent(draft) || turn.reached(draft.since + gather)
         };
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
-            let Draft { context, mut claims, mut marks, .. } = self.drafts.remove(index);
-            // Runs that piled up while the log was down would all leave when it is back, and crowd out payload.
-            let has_room = |last: &mut Signed| {
-                let held = last.run.claims().len();
-                last.copies == 0 && last.context.hash == context.hash && held > 0 && held + claims.len() <= MAX_CLAIMS
-            };
-            let joined = self.queued.pop_back_if(has_room);
-            if let Some(earlier) = &joined {
-                claims.extend(earlier.run.claims());
-                marks.extend(&earlier.marks);
-            }
+            // It joins no waiting run: an old disk could send that one too, and the log knows a retry only by its run.
+            let Draft { context, claims, marks, .. } = self.drafts.remove(index);
             let run = Run::sign(identity, context.hash, claims);
             self.queue(context, run, marks, turn);
-            joined.into_iter().for_each(|earlier| turn.act(Action::Write(Slot::Run(earlier.id), None)));
         }
     }
 

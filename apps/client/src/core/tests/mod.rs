@@ -229,12 +229,15 @@ fn a_session_opens_again_before_it_sends_on_a_later_day() {
 }
 
 #[test]
-fn the_claims_of_an_outage_leave_in_a_few_runs_and_each_is_on_disk_once_meanwhile() {
+fn each_claim_of_an_outage_is_on_disk_in_one_run_that_an_old_disk_would_only_repeat() {
     let mut sim = working(14);
-    let (runs, receipts) = (sim.bureau.runs, sim.bureau.receipts.len());
+    let receipts = sim.bureau.receipts.len();
     sim.bureau.log_down = true;
-    sim.load(40, 1.0);
+    sim.load(20, 1.0);
+    let old_runs: Vec<_> = sim.disk.keys().filter(|slot| matches!(slot, crate::store::Slot::Run(_))).copied().collect();
+    sim.load(20, 1.0);
     sim.run_s(3);
+    assert!(old_runs.len() > 1 && old_runs.iter().all(|slot| sim.disk.contains_key(slot)));
     let kept = sim.disk.iter().filter(|(slot, _)| matches!(slot, crate::store::Slot::Run(_)));
     let decode = alibi_base::codec::decode::<(alibi_records::receipts::Context, alibi_records::receipts::Run)>;
     let on_disk: usize = kept.map(|(_, bytes)| decode(bytes).unwrap().1.claims().len()).sum();
@@ -242,7 +245,6 @@ fn the_claims_of_an_outage_leave_in_a_few_runs_and_each_is_on_disk_once_meanwhil
     sim.bureau.log_down = false;
     sim.run_s(10);
     assert!(sim.history().values().all(|trip| trip.is_proved()) && sim.core.is_idle());
-    assert!(sim.bureau.runs - runs <= 4, "{} runs", sim.bureau.runs - runs);
 }
 
 #[test]
