@@ -236,3 +236,6 @@ With real processes, `surge` at scale 0.5 fell from 79% of the story's offers in
 The simulator gives these changes 79% and 80% on the first two seeds. So `surge` is **still short of 0.3.0**, and the cause of the gap between simulated and real runs is not known. It is not the client's
 allowance, the threshold for shedding or the time-outs: with all three eased, a real run gave 66%. The changes ran in the development profile and 0.3.0 as released, and the Earth was several times
 as often late under them.
+
+Release builds did no better on 8 cores: 66% and 75% on seeds 7031 and 7032, against 84% and 87%. But on 32 cores seed 7031 gave 84.6%, against 88.5%. So most of that gap needs a machine that is short of cores,
+and four points do not. Those go at the onset, which takes about 15 s to reach its full rate, and after the relay's death. The two programs' worlds also differ in their landmarks, which 0.3.0 may use as entries.

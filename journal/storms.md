@@ -85,3 +85,9 @@ In the simulator, one run each, as the story's share in `surge` and `surge-3x` a
 The allowance replaced the long quiet after a late answer. A dial's wait of 20 s went too: its three creates already span 8 s, so a client is back within 4 s of her bureau, for 4 packets a second.
 
 So there are more mechanisms than before, and not fewer: all but one of those that were tried without cost something measurable. The client and the planner have 336 named constants, against 296 in 0.4.0 and 216 in 0.3.0.
+
+## Release builds side by side
+
+On two 8-core machines, 0.4.0 was back from the freeze after 34 s at scale 0.1 (seed 7021), and not at all at 0.14 (seed 7024), nor from either burst. This design took 1 s and 22 s, and was back from the first burst in 1 s.
+In those bursts 0.4.0 proved 4,619 and 5,383 a second, and this 3,571 and 2,210. At scale 0.16 (seed 7023) this design had only 30% of offers proved before the first storm.
+`fenwater` at scale 0.2 (seed 7051) overloads such a machine in mid-run: 0.4.0 fell to nothing for over 20 s, and this to a half and to two thirds in two runs, and recovered by itself.
