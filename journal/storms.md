@@ -91,3 +91,6 @@ So there are more mechanisms than before, and not fewer: all but one of those th
 On two 8-core machines, 0.4.0 was back from the freeze after 34 s at scale 0.1 (seed 7021), and not at all at 0.14 (seed 7024), nor from either burst. This design took 1 s and 22 s, and was back from the first burst in 1 s.
 In those bursts 0.4.0 proved 4,619 and 5,383 a second, and this 3,571 and 2,210. At scale 0.16 (seed 7023) this design had only 30% of offers proved before the first storm.
 `fenwater` at scale 0.2 (seed 7051) overloads such a machine in mid-run: 0.4.0 fell to nothing for over 20 s, and this to a half and to two thirds in two runs, and recovered by itself.
+
+A 32-core machine of the generation before is overloaded by `deaths` (seed 7014) and `fenwater-meetable` (7015) at scale 1, which at first looked like a regression. Side by side there, 0.4.0 proved and saved
+1,855 and 12,123 a second, and this design 23,837 and 17,190.
