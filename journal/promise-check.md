@@ -510,3 +510,19 @@ These were read, not run.
 | An old release's unsaved claim is made by killing the log after the opening | The old way could not work once an opening must be saved first. It requires the same. |
 | Old contacts, bundles of format 1, a restored anchor, and anchors moved together | Stricter |
 | The judge | Its promises are unchanged. It gained counts, and the unanswered share still includes requests sent to an instance that was already dead. |
+
+### After the last mend
+
+That check missed one fault, which the long search then found in 6 of 521 worlds: [joined runs were logged twice](unanswered.md#the-logs-return). No proof was false in their 52 million staged round trips.
+After the mend, another reader repeated a shorter check on the release build, with new seeds, and nothing objected.
+
+| Run | Record |
+|---|---|
+| The six worlds, which still fail on the build before | 746,923 sent |
+| The search | 208 worlds, 20,005,706 staged round trips |
+| `clients`, `hostile`, `replicas`, `rewind`, `deaths` and `outages`, and the log's return twice | 808,343 told saved, 2,760 detoured |
+| The black box twice, once with 9 restores | 11,136 sends |
+| `stand_ins.py`, `streams.py`, `revoked.py` and `cut_short.py` | 14 receipts in two shards; 4,090 whole connections; 280 tries refused; 2 resets |
+
+Real power losses, the eleven machines, `suspended.py` and `addresses.py` were not repeated. The client's test of an outage no longer asks for few runs, which was the joining, and now asks that no run on disk is replaced.
+That reader found it as strict for what remains.

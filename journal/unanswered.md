@@ -64,3 +64,5 @@ earlier form of the change still fell to about 50% for 15 s and more.
 **The joining was taken out again.** The long search flagged 6 of 521 worlds for receipts that were logged twice, alike. In the one that was traced, a client's disk was rolled back to a moment
 when it held a run that was later joined to others. She sent that run, and the log knows a retry only by its run. Readers count each id once, so no audit was wrong, but retries must be idempotent.
 No regrouping of claims that are on disk can be, unless the log remembers each claim.
+
+Without it all six worlds pass. The worst second after the log's return proved 76.5% and 76.9% on seeds 21 and 22, where 82% and 79% are usual. That was a release build with the client's allowance, so the joining is not missed at this load.
