@@ -26,6 +26,15 @@ impl<K: Eq + Hash + Clone, V: Clone> InUse<K, V> {
         Some(value)
     }
 
+    /// Threads that miss the same key wait for the first to make its value.
+    pub fn get_or_insert_with<E>(&self, key: &K, make: impl FnOnce() -> Result<V, E>) -> Result<V, E> {
+        if let Some(value) = self.get(key) {
+            return Ok(value);
+        }
+        let (value, _) = self.entries.get_or_insert_with(key, || Ok((make()?, self.period.load(Relaxed))))?;
+        Ok(value)
+    }
+
     pub fn insert(&self, key: K, value: V) {
         self.entries.insert(key, (value, self.period.load(Relaxed)));
     }

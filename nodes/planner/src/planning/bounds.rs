@@ -80,7 +80,7 @@ impl Geometry {
     pub fn bounds(&self, goal: &Goal, endpoint: Disc) -> Result<Arc<Bounds>, Reason> {
         let Goal { client, policy, .. } = goal;
         let key = (Hash::of("alibi plan policy", policy), **client, endpoint);
-        self.goals.get(&key).map(Ok).unwrap_or_else(|| {
+        self.goals.get_or_insert_with(&key, || {
             let terms = Terms::new(Borders::current(), policy, **client, &[], endpoint)?;
             let ways: Vec<[i32; 2]> = match terms.leg_limits() {
                 Some(ways) => ways.iter().map(|way| [way.entry_rtt_us, way.exit_rtt_us].map(limit)).collect(),
@@ -95,9 +95,7 @@ impl Geometry {
             let most_extra = |end: Disc| 2.0 * (regions.gap(end.centre).metres() as f32 + CELL_M) / metres_per_tick;
             let most_extras = [**client, endpoint].map(|end| (most_extra(end) as i32).min(UNLIMITED));
             let forbidden = Hash::of("alibi plan regions", &(&policy.never, &policy.areas, policy.margin_ppm));
-            let bounds = Arc::new(Bounds { hopeless, direct, most_extras, ways, forbidden, metres_per_tick });
-            self.goals.insert(key, bounds.clone());
-            Ok(bounds)
+            Ok(Arc::new(Bounds { hopeless, direct, most_extras, ways, forbidden, metres_per_tick }))
         })
     }
 
