@@ -65,7 +65,8 @@ fn a_file_stays_with_the_bureau_that_it_began_at() {
 
 #[test]
 fn an_upload_goes_on_at_another_instance_within_three_seconds() {
-    let (mut bureau, bytes) = (Bureau::start(), noise(4, 40_000_000));
+    // It must outlast an instance's restart, so that there is still an upload for the second kill.
+    let (mut bureau, bytes) = (Bureau::start(), noise(4, 160_000_000));
     fs::write(bureau.network.path("film"), &bytes).unwrap();
     let site = format!("name = \"paris\"\naddress = \"{}\"\nplace = \"{PLACE}\"", bureau.network.address(7401));
     fs::write(bureau.network.path("more.toml"), format!("[[endpoint]]\n{site}\nservices.inbox.address = \"own:1\""))
@@ -89,7 +90,7 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
     }
     assert!(bureau.stored(&sending.wait()) == bytes);
     let receipts = audit(&bureau.network, "leak").0.len();
-    assert!(receipts < bytes.len() / PIECE_BYTES * 3 / 2, "it did not resume: {receipts} receipts");
+    assert!(receipts < bytes.len() / PIECE_BYTES + 612, "it did not resume: {receipts} receipts");
 }
 
 #[test]
