@@ -31,6 +31,8 @@ pub enum Note {
     Crowded,
     /// A backward cell passed this landmark then.
     Stamped(Reading),
+    /// The exit has been warned that the endpoint may be dead.
+    Warned,
 }
 
 /// The layers of one kind of cell.

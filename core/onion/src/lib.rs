@@ -27,6 +27,7 @@ pub mod relay;
 mod stamping;
 pub mod survey;
 mod timing;
+pub mod watch;
 
 use std::time::Duration;
 

@@ -63,6 +63,13 @@ pub fn public_key(secret: &Secret) -> [u8; 32] {
     pair.public
 }
 
+/// The secret that a key shares with another's public half. `None` if that is not a usable point.
+pub fn agree(secret: &Secret, other: &[u8; 32]) -> Option<Secret> {
+    let (mut pair, mut shared) = (X25519::default(), Secret::default());
+    pair.set(secret);
+    pair.dh(other, &mut shared).ok().map(|()| shared)
+}
+
 /// A channel keeps its directions apart by nonce, so one of the two transport keys serves.
 fn layer(state: &mut HandshakeState, sends: Direction) -> Channel {
     Channel::new(&state.dangerously_get_raw_split().0, sends)

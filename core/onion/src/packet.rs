@@ -12,7 +12,7 @@ pub(crate) type Cell = [u8; CELL_BYTES];
 pub(crate) const HEADER_BYTES: usize = 9;
 
 /// A circuit's random name on one link.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub struct LinkId(pub u64);
 
 impl LinkId {
@@ -67,7 +67,7 @@ impl Direction {
 /// What its sender knows a datagram to be.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    /// Building, refusing or destroying a circuit.
+    /// Building, refusing or destroying a circuit, or warning its exit.
     Setup,
     /// A cell toward the endpoint.
     Forward,
@@ -90,12 +90,14 @@ pub(crate) enum Kind {
     Reject,
     Challenge,
     Answer,
+    Beat,
+    Warning,
 }
 
 pub(crate) fn parse_header(datagram: &[u8]) -> Option<(Kind, LinkId)> {
     use Kind::*;
     let (&first, rest) = datagram.split_first()?;
-    let kind = *[Create, Created, Forward, Backward, Reject, Challenge, Answer]
+    let kind = *[Create, Created, Forward, Backward, Reject, Challenge, Answer, Beat, Warning]
         .get(usize::from(first.checked_sub(Create as u8)?))?;
     Some((kind, LinkId(u64::from_be_bytes(*rest.first_chunk()?))))
 }

@@ -7,6 +7,7 @@ use alibi_base::PublicKey;
 use alibi_directory::Follower;
 use alibi_log::Submitter;
 use alibi_net::clock;
+use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
 use alibi_protocol::{Down, Vouched, advice};
 use alibi_records::Confirmation;
@@ -23,6 +24,7 @@ pub struct Backend {
     pub planners: Planners,
     pub streams: Streams,
     pub senders: Senders,
+    pub pulse: Arc<Mutex<Pulse>>,
     pub registries: Vec<SocketAddr>,
     pub registrar: Mutex<Registrar>,
     pub confirmation: Confirmation,

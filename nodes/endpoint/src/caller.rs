@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use alibi_base::{Hash, PublicKey};
 use alibi_directory::View;
 use alibi_onion::endpoint::Hello;
+use alibi_onion::watch::LastLink;
 use alibi_protocol::Dismissal;
 use alibi_records::receipts::{Context, RunId};
 use alibi_records::roster::Role;
@@ -25,6 +26,7 @@ pub struct Caller {
     pub guest: bool,
     /// `None` if the circuit carries no payload.
     pub sender: Option<Sender>,
+    pub link: LastLink,
     contexts: VecDeque<(Hash, Arc<Context>)>,
     /// Landmarks that it has said it relies on.
     landmarks: Vec<PublicKey>,
@@ -42,6 +44,7 @@ impl Caller {
             key: greeting.key,
             guest: view.roster.role(&greeting.key) == Some(&Role::Invitation) && !hello.carries_payload,
             sender: None,
+            link: hello.link,
             contexts: VecDeque::new(),
             landmarks: Vec::new(),
             errands: Vec::new(),
@@ -102,7 +105,8 @@ mod tests {
     #[test]
     fn a_run_is_being_saved_only_while_its_errand_lasts_and_errands_are_bounded() {
         let (sender, contexts, landmarks, errands) = Default::default();
-        let mut caller = Caller { key: PublicKey([1; 32]), guest: false, sender, contexts, landmarks, errands };
+        let link = LastLink { exit: ([192, 0, 2, 1], 7400).into(), id: alibi_onion::LinkId(1) };
+        let mut caller = Caller { key: PublicKey([1; 32]), guest: false, sender, link, contexts, landmarks, errands };
         let (run, other) = (RunId([1; 16]), RunId([2; 16]));
         let saving = caller.errand(Some(run));
         assert!(caller.is_saving(run) && !caller.is_saving(other));

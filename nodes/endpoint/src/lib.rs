@@ -13,6 +13,7 @@ mod framed;
 mod leases;
 mod node;
 mod once;
+mod peers;
 mod reception;
 mod services;
 mod summary;

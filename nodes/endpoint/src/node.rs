@@ -8,6 +8,7 @@ use alibi_directory::Follower;
 use alibi_log::Submitter;
 use alibi_net::udp::Socket;
 use alibi_onion::NodeKeys;
+use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
 use alibi_records::Network;
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
@@ -56,6 +57,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             directory,
             streams: Streams::new(Handle::current()),
             senders: Default::default(),
+            pulse: Arc::new(Pulse::new(keys.clone()).into()),
             registries: network.directory.iter().map(|replica| replica.registry).collect(),
             registrar: Mutex::new(registrar),
             confirmation,

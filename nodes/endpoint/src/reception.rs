@@ -8,16 +8,19 @@ use alibi_base::{Hash, PublicKey, Stamp, codec};
 use alibi_directory::View;
 use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
+use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_protocol::advice::Feedback;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList};
 use alibi_protocol::{Down, Rejection, notice_wait};
+use parking_lot::Mutex;
 use rand::CryptoRng;
 
 use crate::caller::Caller;
 use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
 use crate::once::{Progress, Sender, Senders};
+use crate::peers::Peers;
 
 /// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
 const GRID_NS: u64 = 8_000_000;
@@ -56,6 +59,7 @@ pub struct Reception {
     /// The anchors root under which every circuit was last checked.
     checked_under: Hash,
     senders: Senders,
+    peers: Peers,
     /// The numbered messages that services have, and the retries that wait for one of those.
     running: HashMap<Asker, (Sender, u64)>,
     retries: Vec<(Asker, Sender, MessageId)>,
@@ -66,6 +70,7 @@ pub struct Reception {
 impl Reception {
     pub fn new(key: PublicKey, keys: NodeKeys, random: &mut impl CryptoRng) -> Self {
         let (senders, running, retries, look_at) = Default::default();
+        let peers = Peers::new(&keys);
         let circuits = Endpoint::new(keys, Limits::default(), random);
         Self {
             key,
@@ -73,6 +78,7 @@ impl Reception {
             services: ServiceList::default(),
             checked_under: Hash::ZERO,
             senders,
+            peers,
             running,
             retries,
             look_at,
@@ -80,8 +86,9 @@ impl Reception {
         }
     }
 
-    /// Makes it one of several that share a circuit key, any of which a retry may reach.
-    pub fn sharing(self, senders: Senders) -> Self {
+    /// Makes it one of several that share a circuit key, any of which a retry may reach. Only the `first` sends their pulse.
+    pub fn sharing(mut self, senders: Senders, pulse: Arc<Mutex<Pulse>>, first: bool) -> Self {
+        (self.peers.pulse, self.peers.beats) = (pulse, first);
         Self { senders, ..self }
     }
 
@@ -102,10 +109,18 @@ impl Reception {
 
     /// Returns whether a circuit took the datagram.
     pub fn receive(&mut self, arrived: Stamp, packet: Incoming<'_>, directory: &impl Directory) -> bool {
+        if self.peers.vigil.receive(arrived, packet.bytes) {
+            return true;
+        }
         let decide = |hello: Hello<'_>| {
             let view = directory.view();
             match Caller::admit(&hello, &self.key, &view, &self.senders) {
-                Ok(data) => Decision::Accept { data, welcome: self.services.0.clone() },
+                Ok(data) => {
+                    if hello.carries_payload {
+                        self.peers.pulse.lock().opened(hello.link);
+                    }
+                    Decision::Accept { data, welcome: self.services.0.clone() }
+                }
                 Err(dismissal) => {
                     // A binding is random, and so are keys.
                     let start = PublicKey(hello.binding.0);
@@ -123,7 +138,10 @@ impl Reception {
             let errand = match self.circuits.next_event()? {
                 Event::Request { circuit, trip, request } => self.request((circuit, trip), &request, now, directory),
                 Event::Control { circuit, message } => self.control(circuit, &message, now, directory),
-                Event::Closed { .. } => None,
+                Event::Closed { data, .. } => {
+                    self.peers.pulse.lock().closed(&data.link);
+                    None
+                }
             };
             if errand.is_some() {
                 return errand;
@@ -161,6 +179,7 @@ impl Reception {
             return false;
         }
         self.checked_under = view.anchors.root();
+        self.peers.follow(&self.key, view);
         let dismiss = |(circuit, caller): (Handle, &Caller)| Some((circuit, caller.may_stay(&self.key, view).err()?));
         let mut dismissed: Vec<_> = self.circuits.circuits().filter_map(dismiss).collect();
         dismissed.sort_unstable_by_key(|(circuit, _)| *circuit);
@@ -184,11 +203,13 @@ impl Reception {
             });
         }
         self.circuits.transmit(now, out);
+        self.peers.transmit(now, out);
     }
 
     /// When to call [`Self::transmit`] at the latest.
     pub fn deadline(&self) -> Option<Stamp> {
-        self.circuits.deadline().into_iter().chain((!self.retries.is_empty()).then_some(self.look_at)).min()
+        let retry = (!self.retries.is_empty()).then_some(self.look_at);
+        [self.circuits.deadline(), retry, self.peers.deadline()].into_iter().flatten().min()
     }
 
     fn request(&mut self, asker: Asker, request: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {

@@ -50,13 +50,13 @@ struct Worker {
     bells: mpsc::UnboundedSender<(Handle, u64)>,
 }
 
-/// Runs until the socket fails, on a thread inside a tokio runtime. One worker of an endpoint `registers` it.
+/// Runs until the socket fails, on a thread inside a tokio runtime. The first worker of an endpoint registers it.
 pub fn run(
     backend: Arc<Backend>,
     keys: NodeKeys,
     socket: &Socket,
     services: &BTreeMap<String, Service>,
-    registers: bool,
+    is_first: bool,
 ) -> io::Result<()> {
     let framed = services.iter().filter(|(_, service)| service.protocol == Protocol::Framed);
     let (bells, rung) = mpsc::unbounded_channel();
@@ -64,7 +64,7 @@ pub fn run(
         services: Rc::new(Services::new(services, backend.streams.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
         circuits: Reception::new(backend.key, keys, &mut rand::rng())
-            .sharing(backend.senders.clone())
+            .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)
             .serving(ServiceList::new(services.keys())),
         backend,
         arrivals: Arrivals::new()?,
@@ -90,7 +90,7 @@ pub fn run(
         worker.act(now);
         if now >= next_tick {
             next_tick = now + TICK;
-            registers.then(|| worker.register());
+            is_first.then(|| worker.register());
         }
         worker.transmit(socket);
         worker.write_services();

@@ -101,6 +101,20 @@ fn an_instances_death_costs_only_the_requests_that_went_to_it_and_holds_none_for
 }
 
 #[test]
+fn a_dead_instances_clients_are_warned_before_most_of_them_send_to_it() {
+    let fault = &with_instances([(10.0, Action::Kill(Node::Instance(0, 0)))]).waits.faults[0];
+    assert!(fault.clients >= 8 && 3 * fault.unanswered < fault.clients, "{fault:?}");
+}
+
+#[test]
+fn an_instance_that_only_stalls_loses_nothing_by_the_warning() {
+    let instance = Node::Instance(0, 0);
+    let waits = with_instances([(10.0, Action::Pause(instance)), (10.3, Action::Resume(instance))]).waits;
+    let fault = &waits.faults[0];
+    assert!(waits.unanswered == 0 && fault.refused == 0 && fault.held_max_ms < Some(1_000.0), "{fault:?}");
+}
+
+#[test]
 fn clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory() {
     let mut world = small("leader-loss");
     world.settings.duration_s = 45.0;

@@ -58,6 +58,10 @@ impl Core {
             }
             WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
             WireEvent::Unanswered => circuit.health.unanswered(turn),
+            WireEvent::Warned => {
+                circuit.health.unanswered(turn);
+                circuit.health.heard_relay(RELAYS - 1);
+            }
             WireEvent::Spoiled { trip, flaw } => self.spoiled(index, trip, flaw, turn),
             WireEvent::Replied { trip, reply } => {
                 circuit.health.heard_endpoint(turn.now);

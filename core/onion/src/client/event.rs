@@ -56,6 +56,8 @@ pub enum Event {
     Crowded {
         hop: usize,
     },
+    /// The exit says that the endpoint may be dead. That is advice, like a pong.
+    Warned,
     Control(Vec<u8>),
     /// The first word of the endpoint's clock, or word that the client's own were stopped. It comes before
     /// the events of the cell that brought it.

@@ -367,6 +367,9 @@ impl ClientCircuit {
         if note == Note::Crowded {
             self.shared.events.push_back(Event::Crowded { hop });
         }
+        if note == Note::Warned && hop == RELAYS - 1 {
+            self.shared.events.push_back(Event::Warned);
+        }
         build::ending(hop, note).map(|ending| self.end(ending))
     }
 

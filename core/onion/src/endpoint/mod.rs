@@ -20,6 +20,7 @@ use crate::create::{Create, EndpointOrders, Gate};
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::stamping::Seal;
 use crate::survey::{self, Load};
+use crate::watch::LastLink;
 use crate::{
     Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, RELAYS, SendError,
     keys,
@@ -49,6 +50,7 @@ pub struct Hello<'a> {
     /// What the client was given to make the hello from.
     pub binding: Binding,
     pub carries_payload: bool,
+    pub link: LastLink,
 }
 
 /// A welcome or a reason is at most [`MAX_GREETING_BYTES`] long.
@@ -197,7 +199,8 @@ impl<T> Endpoint<T> {
         let orders: EndpointOrders<'_> = get(&payload)?;
         let carries_payload = orders.carries_payload && !create.by_identity;
         let binding = keys::binding(&self.gate.keys.identity, &orders.nonce);
-        let (data, greeting) = match decide(Hello { bytes: orders.hello, binding, carries_payload }) {
+        let link = LastLink { exit: create.from, id: create.id };
+        let (data, greeting) = match decide(Hello { bytes: orders.hello, binding, carries_payload, link }) {
             Decision::Accept { data, welcome } => (Some(data), Ok(checked(welcome))),
             Decision::Refuse { reason } => (None, Err(checked(reason))),
         };

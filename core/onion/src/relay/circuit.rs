@@ -51,6 +51,8 @@ pub struct Circuit {
     /// Whether a queue does it little harm, as with any circuit that has no payload to prove.
     tolerant: bool,
     warnings: u8,
+    /// Whether the client has been told that the endpoint may be dead, since it was last heard.
+    told_of_endpoint: bool,
     /// The end of the grace that follows a warning.
     spared_until: Stamp,
     /// Kept until the client's first cell, which shows that the create came from where it seemed to.
@@ -82,6 +84,7 @@ impl Circuit {
             heard: now,
             tolerant: orders.tolerant || !orders.carries_payload,
             warnings: 0,
+            told_of_endpoint: false,
             spared_until: now,
             building: Some(building.into()),
         })
@@ -145,6 +148,13 @@ impl Circuit {
         Some(())
     }
 
+    /// Passes on a warning that the endpoint may be dead: at most one for each cell that the client has sent.
+    pub fn warned(&mut self, host: &mut impl Host) -> Option<Fate> {
+        (self.faces_end(Direction::Forward) && self.building.is_none() && !self.told_of_endpoint).then_some(())?;
+        self.told_of_endpoint = true;
+        self.tell_client(host, Note::Warned, 0).map(|()| Fate::Lives)
+    }
+
     /// Asks the client to leave, and closes the circuit of one that stays.
     #[cold]
     fn shed(&mut self, cx: &mut Context<'_, impl Host>) -> Option<Fate> {
@@ -200,7 +210,7 @@ impl Circuit {
     ) -> Option<Fate> {
         if direction == Direction::Forward {
             let note = CELL.unwrap(cell, self.depth, &mut self.layer)?;
-            (self.heard, self.building) = (cx.now, None);
+            (self.heard, self.building, self.told_of_endpoint) = (cx.now, None, false);
             match note {
                 Note::Pass if cx.now >= self.spared_until && cx.host.sheds(cx.now, cx.circuits, self.tolerant) => {
                     return self.shed(cx);

@@ -1,7 +1,7 @@
 //! Every circuit that passes through one relay.
 //!
 //! A cell costs three AES-GCM calls (the link in, the layer, the link out) and no allocation. A relay never
-//! resends, and a packet from someone who holds no circuit's keys makes it send at most one, and none longer.
+//! resends, and a packet from someone who knows no circuit's ids makes it send at most one, and none longer.
 
 mod circuit;
 mod waiting;
@@ -20,7 +20,7 @@ use crate::create::{self, Create, Gate, ORDERS_BYTES, RelayOrders};
 use crate::layer::Note;
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::survey::{self, Load};
-use crate::{CELL_BYTES, Direction, Incoming, LinkId, NodeKeys, Outgoing, Purpose, RELAYS};
+use crate::{CELL_BYTES, Direction, Incoming, LinkId, NodeKeys, Outgoing, Purpose, RELAYS, watch};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 const CACHE_LINE_BYTES: usize = 64;
@@ -151,6 +151,10 @@ impl Relay {
             (Kind::Reject, Err(_)) => {
                 let cause = create::parse_reject(bytes);
                 self.visit_onward(now, id, host, |circuit, cx| circuit.rejected(cx, from, cause?));
+            }
+            (Kind::Warning, Err(_)) => {
+                watch::warned(bytes)
+                    .for_each(|id| self.visit_onward(now, id, host, |circuit, cx| circuit.warned(cx.host)));
             }
             (Kind::Challenge, Err(_)) => {
                 let load = || Load { circuits: self.circuits.len() as u32, ..host.load(now) };

@@ -96,3 +96,22 @@ fn an_endpoint_in_doubt_of_its_place_takes_control_messages_and_no_payload() {
     net.run(ms(200));
     assert_eq!(net.controls, [b"claim"]);
 }
+
+#[test]
+fn only_an_exit_passes_a_warning_on_and_only_once_for_each_cell_of_its_client() {
+    let mut net = Network::open(5, false);
+    for _ in 0..2 {
+        net.log.clear();
+        net.trip(400, 400).unwrap();
+        // A warning is any cell's header with another kind, so this is what someone who watches every link can forge.
+        let mut warnings = Vec::from_iter(net.log.drain(..).filter(|packet| packet.purpose == Purpose::Backward));
+        for warning in &mut warnings {
+            warning.bytes = [&[warning.bytes[0] & 0xf0 | 8], &warning.bytes[1..9]].concat();
+        }
+        warnings.retain(|warning| warning.to != CLIENT);
+        warnings.iter().cycle().take(30).for_each(|warning| net.deliver(warning.clone()));
+        net.events.clear();
+        net.run(ms(100));
+        assert_eq!((&net.events[..], net.log.len()), (&[Event::Warned][..], 3));
+    }
+}

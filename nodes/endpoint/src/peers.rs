@@ -1,0 +1,47 @@
+//! Which of a bureau's instances [watch](alibi_onion::watch) each other: each is watched by the next in order of keys.
+
+use std::sync::Arc;
+
+use alibi_base::{PublicKey, Stamp};
+use alibi_directory::View;
+use alibi_onion::watch::{Pulse, Vigil};
+use alibi_onion::{NodeKeys, Outgoing};
+use parking_lot::Mutex;
+
+/// One thread's part in that. Another instance's beats all come from one address, and so to one thread.
+pub struct Peers {
+    /// It names the circuits of all threads.
+    pub pulse: Arc<Mutex<Pulse>>,
+    /// Whether this is the thread that sends it.
+    pub beats: bool,
+    pub vigil: Vigil,
+}
+
+impl Peers {
+    pub fn new(keys: &NodeKeys) -> Self {
+        Self { pulse: Arc::new(Pulse::new(keys.clone()).into()), beats: true, vigil: Vigil::new(keys.clone()) }
+    }
+
+    pub fn follow(&mut self, own: &PublicKey, view: &View) {
+        let name = view.anchors.get(own).and_then(|entry| entry.endpoint_name());
+        let instances = view.anchors.entries().filter(|entry| name.is_some() && entry.endpoint_name() == name);
+        let others = instances.filter(|entry| entry.key != *own).collect::<Vec<_>>();
+        self.vigil.listen_to(others.iter().map(|entry| &entry.circuit_key.0));
+        if self.beats {
+            let next = others.iter().min_by_key(|entry| (entry.key < *own, entry.key));
+            self.pulse.lock().set_watcher(next.map(|entry| (entry.circuit_key.0, entry.address)));
+        }
+    }
+
+    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        if self.beats {
+            self.pulse.lock().transmit(now, out);
+        }
+        self.vigil.transmit(now, out);
+    }
+
+    pub fn deadline(&self) -> Option<Stamp> {
+        let beat = self.beats.then(|| self.pulse.lock().deadline()).flatten();
+        beat.into_iter().chain(self.vigil.deadline()).min()
+    }
+}
