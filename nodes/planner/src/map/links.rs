@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 
 use alibi_proof::Point;
-use foldhash::HashMap;
 
+use super::pairs::Pairs;
 use super::recent::Recent;
 
 /// There and back over one Earth radius, at 2/3 c.
@@ -96,8 +96,7 @@ pub(crate) enum Source {
 /// A *pace* is an RTT over that of a straight fibre, overhead included.
 #[derive(Debug)]
 pub(crate) struct Links {
-    measured: HashMap<(Area, Area), Measured>,
-    neighbours: HashMap<Area, Vec<Area>>,
+    measured: Pairs<Measured>,
     usual_paces: [[f32; 3]; BANDS],
 }
 
@@ -113,7 +112,7 @@ struct Measured {
 
 impl Default for Links {
     fn default() -> Self {
-        Self { measured: HashMap::default(), neighbours: HashMap::default(), usual_paces: [FIRST_PACES; BANDS] }
+        Self { measured: Pairs::default(), usual_paces: [FIRST_PACES; BANDS] }
     }
 }
 
@@ -125,7 +124,7 @@ impl Links {
 
     /// The same, for many pairs of spots in two areas.
     pub fn between(&self, one: Area, other: Area) -> impl Fn(&Spot, &Spot) -> [f32; 3] {
-        let link = self.measured.get(&pair(one, other));
+        let link = self.measured.get(one, other);
         let link = link.map(|it| ([it.paces.least(), it.paces.steady()], it.paces.unseen_jitter_us(), it.source));
         move |from, to| {
             let span_us = from.floor_us(to) + OVERHEAD_US;
@@ -158,7 +157,7 @@ impl Links {
 
     /// The areas to which an area's link has been measured.
     pub fn measured_from(&self, area: Area) -> impl Iterator<Item = Area> {
-        self.neighbours.get(&area).into_iter().flatten().copied()
+        self.measured.partners(area)
     }
 
     /// Notes a sample, unless it is faster than light in fibre or a better source has measured the link.
@@ -172,11 +171,7 @@ impl Links {
         }
         let unmeasured =
             || Measured { paces: Recent::default(), band: band(span_us) as u8, source, at_s, written: None };
-        let areas = pair(from.area, to.area);
-        let link = self.measured.entry(areas).or_insert_with(|| {
-            introduce(&mut self.neighbours, areas);
-            unmeasured()
-        });
+        let link = self.measured.get_or_insert_with(from.area, to.area, unmeasured);
         match source.cmp(&link.source) {
             Ordering::Greater => return false,
             Ordering::Less => *link = unmeasured(),
@@ -192,12 +187,7 @@ impl Links {
 
     /// Forgets old links and fits the usual paces again. Returns whether any prediction changed.
     pub fn refit(&mut self, now_s: u32) -> bool {
-        let known = self.measured.len();
-        self.measured.retain(|_, link| now_s - now_s % FORGET_EVERY_S < link.at_s + FORGET_AFTER_S);
-        if self.measured.len() < known {
-            self.neighbours.clear();
-            self.measured.keys().for_each(|&pair| introduce(&mut self.neighbours, pair));
-        }
+        let forgot = self.measured.remove_if(|link| link.at_s + FORGET_AFTER_S <= now_s - now_s % FORGET_EVERY_S);
         let mut by_band: [Vec<f32>; BANDS] = Default::default();
         // Clients measure only links that looked promising, which would bias the fit.
         for link in self.measured.values().filter(|link| link.source != Source::Clients) {
@@ -215,7 +205,7 @@ impl Links {
                 .zip(self.usual_paces[band])
                 .any(|(new, old)| (new - old).abs() > least.max(SAME_FIT * old))
         };
-        let changed = (0..BANDS).any(has_moved) || self.measured.len() < known;
+        let changed = (0..BANDS).any(has_moved) || forgot;
         if changed {
             self.usual_paces = fitted;
         }
@@ -227,19 +217,10 @@ fn slowest([fast_us, _, slow_us]: [f32; 3]) -> f32 {
     slow_us + SPREADS * (slow_us - fast_us)
 }
 
-fn introduce(neighbours: &mut HashMap<Area, Vec<Area>>, (one, other): (Area, Area)) {
-    neighbours.entry(one).or_default().push(other);
-    neighbours.entry(other).or_default().push(one);
-}
-
 fn quantiles(paces: &mut [f32]) -> [f32; 3] {
     QUANTILES.map(|share| *paces.select_nth_unstable_by((paces.len() as f32 * share) as usize, f32::total_cmp).1)
 }
 
 fn band(span_us: f32) -> usize {
     (((span_us / OVERHEAD_US) as u32).max(1).ilog2() as usize).min(BANDS - 1)
-}
-
-fn pair(one: Area, other: Area) -> (Area, Area) {
-    (one.min(other), one.max(other))
 }

@@ -2,6 +2,7 @@
 
 mod links;
 mod node;
+mod pairs;
 mod places;
 mod recent;
 mod supply;
