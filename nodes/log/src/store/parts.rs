@@ -19,6 +19,7 @@ use crate::Filter;
 
 /// How many segments' contexts readers keep in memory.
 const CACHED: usize = 4;
+const CHUNK_PARTS: usize = 1024;
 
 /// Parts are numbered in the order of their file, and refer to earlier ones by number.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -30,42 +31,58 @@ pub enum Part {
     Context { session: u32, rule: u32, client: Private<Disc>, endpoint: u32, hops: [u32; 3] },
 }
 
-/// The reading side: parts by number.
+/// The reading side: parts by number. Clones share all but the last chunk of them.
 #[derive(Clone, Default)]
 pub struct Dictionary {
-    /// Each with its hash once needed, if it is a context.
-    parts: Vec<(Part, OnceLock<Hash>)>,
-    /// The offset at which each ends.
-    ends: Vec<u32>,
+    chunks: Vec<Arc<Vec<Numbered>>>,
     bytes: u64,
+}
+
+#[derive(Clone)]
+struct Numbered {
+    part: Part,
+    /// The offset at which it ends.
+    end: u32,
+    /// Once needed, if it is a context.
+    hash: OnceLock<Hash>,
 }
 
 impl Dictionary {
     /// Reads whatever the segment has gained.
     fn catch_up(&mut self, files: &Files, segment: &Segment) -> io::Result<()> {
-        let bytes = files.read(&segment.parts_file(), self.bytes, (segment.parts_bytes - self.bytes) as usize)?;
-        let mut rest = bytes.as_slice();
-        while !rest.is_empty() {
-            let (part, after) = codec::decode_prefix(rest).map_err(|_| invalid("contexts"))?;
-            self.parts.push((part, OnceLock::new()));
-            self.bytes += (rest.len() - after.len()) as u64;
-            self.ends.push(self.bytes as u32);
-            rest = after;
+        self.extend(&files.read(&segment.parts_file(), self.bytes, (segment.parts_bytes - self.bytes) as usize)?)
+    }
+
+    fn extend(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let (part, rest) = codec::decode_prefix(bytes).map_err(|_| invalid("contexts"))?;
+            self.bytes += (bytes.len() - rest.len()) as u64;
+            let numbered = Numbered { part, end: self.bytes as u32, hash: OnceLock::new() };
+            match self.chunks.last_mut().filter(|chunk| chunk.len() < CHUNK_PARTS) {
+                Some(chunk) => Arc::make_mut(chunk).push(numbered),
+                None => self.chunks.push(vec![numbered].into()),
+            }
+            bytes = rest;
         }
         Ok(())
     }
 
     /// Each with the offset at which it ends.
     pub fn parts(&self) -> impl Iterator<Item = (&Part, u32)> {
-        self.parts.iter().map(|(part, _)| part).zip(self.ends.iter().copied())
+        self.chunks.iter().flat_map(|chunk| chunk.iter()).map(|it| (&it.part, it.end))
+    }
+
+    fn get(&self, number: u32) -> io::Result<&Numbered> {
+        let (chunk, place) = (number as usize / CHUNK_PARTS, number as usize % CHUNK_PARTS);
+        self.chunks.get(chunk).and_then(|chunk| chunk.get(place)).ok_or_else(|| invalid("contexts"))
     }
 
     pub fn context(&self, number: u32) -> io::Result<Context> {
-        assemble(number, |number| Ok(self.parts.get(number as usize).ok_or_else(|| invalid("contexts"))?.0.clone()))
+        assemble(number, |number| Ok(self.get(number)?.part.clone()))
     }
 
     pub fn hash(&self, number: u32) -> io::Result<Hash> {
-        let (_, known) = self.parts.get(number as usize).ok_or_else(|| invalid("contexts"))?;
+        let known = &self.get(number)?.hash;
         match known.get() {
             Some(hash) => Ok(*hash),
             None => self.context(number).map(|context| *known.get_or_init(|| context.hash())),
@@ -74,8 +91,8 @@ impl Dictionary {
 
     /// For each part, whether it is a session that the filter takes, or a context of one.
     pub fn taken(&self, filter: &Filter) -> Vec<bool> {
-        let mut taken = Vec::with_capacity(self.parts.len());
-        for (part, _) in &self.parts {
+        let mut taken = Vec::new();
+        for (part, _) in self.parts() {
             taken.push(match part {
                 Part::Session(session) => filter.takes_session(session),
                 Part::Context { session, .. } => taken.get(*session as usize) == Some(&true),
@@ -118,7 +135,7 @@ impl Default for Dictionaries {
 
 impl Dictionaries {
     /// A dictionary with at least this much of the segment. It holds no lock, since its reader will wait for shared
-    /// threads: one that must grow while it is in use is copied.
+    /// threads: one that must grow while it is in use is cloned.
     pub fn get(&self, files: &Files, segment: &Segment) -> io::Result<Arc<Dictionary>> {
         let shared = self.0.get_or_insert_with(&segment.leaves.start, || io::Result::Ok(Arc::default()))?;
         let mut newest = shared.lock();
@@ -126,6 +143,11 @@ impl Dictionaries {
             Arc::make_mut(&mut newest).catch_up(files, segment)?;
         }
         Ok(newest.clone())
+    }
+
+    /// For a segment that has got its index, and is read by that from now on.
+    pub fn forget(&self, segment: &Segment) {
+        self.0.remove(&segment.leaves.start);
     }
 }
 
@@ -138,11 +160,11 @@ pub struct Numbering {
 
 impl Numbering {
     pub fn of(dictionary: &Dictionary) -> io::Result<Self> {
-        let key = |(number, (part, _)): (u32, &(Part, _))| match part {
+        let key = |(number, (part, _)): (u32, (&Part, _))| match part {
             Part::Context { .. } => dictionary.hash(number).map(|hash| (hash, number)),
             _ => Ok((part.hash(), number)),
         };
-        Ok(Self { numbers: (0..).zip(&dictionary.parts).map(key).collect::<io::Result<_>>()? })
+        Ok(Self { numbers: (0..).zip(dictionary.parts()).map(key).collect::<io::Result<_>>()? })
     }
 
     /// The next segment will need as much room.
@@ -180,5 +202,25 @@ impl Numbering {
 impl Part {
     fn hash(&self) -> Hash {
         Hash::of("part", self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn a_dictionary_grows_beside_its_reader_without_being_copied() {
+        let hop = |number: usize| Part::Hop(Hop::Volunteer(PublicKey([(number % 251) as u8; 32])).into());
+        let bytes = |numbers: std::ops::Range<usize>| Vec::from_iter(numbers.flat_map(|it| codec::encode(&hop(it))));
+        let mut newest = Dictionary::default();
+        newest.extend(&bytes(0..2500)).unwrap();
+        let read = newest.clone();
+        newest.extend(&bytes(2500..5000)).unwrap();
+        assert!(std::ptr::eq(read.get(2000).unwrap(), newest.get(2000).unwrap()));
+        assert!(read.get(2500).is_err() && read.parts().count() == 2500);
+        assert!((0..5000).all(|number| newest.get(number as u32).unwrap().part.hash() == hop(number).hash()));
     }
 }

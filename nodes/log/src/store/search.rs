@@ -44,7 +44,10 @@ pub struct Tile {
 impl<'a> Search<'a> {
     pub fn new(files: &'a Files, segment: &'a Segment, dictionaries: &Dictionaries) -> io::Result<Self> {
         let contexts = match segment.indexed {
-            true => Contexts::Indexed(Index::open(files, segment)?),
+            true => {
+                dictionaries.forget(segment);
+                Contexts::Indexed(Index::open(files, segment)?)
+            }
             false => Contexts::Whole(dictionaries.get(files, segment)?),
         };
         Ok(Self { records: Records::new(files, segment), contexts })
