@@ -9,7 +9,8 @@
 pub fn return_freed(reused_bytes: i32) {
     use nix::libc;
 
-    const TRIM_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
+    // A fixed time would keep step with a node's own rounds for many minutes, and trim only when least is free.
+    const TRIM_AFTER_MS: std::ops::Range<u64> = 5_000..15_000;
     // What each heap may keep free at its top, where trimming does not reach. Any burst of work can add a heap.
     const SLACK_BYTES: i32 = 512 << 10;
     // SAFETY: these take no pointers, and lock the heaps that they work on.
@@ -19,7 +20,7 @@ pub fn return_freed(reused_bytes: i32) {
     }
     std::thread::spawn(|| {
         loop {
-            std::thread::sleep(TRIM_INTERVAL);
+            std::thread::sleep(std::time::Duration::from_millis(rand::random_range(TRIM_AFTER_MS)));
             // SAFETY: as above.
             unsafe { libc::malloc_trim(0) };
         }
