@@ -20,6 +20,8 @@ const LONELY: Duration = Duration::from_secs(2);
 /// By bytes alone, a quiet group would grow for hours.
 const KEEP_LEAST_SAVES: usize = 1;
 const KEEP_MOST_SAVES: usize = 16;
+/// Old entries go a few at a time, so that new ones take their room.
+const PURGE_EVERY: Duration = Duration::from_millis(500);
 /// The scrubber reads a chunk of about 1 MiB this often.
 const SCRUB_STEP: Duration = Duration::from_millis(50);
 
@@ -67,7 +69,7 @@ impl Member {
     }
 
     async fn tick(&self, raft: &Raft) {
-        let (mut last_save, mut saves) = (Instant::now(), VecDeque::new());
+        let (mut last_save, mut last_purge, mut saves) = (Instant::now(), Instant::now(), VecDeque::new());
         loop {
             self.disk.measure();
             // On slow disks, standing again after the usual timeout would cut every election short.
@@ -87,9 +89,13 @@ impl Member {
             }
             // Raft purges only what it knows a snapshot to cover.
             let snapshot = raft.metrics().borrow_watched().snapshot;
-            if let Some(save) = snapshot.map(|id| id.index).filter(|save| saves.front() != Some(save)) {
+            let new_save = snapshot.map(|id| id.index).filter(|save| saves.front() != Some(save));
+            if let Some(save) = new_save {
                 saves.truncate(KEEP_MOST_SAVES);
                 saves.push_front(save);
+            }
+            if new_save.is_some() || last_purge.elapsed() >= PURGE_EVERY {
+                last_purge = Instant::now();
                 if let Some(index) = self.purgeable(raft, &saves) {
                     let _ = raft.trigger().purge_log(index).await;
                 }
@@ -98,7 +104,7 @@ impl Member {
         }
     }
 
-    /// The newest entry that no follower needs, or that is too old to keep for one. `saves` has the newest first.
+    /// The newest saved entry that no follower needs, or that is too old to keep for one. `saves` has the newest first.
     fn purgeable(&self, raft: &Raft, saves: &VecDeque<u64>) -> Option<u64> {
         let followers = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
         let held_by_all = followers.values().map(|matched| matched.map(|id| id.index)).min().unwrap_or(Some(u64::MAX));
@@ -106,7 +112,8 @@ impl Member {
         let beyond =
             |bytes: u64, later_saves: usize| suffix.index_before_last(bytes).max(saves.get(later_saves).copied());
         let unneeded = beyond(self.tuning.keep_least_bytes, KEEP_LEAST_SAVES).min(held_by_all);
-        unneeded.max(beyond(self.tuning.keep_most_bytes, KEEP_MOST_SAVES))
+        let newest = unneeded.max(beyond(self.tuning.keep_most_bytes, KEEP_MOST_SAVES)).min(saves.front().copied());
+        newest.filter(|&index| Some(index) > suffix.base().map(|id| id.index))
     }
 
     async fn catch_up(&self) {
