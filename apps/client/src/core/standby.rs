@@ -78,8 +78,8 @@ impl Core {
         let takes_over = match active.health.doubted_since() {
             // The two may share whatever has failed.
             Some(since) if heard < since => return standby.health.doubt(turn),
-            // Most doubts come of one stall or lost packet, and end with the first probe.
-            Some(since) => turn.reached(since + active.wire.timeout()),
+            // Most doubts come of one stall or lost packet, and end with the first probe. A queue lengthens its own time-out.
+            Some(since) => turn.reached(since + active.wire.timeout().min(standby.wire.timeout())),
             None if turn.reached(heard + PROBE_EVERY) => return standby.health.doubt(turn),
             None => false,
         };
