@@ -249,7 +249,14 @@ impl Core {
         }
         let slack_us = timings.and_then(|timings| prover.timed(timings, &mut circuit.health.slack));
         if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
-            self.leave(index, if queued { Ending::Queued } else { Ending::Late { by_us, far } }, turn);
+            // One queue that holds up both of her circuits is one failure, and the last of them pays for it.
+            let is_doubted = |role| self.in_role(role).is_some_and(|held| !self.circuits[held].health.is_fit());
+            let ending = match queued {
+                true if is_doubted(Role::Active) && is_doubted(Role::Standby) => Ending::Closed,
+                true => Ending::Queued,
+                false => Ending::Late { by_us, far },
+            };
+            self.leave(index, ending, turn);
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {
             self.progress.chooser().into_iter().for_each(|chooser| chooser.accepted(&prover.choice));
             self.progress.refusal = None;
