@@ -131,9 +131,9 @@ fn clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory() {
     assert!(before > 0.8 && after > 0.95 * before, "{before} {after}");
 }
 
-/// In cells of their own, a run's notices would come to a third of a packet for each round trip.
+/// A run and a notice for each round trip would be eight packets.
 #[test]
-fn a_busy_clients_claims_and_their_notices_ride_on_payload() {
+fn busy_clients_receipts_are_saved_within_600_ms_for_few_packets() {
     let mut world = small("leader-loss");
     (world.settings.warmup_s, world.settings.duration_s) = (25.0, 10.0);
     world.events.clear();
@@ -142,5 +142,6 @@ fn a_busy_clients_claims_and_their_notices_ride_on_payload() {
     let findings = alibi_sim::simulate(&world, None).unwrap();
     let report = findings.report(&world).unwrap();
     let control = findings.packets.for_each_of(report.offered - report.refused)["control_or_probe"];
-    assert!(report.proved_saved > 1_500 && control < 0.64, "{control} control packets for each");
+    assert!(report.proved_saved > 1_500 && control < 1.8, "{control} control packets for each");
+    assert!(report.saved_p99_ms < Some(600.0), "{:?}", report.saved_p99_ms);
 }

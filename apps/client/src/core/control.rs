@@ -14,8 +14,8 @@ use alibi_records::receipts::NotSaved;
 use super::build::SET_UP_CELLS;
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
+use super::gathering::Chance;
 use super::lease::Needs;
-use super::outbox::Chance;
 use super::progress::Activity;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
@@ -227,7 +227,9 @@ impl Core {
     /// Signs and sends the claims that are due. Returns whether any was sent.
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
-        self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding }, turn);
+        let prover = control.and_then(|control| self.circuits[control].prover.as_ref());
+        let crowded = prover.is_some_and(|prover| prover.choice.is_crowded()) || self.allowance.is_in_force(turn.now);
+        self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding, crowded }, turn);
         if closing && idle {
             self.close_session(turn);
         }

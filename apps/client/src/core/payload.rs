@@ -34,13 +34,7 @@ impl Core {
             _ => {
                 let is_full = self.allowance.is_full(self.waiting.len(), now);
                 shared.offers += 1;
-                self.waiting.push_back(Attempt {
-                    offer,
-                    offered: now,
-                    since: now,
-                    number: shared.offers,
-                    earlier: None,
-                });
+                self.waiting.push_back(Attempt { offer, since: now, number: shared.offers, earlier: None });
                 self.outbox.offered();
                 // It takes the oldest one's place, which needs no turn: a burst's turns would take much of the machine.
                 let may_go = |oldest: &mut Attempt| is_full && oldest.is_message() && oldest.earlier.is_none();
