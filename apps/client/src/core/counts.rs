@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_proof::Reason;
 use alibi_protocol::advice::RelayId;
 use foldhash::{HashMap, HashSet};
@@ -21,6 +21,8 @@ const PAUSE_AT: f32 = 3.0;
 const PROVED_PER_FAILURE: f32 = 12.0;
 const FIRST_PAUSE: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+/// A count that has not risen for this long is packed.
+const IDLE: Duration = Duration::from_secs(60);
 
 pub struct Counts {
     /// The reporter's limits, for a circuit and for the session.
@@ -28,7 +30,10 @@ pub struct Counts {
     stop_after: Option<u32>,
     never_twice: bool,
     /// By [`name`].
-    circuits: HashMap<[RelayId; 3], Count>,
+    circuits: HashMap<RelayId, Count>,
+    /// The rest of them, in the order of their names, and when the last of those rose.
+    packed: Vec<Packed>,
+    packed_rose: Stamp,
     /// Of a stopped circuit, only this is kept once its round trips have ended.
     stopped: HashSet<RelayId>,
     any_faded: bool,
@@ -54,8 +59,19 @@ struct Count {
     unfinished: u32,
     guessed: u32,
     last_unproved: Stamp,
-    /// The first order of its relays, and whether another shares the count, which then never fades.
-    order: Option<[RelayId; 3]>,
+    /// The [`order`] of its relays, and whether another shares the count, which then never fades.
+    order: Option<u32>,
+    mixed: bool,
+}
+
+/// A count with no round trip under way. A session keeps one for each circuit that it has left unstopped.
+struct Packed {
+    name: RelayId,
+    parts: u32,
+    order: u32,
+    largest: u16,
+    rounded_up: bool,
+    has_faded: bool,
     mixed: bool,
 }
 
@@ -65,22 +81,33 @@ pub struct Counted {
     faded: u64,
 }
 
-/// The relays in order, so that neither a rebuild nor another order of them starts a new count. A session keeps every
-/// count, so names are short: two circuits that shared one would only stop sooner.
-fn name(relays: [PublicKey; 3]) -> [RelayId; 3] {
-    let mut name = ids(relays);
-    name.sort_unstable();
-    name
+/// Neither a rebuild nor another order of the relays starts a new count. A session keeps every count, so names are
+/// short: two circuits that shared one would only stop sooner.
+fn name(relays: [PublicKey; 3]) -> RelayId {
+    RelayId::of_circuit(relays.each_ref().map(RelayId::from))
 }
 
-fn ids(relays: [PublicKey; 3]) -> [RelayId; 3] {
-    relays.each_ref().map(RelayId::from)
+/// Tells apart the circuits of one name.
+fn order(relays: [PublicKey; 3]) -> u32 {
+    u32::from_le_bytes(*Hash::of("alibi order", &relays).0.first_chunk().expect("a hash is longer"))
 }
 
 impl Count {
     fn give_back(&mut self, parts: u64) {
         self.parts += parts;
         self.rounded_up |= parts > 0;
+    }
+
+    fn pack(&self, name: RelayId) -> Option<Packed> {
+        let (parts, largest) = (self.parts.try_into().ok()?, self.largest.try_into().ok()?);
+        let (order, rounded_up, has_faded, mixed) = (self.order?, self.rounded_up, self.faded > 0, self.mixed);
+        (self.unfinished == 0).then_some(Packed { name, parts, order, largest, rounded_up, has_faded, mixed })
+    }
+
+    /// Of what has faded, only one round trip's credit can still be taken back.
+    fn unpack(Packed { parts, order, largest, rounded_up, has_faded, mixed, .. }: Packed, rose: Stamp) -> Self {
+        let (parts, largest, faded) = (parts.into(), largest.into(), CREDIT * u64::from(has_faded));
+        Self { parts, rounded_up, faded, largest, last_unproved: rose, order: Some(order), mixed, ..Self::default() }
     }
 }
 
@@ -91,6 +118,8 @@ impl Counts {
             stop_after: profile.stop_after,
             never_twice: false,
             circuits: HashMap::default(),
+            packed: Vec::new(),
+            packed_rose: Stamp::default(),
             stopped: HashSet::default(),
             any_faded: false,
             stops: [None; 2],
@@ -105,6 +134,40 @@ impl Counts {
     pub fn new_session(&mut self) {
         self.stops = [None; 2];
         self.circuits.values_mut().for_each(|count| count.rounded_up = true);
+        self.packed.iter_mut().for_each(|count| count.rounded_up = true);
+    }
+
+    /// Packs the counts that are idle.
+    pub fn give_back_room(&mut self, now: Stamp) {
+        let known = self.packed.len();
+        self.circuits.retain(|&name, count| {
+            let idle = count.pack(name).filter(|_| now.at_least_since(count.last_unproved) >= IDLE);
+            let Some(packed) = idle else { return true };
+            self.packed.push(packed);
+            self.packed_rose = self.packed_rose.max(count.last_unproved);
+            false
+        });
+        if self.packed.len() > known {
+            self.packed.sort_by_key(|packed| packed.name);
+            self.packed.shrink_to_fit();
+        }
+        self.circuits.shrink_to_fit();
+    }
+
+    #[cfg(test)]
+    pub fn unpacked(&self) -> usize {
+        self.circuits.len()
+    }
+
+    fn unpack(&mut self, name: RelayId) {
+        if let Ok(place) = self.packed.binary_search_by_key(&name, |packed| packed.name) {
+            self.circuits.insert(name, Count::unpack(self.packed.remove(place), self.packed_rose));
+        }
+    }
+
+    fn count(&mut self, relays: [PublicKey; 3]) -> &mut Count {
+        self.unpack(name(relays));
+        self.circuits.entry(name(relays)).or_default()
     }
 
     /// Whether a count has faded, in a session that has not asked for never-twice.
@@ -118,7 +181,7 @@ impl Counts {
     }
 
     pub fn has_stopped(&self, relays: [PublicKey; 3]) -> bool {
-        self.stopped.contains(&RelayId::of_circuit(name(relays))) && !planted(Fault::PayloadAfterCount)
+        self.stopped.contains(&name(relays)) && !planted(Fault::PayloadAfterCount)
     }
 
     /// Whether the session has had all the Unproved round trips that she allows it.
@@ -137,9 +200,9 @@ impl Counts {
     /// Counts a round trip that is likely to have so many cells. Call [`Self::ended`] once that is known.
     pub fn unproved(&mut self, relays: [PublicKey; 3], reason: Reason, cells: u32, now: Stamp) -> Counted {
         (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);
-        let count = self.circuits.entry(name(relays)).or_default();
+        let count = self.count(relays);
         count.parts += WHOLE;
-        count.mixed |= *count.order.get_or_insert(ids(relays)) != ids(relays);
+        count.mixed |= count.order.replace(order(relays)).is_some_and(|last| Some(last) != count.order);
         count.rounded_up |= count.mixed;
         (count.unfinished, count.guessed, count.last_unproved) = (count.unfinished + 1, count.guessed.max(cells), now);
         let counted = Counted { faded: count.faded };
@@ -148,7 +211,7 @@ impl Counts {
     }
 
     pub fn ended(&mut self, relays: [PublicKey; 3], counted: Counted, cells: u32, now: Stamp) {
-        let count = self.circuits.entry(name(relays)).or_default();
+        let count = self.count(relays);
         if cells > count.largest.max(count.guessed) {
             count.give_back(count.faded - counted.faded);
         }
@@ -159,7 +222,7 @@ impl Counts {
 
     /// Counts a round trip that the client took for Proved, and the log did not.
     pub fn overruled(&mut self, relays: [PublicKey; 3], reason: Reason, cells: u32, now: Stamp) {
-        let count = self.circuits.entry(name(relays)).or_default();
+        let count = self.count(relays);
         count.give_back(count.faded.min(CREDIT));
         let counted = self.unproved(relays, reason, cells, now);
         self.ended(relays, counted, cells, now);
@@ -167,12 +230,12 @@ impl Counts {
 
     fn check(&mut self, relays: [PublicKey; 3], now: Stamp) {
         let most = u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE;
-        let (count, circuit) = (&self.circuits[&name(relays)], RelayId::of_circuit(name(relays)));
+        let (count, circuit) = (&self.circuits[&name(relays)], name(relays));
         if count.parts > most && self.stopped.insert(circuit) && !count.rounded_up {
             self.stops = [Some(now), self.stops[0]];
         }
         if count.unfinished == 0 && self.stopped.contains(&circuit) {
-            self.circuits.remove(&name(relays));
+            self.circuits.remove(&circuit);
         }
     }
 
@@ -182,8 +245,12 @@ impl Counts {
         let fades = self.max_unproved.is_none()
             && !self.never_twice
             && self.stops[1].is_some_and(|stop| replied.at_most_since(stop) < FADING);
-        let Some(count) = self.circuits.get_mut(&name(relays)).filter(|count| fades && count.parts > 0) else { return };
-        if count.mixed || count.order != Some(ids(relays)) {
+        if !fades {
+            return;
+        }
+        self.unpack(name(relays));
+        let Some(count) = self.circuits.get_mut(&name(relays)).filter(|count| count.parts > 0) else { return };
+        if count.mixed || count.order != Some(order(relays)) {
             return;
         }
         // A reply earns nothing against what was counted at or after its own moment.

@@ -25,6 +25,7 @@ mod payload;
 mod progress;
 mod prospects;
 mod roll_call;
+mod room;
 mod service;
 mod session;
 mod slack;
@@ -90,6 +91,8 @@ pub struct Core {
     phase: Phase,
     /// Whether offers have stopped waiting.
     abandoned: bool,
+    /// When it last gave back the room that it was not using.
+    tidied: Stamp,
     wake: Stamp,
 }
 
@@ -152,6 +155,7 @@ impl Core {
             leaseless: Vec::new(),
             phase: Phase::Open,
             abandoned: false,
+            tidied: now,
             wake: now,
             profile,
         };
@@ -336,6 +340,7 @@ impl Core {
         for gone in self.circuits.extract_if(.., |circuit| circuit.role == Role::Gone && !circuit.has_flights()) {
             turn.act(Action::Forget(gone.id()));
         }
+        self.give_back_room(now);
         let deadlines = self.circuits.iter().filter_map(|circuit| circuit.wire.deadline());
         deadlines.fold(if again { now } else { self.wake }, Stamp::min)
     }

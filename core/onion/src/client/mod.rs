@@ -138,6 +138,12 @@ impl ClientCircuit {
         self.flights.len()
     }
 
+    /// Frees what its queues took in a burst.
+    pub fn give_back_room(&mut self) {
+        self.flights.shrink_to_fit();
+        self.shared.events.shrink_to_fit();
+    }
+
     /// A smoothed RTT, for timers.
     pub fn rtt(&self) -> Duration {
         self.shared.usual_rtt

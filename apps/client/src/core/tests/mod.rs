@@ -6,6 +6,7 @@ mod entries;
 mod growth;
 mod history;
 mod printing;
+mod room;
 mod sim;
 mod storms;
 mod trouble;
