@@ -27,6 +27,8 @@ const LINK_LOOK_EVERY: Duration = Duration::from_millis(50);
 const LONGEST_STINT_NS: u64 = 200_000;
 /// A program that was kept from running for this long has work piled up.
 const STALL: Duration = Duration::from_millis(250);
+/// Enough for any message.
+const REUSED_BYTES: i32 = 1 << 20;
 
 /// A client's number in its driver, counting from 0 in the order of [`Driver::add`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,6 +69,11 @@ enum Source {
 }
 
 impl Driver {
+    /// Has the whole program give back what its clients free after a burst. Call it once, if they will run for hours.
+    pub fn return_freed_memory() {
+        alibi_net::memory::return_freed(REUSED_BYTES);
+    }
+
     /// `folder` holds the clients' state. Give it to no other driver of this program.
     pub fn open(network: Network, folder: &Path, socket: Socket) -> anyhow::Result<Self> {
         let waker = socket.waker()?;

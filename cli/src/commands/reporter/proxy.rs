@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use alibi_client::Status;
 use alibi_client::transfer::{Line, proxy};
+use alibi_client::{Driver, Status};
 
 use super::{SessionArgs, doctor, running};
 
@@ -23,6 +23,7 @@ pub struct Proxy {
 
 /// Runs until it is stopped. Exits 0 only if every round trip was Proved and saved.
 pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
+    Driver::return_freed_memory();
     let (reporter, profile) = asked.session.profile()?;
     let listener = proxy::listen(asked.listen).await?;
     let (line, outlook) = asked.session.way_in.enter(reporter, profile, running::connect).await?;

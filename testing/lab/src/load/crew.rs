@@ -42,6 +42,7 @@ struct Crew {
 /// Runs the crew that standard input describes, until its sessions are closed or the runner is gone.
 pub fn run() -> anyhow::Result<()> {
     let setup: Setup = talk::read(io::stdin()).context("only `lab run` starts a crew")?;
+    Driver::return_freed_memory();
     let socket = Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
     let (waker, (sender, orders)) = (socket.waker()?, mpsc::channel());
     std::thread::spawn(move || {
