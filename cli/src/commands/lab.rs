@@ -71,7 +71,13 @@ pub enum Lab {
     },
     /// Run a world in one thread on virtual time, and judge the promises. Its seed replays exactly. Exits 1 if a
     /// promise broke
-    Sim(Folders),
+    Sim {
+        #[command(flatten)]
+        folders: Folders,
+        /// As if split over hosts between which a bundle of packets takes this long on average
+        #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+        transit_us: u32,
+    },
     /// Start a world's nodes with no load, and write a script that is `alibi` for each of its clients
     Serve {
         /// A folder that `lab world` wrote, or one like it
@@ -172,8 +178,9 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
             return alibi_lab::run(read(&world)?, &alibi_lab::Options { out, keep_clients, data, split, resume })
                 .map(verdict);
         }
-        Lab::Sim(Folders { world, out, keep_clients }) => {
-            return alibi_sim::run(&read(&world)?, &out, keep_clients).map(verdict);
+        Lab::Sim { folders: Folders { world, out, keep_clients }, transit_us } => {
+            let transit = Duration::from_micros(transit_us.into());
+            return alibi_sim::run(&read(&world)?, &out, keep_clients, transit).map(verdict);
         }
         Lab::Serve { world } => alibi_lab::serve(read(&world)?)?,
         Lab::Search(search) => return search.run().map(verdict),

@@ -21,6 +21,7 @@ mod relays;
 mod search;
 mod simulation;
 mod surveyors;
+mod tunnels;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -33,6 +34,7 @@ pub use census::{Tallies, Tally};
 pub use packets::Packets;
 pub use search::Search;
 use simulation::Simulation;
+use tunnels::Tunnels;
 
 /// What a run showed.
 pub struct Findings {
@@ -40,12 +42,15 @@ pub struct Findings {
     /// Those sent in the scored time.
     pub packets: Packets,
     pub census: Tallies,
-    /// How many requests the planner answered, and the real time that took.
-    pub planning: (u64, Duration),
 }
 
 /// Runs a world. With a folder, it writes the history and receipts of that share of the clients there.
 pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
+    simulate_split(world, Duration::ZERO, out)
+}
+
+/// The same, as if on hosts between which a bundle of packets takes this long on average.
+pub fn simulate_split(world: &World, transit: Duration, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
     events::check(world)?;
     let (scenery, courier) = Scenery::on_virtual_time(world.clone())?;
     let Output { kept, history, export } = match out {
@@ -53,13 +58,14 @@ pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Find
         None => Output::none(&scenery),
     };
     let mut simulation = Simulation::new(&scenery, courier, Recorder::new(&scenery, history, &kept));
+    simulation.network.tunnels = Tunnels::new(transit, world.settings.seed);
     simulation.run()?;
-    let Simulation { mut recorder, log, directory, network, planners, .. } = simulation;
+    let Simulation { mut recorder, log, directory, network, .. } = simulation;
 
     recorder.end()?;
     log.read_back(&scenery, &directory, &mut recorder.judge, &kept, export)?;
     let census = network.census.finish(&scenery, &directory.view);
-    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, census, planning: planners.work })
+    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, census })
 }
 
 impl Findings {
@@ -75,10 +81,9 @@ impl Findings {
 }
 
 /// `lab sim`: writes a run's folder, prints its report, and returns whether every promise held.
-pub fn run(world: &World, folder: &Path, keep_clients: f64) -> anyhow::Result<bool> {
-    let (start, findings) = (Instant::now(), simulate(world, Some((folder, keep_clients)))?);
-    let (plans, planning) = findings.planning;
-    tracing::info!("simulated in {:.1?}, of which {planning:.1?} went on {plans} requests for plans", start.elapsed());
+pub fn run(world: &World, folder: &Path, keep_clients: f64, transit: Duration) -> anyhow::Result<bool> {
+    let (start, findings) = (Instant::now(), simulate_split(world, transit, Some((folder, keep_clients)))?);
+    tracing::info!("simulated in {:.1?}", start.elapsed());
     let report = findings.report(world)?;
     report.write(folder)?;
     let each = findings.packets.for_each_of(report.offered - report.refused);

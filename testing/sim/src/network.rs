@@ -13,6 +13,7 @@ use crate::Packets;
 use crate::census::Census;
 use crate::host::Input;
 use crate::queue::Queue;
+use crate::tunnels::Tunnels;
 
 pub enum Due {
     Packet(Frame, Vec<u8>),
@@ -34,6 +35,7 @@ pub enum Due {
 pub struct Network {
     pub queue: Queue<Due>,
     pub courier: Courier,
+    pub tunnels: Option<Tunnels>,
     pub packets: Packets,
     pub census: Census,
     pub scored_ns: Range<u64>,
@@ -51,6 +53,7 @@ impl Network {
         let SocketAddr::V4(to) = to else { return };
         let frame = Frame { kind: Kind::Packet, from, to, stride: 0, tag, sent_ns: self.queue.now_ns };
         if let Some((due_ns, frame)) = self.courier.send(frame) {
+            let due_ns = self.tunnels.as_mut().map_or(due_ns, |it| it.arrival_ns(self.queue.now_ns, due_ns));
             self.queue.at(due_ns, Due::Packet(frame, bytes.to_vec()));
         }
     }

@@ -1,7 +1,7 @@
 //! The planners. Each hears what any of them is told, so one map stands for them all.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::{Fault, Finding, View};
@@ -10,9 +10,11 @@ use alibi_lab::parts::Scenery;
 use alibi_planner::{Map, NEWS_EVERY, Planning, Settings, own_and_others, ranked, sample_feedback};
 use alibi_protocol::advice::{Answer, Feedback, Request, Timing};
 use alibi_records::roster::Roster;
+use alibi_records::snapshot::Entry;
 use alibi_world::{Node, Which};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::directory::Directory;
 use crate::host::Host;
@@ -32,14 +34,12 @@ pub struct Planners {
     /// Counts the planners' starts. Surveyors measure everything again after each.
     pub starts: u32,
     random: StdRng,
-    /// How many requests were answered, and the real time that took, which is most of a run's.
-    pub work: (u64, Duration),
 }
 
 impl Planners {
     pub fn new(scenery: &Scenery, random: &mut StdRng) -> Self {
         let ids = scenery.cast.named(Node::Planner(Which::All));
-        let (map, view, surveys, feedback, since_tick, starts, work) = Default::default();
+        let (map, view, surveys, feedback, since_tick, starts) = Default::default();
         Self {
             members: ids.into_iter().map(|id| (id, scenery.cast.member(id).peer())).collect(),
             planning: Planning::new(Settings::default()),
@@ -49,7 +49,6 @@ impl Planners {
             feedback,
             since_tick,
             starts,
-            work,
             random: StdRng::from_rng(random),
         }
     }
@@ -78,8 +77,14 @@ impl Planners {
         })?;
         network.count(planner, "requests", 1);
         network.census.call(caller, "planners", planner);
-        let (start, answer) = (Instant::now(), self.planning.answer(&self.map, request, &mut self.random));
-        self.work = (self.work.0 + 1, self.work.1 + start.elapsed());
+        let (answer, cpu_us) = timed(|| self.planning.answer(&self.map, request, &mut self.random));
+        let [kind, cost] = match answer {
+            Answer::Plan(_) => ["plans", "µs on plans"],
+            Answer::Scout(_) => ["lists of scouts", "µs on lists of scouts"],
+            Answer::Refused(_) => ["refusals", "µs on refusals"],
+        };
+        network.count(planner, kind, 1);
+        network.count(planner, cost, cpu_us);
         Some((time + PLANNING, answer))
     }
 
@@ -106,22 +111,34 @@ impl Planners {
         }
         sample_feedback(&mut self.feedback, NEWS_EVERY, self.members.len(), &mut self.random);
         let timings = self.surveys.iter().map(|(_, timings)| timings.len()).sum();
-        for (id, _) in self.running(hosts) {
-            network.count(id, "timings", timings);
-            network.count(id, "reports of circuits", self.feedback.len());
-        }
-        self.surveys.drain(..).for_each(|(surveyor, timings)| self.map.surveyed(&surveyor, &timings));
-        self.feedback.drain(..).for_each(|feedback| self.map.heard(&feedback));
+        let reports = self.feedback.len();
+        let ((), timings_us) =
+            timed(|| self.surveys.drain(..).for_each(|(surveyor, timings)| self.map.surveyed(&surveyor, &timings)));
+        let ((), reports_us) = timed(|| self.feedback.drain(..).for_each(|feedback| self.map.heard(&feedback)));
         self.since_tick += NEWS_EVERY;
+        let mut ticks_us = 0;
         if self.since_tick >= Duration::from_secs(1) {
-            self.since_tick = Duration::ZERO;
-            let silent = self.map.tick().into_iter();
-            let silent = silent.map(|it| Finding { key: it.key, circuit_key: it.circuit_key, fault: Fault::Silent });
-            directory.report(reader.unwrap_or(first), silent.collect(), network);
+            let silent;
+            (self.since_tick, (silent, ticks_us)) = (Duration::ZERO, timed(|| self.map.tick()));
+            let finding = |it: Entry| Finding { key: it.key, circuit_key: it.circuit_key, fault: Fault::Silent };
+            directory.report(reader.unwrap_or(first), silent.into_iter().map(finding).collect(), network);
+        }
+        let counts = [("timings", timings), ("reports of circuits", reports)];
+        let costs =
+            [("µs on timings", timings_us), ("µs on reports of circuits", reports_us), ("µs on ticks", ticks_us)];
+        for (id, _) in self.running(hosts) {
+            counts.into_iter().chain(costs).for_each(|(what, count)| network.count(id, what, count));
         }
     }
 
     fn running(&self, hosts: &[Host]) -> impl Iterator<Item = (NodeId, Peer)> {
         self.members.iter().copied().filter(|&(id, _)| hosts[id as usize].is_running())
     }
+}
+
+/// With the CPU time that it took, in microseconds. Only the census may see that, since it does not replay.
+fn timed<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("a clock that has run");
+    let (start, result) = (now(), work());
+    (result, (now() - start).as_micros() as usize)
 }

@@ -100,6 +100,7 @@ impl<'a> Simulation<'a> {
             network: Network {
                 queue: Queue::new(nanos(UPTIME)),
                 courier,
+                tunnels: None,
                 packets: Default::default(),
                 census: Default::default(),
                 scored_ns,

@@ -17,7 +17,7 @@ use clap::{Parser, ValueEnum};
 #[derive(Parser)]
 struct Arguments {
     task: Task,
-    /// For `sites`: the folders of the worlds to serve. The landmarks of the first are those that may move.
+    /// A world's folder, in place of a built-in one. `sites` takes several, and moves the landmarks of the first.
     folders: Vec<PathBuf>,
     /// For `sites`: how many of the first landmarks stay where they are.
     #[arg(long, default_value_t = 0)]
@@ -62,7 +62,10 @@ impl Arguments {
     fn world(&self) -> anyhow::Result<World> {
         let Self { scale, seed, clients, .. } = *self;
         let options = Options { scale, seed, pings: self.pings.clone(), ..Options::default() };
-        let mut world = alibi_world::generate(&self.world, &options)?;
+        let mut world = match self.folders.first() {
+            Some(folder) => World::read(folder)?,
+            None => alibi_world::generate(&self.world, &options)?,
+        };
         world.clients.truncate(clients.unwrap_or(usize::MAX));
         Ok(world)
     }
