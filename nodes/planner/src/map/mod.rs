@@ -23,7 +23,7 @@ pub(crate) use self::places::{NEVER, TICK_US, Ticks, ticks};
 use self::supply::Supplies;
 pub(crate) use self::supply::{Offer, Supply};
 use self::tables::Tables;
-pub(crate) use self::tables::{MANY_PLACES, Onward, SOME_PLACES, Toward};
+pub(crate) use self::tables::{MANY_PLACES, SOME_PLACES, Toward};
 use alibi_protocol::advice::{Feedback, Heard, Outcome, RelayId, Timing};
 
 /// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.
@@ -71,10 +71,7 @@ impl Map {
         match entry.kind {
             Kind::Volunteer { .. } => {}
             Kind::Landmark { .. } => drop(self.landmarks.insert(id)),
-            Kind::Endpoint { .. } => {
-                self.endpoints.insert(id);
-                return drop(self.nodes.insert(id, Node::new(entry.clone(), entry.place().into(), 0)));
-            }
+            Kind::Endpoint { .. } => drop(self.endpoints.insert(id)),
         }
         let place = self.places.join(entry.place(), entry.is_anchor(), &self.links);
         let mut node = Node::new(entry.clone(), self.places.all()[place].spot, place);
@@ -87,10 +84,10 @@ impl Map {
         self.tables = Tables::default();
         let Some(id) = self.find(key).map(Node::id) else { return };
         let Some(mut node) = self.nodes.remove(&id) else { return };
+        self.places.leave(node.place);
         if !self.endpoints.remove(&id) {
             self.landmarks.remove(&id);
             self.supplies.withdraw(&mut node);
-            self.places.leave(node.place);
         }
     }
 

@@ -49,7 +49,6 @@ impl Traffic {
 pub(crate) struct Node {
     pub entry: Entry,
     pub spot: Spot,
-    /// Unused for an endpoint.
     pub place: usize,
     /// How much longer it took to answer its nearest surveyors than its claimed place explains.
     lateness_us: Recent,

@@ -62,8 +62,11 @@ impl Supplies {
         self.operators.len()
     }
 
-    /// Takes in a relay that has joined.
+    /// Takes in a node that has joined. An endpoint only makes room for its place.
     pub fn add(&mut self, node: &mut Node) {
+        if node.entry.endpoint_name().is_some() {
+            return self.count_as(Default::default(), node);
+        }
         *self.operators.entry(node.entry.operator).or_default() += 1;
         self.relays += 1;
         self.recount(node);

@@ -8,8 +8,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::{Map, NEVER, Node, Outlook, Ticks, Traffic, ticks};
-use alibi_protocol::advice::RelayId;
+use super::{Map, NEVER, Outlook, Ticks, Traffic};
 
 /// How many places [`Map::extend`] goes by way of: for one request, and where there is a place for each landmark or the
 /// result is shared.
@@ -18,26 +17,20 @@ pub(crate) const MANY_PLACES: usize = 96;
 
 #[derive(Debug, Default)]
 pub(super) struct Tables {
-    onward: Mutex<HashMap<Toward, Arc<OnceLock<Arc<Onward>>>>>,
+    onward: Mutex<HashMap<Toward, Onward>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Toward {
-    pub endpoint: RelayId,
+    /// Its place, which a bureau's instances share.
+    pub endpoint: usize,
     pub traffic: Traffic,
     pub outlook: Outlook,
     /// How many times a round trip crosses each outer leg.
     pub crossings: Ticks,
 }
 
-/// By place.
-#[derive(Debug)]
-pub(crate) struct Onward {
-    /// The RTT of the link to the endpoint.
-    pub last: Vec<Ticks>,
-    /// The least time from there, by way of a volunteer as the exit.
-    pub after_middle: Vec<Ticks>,
-}
+type Onward = Arc<OnceLock<Arc<[Ticks]>>>;
 
 impl Toward {
     /// What an entry or an exit adds to a round trip: its outer link, and its delay for each packet that it sends.
@@ -47,16 +40,14 @@ impl Toward {
 }
 
 impl Map {
-    pub(crate) fn onward(&self, toward: Toward) -> Arc<Onward> {
+    /// The least time from each place to the endpoint, by way of a volunteer as the exit.
+    pub(crate) fn after_middle(&self, toward: Toward) -> Arc<[Ticks]> {
         let slot = self.tables.onward.lock().entry(toward).or_default().clone();
         let make = || {
-            let endpoint: &Node = &self.nodes[&toward.endpoint];
-            let link = |rtts_us: [f32; 3]| ticks(rtts_us[toward.outlook as usize]);
-            let last: Vec<Ticks> = self.places.links_from(&endpoint.spot, &self.links).into_iter().map(link).collect();
+            let last = self.places.row(toward.endpoint, toward.outlook);
             let exits = last.iter().zip(&self.supply(toward.traffic).least_delays);
             let exits: Vec<Ticks> = exits.map(|(&link, &delay)| toward.end_time(link, delay)).collect();
-            let after_middle = self.extend(toward.outlook, &exits, MANY_PLACES);
-            Arc::new(Onward { last, after_middle })
+            self.extend(toward.outlook, &exits, MANY_PLACES).into()
         };
         slot.get_or_init(make).clone()
     }

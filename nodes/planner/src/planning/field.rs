@@ -67,7 +67,7 @@ impl<'a> Field<'a> {
         let setting = self.scene.setting;
         // No leg can make up for another. Those from an anchor are known, but the client's each take a search of the
         // borders, so she is sent only by the landmarks that she reaches with the least delay.
-        let finishes = |exit: &&'a Node| setting.may_join(1, exit, self.scene.onward.last[exit.place]);
+        let finishes = |exit: &&'a Node| setting.may_join(1, exit, self.scene.last[exit.place]);
         let landmarks = || setting.landmarks.iter().copied();
         let seatings: Vec<[Option<&Node>; 2]> = match class {
             Class::Direct => vec![[None; 2]],
@@ -149,7 +149,7 @@ impl<'a> Field<'a> {
     }
 
     fn last_part(&self, exit: &Node) -> Option<i32> {
-        let leg = i32::from(self.scene.onward.last[exit.place]) + self.scene.delay(exit);
+        let leg = i32::from(self.scene.last[exit.place]) + self.scene.delay(exit);
         (leg <= self.leg_limits[1].into()).then(|| leg * i32::from(self.scene.toward.crossings))
     }
 
@@ -159,7 +159,7 @@ impl<'a> Field<'a> {
             _ if self.leg_limits[end] < capped(UNLIMITED) => self.to_middle[end].get_or_init(extend),
             0 if self.guard.is_some() => self.to_middle[end].get_or_init(extend),
             0 => self.scene.first.before_middle.get_or_init(extend),
-            _ => &self.scene.onward.after_middle,
+            _ => self.scene.after_middle(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::score::Jitter;
 use super::setting::Setting;
-use crate::map::{Node, Onward, Outlook, Ticks, Toward};
+use crate::map::{Node, Outlook, Ticks, Toward};
 use alibi_protocol::advice::{RelayId, may_share_circuit};
 
 /// Times are in ticks.
@@ -14,7 +14,9 @@ pub(super) struct Scene<'a> {
     pub setting: &'a Setting<'a>,
     pub toward: Toward,
     pub first: First,
-    pub onward: Arc<Onward>,
+    /// The RTT from the endpoint to each place.
+    pub last: &'a [Ticks],
+    after_middle: OnceCell<Arc<[Ticks]>>,
 }
 
 /// The RTT from the client to each place. Clones share what follows from it, which is the same for every endpoint.
@@ -53,14 +55,18 @@ impl<'a> Scene<'a> {
     }
 
     pub fn from(setting: &'a Setting<'a>, outlook: Outlook, first: First) -> Self {
-        let endpoint = setting.endpoint.id();
+        let endpoint = setting.endpoint.place;
         let toward = Toward { endpoint, traffic: setting.traffic, outlook, crossings: setting.crossings() };
-        Self { setting, toward, first, onward: setting.map.onward(toward) }
+        Self { setting, toward, first, last: setting.map.places.row(endpoint, outlook), after_middle: OnceCell::new() }
     }
 
     /// The same scene, were the client's links these.
     pub fn with_first(&self, first: First) -> Self {
-        Self { first, onward: self.onward.clone(), ..*self }
+        Self { first, after_middle: self.after_middle.clone(), ..*self }
+    }
+
+    pub fn after_middle(&self) -> &[Ticks] {
+        self.after_middle.get_or_init(|| self.setting.map.after_middle(self.toward))
     }
 
     pub fn row(&self, place: usize) -> &'a [Ticks] {
@@ -69,7 +75,7 @@ impl<'a> Scene<'a> {
 
     /// The RTT from the client, or from the endpoint, to each place.
     pub fn outer_links(&self, end: usize) -> &[Ticks] {
-        if end == 0 { &self.first } else { &self.onward.last }
+        if end == 0 { &self.first } else { self.last }
     }
 
     pub fn delay(&self, node: &Node) -> i32 {
@@ -85,7 +91,7 @@ impl<'a> Scene<'a> {
         }
         let (delays, crossings) = (hops.map(|node| self.delay(node)), i32::from(self.toward.crossings));
         let legs =
-            [i32::from(self.first[entry.place]) + delays[0], i32::from(self.onward.last[exit.place]) + delays[2]];
+            [i32::from(self.first[entry.place]) + delays[0], i32::from(self.last[exit.place]) + delays[2]];
         let inner = |end: &Node| i32::from(self.row(middle.place)[end.place]) + self.delay(end) + delays[1];
         let parts = [crossings * legs[0] + inner(entry), inner(exit), crossings * legs[1]];
 

@@ -72,7 +72,7 @@ impl<'a> Search<'a> {
             let places = scene.outer_links(end).iter().zip(setting.least_delays(2 * end));
             i32::from(places.map(|(link, &delay)| link.saturating_add(delay)).fold(NEVER, Ticks::min))
         });
-        [entry, setting.landmarks.iter().map(|node| scene.onward.last[node.place].into()).fold(exit, i32::min)]
+        [entry, setting.landmarks.iter().map(|node| scene.last[node.place].into()).fold(exit, i32::min)]
     }
 
     /// The limits on the outer legs that leave this weighed slack, for each way to meet never-twice that some relays could.
