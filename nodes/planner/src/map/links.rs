@@ -58,7 +58,14 @@ impl From<Point> for Spot {
 impl Spot {
     /// The RTT of a straight fibre to another spot.
     pub fn floor_us(&self, other: &Self) -> f32 {
-        2.0 * (self.chord_squared(other).sqrt() / 2.0).min(1.0).asin() * RADIAN_US
+        floor_us(self.chord_squared(other))
+    }
+
+    /// The same to many. The second pass is made with vector instructions.
+    pub fn floors_us<'a>(&self, others: impl Iterator<Item = &'a Self>) -> Vec<f32> {
+        let mut floors_us: Vec<f32> = others.map(|other| self.chord_squared(other)).collect();
+        floors_us.iter_mut().for_each(|it| *it = floor_us(*it));
+        floors_us
     }
 
     /// A cheap key that sorts other spots by their distance.
@@ -69,6 +76,15 @@ impl Spot {
     fn chord_squared(&self, other: &Self) -> f32 {
         self.direction.iter().zip(other.direction).map(|(a, b)| (a - b) * (a - b)).sum()
     }
+}
+
+/// The library's arcsine branches, so this halves the angle until a few terms of the series do.
+#[inline]
+fn floor_us(chord_squared: f32) -> f32 {
+    let halved = |sine_squared: f32| sine_squared / (2.0 + 2.0 * (1.0 - sine_squared).abs().sqrt());
+    let eighth = halved(halved(chord_squared / 4.0));
+    let terms = [63.0 / 2816.0, 35.0 / 1152.0, 5.0 / 112.0, 3.0 / 40.0, 1.0 / 6.0, 1.0];
+    8.0 * RADIAN_US * eighth.sqrt() * terms.into_iter().fold(0.0, |sum, term| sum * eighth + term)
 }
 
 /// What to assume of a link that nobody has measured.
@@ -119,16 +135,16 @@ impl Default for Links {
 impl Links {
     /// The predicted mean RTT under each outlook.
     pub fn rtts_us(&self, from: &Spot, to: &Spot) -> [f32; 3] {
-        self.between(from.area, to.area)(from, to)
+        self.between(from.area, to.area)(from.floor_us(to))
     }
 
-    /// The same, for many pairs of spots in two areas.
-    pub fn between(&self, one: Area, other: Area) -> impl Fn(&Spot, &Spot) -> [f32; 3] {
+    /// The same for many pairs of spots in two areas, each by its floor.
+    pub fn between(&self, one: Area, other: Area) -> impl Fn(f32) -> [f32; 3] {
         let link = self.measured.get(one, other);
         let link = link.map(|it| ([it.paces.least(), it.paces.steady()], it.paces.unseen_jitter_us(), it.source));
-        move |from, to| {
-            let span_us = from.floor_us(to) + OVERHEAD_US;
-            let usual_us @ [lucky_us, hopeful_us, slow_us] = self.usual_over(span_us);
+        move |floor_us| {
+            let span_us = floor_us + OVERHEAD_US;
+            let usual_us @ [lucky_us, hopeful_us, slow_us] = self.usual_over(floor_us);
             let Some((paces, jitter_us, source)) = link else { return usual_us };
             let [least_us, steady_us] = paces.map(|pace| pace * span_us + jitter_us);
             // The volunteer that answered may only claim to be there, and must not close the area to everyone else.
@@ -143,7 +159,7 @@ impl Links {
 
     /// The same, going by length alone.
     pub fn usual_us(&self, from: &Spot, to: &Spot) -> [f32; 3] {
-        self.usual_over(from.floor_us(to) + OVERHEAD_US)
+        self.usual_over(from.floor_us(to))
     }
 
     /// The most that a link of this length plausibly takes.
@@ -151,7 +167,8 @@ impl Links {
         slowest(self.usual_us(from, to))
     }
 
-    fn usual_over(&self, span_us: f32) -> [f32; 3] {
+    pub fn usual_over(&self, floor_us: f32) -> [f32; 3] {
+        let span_us = floor_us + OVERHEAD_US;
         self.usual_paces[band(span_us)].map(|pace| pace * span_us + JITTER_US)
     }
 
@@ -222,5 +239,6 @@ fn quantiles(paces: &mut [f32]) -> [f32; 3] {
 }
 
 fn band(span_us: f32) -> usize {
-    (((span_us / OVERHEAD_US) as u32).max(1).ilog2() as usize).min(BANDS - 1)
+    let doublings = ((span_us / OVERHEAD_US).to_bits() >> (f32::MANTISSA_DIGITS - 1)).saturating_sub(127);
+    (doublings as usize).min(BANDS - 1)
 }

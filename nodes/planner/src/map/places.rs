@@ -114,24 +114,29 @@ impl Places {
     pub fn rewrite_link(&mut self, from: Area, to: Area, links: &Links) {
         let (link, theres) = (links.between(from, to), self.in_area(to).to_vec());
         for here in self.in_area(from).to_vec() {
-            theres.iter().for_each(|&there| self.rewrite(here, there, &link));
+            theres.iter().for_each(|&there| self.write(here, there, link(self.all[here].spot.floor_us(&self.all[there].spot))));
         }
     }
 
     pub fn rewrite_all(&mut self, links: &Links) {
         for from in 0..self.all.len() {
-            for (to, rtts_us) in self.links_from(&self.all[from].spot, links).into_iter().enumerate() {
-                self.write(from, to, rtts_us);
+            let rtts_us = self.links_from(&self.all[from].spot, links);
+            let tables = [(&mut self.hopeful, Outlook::Hopeful), (&mut self.sure, Outlook::Sure)];
+            for ((table, outlook), within) in tables.into_iter().zip(&mut self.within) {
+                let row = &mut table[from * MOST_PLACES..];
+                row.iter_mut().zip(&rtts_us).for_each(|(link, rtts_us)| *link = ticks(rtts_us[outlook as usize]));
+                within[from] = row[from];
             }
         }
     }
 
     /// The predicted RTT from a spot to each place, under each outlook.
     pub fn links_from(&self, from: &Spot, links: &Links) -> Vec<[f32; 3]> {
-        let mut rtts_us: Vec<[f32; 3]> = self.all.iter().map(|place| links.usual_us(from, &place.spot)).collect();
+        let floors_us = from.floors_us(self.all.iter().map(|place| &place.spot));
+        let mut rtts_us: Vec<[f32; 3]> = floors_us.iter().map(|&floor_us| links.usual_over(floor_us)).collect();
         for area in links.measured_from(from.area) {
             let link = links.between(from.area, area);
-            self.in_area(area).iter().for_each(|&place| rtts_us[place] = link(from, &self.all[place].spot));
+            self.in_area(area).iter().for_each(|&place| rtts_us[place] = link(floors_us[place]));
         }
         rtts_us
     }
@@ -162,19 +167,18 @@ impl Places {
         };
         self.by_cell.insert(cell, number);
         self.by_area.entry(spot.area).or_default().push(number);
-        (0..self.all.len()).for_each(|other| self.rewrite(number, other, |from, to| links.rtts_us(from, to)));
+        for (other, rtts_us) in self.links_from(&spot, links).into_iter().enumerate() {
+            self.write(number, other, rtts_us);
+        }
         number
     }
 
-    fn rewrite(&mut self, from: usize, to: usize, link: impl Fn(&Spot, &Spot) -> [f32; 3]) {
-        let rtts_us = link(&self.all[from].spot, &self.all[to].spot);
-        self.write(from, to, rtts_us);
-        self.write(to, from, rtts_us);
-    }
-
+    /// Both ways.
     fn write(&mut self, from: usize, to: usize, rtts_us: [f32; 3]) {
-        let ([_, hopeful, sure], index) = (rtts_us.map(ticks), from * MOST_PLACES + to);
-        (self.hopeful[index], self.sure[index]) = (hopeful, sure);
+        let [_, hopeful, sure] = rtts_us.map(ticks);
+        for index in [from * MOST_PLACES + to, to * MOST_PLACES + from] {
+            (self.hopeful[index], self.sure[index]) = (hopeful, sure);
+        }
         if from == to {
             (self.within[0][from], self.within[1][from]) = (hopeful, sure);
         }
