@@ -37,7 +37,11 @@ const CLEAN_DELAY_US: f32 = 1_000.0;
 /// The suspicion that even a blameless relay starts with, when blame is shared out.
 const BASE_SUSPICION: f32 = 0.05;
 const FEW_PLACES: usize = 256;
-const REFIT_EVERY_S: u32 = 3;
+/// A refit may rewrite every pair of places, so a large map waits a second more for each lot of this many. A young one
+/// waits for no more than this part of its age, since its first times soon give way to better.
+const LEAST_REFIT_S: u32 = 3;
+const PAIRS_PER_S: usize = 50_000;
+const REFITS_PER_AGE: u32 = 4;
 
 /// A change costs the same however many relays there are. Requests between two changes share some work, so it pays to
 /// make changes in batches.
@@ -51,6 +55,7 @@ pub struct Map {
     supplies: Supplies,
     tables: Tables,
     now_s: u32,
+    refitted_s: u32,
 }
 
 impl Map {
@@ -164,9 +169,7 @@ impl Map {
     pub fn tick(&mut self) -> Vec<Entry> {
         self.tables = Tables::default();
         self.now_s += 1;
-        if self.now_s.is_multiple_of(REFIT_EVERY_S) && self.links.refit(self.now_s) {
-            self.places.rewrite_all(&self.links);
-        }
+        self.refit_if_due();
         let surveyors = self.landmarks.len() + self.endpoints.len();
         let mut silent = Vec::new();
         for node in self.nodes.values_mut() {
@@ -185,6 +188,16 @@ impl Map {
             self.supplies.recount(node);
         }
         silent
+    }
+
+    fn refit_if_due(&mut self) {
+        let wait_s = ((self.places.all().len().pow(2) / PAIRS_PER_S) as u32).min(self.now_s / REFITS_PER_AGE);
+        if self.now_s >= self.refitted_s + wait_s.max(LEAST_REFIT_S) {
+            self.refitted_s = self.now_s;
+            if self.links.refit(self.now_s) {
+                self.places.rewrite_all(&self.links);
+            }
+        }
     }
 
     /// Whether relays are in so few places that each may matter, and the rarer kinds of circuit are worth seeking.
