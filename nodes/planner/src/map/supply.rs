@@ -1,8 +1,6 @@
 //! The volunteers that can take circuits, by place. It is kept up to date one relay at a time, so that no change costs a
 //! pass over them all.
 
-use std::collections::BTreeSet;
-
 use alibi_base::PublicKey;
 use foldhash::HashMap;
 
@@ -28,7 +26,8 @@ pub(crate) struct Supply {
     pub weights: Vec<u32>,
     /// [`NEVER`] where there is none.
     pub least_delays: Vec<Ticks>,
-    offers: Vec<BTreeSet<Offer>>,
+    /// Each place's are in order.
+    offers: Vec<Vec<Offer>>,
     crowded: u32,
 }
 
@@ -115,15 +114,15 @@ impl Supply {
     }
 
     /// The quickest first.
-    pub fn offers(&self, place: usize) -> impl Iterator<Item = &Offer> {
-        self.offers[place].iter()
+    pub fn offers(&self, place: usize) -> &[Offer] {
+        &self.offers[place]
     }
 
     fn replace(&mut self, place: usize, old: Counted, new: Counted) {
         if place >= self.weights.len() {
             self.weights.resize(place + 1, 0);
             self.least_delays.resize(place + 1, NEVER);
-            self.offers.resize_with(place + 1, BTreeSet::new);
+            self.offers.resize_with(place + 1, Vec::new);
         }
         self.crowded = self.crowded + u32::from(new.crowded) - u32::from(old.crowded);
         if old.offer == new.offer {
@@ -131,11 +130,11 @@ impl Supply {
         }
         let (offers, weight) = (&mut self.offers[place], &mut self.weights[place]);
         if let Some(offer) = old.offer {
-            offers.remove(&offer);
+            offers.remove(offers.partition_point(|other| *other < offer));
             *weight -= offer.weight;
         }
         if let Some(offer) = new.offer {
-            offers.insert(offer);
+            offers.insert(offers.partition_point(|other| *other < offer), offer);
             *weight += offer.weight;
         }
         self.least_delays[place] = offers.first().map_or(NEVER, |offer| offer.delay);
@@ -176,10 +175,10 @@ mod tests {
                     };
                     let least = available().map(|node| node.delay(traffic)).min().unwrap_or(NEVER);
                     assert_eq!(
-                        (supply.offers(place).count(), supply.least_delays[place]),
+                        (supply.offers(place).len(), supply.least_delays[place]),
                         (available().count(), least)
                     );
-                    assert_eq!(supply.weights[place], supply.offers(place).map(|offer| offer.weight).sum::<u32>());
+                    assert_eq!(supply.weights[place], supply.offers(place).iter().map(|offer| offer.weight).sum::<u32>());
                 }
             }
         }

@@ -1,12 +1,12 @@
 //! Drawing a circuit at random from all those of a grade: first the middle, and then an entry and an exit that suit it.
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 
 use super::bounds::capped;
 use super::field::{Field, Shape};
 use super::scene::{Forecast, apart};
-use crate::map::{Node, TICK_US, Ticks};
+use crate::map::{Node, Offer, TICK_US, Ticks};
 use alibi_protocol::advice::RelayId;
 
 /// The middles that one draw looks at, and the entries and exits that it tries with each.
@@ -154,21 +154,20 @@ impl<'f, 'a> Volunteers<'f, 'a> {
         let setting = self.field.scene.setting;
         // One operator may have hundreds of relays in a place, so the search is bounded.
         for _ in 0..ENDS * MIDDLES {
-            let total: u32 = self.places.iter().map(|place| place.weight).sum();
-            let mut lot = random.random_range(0..total.max(1));
-            let index =
-                self.places.iter().position(|place| lot.checked_sub(place.weight).map(|left| lot = left).is_none())?;
+            let (index, _) = by_weight(&self.places, |place| place.weight, random)?;
             let place = &mut self.places[index];
             let least_delay = setting.least_delays(self.hop)[place.number];
             let spent = |delay: Ticks| place.spent + self.waits * i32::from(delay - least_delay);
-            let fitting = setting.offers(self.hop, place.number).take_while(|offer| spent(offer.delay) <= self.spare);
-            let offers: Vec<_> = fitting.filter(|offer| !self.drawn.contains(&offer.relay)).collect();
-            let Ok(offer) = offers.choose_weighted(random, |offer| offer.weight) else {
+            let offers = setting.supply.offers(place.number);
+            let offers = &offers[..offers.partition_point(|offer| spent(offer.delay) <= self.spare)];
+            let is_open = |offer: &Offer| setting.may_take(self.hop, offer) && !self.drawn.contains(&offer.relay);
+            let Some((chosen, total)) = by_weight(offers, |it| if is_open(it) { it.weight } else { 0 }, random) else {
                 self.places.swap_remove(index);
                 continue;
             };
+            let offer = offers[chosen];
             let (node, spent) = (setting.map.node(offer.relay)?, spent(offer.delay));
-            place.weight = offers.iter().map(|offer| offer.weight).sum::<u32>() - offer.weight;
+            place.weight = total - offer.weight;
             self.drawn.push(offer.relay);
             // Being the only relay that fits must not save a suspect, while a circuit with less slack could avoid it.
             if suits(node) && random.random::<f32>() >= node.suspicion && setting.allows(node) {
@@ -177,4 +176,11 @@ impl<'f, 'a> Volunteers<'f, 'a> {
         }
         None
     }
+}
+
+/// One of these at random, and the weight of them all.
+fn by_weight<T>(all: &[T], weight: impl Fn(&T) -> u32, random: &mut impl Rng) -> Option<(usize, u32)> {
+    let total: u32 = all.iter().map(&weight).sum();
+    let mut lot = random.random_range(0..total.max(1));
+    Some((all.iter().position(|it| lot.checked_sub(weight(it)).map(|left| lot = left).is_none())?, total))
 }

@@ -171,9 +171,12 @@ impl<'a> Setting<'a> {
 
     /// The volunteers in a place that could take a hop, the quickest first.
     pub fn offers(&self, hop: usize, place: usize) -> impl Iterator<Item = &'a Offer> {
-        let any = hop > 0 || !self.request.ipv6_only;
-        let suits = move |offer: &&Offer| any || self.map.node(offer.relay).is_some_and(|node| self.may_enter(node));
-        self.supply.offers(place).filter(suits)
+        self.supply.offers(place).iter().filter(move |offer| self.may_take(hop, offer))
+    }
+
+    #[inline]
+    pub fn may_take(&self, hop: usize, offer: &Offer) -> bool {
+        hop > 0 || !self.request.ipv6_only || self.map.node(offer.relay).is_some_and(|node| self.may_enter(node))
     }
 
     /// The least delay among those in each place.
