@@ -54,6 +54,11 @@ pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyh
         (client.policy.never_twice, outcome)
     };
     let outcomes: Vec<(bool, Outcome)> = world.clients.par_iter().enumerate().map(play).collect();
+    let by_load = |part: fn(&Outcome) -> f64| {
+        let parts = world.clients.iter().zip(&outcomes).map(|(client, it)| client.per_minute * part(&it.1));
+        100.0 * parts.sum::<f64>() / world.clients.iter().map(|client| client.per_minute).sum::<f64>()
+    };
+    println!("of all the load: {:.1}% proves, of {:.1}% at best", by_load(|it| it.planned), by_load(|it| it.best));
     for (name, never_twice) in [("never-once", false), ("never-twice", true)] {
         let outcomes = || outcomes.iter().filter(|it| it.0 == never_twice).map(|it| &it.1);
         let clients: f64 = outcomes().map(|it| it.clients).sum();

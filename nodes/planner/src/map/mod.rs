@@ -5,6 +5,7 @@ mod node;
 mod pairs;
 mod places;
 mod recent;
+mod spread;
 mod supply;
 mod tables;
 
@@ -36,6 +37,9 @@ const CLEAN_DELAY_US: f32 = 1_000.0;
 
 /// The suspicion that even a blameless relay starts with, when blame is shared out.
 const BASE_SUSPICION: f32 = 0.05;
+/// A relay's weight follows its operator's share, and any suspicion less than that, only so often or when it is timed.
+const NOTABLE_SUSPICION: f32 = 0.01;
+const RECOUNT_EVERY_S: u32 = 10;
 const FEW_PLACES: usize = 256;
 /// A refit may rewrite every pair of places, so a large map waits a second more for each lot of this many. A young one
 /// waits for no more than this part of its age, since its first times soon give way to better.
@@ -126,8 +130,9 @@ impl Map {
                     (rtt_us as f32, !node.is_crowded())
                 }
             };
-            node.missed_by.clear();
-            self.supplies.recount(node);
+            if !std::mem::take(&mut node.missed_by).is_empty() || matches!(timing.heard, Heard::Near { .. }) {
+                self.supplies.recount(node);
+            }
             if telling {
                 let source = if node.entry.is_anchor() { Source::Anchors } else { Source::Surveyor };
                 self.measure(&from, &to, rtt_us, source);
@@ -172,7 +177,9 @@ impl Map {
         self.refit_if_due();
         let surveyors = self.landmarks.len() + self.endpoints.len();
         let mut silent = Vec::new();
+        let recounts_all = self.now_s % RECOUNT_EVERY_S == 1;
         for node in self.nodes.values_mut() {
+            let is_stale = recounts_all || node.suspicion > NOTABLE_SUSPICION || !node.missed_by.is_empty();
             node.age_one_second();
             let (witnesses, grace_s) = if node.entry.is_anchor() {
                 (WITNESSES, ANCHOR_GRACE_S)
@@ -185,7 +192,9 @@ impl Map {
                 node.missed_by.truncate(witnesses - 1);
                 silent.push(node.entry.clone());
             }
-            self.supplies.recount(node);
+            if is_stale {
+                self.supplies.recount(node);
+            }
         }
         silent
     }
@@ -245,5 +254,23 @@ impl Map {
         if self.links.measure(from, to, rtt_us, source, self.now_s) {
             self.places.rewrite_link(from.area, to.area, &self.links);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::{map_of, volunteer};
+
+    #[test]
+    fn a_large_map_is_refitted_often_only_while_it_is_young() {
+        let refits = |places: u32, seconds: std::ops::Range<u32>| {
+            let town = |number: u32| volunteer(number, (f64::from(number / 40), f64::from(number % 40)));
+            let mut map = map_of(&Vec::from_iter((0..places).map(town)));
+            let times: BTreeSet<u32> = (0..seconds.end).map(|_| (map.tick(), map.refitted_s).1).collect();
+            times.range(seconds).count()
+        };
+        assert_eq!((refits(100, 1..13), refits(1_200, 1..13)), (4, 4));
+        assert!(refits(100, 200..500) == 100 && (9..12).contains(&refits(1_200, 200..500)));
     }
 }

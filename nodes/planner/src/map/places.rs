@@ -114,7 +114,9 @@ impl Places {
     pub fn rewrite_link(&mut self, from: Area, to: Area, links: &Links) {
         let (link, theres) = (links.between(from, to), self.in_area(to).to_vec());
         for here in self.in_area(from).to_vec() {
-            theres.iter().for_each(|&there| self.write(here, there, link(self.all[here].spot.floor_us(&self.all[there].spot))));
+            theres
+                .iter()
+                .for_each(|&there| self.write(here, there, link(self.all[here].spot.floor_us(&self.all[there].spot))));
         }
     }
 

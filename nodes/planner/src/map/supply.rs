@@ -174,11 +174,11 @@ mod tests {
                         there.filter(|node| node.is_available(traffic))
                     };
                     let least = available().map(|node| node.delay(traffic)).min().unwrap_or(NEVER);
+                    assert_eq!((supply.offers(place).len(), supply.least_delays[place]), (available().count(), least));
                     assert_eq!(
-                        (supply.offers(place).len(), supply.least_delays[place]),
-                        (available().count(), least)
+                        supply.weights[place],
+                        supply.offers(place).iter().map(|offer| offer.weight).sum::<u32>()
                     );
-                    assert_eq!(supply.weights[place], supply.offers(place).iter().map(|offer| offer.weight).sum::<u32>());
                 }
             }
         }

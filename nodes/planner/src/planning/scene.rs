@@ -90,8 +90,7 @@ impl<'a> Scene<'a> {
             return None;
         }
         let (delays, crossings) = (hops.map(|node| self.delay(node)), i32::from(self.toward.crossings));
-        let legs =
-            [i32::from(self.first[entry.place]) + delays[0], i32::from(self.last[exit.place]) + delays[2]];
+        let legs = [i32::from(self.first[entry.place]) + delays[0], i32::from(self.last[exit.place]) + delays[2]];
         let inner = |end: &Node| i32::from(self.row(middle.place)[end.place]) + self.delay(end) + delays[1];
         let parts = [crossings * legs[0] + inner(entry), inner(exit), crossings * legs[1]];
 
