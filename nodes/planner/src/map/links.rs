@@ -6,6 +6,7 @@ use alibi_proof::Point;
 
 use super::pairs::Pairs;
 use super::recent::Recent;
+use super::spread::Spread;
 
 /// There and back over one Earth radius, at 2/3 c.
 const RADIAN_US: f32 = 63_755.0;
@@ -114,6 +115,7 @@ pub(crate) enum Source {
 pub(crate) struct Links {
     measured: Pairs<Measured>,
     usual_paces: [[f32; 3]; BANDS],
+    pub spread: Spread,
 }
 
 #[derive(Debug)]
@@ -128,7 +130,7 @@ struct Measured {
 
 impl Default for Links {
     fn default() -> Self {
-        Self { measured: Pairs::default(), usual_paces: [FIRST_PACES; BANDS] }
+        Self { measured: Pairs::default(), usual_paces: [FIRST_PACES; BANDS], spread: Spread::default() }
     }
 }
 
@@ -194,6 +196,9 @@ impl Links {
             Ordering::Less => *link = unmeasured(),
             Ordering::Equal => link.at_s = at_s,
         }
+        if source == Source::Anchors && !link.paces.is_empty() {
+            self.spread.step(rtt_us - link.paces.least_of(1) * span_us);
+        }
         link.paces.push((rtt_us / span_us).max(LEAST_PACE * (1.0 - OVERHEAD_US / span_us)));
         let pace = link.paces.steady();
         let is_due =
@@ -241,4 +246,19 @@ fn quantiles(paces: &mut [f32]) -> [f32; 3] {
 fn band(span_us: f32) -> usize {
     let doublings = ((span_us / OVERHEAD_US).to_bits() >> (f32::MANTISSA_DIGITS - 1)).saturating_sub(127);
     (doublings as usize).min(BANDS - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_floor_is_right_to_within_a_tick_from_next_door_to_near_the_antipodes() {
+        let on_the_equator = |lon: f64| Spot::from(Point::from_degrees(0.0, lon).unwrap());
+        for lon in (0..1790).map(|tenths| f64::from(tenths) / 10.0) {
+            let floor_us = f64::from(on_the_equator(0.0).floor_us(&on_the_equator(lon)));
+            assert!((floor_us - lon.to_radians() * f64::from(RADIAN_US)).abs() < 5.0, "{lon} {floor_us}");
+        }
+        assert!((on_the_equator(-90.0).floor_us(&on_the_equator(90.0)) - 200_292.0).abs() < 100.0);
+    }
 }

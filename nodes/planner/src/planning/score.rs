@@ -6,10 +6,8 @@ use super::bounds::Leg;
 use crate::map::{Node, TICK_US};
 use alibi_protocol::advice::LEAST_US;
 
-/// The standard deviation of one link's RTT.
-const LINK_JITTER_US: f32 = 283.0;
-/// Slack is weighed against the jitter of a whole circuit with no landmark.
-const USUAL_JITTER_US: f32 = 2.0 * LINK_JITTER_US;
+/// Slack is weighed against the jitter of a whole circuit on quiet links, with no landmark.
+const USUAL_JITTER_US: f32 = 566.0;
 /// Jitter makes this share late with no slack, and e times fewer with each step more.
 const JITTER_RISK: (f32, f32) = (0.43, 490.0);
 /// The same for the stalls of busy hosts.
@@ -68,9 +66,23 @@ pub(super) fn risk(slack: i32) -> f32 {
     [JITTER_RISK, STALL_RISK].iter().map(|(share, step_us)| share * (-(slack * TICK_US) as f32 / step_us).exp()).sum()
 }
 
-/// The jitter that a client measured, less that of the link which every time of hers takes in.
-pub(super) fn last_mile_jitter_us(measured_us: u32) -> f32 {
-    ((measured_us as f32).powi(2) - LINK_JITTER_US.powi(2)).max(0.0).sqrt()
+/// The standard deviations of any one link's RTT, and of what the client's own connection adds.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Deviations {
+    link_us: f32,
+    pub own_us: f32,
+}
+
+impl Deviations {
+    /// Every time that she measures takes in a link.
+    pub fn new(link_us: f32, measured_us: u32) -> Self {
+        Self { link_us, own_us: ((measured_us as f32).powi(2) - link_us.powi(2)).max(0.0).sqrt() }
+    }
+
+    /// Over so many links, of which `own` are her own connection.
+    pub fn over(self, links: i32, own: i32) -> Jitter {
+        Jitter((links as f32 * self.link_us.powi(2) + own as f32 * self.own_us.powi(2)).sqrt() / USUAL_JITTER_US)
+    }
 }
 
 /// The jitter of a stage or an outer leg, beside the usual. Slack past [`SAFE_SLACK`] is for stalls, which are alike
@@ -79,11 +91,6 @@ pub(super) fn last_mile_jitter_us(measured_us: u32) -> f32 {
 pub(super) struct Jitter(f32);
 
 impl Jitter {
-    /// `own_us` is the standard deviation that the client's own link adds.
-    pub fn of(links: i32, own_us: f32) -> Self {
-        Self((links as f32 * LINK_JITTER_US.powi(2) + own_us.powi(2)).sqrt() / USUAL_JITTER_US)
-    }
-
     pub fn weigh(self, slack: i32) -> i32 {
         let safe = self.needs(SAFE_SLACK);
         if slack < safe { (slack as f32 / self.0).floor() as i32 } else { SAFE_SLACK + slack - safe }
@@ -109,7 +116,7 @@ pub(super) struct Stages {
 impl Stages {
     /// Takes the middle and the exit if they are landmarks, each with the leg that leads to it, and then the leg to the
     /// endpoint. A round trip crosses each outer link `crossings` times.
-    pub fn new(landmarks: [Option<(&Node, Leg)>; 2], last: Leg, crossings: i32, own_jitter_us: f32) -> Self {
+    pub fn new(landmarks: [Option<(&Node, Leg)>; 2], last: Leg, crossings: i32, deviations: Deviations) -> Self {
         let [middle, exit] = landmarks.map(|landmark| landmark.map(|(node, leg)| (leg, node.entry.is_steady())));
         let parts = [(1 + crossings, middle), (1, exit), (crossings, Some((last, true)))];
         let mut stages = Self { of_part: [0; 3], limits: Default::default() };
@@ -118,8 +125,7 @@ impl Stages {
             (stages.of_part[part], links) = (stage, links + more_links);
             way = waypoint.map_or(way, |(leg, _)| way.then(leg));
             if waypoint.is_some_and(|(_, ends_stage)| ends_stage) {
-                let own_us = if stage == 0 { own_jitter_us * (crossings as f32).sqrt() } else { 0.0 };
-                stages.limits[stage] = (way.limit(), Jitter::of(links, own_us));
+                stages.limits[stage] = (way.limit(), deviations.over(links, if stage == 0 { crossings } else { 0 }));
                 (stage, links, way) = (stage + 1, 0, Leg::NONE);
             }
         }

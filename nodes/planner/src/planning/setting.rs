@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use super::Planning;
 use super::bounds::{Bounds, Leg};
 use super::scene::First;
-use super::score::{Class, Jitter, Stages, last_mile_jitter_us};
+use super::score::{Class, Deviations, Jitter, Stages};
 use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, TICK_US, Ticks, Traffic, ticks};
 use alibi_protocol::advice::{Cause, Request};
 
@@ -41,6 +41,7 @@ pub(super) struct Setting<'a> {
     pub supply: &'a Supply,
     /// Those that can take a circuit. One in a forbidden region has no leg that could prove.
     pub landmarks: Vec<&'a Node>,
+    deviations: Deviations,
     discs: [Disc; 2],
     planning: &'a Planning,
     forbidden: Regions<'a>,
@@ -66,7 +67,8 @@ impl<'a> Setting<'a> {
         let usable = |node: &&Node| node.is_available(traffic) && !request.shunned.contains(&node.id());
         let landmarks = map.landmarks().filter(|_| planning.settings.landmarks).filter(usable).collect();
         let (client_links_us, least_ipv6_delays) = Default::default();
-        let reserves = leg_jitters(request).map(|jitter| jitter.needs(LEG_RESERVE));
+        let deviations = Deviations::new(map.links.spread.deviation_us, request.jitter_us);
+        let reserves = leg_jitters(deviations).map(|jitter| jitter.needs(LEG_RESERVE));
         let ways = bounds.ways.iter().map(|way| [0, 1].map(|end| way[end] - reserves[end])).collect();
         Ok(Self {
             map,
@@ -77,6 +79,7 @@ impl<'a> Setting<'a> {
             ways,
             ends,
             supply,
+            deviations,
             discs,
             planning,
             forbidden,
@@ -91,17 +94,13 @@ impl<'a> Setting<'a> {
         1 + Ticks::from(self.request.goal.policy.never_twice)
     }
 
-    pub fn own_jitter_us(&self) -> f32 {
-        last_mile_jitter_us(self.request.jitter_us)
-    }
-
     pub fn leg_jitters(&self) -> [Jitter; 2] {
-        leg_jitters(self.request)
+        leg_jitters(self.deviations)
     }
 
     /// The slack with which a circuit of one stage would be as safe, for this client.
     pub fn plain_slack(&self, weighed: i32) -> i32 {
-        Jitter::of(4, self.own_jitter_us()).needs(weighed)
+        self.deviations.over(4, 1).needs(weighed)
     }
 
     /// The limits on a circuit with this middle and this exit, where those are landmarks.
@@ -113,7 +112,7 @@ impl<'a> Setting<'a> {
             [None, None] => Leg { straight: 0.0, extra: self.bounds.direct as f32 },
             _ => self.leg(from, self.discs[1]),
         };
-        Stages::new(led_to, last, self.crossings().into(), self.own_jitter_us())
+        Stages::new(led_to, last, self.crossings().into(), self.deviations)
     }
 
     /// Whether the leg between an end and a landmark could prove in this time.
@@ -237,14 +236,14 @@ impl<'a> Setting<'a> {
     }
 
     fn unseen_us(&self) -> f32 {
-        PING_JITTER_US + OWN_JITTER_UNSEEN * self.own_jitter_us()
+        PING_JITTER_US + OWN_JITTER_UNSEEN * self.deviations.own_us
     }
 
     /// The RTT from the client to each place, going by its own pings wherever it has any.
     pub fn first_links(&self, outlook: Outlook) -> First {
         let (places, mut first) = (
             &self.map.places,
-            self.unpinged_links(outlook, self.last_mile_us(outlook) + OWN_JITTER_UNSEEN * self.own_jitter_us()),
+            self.unpinged_links(outlook, self.last_mile_us(outlook) + OWN_JITTER_UNSEEN * self.deviations.own_us),
         );
         let usual_us = |to: &Spot| self.map.links.usual_us(&self.ends[0], to)[Outlook::Hopeful as usize];
         // A relay can only add delay, so the fastest ping into an area is written last.
@@ -261,8 +260,8 @@ impl<'a> Setting<'a> {
 }
 
 /// Of the entry leg and the exit leg, which never-twice limits.
-fn leg_jitters(request: &Request) -> [Jitter; 2] {
-    [Jitter::of(1, last_mile_jitter_us(request.jitter_us)), Jitter::of(1, 0.0)]
+fn leg_jitters(deviations: Deviations) -> [Jitter; 2] {
+    [deviations.over(1, 1), deviations.over(1, 0)]
 }
 
 /// No link between two spots is faster than this.

@@ -1,4 +1,5 @@
 use alibi_base::codec;
+use rand::Rng;
 
 use super::*;
 use alibi_protocol::advice::{Cause, Feedback, Outcome, Ping, Refusal};
@@ -211,4 +212,22 @@ fn a_busy_planner_names_other_bureaus_only_to_those_who_can_move() {
     assert_eq!(refusal(network.answer(&Request { any_bureau: true, ..request.clone() })).bureaus, ["lisbon"]);
     network.map.tick();
     assert_eq!(refusal(network.answer(&request)).bureaus, ["lisbon"]);
+}
+
+#[test]
+fn jitter_between_anchors_counts_against_every_link_and_a_volunteers_does_not() {
+    let deviation_us = |target: Entry, mean_us: f64| {
+        let (mut map, random) = (map_of([&endpoint(ENDPOINT, "paris", PARIS), &target]), &mut StdRng::seed_from_u64(1));
+        for _ in 0..5_000 {
+            let late_us = -mean_us * (random.random::<f64>() * random.random::<f64>()).ln();
+            let heard = Heard::Far { rtt_us: fibre_us(point(PARIS), point(MADRID)) + late_us as u32 };
+            map.surveyed(&key(ENDPOINT), &[Timing { node: id(1), heard }]);
+        }
+        f64::from(map.links.spread.deviation_us)
+    };
+    for mean_us in [200.0, 1_000.0] {
+        let share = deviation_us(landmark(1, MADRID), mean_us) / (mean_us * std::f64::consts::SQRT_2);
+        assert!((0.85..1.15).contains(&share), "{share}");
+    }
+    assert!(deviation_us(volunteer(1, MADRID), 1_000.0) < 300.0);
 }
