@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 
-use alibi_base::{Hash, Peer};
+use alibi_base::{Hash, Peer, PublicKey};
 use alibi_proof::{Disc, Point};
+use alibi_records::receipts::Session;
 use alibi_records::snapshot::{Entry, Kind};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,10 @@ impl Contacts {
     /// A relay that sends fewer packets a second may drop part of every plan, so it is named only if others are too few.
     const LEAST_CAPACITY: u32 = 500;
 
+    /// The bureaus share this many places in what a client is sent, but each gets a few however many there are.
+    const INSTANCES: usize = 256;
+    const FEWEST_OF_A_BUREAU: usize = 3;
+
     /// Every endpoint, and a few relays. `salt` picks which.
     pub fn sample<'a>(entries: impl Iterator<Item = &'a Entry>, salt: u64) -> Self {
         let (mut bureaus, mut landmarks, mut volunteers) = (Vec::new(), Vec::new(), Vec::new());
@@ -79,6 +84,27 @@ impl Contacts {
         }
     }
 
+    /// What an instance sends a client. Of a large bureau she gets instances at even steps in the order of their keys, so
+    /// that the one in her slot among those is also in her slot among all. The sender stays, lest she leave it.
+    pub fn sent_to(&self, client: &PublicKey, sender: &PublicKey) -> Self {
+        let mut all = Vec::from_iter(&self.bureaus);
+        all.sort_unstable_by_key(|it| (&it.name, it.peer.key));
+        let by_name = || all.chunk_by(|one, other| one.name == other.name);
+        let most = (Self::INSTANCES / by_name().count().max(1)).max(Self::FEWEST_OF_A_BUREAU);
+        let mut bureaus = Vec::new();
+        for instances in by_name() {
+            let (count, steps) = (instances.len(), most.min(instances.len()));
+            let offset = Session::slot(client, steps * count) % count;
+            let mut kept = Vec::from_iter((0..steps).map(|step| instances[(step * count + offset) / steps]));
+            if let Some(own) = instances.iter().find(|it| it.peer.key == *sender) {
+                let nearest = kept.partition_point(|it| it.peer.key < *sender).min(steps - 1);
+                kept[nearest] = own;
+            }
+            bureaus.extend(kept.into_iter().cloned());
+        }
+        Self { volunteers: self.volunteers.clone(), landmarks: self.landmarks.clone(), bureaus }
+    }
+
     /// Whether a client could start from these alone.
     pub fn suffice(&self) -> bool {
         !self.volunteers.is_empty() && !self.bureaus.is_empty()
@@ -92,10 +118,36 @@ impl Contacts {
 
 #[cfg(test)]
 mod tests {
-    use alibi_base::PublicKey;
+    use std::collections::BTreeSet;
+
+    use alibi_base::codec;
     use alibi_records::snapshot::CircuitKey;
 
     use super::*;
+
+    #[test]
+    fn a_client_of_a_vast_network_is_sent_few_instances_with_her_own_in_her_slot() {
+        let (key, place) =
+            (|number: usize| PublicKey(Hash::of("test", &number).0), Disc::new("1,2".parse().unwrap(), 9));
+        let instance = |number: usize| {
+            let peer = Peer { key: key(number), address: ([192, 0, 2, 1], 7400).into() };
+            Bureau { name: format!("bureau {}", if number < 2 { 0 } else { 1 + number % 15 }), peer, place }
+        };
+        let all = Contacts { bureaus: (0..1_502).map(instance).collect(), ..Contacts::default() };
+        let keys_of = |contacts: &Contacts, name: &str| {
+            let named = contacts.bureaus.iter().filter(|it| it.name == name);
+            Vec::from_iter(BTreeSet::from_iter(named.map(|it| it.peer.key)))
+        };
+        for (client, sender) in (2..300).map(|number| (key(10_000 + number), instance(number))) {
+            let sent = all.sent_to(&client, &sender.peer.key);
+            assert!(codec::encode(&sent).len() < 20_000 && sent.bureaus.contains(&sender));
+            assert_eq!((keys_of(&sent, "bureau 0").len(), keys_of(&sent, &sender.name).len()), (2, 16));
+            for name in ["bureau 1", "bureau 2"].into_iter().filter(|name| *name != sender.name) {
+                let [some, all] = [&sent, &all].map(|contacts| keys_of(contacts, name));
+                assert_eq!(some[Session::slot(&client, some.len())], all[Session::slot(&client, all.len())]);
+            }
+        }
+    }
 
     #[test]
     fn tiny_relays_are_named_only_when_others_are_too_few() {

@@ -16,7 +16,9 @@ const MAX_LEASE_KEYS: usize = 32;
 
 /// What an endpoint must find out before it can answer.
 pub enum Question {
-    Contacts,
+    Contacts {
+        client: PublicKey,
+    },
     /// For the directory.
     Redeem {
         invitation: PublicKey,
@@ -53,7 +55,7 @@ pub(crate) fn answer(
     now: Stamp,
 ) -> Option<Answer> {
     match message {
-        Up::Contacts => later(caller, 0, Question::Contacts),
+        Up::Contacts => later(caller, 0, Question::Contacts { client: caller.key }),
         Up::Redeem(redemption) if caller.guest && redemption.is_signed(&caller.key) => {
             later(caller, 0, Question::Redeem { invitation: caller.key, client: redemption.client })
         }

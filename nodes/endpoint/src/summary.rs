@@ -54,8 +54,8 @@ impl Summary {
             && (self.kept_until <= now || head.head.anchors_root != view.anchors.root() || names_a_change())
     }
 
-    pub fn contacts(&self) -> Contacts {
-        self.contacts.clone()
+    pub fn contacts(&self) -> &Contacts {
+        &self.contacts
     }
 
     /// A planner's answer, with the proof that the client needs. `None` before the first snapshot.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use alibi_base::codec;
+use alibi_base::{PublicKey, codec};
 use alibi_directory::View;
 use alibi_earth::NodeId;
 use alibi_lab::parts::{Part, Scenery};
@@ -48,7 +48,8 @@ impl Census {
         for &(whom, caller, _) in &self.called {
             *figures.entry((caller, format!("{whom} called"))).or_default() += 1.0;
         }
-        let contacts = codec::encode(&Contacts::sample(view.entries.values(), 0)).len();
+        let anyone = PublicKey([0; 32]);
+        let contacts = codec::encode(&Contacts::sample(view.entries.values(), 0).sent_to(&anyone, &anyone)).len();
         let [roster, entries] = [codec::encode(&view.roster), codec::encode(&view.entries)].map(|bytes| bytes.len());
         for (node, member) in (0..).zip(&scenery.cast.members) {
             let held: &[_] = match member.part {

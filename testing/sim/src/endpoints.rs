@@ -151,8 +151,9 @@ impl Endpoint {
     fn ask(&mut self, now: Stamp, waiting: Waiting, question: Question, asked: Stamp, simulation: &mut Simulation<'_>) {
         let Simulation { network, directory, planners, log, hosts, random, .. } = simulation;
         let (time, input) = match question {
-            Question::Contacts => {
-                let contacts = self.summary(None, now, network, random).contacts();
+            Question::Contacts { client } => {
+                let key = self.key;
+                let contacts = self.summary(None, now, network, random).contacts().sent_to(&client, &key);
                 return self.reception.answer(waiting, &Down::Contacts(contacts));
             }
             Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),
