@@ -4,6 +4,9 @@
 //! network did carry her usual rate. So while she meets a queue she keeps near that, with cells of every kind counted.
 //! If she has sped up she is probably part of the cause, and her messages are paced too, until she slows down or the
 //! allowance has grown to fit them.
+//!
+//! The longer a queue, the more of her rate it takes, and the more slowly answers that met none give it back. So a
+//! hiccup costs a few round trips, and thousands who have filled one network come back to it gently.
 
 use std::time::Duration;
 
@@ -17,29 +20,34 @@ const USUAL_S: f32 = 12.0;
 const UPKEEP_PER_S: f32 = 0.35;
 /// She has sped up when she is this many messages ahead of twice her usual rate, and of her allowance.
 const AHEAD: f32 = 5.0;
-/// The allowance begins at this many times her usual rate.
+/// The allowance begins at this many times her usual rate. The most caution leaves her half of that.
 const FIRST_TIMES: f32 = 1.2;
+/// Enough to find out whether the trouble is only her circuit's. The further ahead she is, the fewer she gets.
+const FIRST_CELLS: f32 = 5.5;
 /// A shorter queue than this may be her own, at a small relay.
 const CROWD_QUEUE: Duration = Duration::from_millis(12);
-/// A queue of this length costs her a cell, and any queue this much of her rate.
-const QUEUE_PER_CELL: Duration = Duration::from_millis(150);
-const FALL_PER_S: f32 = 0.1;
-/// With no queue the rate rises slowly at first, and then ever faster. It has doubled in about 11 s.
-const RISE_S: f32 = 25.0;
+/// A queue of this length halves her rate. Answers that come within the second time met the same one.
+const HALVING_S: f32 = 0.05;
+const ONE_QUEUE: Duration = Duration::from_millis(200);
+/// Each queue doubles her caution and adds this many times its length. Each answer that met none keeps this share.
+const CAUTION_PER_QUEUE: f32 = 4.0;
+const CAUTION_KEPT: f32 = 0.95;
+const LEAST_CAUTION_S: f32 = 0.05;
+const MOST_CAUTION_S: f32 = 4.0;
 /// How long it outlasts its cause, at most.
 const LASTS: Duration = Duration::from_secs(2);
-/// Enough to find out whether the trouble is only her circuit's. Each message that she is ahead takes one.
-const FIRST_CELLS: f32 = 5.0;
-/// A queue keeps it in force for this many times its own length.
-const QUEUE_TIMES: u32 = 20;
 /// How long it waits for any answer at all. By then an overload would have let one through.
 const AWAITS: Duration = Duration::from_millis(1_200);
+/// How long she leaves a relay alone that has shed her, on average.
+const QUIET: Duration = Duration::from_millis(1_500);
 
 #[derive(Debug, Default)]
 pub struct Allowance {
     /// Her offers, and the time that they took, in which the past counts ever less.
     offers: f32,
     seconds: f32,
+    /// Her messages of about the last second.
+    recent: f32,
     ahead: f32,
     /// Those that were ahead when pacing began, and so are no part of her usual rate.
     surplus: f32,
@@ -48,11 +56,24 @@ pub struct Allowance {
     queued_until: Stamp,
     awaits_until: Stamp,
     paced_until: Stamp,
+    /// Until then nothing but messages leaves.
+    quiet_until: Stamp,
     per_s: f32,
     /// The cells that may leave now. Below zero it is a debt.
     saved: f32,
-    calm_since: Stamp,
-    exceeded: bool,
+    /// The time in which answers that meet no queue raise the rate e times.
+    caution_s: f32,
+    cut: Cut,
+}
+
+/// What the latest queue took of her rate.
+#[derive(Debug, Default)]
+struct Cut {
+    /// How many there have been since the allowance came into force.
+    number: u32,
+    until: Stamp,
+    from_per_s: f32,
+    queue_s: f32,
 }
 
 impl Allowance {
@@ -78,16 +99,16 @@ impl Allowance {
 
     fn update(&mut self, now: Stamp) {
         let seconds = now.at_least_since(self.updated).as_secs_f32();
-        let mut room_per_s = 2.0 * self.usual_per_s();
+        let (mut room_per_s, kept) = (2.0 * self.usual_per_s(), (-seconds / USUAL_S).exp());
         if self.is_in_force(now) {
             self.saved = (self.saved + seconds * self.per_s).min(self.saved.max(2.0 + self.per_s / 4.0));
             room_per_s = room_per_s.max(self.per_s);
         }
         if self.offers > 0.0 && !self.paces_messages(now) {
-            let kept = (-seconds / USUAL_S).exp();
             self.surplus = (self.surplus - seconds * room_per_s).max(0.0);
             (self.offers, self.seconds) = (self.offers * kept, self.seconds * kept + USUAL_S * (1.0 - kept));
         }
+        (self.recent, self.caution_s) = (self.recent * (-seconds).exp(), self.caution_s * kept);
         (self.ahead, self.updated) = ((self.ahead - seconds * room_per_s).max(0.0), self.updated.max(now));
     }
 
@@ -95,8 +116,8 @@ impl Allowance {
     fn begin(&mut self, now: Stamp) {
         self.update(now);
         if !self.is_in_force(now) {
-            let saved = (FIRST_CELLS - self.ahead).max(1.0);
-            (self.per_s, self.saved, self.calm_since) = (FIRST_TIMES * self.usual_per_s(), saved, now);
+            let saved = (FIRST_CELLS - self.ahead.powi(2)).max(1.0);
+            (self.per_s, self.saved, self.cut) = (FIRST_TIMES * self.usual_per_s(), saved, Cut::default());
         }
     }
 
@@ -110,7 +131,7 @@ impl Allowance {
             self.offers += 1.0;
             self.surplus = (self.surplus + 1.0).min(AHEAD + self.usual_per_s());
         }
-        self.ahead = (self.ahead + 1.0).min(1.5 * AHEAD);
+        (self.recent, self.ahead) = (self.recent + 1.0, (self.ahead + 1.0).min(1.5 * AHEAD));
         if self.has_sped_up() && now < self.queued_until.max(self.paced_until) {
             self.paced_until = self.paced_until.max(now + LASTS);
         } else if self.has_sped_up() && now < self.awaits_until {
@@ -129,6 +150,12 @@ impl Allowance {
         (self.queued_until, self.awaits_until, self.paced_until) = Default::default();
     }
 
+    /// Takes word that a relay has shed her. Whatever she sent it now would have another client shed in turn.
+    pub fn shed(&mut self, turn: &mut Turn) {
+        let quiet = QUIET.mul_f32(turn.shared.random.random_range(0.5..1.5));
+        self.quiet_until = self.quiet_until.max(turn.after(quiet));
+    }
+
     pub fn heard(&mut self) {
         self.awaits_until = Stamp::default();
     }
@@ -136,38 +163,56 @@ impl Allowance {
     /// Takes word of an answer that met so long a queue.
     pub fn answered(&mut self, queue: Duration, now: Stamp) {
         self.update(now);
-        if now < self.paced_until && self.saved < 1.0 {
-            let rise = (now.at_least_since(self.calm_since).as_secs_f32() / RISE_S).powi(2).min(1.0);
-            let step = if queue.is_zero() { rise } else { -FALL_PER_S };
-            self.per_s = (self.per_s + step).max(self.usual_per_s() / FIRST_TIMES);
-        }
-        if queue > CROWD_QUEUE {
+        if queue.is_zero() {
+            if self.is_in_force(now) && self.saved < 1.0 {
+                self.per_s += 1.0 / self.caution_s.max(LEAST_CAUTION_S);
+            }
+            self.caution_s *= CAUTION_KEPT;
+        } else if queue > CROWD_QUEUE {
             self.begin(now);
-            self.queued_until = self.queued_until.max(now + (QUEUE_TIMES * queue).min(LASTS));
+            self.cut_for(queue, now);
+            self.queued_until = self.queued_until.max(now + Duration::from_secs_f32(2.0 * self.caution_s).min(LASTS));
+        } else if self.is_in_force(now) {
+            self.cut_for(queue, now);
         }
-        if !queue.is_zero() {
-            self.calm_since = now;
-            self.spend(queue.div_duration_f32(QUEUE_PER_CELL));
+    }
+
+    fn cut_for(&mut self, queue: Duration, now: Stamp) {
+        if self.cut.until <= now {
+            let from_per_s = if self.cut.number == 0 && self.has_sped_up() { self.recent } else { self.per_s };
+            self.cut = Cut { number: self.cut.number + 1, until: now + ONE_QUEUE, from_per_s, queue_s: 0.0 };
+            self.caution_s = 2.0 * self.caution_s + LEAST_CAUTION_S;
         }
+        let longer_s = (queue.as_secs_f32() - self.cut.queue_s).max(0.0);
+        self.cut.queue_s += longer_s;
+        self.grow_cautious(longer_s);
+        let least_per_s = FIRST_TIMES * self.usual_per_s() / (1.0 + self.caution_s / MOST_CAUTION_S);
+        self.per_s = (self.cut.from_per_s / (1.0 + self.cut.queue_s / HALVING_S)).max(least_per_s);
+    }
+
+    fn grow_cautious(&mut self, queue_s: f32) {
+        self.caution_s = (self.caution_s + CAUTION_PER_QUEUE * queue_s).min(MOST_CAUTION_S);
     }
 
     /// Takes word that the program was kept from running for so long. All that fell due meanwhile would leave at once.
     pub fn stalled(&mut self, time: Duration, turn: &mut Turn) {
         self.begin(turn.now);
         self.saved = self.saved.min(turn.shared.random.random());
+        self.grow_cautious(time.as_secs_f32());
         self.paced_until = self.paced_until.max(turn.back_off(2 * time, 0, 2 * LASTS));
     }
 
     /// Unless she has sped up or hears nothing, her messages need not wait, and all else gets what they leave.
     pub fn allows_message(&mut self, turn: &mut Turn) -> bool {
-        !self.paces_messages(turn.now) || self.allows(turn)
+        !self.paces_messages(turn.now) || self.has_cell(turn)
     }
 
     /// Whether a cell may leave. If not, there will be a turn when one may.
     pub fn allows(&mut self, turn: &mut Turn) -> bool {
-        if !self.is_in_force(turn.now) {
-            return true;
-        }
+        turn.reached(self.quiet_until) && (!self.is_in_force(turn.now) || self.has_cell(turn))
+    }
+
+    fn has_cell(&mut self, turn: &mut Turn) -> bool {
         self.update(turn.now);
         let wait = Duration::from_secs_f32((1.0 - self.saved).max(0.0) / self.per_s);
         let allowed = wait < Duration::from_millis(1);
@@ -190,16 +235,13 @@ impl Allowance {
         self.saved = (self.saved - cells).max(-self.per_s);
     }
 
-    /// Whether as many offers wait as it can let out in a second or so.
-    pub fn is_full(&mut self, waiting: usize, now: Stamp) -> bool {
-        let is_full = now < self.paced_until && self.has_sped_up() && waiting as f32 >= 2.0 + self.per_s;
-        self.exceeded |= is_full;
-        is_full
+    /// Whether a message would have to wait for it, as of its last word.
+    pub fn holds_messages(&self) -> bool {
+        self.updated < self.paced_until && self.saved < 1.0
     }
 
-    /// Whether it has been full since no offer last waited.
-    pub fn is_exceeded(&mut self, waiting: usize, now: Stamp) -> bool {
-        self.exceeded &= now < self.paced_until && waiting > 1;
-        self.exceeded
+    /// Whether she has just been offered more than a network will carry that has queued more than once.
+    pub fn is_exceeded(&self, now: Stamp) -> bool {
+        now + LASTS / 3 < self.paced_until && self.cut.number > 1 && self.caution_s > 6.0 * LEAST_CAUTION_S
     }
 }

@@ -13,18 +13,21 @@ use super::turn::Turn;
 /// Catching up may take one part in this many of what the circuit's smallest relay can send.
 const CATCH_UP_PART: u32 = 50;
 const LONGEST_GAP: Duration = Duration::from_millis(50);
-/// A wait that ends on an old circuit had a cause that others shared, and they all catch up at once. So that backlog
-/// leaves this much more slowly than it gathered.
+/// In a crowd, or after a wait that ends on an old circuit, others catch up at the same time. So that backlog leaves
+/// this much more slowly than it gathered.
 const SLOWER: u32 = 2;
+/// But all of it leaves within this, well before its offers would be refused.
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(5);
 
 /// The time between the offers that wait, on a circuit whose smallest relay sends this many cells a second.
-pub fn gap(cells_per_s: u32, built: Stamp, first: &Attempt, rest: &VecDeque<Attempt>, now: Stamp) -> Duration {
+pub fn gap(cells_per_s: u32, with_others: bool, first: &Attempt, rest: &VecDeque<Attempt>, now: Stamp) -> Duration {
     let for_relay = (Duration::from_secs(CATCH_UP_PART.into()) / cells_per_s.max(1)).min(LONGEST_GAP);
-    if built >= first.since {
+    if !with_others {
         return for_relay;
     }
     let spacing = rest.back().map_or(Duration::ZERO, |last| last.since.at_least_since(first.since) / rest.len() as u32);
-    for_relay.max((SLOWER * spacing).min(now.at_least_since(first.since) / 2))
+    let longest = (now.at_least_since(first.since) / 2).min(LONGEST_CATCH_UP / (1 + rest.len() as u32));
+    for_relay.max((SLOWER * spacing).min(longest))
 }
 
 /// Each new offer lets the oldest one out, and a timer lets out the rest, so a backlog shrinks at any rate of offers.

@@ -276,9 +276,15 @@ impl Core {
         // Round trips in flight count as one, lest a relay swallow them unnoticed.
         service.unexplained = service.unexplained.max(u32::from(service.proved == 0 && circuit.has_flights()));
         self.own_link.add(circuit.wire.link_loss());
+        let was_shed = matches!(ending, Ending::Full { .. }) && circuit.role != Role::Trying;
         circuit.retire();
         if matches!(ending, Ending::Full { .. }) {
             self.allowance.lift();
+        }
+        if was_shed {
+            self.allowance.shed(turn);
+            // Its relays admitted the standby while it was idle, and a crowd that turned to theirs would overrun them.
+            self.in_role(Role::Standby).into_iter().for_each(|standby| self.leave(standby, Ending::Closed, turn));
         }
         let ending = match ending {
             Ending::Stopped { .. } => Ending::Stopped { explained: self.own_link.explains(&service) },

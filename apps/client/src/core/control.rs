@@ -92,6 +92,7 @@ impl Core {
                     self.queued(queue * (RELAYS as u32 + 1) / (hop as u32 + 1), turn.now);
                 }
             }
+            WireEvent::Crowded { .. } if !circuit.is_chosen() => self.allowance.shed(turn),
             WireEvent::Crowded { hop } => self.leave(index, Left::Full { hop: hop as u8 }, turn),
             WireEvent::Control(bytes) => {
                 circuit.health.heard_endpoint(turn.now);

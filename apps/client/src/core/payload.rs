@@ -27,26 +27,36 @@ impl Core {
     pub fn offer(&mut self, offer: Offer, now: Stamp, shared: &mut DriverState) -> bool {
         self.streams.offered(&offer.request, now);
         self.allowance.offered(matches!(offer.request, Request::Message { .. }), now);
-        let (tag, cause) = match &self.status {
-            _ if self.phase != Phase::Open => (offer.tag, Refusal::Closed),
-            _ if self.waiting.len() >= MOST_WAITING => (offer.tag, Refusal::Congested),
-            Status::Blocked { cause, barred: true } => (offer.tag, cause.clone()),
+        let cause = match &self.status {
+            _ if self.phase != Phase::Open => Refusal::Closed,
+            _ if self.waiting.len() >= MOST_WAITING => Refusal::Congested,
+            Status::Blocked { cause, barred: true } => cause.clone(),
             _ => {
-                let is_full = self.allowance.is_full(self.waiting.len(), now);
+                // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
+                let is_held = self.allowance.holds_messages() && self.waiting.front().is_some_and(Attempt::is_message);
                 shared.offers += 1;
                 self.waiting.push_back(Attempt { offer, since: now, number: shared.offers, earlier: None });
                 self.outbox.offered();
-                // It takes the oldest one's place, which needs no turn: a burst's turns would take much of the machine.
-                let may_go = |oldest: &mut Attempt| is_full && oldest.is_message() && oldest.earlier.is_none();
-                let Some(oldest) = self.waiting.pop_front_if(may_go) else {
-                    self.backlog.offered();
-                    return true;
-                };
-                (oldest.offer.tag, Cause::Busy.into())
+                self.backlog.offered();
+                self.refuse_excess(&mut Turn::new(now, shared));
+                return !is_held;
             }
         };
-        shared.actions.push(Action::Tell(now, Event::Refused { tag, cause }));
+        shared.actions.push(Action::Tell(now, Event::Refused { tag: offer.tag, cause }));
         false
+    }
+
+    /// Refuses the messages that have waited too long for an allowance that is exceeded. It sets no timer for each.
+    fn refuse_excess(&mut self, turn: &mut Turn) {
+        let now = turn.now;
+        let is_stale = |it: &mut Attempt| it.is_message() && it.earlier.is_none() && it.since + BLOCKED_PATIENCE <= now;
+        while self.waiting.len() > 1
+            && self.allowance.is_exceeded(now)
+            && let Some(oldest) = self.waiting.pop_front_if(is_stale)
+        {
+            self.backlog.left();
+            turn.tell(Event::Refused { tag: oldest.offer.tag, cause: Cause::Busy.into() });
+        }
     }
 
     /// What makes waiting pointless.
@@ -108,8 +118,8 @@ impl Core {
         if clearance.is_err() {
             self.backlog.hold();
         }
-        let exceeded = self.allowance.is_exceeded(self.waiting.len(), turn.now);
-        let blocked = exceeded || matches!(self.status, Status::Blocked { .. });
+        self.refuse_excess(turn);
+        let blocked = matches!(self.status, Status::Blocked { .. });
         let mut sent = false;
         while let Some(attempt) = self.waiting.pop_front() {
             let (attempt, cause) = match &clearance {
@@ -155,10 +165,9 @@ impl Core {
         if attempt.is_message() && !self.allowance.allows_message(turn) {
             return Some((attempt, Cause::Busy.into()));
         }
-        if !self
-            .backlog
-            .may_send(backlog::gap(prover.cells_per_s, circuit.built, &attempt, &self.waiting, turn.now), turn)
-        {
+        let with_others = prover.choice.is_crowded() || circuit.built < attempt.since;
+        let gap = backlog::gap(prover.cells_per_s, with_others, &attempt, &self.waiting, turn.now);
+        if !self.backlog.may_send(gap, turn) {
             return Some((attempt, Refusal::Congested));
         }
         self.allowance.spend(f32::from(attempt.is_message()));

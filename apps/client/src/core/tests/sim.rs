@@ -42,9 +42,9 @@ pub fn berlin(serial: u64) -> Position {
     Position { serial, fixed: true, ..Position::exact(place("52.52,13.40"), address(CLIENT).ip()) }
 }
 
-/// Packets, each with the node that it is for and its tag.
+/// Packets, each with the node that it is for and its tag, and whether their sender is a relay that sheds.
 #[derive(Default)]
-struct Sent(Vec<(usize, Vec<u8>, u64)>);
+struct Sent(Vec<(usize, Vec<u8>, u64)>, bool);
 
 impl Host for Sent {
     fn send(&mut self, packet: Outgoing<'_>) {
@@ -54,6 +54,10 @@ impl Host for Sent {
 
     fn admit(&mut self, _: Stamp, _: &Application) -> Result<(), Cause> {
         Ok(())
+    }
+
+    fn sheds(&mut self, _: Stamp, _: usize, _: bool) -> bool {
+        self.1
     }
 
     fn load(&mut self, _: Stamp) -> Load {
@@ -99,6 +103,7 @@ pub struct Sim {
     /// A relay, and the range of milliseconds that each packet to it takes longer.
     pub slow: Option<(usize, RangeInclusive<u64>)>,
     pub dead: BTreeSet<usize>,
+    pub sheds: bool,
     relays: Vec<Relay>,
     endpoint: Endpoint<()>,
     in_flight: BTreeMap<(u64, u64), Packet>,
@@ -176,6 +181,7 @@ impl Sim {
             diversion_back: Duration::ZERO,
             slow: None,
             dead: BTreeSet::new(),
+            sheds: false,
             in_flight: BTreeMap::new(),
             storing: None,
             wake: now,
@@ -258,7 +264,8 @@ impl Sim {
         let (now, mut stirred) = (self.now, self.wake.raw_ns <= self.now.raw_ns);
         if let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now.raw_ns) {
             let Packet { from, to, mut bytes, tag } = first.remove();
-            let (packet, mut sent) = (Incoming { from: address(from), bytes: &mut bytes, tag }, Sent::default());
+            let packet = Incoming { from: address(from), bytes: &mut bytes, tag };
+            let mut sent = Sent(Vec::new(), self.sheds);
             match to {
                 CLIENT if now < self.stopped.1 => {
                     self.packet_count += 1;

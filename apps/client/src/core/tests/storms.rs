@@ -43,19 +43,18 @@ fn a_client_that_speeds_up_on_a_quiet_network_is_not_held_back() {
 }
 
 #[test]
-fn one_that_speeds_up_into_a_queue_sends_little_more_than_usual_and_is_back_once_she_slows() {
+fn one_that_speeds_up_into_a_long_queue_comes_back_gently_and_is_free_once_she_slows() {
     for seed in 410..430 {
         let mut sim = usual(seed);
         sim.slow = Some((ENDPOINT, 100..=400));
         sim.load(1, 8.0 * USUAL_PER_S);
         sim.slow = None;
         let (start, packets) = (sim.now, sim.packet_count);
-        sim.load(9, 8.0 * USUAL_PER_S);
-        let (cells, sent) = ((sim.packet_count - packets) / PACKETS_A_CELL, sent_since(&sim, start).len() as u64);
-        assert!(
-            cells < 9 * 3 * USUAL_PER_S as u64 && sent > cells / 2,
-            "seed {seed}: {cells} cells, {sent} of payload"
-        );
+        let cells = |sim: &Sim| (sim.packet_count - packets) / PACKETS_A_CELL;
+        sim.load(3, 8.0 * USUAL_PER_S);
+        assert!(cells(&sim) < 3 * 3 * USUAL_PER_S as u64, "seed {seed}: {} cells", cells(&sim));
+        sim.load(6, 8.0 * USUAL_PER_S);
+        assert!(sent_since(&sim, start).len() as u64 > cells(&sim) / 2, "seed {seed}");
         sim.load(5, USUAL_PER_S);
         assert!(is_back(&mut sim), "seed {seed}");
     }
@@ -83,8 +82,47 @@ fn one_that_stays_fast_after_a_queue_is_soon_allowed_all_of_it() {
     sim.slow = Some((ENDPOINT, 100..=400));
     sim.load(1, 8.0 * USUAL_PER_S);
     sim.slow = None;
-    sim.load(30, 8.0 * USUAL_PER_S);
+    sim.load(15, 8.0 * USUAL_PER_S);
     assert!(is_back(&mut sim));
+}
+
+#[test]
+fn a_lone_batch_that_meets_a_hiccup_is_never_refused_and_soon_waits_no_more() {
+    for (seed, hiccup_ms, over_s) in [(441, 40, 1), (442, 100, 2), (443, 300, 4)] {
+        let mut sim = working(seed);
+        sim.load(40, 0.5);
+        sim.load(1, 50.0);
+        sim.slow = Some((ENDPOINT, hiccup_ms..=hiccup_ms));
+        sim.offer();
+        sim.run(Duration::from_millis(20));
+        sim.slow = None;
+        sim.load(over_s, 50.0);
+        let (at, tag) = (sim.now, sim.offer());
+        sim.run_s(12);
+        let trips = sim.history();
+        assert!(trips.values().all(|trip| trip.refused.is_none()), "{hiccup_ms} ms");
+        let held = trips[&tag].sent.unwrap().at.at_least_since(at);
+        assert!(held < Duration::from_millis(50), "{hiccup_ms} ms held one for {held:?}");
+    }
+}
+
+#[test]
+fn one_that_is_shed_leaves_the_relays_alone_for_a_while_and_then_carries_on() {
+    for seed in 460..470 {
+        let mut sim = usual(seed);
+        sim.run_s(3);
+        sim.sheds = true;
+        let tag = sim.offer();
+        sim.run(Duration::from_millis(20));
+        sim.sheds = false;
+        let before = sim.packet_count;
+        sim.offer();
+        sim.run(Duration::from_millis(700));
+        // The standby's closing is still on its way.
+        assert!(sim.packet_count - before < PACKETS_A_CELL, "seed {seed}: {}", sim.packet_count - before);
+        sim.run_s(3);
+        assert!(is_back(&mut sim) && sim.history()[&(tag + 1)].is_proved(), "seed {seed}");
+    }
 }
 
 #[test]
