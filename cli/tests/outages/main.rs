@@ -167,11 +167,15 @@ fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_cut_off_from_t
     }
     switch.cut(&[ENDPOINT], &DIRECTORY_PORTS);
     switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
-    // The instance must have found out for itself.
-    std::thread::sleep(Duration::from_secs(7));
-    for reporter in &reporters {
+    let send = |reporter: &String| {
         let start = Instant::now();
         network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
         assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
-    }
+    };
+    // Both before the instance has found out for itself, and after.
+    std::thread::scope(|scope| {
+        reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter)));
+        std::thread::sleep(Duration::from_secs(7));
+    });
+    reporters.iter().for_each(send);
 }

@@ -37,7 +37,9 @@ impl Peers {
         if self.beats {
             self.pulse.lock().transmit(now, out);
         }
-        self.vigil.transmit(now, out);
+        if self.vigil.transmit(now, out) {
+            tracing::warn!("another instance of this bureau has fallen silent; warning its clients");
+        }
     }
 
     pub fn deadline(&self) -> Option<Stamp> {

@@ -5,6 +5,7 @@ mod guards;
 mod memory;
 mod pings;
 mod step;
+mod suspects;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use self::budget::Budget;
 pub use self::memory::Memory;
 use self::pings::Pings;
 pub use self::step::{Choice, Ending, Standpoint, Step};
+pub use self::suspects::Suspects;
 
 /// Circuits tried from one plan before a new one is asked for.
 const TRIES_PER_PLAN: u32 = 3;
@@ -72,6 +74,7 @@ pub struct Chooser {
     reoffered: Vec<RelayId>,
     /// Relays that were found dead or full, and until when.
     avoided: Vec<(RelayId, Stamp)>,
+    pub suspects: Suspects,
     scouts: Vec<Peer>,
     scouting_rounds: u32,
     pings: Pings,
@@ -94,6 +97,7 @@ impl Chooser {
             stopped: BTreeSet::new(),
             reoffered: Vec::new(),
             avoided: Vec::new(),
+            suspects: Suspects::default(),
             scouts: Vec::new(),
             scouting_rounds: 0,
             pings: Pings::default(),
@@ -144,6 +148,7 @@ impl Chooser {
     /// Call this whenever the client wants a circuit, and is not in the middle of an earlier step.
     pub fn next(&mut self, now: Stamp, standpoint: Standpoint) -> Step {
         self.avoided.retain(|&(_, until)| now < until);
+        self.suspects.forget_old(now);
         match self.pending.take() {
             Some(step @ (Step::Wait(until) | Step::Refuse { until, .. })) if now < until => {
                 return self.pending.insert(step).clone();
@@ -361,13 +366,22 @@ impl Chooser {
         // Whichever relay spoiled the last circuit or will spoil the one in use, a route that shares none avoids it.
         let held = standpoint.holds.as_ref().map_or(&[][..], |relays| relays);
         let last = self.tried.last().map_or(&[][..], |relays| &relays[1..]);
+        let plan = self.memory.plan.as_ref()?;
+        let held_relays = plan.relays.iter().filter(|relay| held.contains(&RelayId::from(&relay.key)));
+        let held_places = Vec::from_iter(held_relays.map(Entry::place));
         let rank = |(relays, route): &(Triple, Route)| {
             let tightness = enough_us.saturating_sub(route.slack_us).div_ceil(enough_us / SLACK_RANKS);
             let shared = |others: &[RelayId]| relays.iter().filter(|id| others.contains(id)).count();
             let reluctance = self.memory.guards.reluctance(relays[0], held.contains(&relays[0]));
-            (tightness, reluctance, shared(held), shared(last))
+            let doubt = plan.hops(route).map(|hops| self.suspects.doubt(hops, &held_places)).unwrap_or_default();
+            let relatedness = (doubt.any_hop, shared(held), doubt.shared_sites, shared(last));
+            (doubt.is_likely_dead, tightness, doubt.entry, reluctance, relatedness)
         };
         let best = usable.iter().map(rank).min()?;
+        // A new plan is quicker than a try at a route that is likely to be dead.
+        if best.0 && !standpoint.cut_off && self.tries_left < TRIES_PER_PLAN {
+            return None;
+        }
         usable.retain(|route| rank(route) == best);
         // The planner drew its first route by capacity alone, and each later one around those before it.
         let passed = (1..usable.len()).take_while(|_| self.random.random_bool(PASS_OVER)).count();

@@ -27,6 +27,9 @@ type Way = (Box<[Entry; RELAYS]>, Choice);
 const MOST_LEASELESS: usize = 3;
 const LEASELESS_FOR: Duration = Duration::from_secs(30);
 
+/// While she has a circuit no refusal stands, so only this keeps her from asking for plan after plan.
+const BETWEEN_PLANS: Duration = Duration::from_millis(500);
+
 /// The streams that are open or opening.
 #[derive(Default)]
 pub struct OpenStreams {
@@ -57,7 +60,7 @@ impl OpenStreams {
     }
 
     /// Where they are, if there are any.
-    fn at(&self, now: Stamp) -> Option<PublicKey> {
+    pub fn at(&self, now: Stamp) -> Option<PublicKey> {
         self.endpoint.filter(|_| self.steps.values().any(|at| now < *at + EXPIRY))
     }
 }
@@ -125,6 +128,9 @@ impl Core {
     pub(super) fn take_answer(&mut self, answer: Option<Answer>, turn: &mut Turn) {
         let (errand, standpoint) = (errand!(self, turn.now), self.standpoint());
         self.progress.enter(Activity::Free);
+        if standpoint.holds.is_some() {
+            self.progress.ask_at = self.progress.ask_at.max(turn.now + BETWEEN_PLANS);
+        }
         let answer = match answer {
             Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => {
                 let Some(refusal) = self.prospects.refused(errand, refusal) else { return };
@@ -203,7 +209,9 @@ impl Core {
     /// relays of her contacts and of her plan may have died unseen, and a new route may not prove.
     pub(super) fn leave_instance(&mut self, endpoint: PublicKey, way: Option<Way>, turn: &mut Turn) {
         self.leave_all(turn);
-        self.circuits.iter_mut().filter(|circuit| circuit.endpoint == endpoint).for_each(Circuit::close);
+        // One that is only cut off from the directory still answers what it was sent.
+        let is_done = |it: &Circuit| it.endpoint == endpoint && (it.health.is_silent() || !it.has_flights());
+        self.circuits.iter_mut().filter(|circuit| is_done(circuit)).for_each(Circuit::close);
         self.progress.enter(Activity::Free);
         let next = self.prospects.ranked(errand!(self, turn.now)).first().map(|bureau| bureau.peer);
         let Some(((hops, choice), next)) = way.zip(next) else { return };

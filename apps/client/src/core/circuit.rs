@@ -14,7 +14,7 @@ use foldhash::HashMap;
 
 use super::allowance::Allowance;
 use super::flight::Flight;
-use super::health::{Duty, Health};
+use super::health::Health;
 use super::lease::Leases;
 use super::outbox::Sealed;
 use super::service::Service;
@@ -251,17 +251,18 @@ impl Circuit {
         turn: &mut Turn,
     ) -> Option<usize> {
         self.is_open().then_some(())?;
-        (self.health.is_due(turn) && allowance.take(turn)).then_some(())?;
-        match self.health.duty(self.wire.timeout() + lateness, any_heard, turn) {
-            Duty::Dead { hop } => return Some(hop),
-            Duty::Probe { pinged } => {
-                self.wire.probe(turn.now).ok();
-                // A ping goes half of the way on average.
-                allowance.spend(pinged as f32 / 2.0);
-                let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;
-                let curious = self.prover.as_ref().filter(|_| is_new).map_or(0, |prover| prover.choice.pinged_hops);
-                (0..pinged.max(curious)).for_each(|hop| self.wire.ping(hop));
-            }
+        let timeout = self.wire.timeout() + lateness;
+        if let Some(hop) = self.health.dead_hop(timeout, any_heard, turn) {
+            return Some(hop);
+        }
+        if self.health.is_due(turn) && allowance.take(turn) {
+            let pinged = self.health.probe(timeout, any_heard, turn);
+            self.wire.probe(turn.now).ok();
+            // A ping goes half of the way on average.
+            allowance.spend(pinged as f32 / 2.0);
+            let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;
+            let curious = self.prover.as_ref().filter(|_| is_new).map_or(0, |prover| prover.choice.pinged_hops);
+            (0..pinged.max(curious)).for_each(|hop| self.wire.ping(hop));
         }
         None
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::chooser::Ending as Left;
-use alibi_base::{PublicKey, codec};
+use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
 use alibi_protocol::service::ServiceList;
@@ -23,6 +23,8 @@ use crate::store::Slot;
 use crate::{Event, Refusal};
 
 const CONTACTS_WAIT: Duration = Duration::from_secs(5);
+/// An instance whose newest read of the directory is this old will soon give no lease that is of use.
+const FAILING_READ: Duration = Duration::from_secs(20);
 /// Volunteers leave and instances are added while a client runs.
 const CONTACTS_LIFE: Duration = Duration::from_secs(1800);
 
@@ -54,10 +56,16 @@ impl Core {
             WireEvent::Ready { welcome } => {
                 self.prospects.welcomed(circuit.endpoint, ServiceList(welcome));
                 self.dialer.connected(turn);
-                self.lateness.in_time();
+                self.lateness.opened(circuit.rtt());
+                let endpoint = circuit.endpoint;
+                if !self.leaseless.is_empty() && !self.gives_no_lease(endpoint) {
+                    self.leases.ask_again();
+                }
             }
             WireEvent::PayloadSent { trip, at, .. } => self.payload_sent(index, trip, at, turn),
             WireEvent::Unanswered => circuit.health.unanswered(turn),
+            // Streams resend their own pieces, and would only be ended by leaving an instance that has merely stalled.
+            WireEvent::Warned if self.streams.at(turn.now).is_some() => {}
             WireEvent::Warned => {
                 circuit.health.unanswered(turn);
                 circuit.health.heard_relay(RELAYS - 1);
@@ -72,6 +80,7 @@ impl Core {
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
             WireEvent::Probed { outcome, .. } => {
                 circuit.health.heard_endpoint(turn.now);
+                self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
                 if let (Ok(timings), Some(prover)) = (outcome, &circuit.prover) {
                     let queue = prover.queue(&timings, &circuit.health.slack);
                     self.queued(queue, turn.now);
@@ -86,6 +95,9 @@ impl Core {
                     (circuit.role, &mut circuit.prover, self.progress.chooser())
                 {
                     chooser.pinged(&mut prover.choice, hop, micros(rtt));
+                }
+                if rtt <= circuit.rtt() {
+                    self.lateness.prompt(turn.now);
                 }
                 if let Some(queue) = rtt.checked_sub(circuit.wire.timeout()) {
                     // The whole circuit has more links to queue at.
@@ -110,7 +122,10 @@ impl Core {
                 if !self.leases.answered(&lease, turn) {
                     return;
                 }
-                self.lease_given(self.circuits[index].endpoint, turn);
+                match Duration::from_millis(lease.read_age_ms.into()) < FAILING_READ {
+                    true => self.lease_given(self.circuits[index].endpoint, turn),
+                    false => self.lease_declined(self.circuits[index].endpoint, turn),
+                }
                 for index in [Role::Standby, Role::Active].map(|role| self.in_role(role)).into_iter().flatten() {
                     if let Some(hop) =
                         self.circuits[index].relays.iter().position(|relay| lease.unlisted.contains(relay))
@@ -164,9 +179,21 @@ impl Core {
         }
     }
 
+    /// Whether relays have just died in a network that is quick, so that a silent route is more likely dead than slow.
+    pub(super) fn expects_deaths(&self, now: Stamp) -> bool {
+        self.lateness.is_quick(now) && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.suspects.any())
+    }
+
+    fn suspect(&mut self, index: usize, hop: usize, turn: &Turn) {
+        if let Some((prover, chooser)) = self.circuits[index].prover.as_ref().zip(self.progress.chooser()) {
+            chooser.suspects.note(&prover.hops, hop, turn.now);
+        }
+    }
+
     fn closed(&mut self, index: usize, ending: &Ending, turn: &mut Turn) {
-        if matches!(ending, Ending::Hop { cause: Cause::Silent, .. }) {
-            self.lateness.timed_out();
+        if let Ending::Hop { hop, cause: Cause::Silent } = *ending {
+            self.lateness.timed_out(hop == RELAYS, turn.now);
+            self.suspect(index, hop, turn);
         }
         let endpoint = self.circuits[index].endpoint;
         let moves_on = *ending == (Ending::Hop { hop: RELAYS, cause: Cause::Silent }) && self.passes_over(index, turn);
@@ -215,6 +242,8 @@ impl Core {
             if let Some(hop) = circuit.probe(any_heard, self.lateness.get(), &mut self.allowance, turn) {
                 circuit.wire.close();
                 self.closed(index, &Ending::Hop { hop, cause: Cause::Silent }, turn);
+            } else if let Some(hop) = circuit.health.suspect() {
+                self.suspect(index, hop, turn);
             } else if circuit.is_chosen()
                 && circuit.prover.as_ref().and_then(|it| it.vouched(&self.leases)) == Some(false)
             {
@@ -284,16 +313,22 @@ impl Core {
             relays: &chosen().flat_map(|circuit| circuit.relays).collect::<Vec<_>>(),
             due,
             riding,
+            via: self.circuits[control].id(),
             timeout: self.circuits[control].wire.timeout() + self.lateness.get(),
         };
-        let overdue = self.leases.is_overdue(turn.now);
+        let overdue = self.leases.is_overdue(needs.via, turn.now);
         if (riding || self.allowance.allows(turn))
             && let Some(request) = self.leases.request(&needs, turn)
         {
             self.allowance.spend(f32::from(!riding));
+            let awaits_read = request.fresh && self.lateness.queued_until() <= turn.now;
             self.circuits[control].say(&Up::Lease(request), turn.now);
             if overdue {
                 self.circuits[control].answer_overdue(turn);
+                // An endpoint that is heard is waiting for the directory, which another may reach.
+                if awaits_read && !self.circuits[control].health.is_silent() {
+                    self.lease_declined(self.circuits[control].endpoint, turn);
+                }
             }
         }
     }
@@ -337,8 +372,9 @@ impl Core {
         }
         let racing = self.circuits.iter().filter(|circuit| circuit.role == Role::Spare).map(|circuit| circuit.relays);
         let policy = &self.profile.policy;
-        let call =
-            Call { from: Some(self.watch.position().disc.centre), policy, bureaus, ipv6_only: self.link.is_ipv6() };
+        let (from, suspects) =
+            (Some(self.watch.position().disc.centre), self.progress.chooser.as_ref().map(|it| &it.suspects));
+        let call = Call { from, policy, bureaus, ipv6_only: self.link.is_ipv6(), suspects };
         // A client that asks for nothing has no use for the network.
         let needed = policy.check().is_ok() || !self.outbox.is_empty();
         if needed
@@ -346,6 +382,7 @@ impl Core {
             && let Some(mut route) = self.dialer.dial(&call, racing, turn)
         {
             route.expected_rtt += self.lateness.get();
+            route.brisk = self.expects_deaths(turn.now);
             self.allowance.spend(SET_UP_CELLS);
             self.dialer.delay(2 * self.lateness.get());
             self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));

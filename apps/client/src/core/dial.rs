@@ -16,6 +16,7 @@ use rand::Rng;
 use super::roll_call::RollCall;
 use super::turn::Turn;
 use crate::Refusal;
+use crate::chooser::Suspects;
 
 /// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
 const RACERS: usize = 3;
@@ -26,7 +27,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// The wait between circuits while volunteers answer only late. It may be her own link that is so slow.
 const SLOW_WAIT: Duration = Duration::from_secs(30);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
-/// region; for each circuit already tried through it; and at most by chance.
+/// region or at a suspect's site; for each circuit already tried through it; and at most by chance.
 const SHUNNED_M: f64 = 4e7;
 const TRIED_M: f64 = 4e6;
 const CHANCE_M: f64 = 1e6;
@@ -41,6 +42,7 @@ pub struct Call<'a> {
     /// The instances that she may send to, the most promising first.
     pub bureaus: &'a [PublicKey],
     pub ipv6_only: bool,
+    pub suspects: Option<&'a Suspects>,
 }
 
 pub struct Dialer {
@@ -149,8 +151,9 @@ impl Dialer {
         let mut cost_m = |&(peer, place): &Contact| {
             let penalty_m = self.penalties.iter().find(|(key, _)| *key == peer.key).map_or(0.0, |known| known.1);
             let forbidden = regions.as_ref().is_some_and(|regions| regions.touches(place.into()));
+            let shunned = forbidden || call.suspects.is_some_and(|suspects| suspects.are_near(place));
             let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
-            (way_m + penalty_m + f64::from(forbidden) * SHUNNED_M + random.random_range(0.0..CHANCE_M)) as u64
+            (way_m + penalty_m + f64::from(shunned) * SHUNNED_M + random.random_range(0.0..CHANCE_M)) as u64
         };
         let entry = entries(&self.cached, &self.invited, call.ipv6_only)
             .filter(|(relay, _)| !self.roll_call.is_absent(&relay.key))

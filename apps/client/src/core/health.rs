@@ -18,7 +18,7 @@ use super::turn::Turn;
 /// not seldom passes, whatever its jitter.
 const PASS: i8 = 2;
 const FAIL: i8 = -3;
-/// From this many on, a majority of one decides.
+/// From this many on, a majority of one decides, unless it is sitting out a queue.
 const MANY_PROBES: u32 = 5;
 /// Two misses this far apart are a queue's, and no last mile's.
 const QUEUED_US: u32 = 20_000;
@@ -57,15 +57,11 @@ struct Silence {
     since: Stamp,
     lost: u32,
     witnessed: u8,
-    /// The relays that have answered a ping.
-    answered: [bool; RELAYS],
-}
-
-pub enum Duty {
-    /// And ping so many relays, from the entry on.
-    Probe { pinged: usize },
-    /// This is the first hop that does not answer.
-    Dead { hop: usize },
+    /// How many relays, from the entry on, have been pinged, and how many of those pings are overdue.
+    pinged: usize,
+    overdue: usize,
+    /// How many relays, from the entry on, are known to pass cells.
+    answered: usize,
 }
 
 /// A circuit whose probes stay late.
@@ -138,7 +134,7 @@ impl Health {
     }
 
     fn fall_silent(&mut self, now: Stamp) -> &mut Silence {
-        self.silence.get_or_insert(Silence { since: now, lost: 0, witnessed: 0, answered: [false; RELAYS] })
+        self.silence.get_or_insert(Silence { since: now, lost: 0, witnessed: 0, pinged: 0, overdue: 0, answered: 0 })
     }
 
     pub fn heard_endpoint(&mut self, now: Stamp) {
@@ -146,9 +142,12 @@ impl Health {
     }
 
     pub fn heard_relay(&mut self, hop: usize) {
-        if let Some(answered) = self.silence.as_mut().and_then(|silence| silence.answered.get_mut(hop)) {
-            *answered = true;
-        }
+        self.silence.iter_mut().for_each(|silence| silence.answered = silence.answered.max(hop + 1));
+    }
+
+    /// The first relay that has left a ping unanswered.
+    pub fn suspect(&self) -> Option<usize> {
+        self.silence.as_ref().filter(|silence| silence.answered < silence.overdue).map(|silence| silence.answered)
     }
 
     /// Takes the time that a round trip had to spare, and returns whether it was late by more than jitter.
@@ -193,7 +192,7 @@ impl Health {
             None => -1,
         };
         slack_us.filter(|_| !far || !self.passed).into_iter().for_each(|slack_us| self.slack.learn(slack_us));
-        if !self.passed && self.probes >= MANY_PROBES && self.score != 0 {
+        if !(self.passed && far) && self.probes >= MANY_PROBES && self.score != 0 {
             self.score = if self.score > 0 { PASS } else { FAIL };
         }
         self.passed |= self.score >= PASS;
@@ -207,22 +206,26 @@ impl Health {
         !self.is_fit() && turn.reached(self.probe_at)
     }
 
-    /// What is due on an open circuit whose answers are overdue after `timeout`, when anything was last heard then.
-    pub fn duty(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> Duty {
-        if self.awaited {
+    /// Counts a probe that is overdue, and names the first hop that does not answer once the circuit is taken for dead.
+    /// Answers are overdue after `timeout`, and anything was last heard at `any_heard`.
+    pub fn dead_hop(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> Option<usize> {
+        if self.awaited && self.is_due(turn) {
+            self.awaited = false;
             let silence = self.fall_silent(turn.now);
-            silence.lost += 1;
+            (silence.lost, silence.overdue) = (silence.lost + 1, silence.pinged);
             silence.witnessed += u8::from(any_heard > Some(silence.since));
-            let hop = silence.answered.iter().rposition(|&answered| answered).map_or(0, |hop| hop + 1);
-            let longest = match hop {
-                _ if silence.witnessed < WITNESSED => LONGEST_SILENCE,
-                RELAYS => ENDPOINT_SILENCE,
-                _ => LEAST_SILENCE,
-            };
-            if silence.lost > WITNESSED.into() && silence.since + longest.max(SILENT_TIMEOUTS * timeout) <= turn.now {
-                return Duty::Dead { hop };
-            }
         }
+        let silence = self.silence.as_ref().filter(|silence| silence.lost > WITNESSED.into())?;
+        let longest = match silence.answered {
+            _ if silence.witnessed < WITNESSED || any_heard.is_none() || silence.overdue < RELAYS => LONGEST_SILENCE,
+            RELAYS => ENDPOINT_SILENCE,
+            _ => LEAST_SILENCE,
+        };
+        turn.reached(silence.since + longest.max(SILENT_TIMEOUTS * timeout)).then_some(silence.answered)
+    }
+
+    /// Takes word that a probe leaves, and returns how many relays to ping beside it, from the entry on.
+    pub fn probe(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> usize {
         let lost = self.silence.as_ref().map_or(0, |silence| silence.lost);
         let unheard = self.silent_since().is_some_and(|since| any_heard <= Some(since));
         let doublings = lost.saturating_sub(WITNESSED.into());
@@ -230,6 +233,8 @@ impl Health {
         (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
         // Most silences come of one lost packet, or stall, and a probe or two end them. While nothing at all answers,
         // every other client may be asking too, and the entry is the first to show a queue.
-        Duty::Probe { pinged: if unheard { 1 } else { RELAYS * usize::from(lost > 1) } }
+        let pinged = if unheard { 1 } else { RELAYS * usize::from(lost > 1) };
+        self.silence.iter_mut().for_each(|silence| silence.pinged = silence.pinged.max(pinged));
+        pinged
     }
 }

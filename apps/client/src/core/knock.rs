@@ -103,7 +103,13 @@ impl Knock {
                 self.ask_at = turn.after(ANSWER_WAIT + 2 * circuit.rtt());
             }
         } else {
-            let call = Call { from: None, policy: &Policy::default(), bureaus: &[], ipv6_only: self.ipv6_only };
+            let call = Call {
+                from: None,
+                policy: &Policy::default(),
+                bureaus: &[],
+                ipv6_only: self.ipv6_only,
+                suspects: None,
+            };
             let under_way = self.circuits.iter().map(|circuit| circuit.relays);
             let route = self.dialer.dial(&call, under_way, turn);
             self.circuits.extend(route.and_then(|route| Circuit::build(&route, None, &self.identity, turn)));

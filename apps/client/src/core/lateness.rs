@@ -2,6 +2,7 @@
 //!
 //! Time-outs are short, so that a lost packet or a dead relay costs little. On an overloaded network that would have
 //! every client abandon work that was only slow, and start more. So each silence or very late answer lengthens them all.
+//! But while other answers are prompt, a silence is a dead relay's, and longer time-outs would only slow the next try.
 
 use std::time::Duration;
 
@@ -11,11 +12,14 @@ const STEP: Duration = Duration::from_millis(60);
 const MOST: Duration = Duration::from_millis(1_500);
 /// A queue is taken to last this many times as long as it held an answer up.
 const QUEUE_LASTS: u32 = 4;
+/// How long a prompt answer vouches for the network.
+const QUICK_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Lateness {
     by: Duration,
     queued_until: Stamp,
+    prompt_until: Stamp,
 }
 
 impl Lateness {
@@ -23,8 +27,29 @@ impl Lateness {
         self.by
     }
 
-    pub fn timed_out(&mut self) {
-        self.by = (2 * self.by + STEP).min(MOST);
+    pub fn timed_out(&mut self, at_endpoint: bool, now: Stamp) {
+        if at_endpoint {
+            // An overloaded endpoint's relays are prompt.
+            self.prompt_until = Stamp::default();
+        }
+        if !self.is_quick(now) {
+            self.by = (2 * self.by + STEP).min(MOST);
+        }
+    }
+
+    pub fn is_quick(&self, now: Stamp) -> bool {
+        self.queued_until <= now && now < self.prompt_until
+    }
+
+    /// Takes word that a ping or a create was answered as soon as was expected.
+    pub fn prompt(&mut self, now: Stamp) {
+        self.prompt_until = now + QUICK_FOR;
+    }
+
+    /// Takes the time in which a circuit has opened.
+    pub fn opened(&mut self, rtt: Duration) {
+        self.in_time();
+        self.by = self.by.min(rtt);
     }
 
     /// Takes the time that an answer spent in queues. A long one shows a network that is slow, and not broken.
@@ -40,7 +65,7 @@ impl Lateness {
         self.queued_until
     }
 
-    /// A circuit has opened, or a round trip was Proved.
+    /// A round trip was Proved.
     pub fn in_time(&mut self) {
         self.by = self.by * 2 / 3;
     }

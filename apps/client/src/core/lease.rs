@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey, Stamp};
+use alibi_onion::LinkId;
 use alibi_proof::LEASE_MS;
 use alibi_protocol::{Lease, LeaseRequest};
 use alibi_records::snapshot::{Entry, SnapshotId, VerifiedHead};
@@ -68,6 +69,7 @@ pub enum Listing<'a> {
 struct Ask {
     nonce: u32,
     at: Stamp,
+    via: LinkId,
     anchors: Vec<PublicKey>,
     proven_under: Option<Hash>,
 }
@@ -80,6 +82,8 @@ pub struct Needs<'a> {
     pub due: bool,
     /// A cell is about to leave.
     pub riding: bool,
+    /// The circuit that it would go by.
+    pub via: LinkId,
     pub timeout: Duration,
 }
 
@@ -174,9 +178,14 @@ impl Leases {
         }
     }
 
-    /// Whether a request and its repeat have gone unanswered for longer than it should.
-    pub fn is_overdue(&self, now: Stamp) -> bool {
-        self.asks.len() > 1 && self.quiet_until <= now
+    /// Lets the next request leave at once, since there is another instance to ask.
+    pub fn ask_again(&mut self) {
+        self.quiet_until = Stamp::default();
+    }
+
+    /// Whether a request and its repeat have gone unanswered on this circuit for longer than they should.
+    pub fn is_overdue(&self, via: LinkId, now: Stamp) -> bool {
+        self.asks.iter().filter(|ask| ask.via == via).count() > 1 && self.quiet_until <= now
     }
 
     pub fn is_asking(&self) -> bool {
@@ -231,7 +240,7 @@ impl Leases {
         };
         self.asks.truncate(ASKS_REMEMBERED - 1);
         let (anchors, proven_under) = (request.landmarks.clone(), request.proven_under);
-        self.asks.insert(0, Ask { nonce: request.nonce, at: turn.now, anchors, proven_under });
+        self.asks.insert(0, Ask { nonce: request.nonce, at: turn.now, via: needs.via, anchors, proven_under });
         self.quiet_until =
             turn.after(answer_within + needs.timeout + if self.asks.len() > 1 { READ_WAIT } else { FIRST_READ_WAIT });
         Some(request)

@@ -299,8 +299,11 @@ impl Core {
             self.dialer.receive(datagram, now);
             return false;
         };
-        let taken = circuit.wire.receive(now, datagram);
-        if taken {
+        let (taken, prompt) = (circuit.wire.receive(now, datagram), circuit.wire.take_prompt());
+        if prompt {
+            self.lateness.prompt(now);
+        }
+        if taken || prompt {
             self.last_heard = now;
             self.allowance.heard();
         }

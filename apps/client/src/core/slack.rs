@@ -15,6 +15,8 @@ const DEVIATION: f32 = 0.92;
 const REACH: f32 = 5.0;
 /// Three steps in four are of at most this many jitters.
 const USUAL_STEP: f32 = 1.5;
+/// However steady her own link, a route's time varies by this much.
+const ROUTE_STEP_US: u32 = 1_500;
 /// No one step counts for more jitters than this, since a stall must not pass for a habit.
 const LONGEST_STEP: f32 = 4.0;
 /// One time with this many jitters to spare shows that most others will be in time.
@@ -97,9 +99,9 @@ impl Slack {
         (slack_us as f32) < (self.mean_us.max(0.0) - self.reach_us()).min(0.0)
     }
 
-    /// Whether two times differ by no more than is usual on one route.
+    /// Whether two misses differ by no more than is usual on one route.
     pub fn agree(&self, one_us: i32, other_us: i32) -> bool {
-        one_us.abs_diff(other_us) as f32 <= USUAL_STEP * self.jitter_us
+        one_us.abs_diff(other_us) <= ROUTE_STEP_US.max((USUAL_STEP * self.jitter_us) as u32)
     }
 
     /// Whether one time shows that most others will be in time: it has ample slack, or is like those of her last circuit,

@@ -22,7 +22,8 @@ pub struct Builder {
     /// The handshakes that are not finished, the nearest hop's last.
     initiators: Vec<Initiator>,
     patience: Duration,
-    attempts: usize,
+    /// Those of the attempts that have yet to leave.
+    slacks_ms: &'static [u64],
     /// Whether an attempt waits to be sent.
     ready: bool,
     due: Stamp,
@@ -65,8 +66,9 @@ impl Builder {
             initiators.push(initiator);
         }
         let patience = route.expected_rtt * 5 / 4;
+        let slacks_ms = &SLACKS_MS[..SLACKS_MS.len() - usize::from(route.brisk)];
         let builder =
-            Self { create, initiators, patience, attempts: 0, ready: true, due: now, started: now, last_left: now };
+            Self { create, initiators, patience, slacks_ms, ready: true, due: now, started: now, last_left: now };
         Ok((builder, Onward::new(LinkId(ids[0]), route.hops[0].address, secrets[0])))
     }
 
@@ -75,13 +77,19 @@ impl Builder {
         now.at_most_since(self.started).min(now.at_most_since(self.last_left).max(self.patience))
     }
 
+    /// Whether an answer at this time is to the first attempt and took no longer than expected, or is as quick an answer
+    /// to the last.
+    pub fn is_prompt(&self, now: Stamp, turned_back: bool) -> bool {
+        now <= if turned_back { self.last_left } else { self.started } + self.patience
+    }
+
     pub fn deadline(&self) -> Stamp {
         self.due
     }
 
     /// Gives up after the last attempt, and names the first hop that never answered.
     pub fn tick(&mut self, now: Stamp, layers: &[Channel]) -> Result<(), Ending> {
-        if now >= self.due && self.attempts == SLACKS_MS.len() {
+        if now >= self.due && self.slacks_ms.is_empty() {
             return Err(Ending::Hop { hop: layers.len().min(RELAYS), cause: Cause::Silent });
         }
         self.ready |= now >= self.due;
@@ -93,13 +101,13 @@ impl Builder {
         if !std::mem::take(&mut self.ready) {
             return;
         }
-        let nearest = if self.attempts + 1 < SLACKS_MS.len() { RELAYS } else { layers.len().min(RELAYS) };
+        let nearest = if self.slacks_ms.len() > 1 { RELAYS } else { layers.len().min(RELAYS) };
         for stop in (nearest..=RELAYS).rev() {
             self.create[STOP] = stop as u8;
             out(Outgoing::untagged(entry.peer, &self.create, Purpose::Setup));
         }
-        self.due = now + self.patience + Duration::from_millis(SLACKS_MS[self.attempts]);
-        (self.attempts, self.last_left) = (self.attempts + 1, now);
+        self.due = now + self.patience + Duration::from_millis(self.slacks_ms[0]);
+        (self.slacks_ms, self.last_left) = (&self.slacks_ms[1..], now);
     }
 
     /// Reads an answer, finishing each handshake in it. Returns the welcome or the ending, if it holds either.

@@ -60,6 +60,7 @@ pub struct ClientCircuit {
     /// When a cell must leave even if it is empty.
     confirm_by: Option<Stamp>,
     last_sent: Stamp,
+    prompt: bool,
     leads: Leads,
     /// An echo counts microseconds from this, which tells the endpoint nothing of the machine.
     began: Stamp,
@@ -115,6 +116,7 @@ impl ClientCircuit {
             inbound: control::Inbound::default(),
             confirm_by: None,
             last_sent: now,
+            prompt: false,
             leads: Leads::default(),
             began: now,
         })
@@ -152,6 +154,11 @@ impl ClientCircuit {
     /// How long an answer that the endpoint gives at once may take, before it is overdue.
     pub fn timeout(&self) -> Duration {
         self.shared.timeout()
+    }
+
+    /// Whether any hop has answered the create as soon as was expected, since this was last asked.
+    pub fn take_prompt(&mut self) -> bool {
+        std::mem::take(&mut self.prompt)
     }
 
     /// What the entry's numbering of its cells shows of the client's own link.
@@ -289,7 +296,9 @@ impl ClientCircuit {
     fn created(&mut self, now: Stamp, cell: &mut Cell) -> Option<()> {
         let State::Building(builder) = &mut self.state else { return None };
         self.onion.entry.open_created(cell)?;
-        match builder.read(cell, &mut self.onion.layers)? {
+        let answer = builder.read(cell, &mut self.onion.layers);
+        self.prompt |= builder.is_prompt(now, answer.is_none());
+        match answer? {
             Ok(welcome) => {
                 // Waiting for tokens crosses each outer leg twice more.
                 self.shared.usual_rtt = builder.rtt(now) * (1 + u32::from(self.shared.time_legs));

@@ -37,12 +37,21 @@ pub struct Route {
     pub tolerant: bool,
     /// A guess of the RTT, until it is measured. It sets only how soon a create is repeated.
     pub expected_rtt: Duration,
+    /// Whether the network is known to be quick, so that silence means a dead hop and the create is repeated only once.
+    pub brisk: bool,
 }
 
 impl Route {
     /// A route with no leg timing, and an RTT as long as any on Earth.
     pub fn new(hops: [Hop; RELAYS + 1]) -> Self {
-        Self { hops, time_legs: false, stamping: [false; _], tolerant: false, expected_rtt: Duration::from_millis(500) }
+        Self {
+            hops,
+            time_legs: false,
+            stamping: [false; _],
+            tolerant: false,
+            expected_rtt: Duration::from_millis(500),
+            brisk: false,
+        }
     }
 
     pub fn carries_payload(&self) -> bool {

@@ -70,12 +70,15 @@ impl Vigil {
         self.others.values().filter_map(|watched| watched.due).chain(at_once).min()
     }
 
-    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+    /// Returns whether an instance has just been given up.
+    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) -> bool {
+        let mut alarm = false;
         for watched in self.others.values_mut().filter(|watched| watched.due.is_some_and(|due| due <= now)) {
             // However late this turn is, it counts for one beat, since the stall may be the watcher's own.
             watched.missed += 1;
             watched.due = (watched.missed < MOST_PATIENCE).then(|| now + BEAT);
             if watched.missed == watched.patience {
+                alarm = true;
                 let links = Vec::from_iter(watched.links[0].union(&watched.links[1]).copied());
                 let lots = links.chunk_by(|one, next| one.exit == next.exit).flat_map(|it| it.chunks(IDS_IN_A_WARNING));
                 self.unsent.extend(lots.map(|links| (links[0].exit, warning(links))));
@@ -84,6 +87,7 @@ impl Vigil {
         for (exit, bytes) in self.unsent.drain(self.unsent.len().saturating_sub(WARNINGS_AT_ONCE)..) {
             out(Outgoing::untagged(exit, &bytes, Purpose::Setup));
         }
+        alarm
     }
 }
 

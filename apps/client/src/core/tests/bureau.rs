@@ -35,6 +35,7 @@ pub struct Bureau {
     pub forges_heads: bool,
     pub lease_delay: Duration,
     pub planner_down: bool,
+    pub plans_asked: usize,
     /// A relay drops every plan on the first circuit that asks for one.
     pub loses_plans: bool,
     pub first_asker: Option<Handle>,
@@ -73,6 +74,7 @@ impl Bureau {
     }
 
     fn answer(&mut self, circuit: Handle, message: Up, now: Stamp) {
+        self.plans_asked += usize::from(matches!(message, Up::Plan { .. }));
         let (answer, delay, within_ms) = match message {
             Up::Lease(request) => (self.lease(&request, now), self.lease_delay, request.answer_within_ms),
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,

@@ -5,9 +5,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use alibi_proof::Reason;
+use alibi_records::snapshot::Kind;
 
 use super::history::Trip;
-use super::sim::{ENDPOINT, Sim};
+use super::sim::{ENDPOINT, RELAYS, Sim, place};
 use super::{RTT, ask_twice, working, working_with};
 use crate::{Offer, Refusal};
 
@@ -302,4 +303,58 @@ fn a_circuit_that_proves_slowly_is_left_unless_the_standby_is_as_slow() {
         sim.load(10, 3.0);
         assert_eq!(cost(&mut sim), (circuits, 0));
     }
+}
+
+/// Puts these volunteers at one site, and each of the rest at its own.
+fn share_a_site(sim: &mut Sim, together: &[usize]) {
+    for (node, entry) in sim.bureau.listed.iter_mut().enumerate() {
+        if let Kind::Volunteer { claimed, .. } = &mut entry.kind {
+            *claimed = place(&format!("50.9,{}", if together.contains(&node) { 6.0 } else { 7.0 + node as f32 / 4.0 }));
+        }
+    }
+    sim.bureau.planned = sim.bureau.listed[..RELAYS].to_vec();
+}
+
+#[test]
+fn with_half_of_her_plans_relays_dead_at_one_site_she_sends_again_within_two_seconds() {
+    let mut hit = 0;
+    for seed in 400..440 {
+        let (mut sim, site) = (Sim::new(seed, |_| {}), [0, 2, 3, 4, 5, 7, 8]);
+        share_a_site(&mut sim, &site);
+        let relays = sim.try_one().sent.unwrap().relays.map(|key| node(&sim, key));
+        sim.run_s(4);
+        sim.dead.extend(site);
+        hit += usize::from(relays.iter().any(|relay| site.contains(relay)));
+        sim.offer();
+        sim.run(Duration::from_millis(2_000));
+        let offered = sim.now;
+        assert_eq!(sim.try_one().sent.map(|sent| sent.at), Some(offered), "seed {seed}");
+    }
+    assert!(hit > 30, "{hit}");
+}
+
+#[test]
+fn a_detour_whose_time_wavers_by_a_millisecond_is_not_sat_out_like_a_queue() {
+    let mut held = Duration::ZERO;
+    for seed in 440..460 {
+        let mut sim = slowed(seed, 30..=31);
+        sim.offer();
+        sim.run(Duration::from_millis(200));
+        let (offered, tag) = (sim.now, sim.offer());
+        sim.run_s(10);
+        held += sim.history()[&tag].sent.unwrap().at.at_most_since(offered) / 20;
+    }
+    assert!(held < Duration::from_secs(2), "{held:?} on average");
+}
+
+#[test]
+fn while_her_only_route_is_silent_she_does_not_ask_for_plan_after_plan() {
+    let mut sim = Sim::new(450, |_| {});
+    sim.bureau.routes = vec![[0, 4, 2]];
+    assert!(sim.try_one().is_proved());
+    sim.run_s(2);
+    sim.dead.insert(0);
+    sim.offer();
+    sim.run_s(8);
+    assert!(sim.bureau.plans_asked < 10, "{}", sim.bureau.plans_asked);
 }
