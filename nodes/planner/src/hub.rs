@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use crate::calling::TIMEOUT;
 use crate::calls::News;
-use crate::planners::{HUBS, TIMEOUT};
+use crate::planners::HUBS;
 
 const PASS_EVERY: Duration = Duration::from_millis(100);
 /// More timings and feedback than this in one batch are dropped.

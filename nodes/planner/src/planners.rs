@@ -2,24 +2,20 @@
 
 use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alibi_base::{Hash, Peer, PublicKey};
 use alibi_directory::Follower;
 use alibi_protocol::advice::{Answer, Feedback, Goal, Request, Timing};
 use alibi_records::roster::Roster;
 use alibi_rpc::{Call, Node};
-use foldhash::HashMap;
 use parking_lot::Mutex;
 
+use crate::calling::{Calling, StandIn};
 use crate::calls::{Ask, Survey, Tell};
 
-/// Long enough for a new connection from the far side of the world.
-pub(crate) const TIMEOUT: Duration = Duration::from_millis(1500);
 const FEEDBACK_EVERY: Duration = Duration::from_millis(250);
 const MOST_WAITING_FEEDBACK: usize = 16_000;
-/// A planner that failed a call is not asked for plans for this long, or until it answers another.
-const AVOID_FOR: Duration = Duration::from_secs(10);
 
 /// An instance shares its goals among this many planners at least, so that a dead one's do not all fall on one.
 const FEWEST_OWN: usize = 3;
@@ -31,10 +27,11 @@ pub(crate) const HUBS: usize = 3;
 pub struct Planners(Arc<State>);
 
 struct State {
-    node: Node,
+    calling: Calling,
     directory: Follower,
     feedback: Mutex<Vec<Feedback>>,
-    failed_at: Mutex<HashMap<PublicKey, Instant>>,
+    for_plans: StandIn,
+    for_news: StandIn,
     /// The latest reply to a survey.
     starts: Mutex<Option<u64>>,
 }
@@ -63,24 +60,21 @@ pub fn ranked(goal: &Goal, mut planners: Vec<Peer>) -> Vec<Peer> {
 impl Planners {
     /// Call this inside a tokio runtime.
     pub fn new(node: Node, directory: Follower) -> Self {
-        let (feedback, failed_at, starts) = Default::default();
-        let shared = Arc::new(State { node, directory, feedback, failed_at, starts });
+        let (calling, (feedback, for_plans, for_news, starts)) = (Calling::new(node), Default::default());
+        let shared = Arc::new(State { calling, directory, feedback, for_plans, for_news, starts });
         tokio::spawn(pass_on_feedback(Arc::downgrade(&shared)));
         Self(shared)
     }
 
     /// `None` if no planner answers, or the goal's is too busy.
     pub async fn plan(&self, request: &Request) -> Option<Answer> {
-        let planners = own_and_others(&self.0.directory.view().roster, &self.0.node.peer().key);
-        let planners = planners.into_iter().flat_map(|some| ranked(&request.goal, some));
-        let ask = Ask(request.clone());
-        for planner in planners.filter(|planner| !self.0.is_avoided(planner)) {
-            // A busy planner's goals are not passed on: the others would have to work out their geometry anew.
-            if let Some(answer) = self.0.call(planner, &ask).await {
-                return answer;
-            }
-        }
-        None
+        let key = self.0.calling.node.peer().key;
+        let [own, mut others] = own_and_others(&self.0.directory.view().roster, &key);
+        // Every bureau has an instance with the same planners, and those must not all turn to one stand-in.
+        let first = usize::from(key.0[0]) % others.len().max(1);
+        others.rotate_left(first);
+        // A busy planner's goals are not passed on: the others would have to work out their geometry anew.
+        self.0.calling.call([ranked(&request.goal, own), others], &self.0.for_plans, &Ask(request.clone())).await?
     }
 
     /// Queues clients' feedback for every planner. It is dropped if too much is waiting.
@@ -99,31 +93,13 @@ impl Planners {
 }
 
 impl State {
-    fn is_avoided(&self, planner: &Peer) -> bool {
-        self.failed_at.lock().get(&planner.key).is_some_and(|failed_at| failed_at.elapsed() < AVOID_FOR)
-    }
-
-    async fn call<C: Call>(&self, planner: Peer, call: &C) -> Option<C::Reply> {
-        let reply = self.node.call(planner, call, TIMEOUT).await.ok();
-        match reply {
-            Some(_) => self.failed_at.lock().remove(&planner.key),
-            None => self.failed_at.lock().insert(planner.key, Instant::now()),
-        };
-        reply
-    }
-
-    /// Calls this node's hub, or failing that the next planner that answers.
+    /// Calls this node's hub, or failing that another. All nodes take the same stand-ins, so that hubs stay few.
     async fn call_hub<C: Call>(&self, call: &C) -> Option<C::Reply> {
-        let mut planners = self.directory.view().roster.planners();
-        let hubs = planners.len().min(HUBS);
-        planners[..hubs].rotate_left(usize::from(self.node.peer().key.0[0]).checked_rem(hubs)?);
-        planners.retain(|planner| !self.is_avoided(planner));
-        for planner in planners {
-            if let Some(reply) = self.call(planner, call).await {
-                return Some(reply);
-            }
-        }
-        None
+        let mut hubs = self.directory.view().roster.planners();
+        let others = hubs.split_off(hubs.len().min(HUBS));
+        let first = usize::from(self.calling.node.peer().key.0[0]).checked_rem(hubs.len())?;
+        hubs.rotate_left(first);
+        self.calling.call([hubs, others], &self.for_news, call).await
     }
 }
 
@@ -134,9 +110,9 @@ async fn pass_on_feedback(shared: Weak<State>) {
         let Some(shared) = shared.upgrade() else { return };
         let feedback = std::mem::take(&mut *shared.feedback.lock());
         let planners = shared.directory.view().roster.planners();
-        for planner in planners.into_iter().filter(|planner| shared.is_avoided(planner)) {
+        for planner in planners.into_iter().filter(|planner| shared.calling.is_avoided(planner)) {
             let shared = shared.clone();
-            tokio::spawn(async move { shared.call(planner, &Tell(Vec::new())).await });
+            tokio::spawn(async move { shared.calling.call_own(planner, &Tell(Vec::new())).await });
         }
         if !feedback.is_empty() {
             tokio::spawn(async move { shared.call_hub(&Tell(feedback)).await });
