@@ -1,6 +1,7 @@
 //! Whole worlds on virtual time.
 
 use std::fs;
+use std::time::Duration;
 
 use alibi_judge::Report;
 use alibi_world::{Action, Event, Node, Options, Policy, Which, World};
@@ -146,4 +147,16 @@ fn busy_clients_receipts_are_saved_within_600_ms_for_few_packets() {
     let control = findings.packets.for_each_of(report.offered - report.refused)["control_or_probe"];
     assert!(report.proved_saved > 1_500 && control < 1.8, "{control} control packets for each");
     assert!(report.saved_p99_ms < Some(600.0), "{:?}", report.saved_p99_ms);
+}
+
+#[test]
+fn tunnels_between_hosts_make_replies_late_and_no_proof_false() {
+    let world = small("leader-loss");
+    let [near, far] = [0, 4].map(|transit_ms| {
+        let findings = alibi_sim::simulate_split(&world, Duration::from_millis(transit_ms), None).unwrap();
+        findings.report(&world).unwrap()
+    });
+    assert_eq!(far.broken_promises, [""; 0]);
+    assert!(near.reply_overhead_p50_ms < Some(0.5) && far.reply_overhead_p50_ms > Some(2.0));
+    assert!((1..near.proved_saved).contains(&far.proved_saved));
 }
