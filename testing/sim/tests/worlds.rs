@@ -131,7 +131,7 @@ fn clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory() {
     let (before, after) = (share_proved(&report, 0..20), share_proved(&report, 33..45));
     assert!(before > 0.8 && after > 0.95 * before, "{before} {after}");
     // They leave before its leases run out.
-    assert!(report.waits.faults[0].held_max_ms < Some(500.0), "{:?}", report.waits);
+    assert!(report.waits.held_p99_ms < Some(300.0), "{:?}", report.waits);
 }
 
 /// A run and a notice for each round trip would be eight packets.

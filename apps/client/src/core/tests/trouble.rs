@@ -348,13 +348,13 @@ fn a_detour_whose_time_wavers_by_a_millisecond_is_not_sat_out_like_a_queue() {
 }
 
 #[test]
-fn while_her_only_route_is_silent_she_does_not_ask_for_plan_after_plan() {
+fn while_her_only_entry_is_silent_she_does_not_ask_for_plan_after_plan() {
     let mut sim = Sim::new(450, |_| {});
-    sim.bureau.routes = vec![[0, 4, 2]];
+    sim.bureau.routes = vec![[0, 4, 2], [0, 7, 5]];
     assert!(sim.try_one().is_proved());
     sim.run_s(2);
     sim.dead.insert(0);
     sim.offer();
     sim.run_s(8);
-    assert!(sim.bureau.plans_asked < 10, "{}", sim.bureau.plans_asked);
+    assert!(sim.bureau.plans_asked < 8, "{}", sim.bureau.plans_asked);
 }
