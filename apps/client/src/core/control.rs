@@ -258,7 +258,7 @@ impl Core {
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
         let prover = control.and_then(|control| self.circuits[control].prover.as_ref());
-        let crowded = prover.is_some_and(|prover| prover.choice.is_crowded()) || self.allowance.is_in_force(turn.now);
+        let crowded = prover.is_some_and(|prover| prover.choice.is_crowded());
         self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding, crowded }, turn);
         if closing && idle {
             self.close_session(turn);

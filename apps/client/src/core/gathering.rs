@@ -17,9 +17,11 @@ const FIRST_SAVING: Duration = Duration::from_millis(300);
 const LONGEST_SAVING: Duration = Duration::from_secs(4);
 /// Claims gather until this many offers in a row have each found every receipt saved.
 const AWAITED: u8 = 16;
-/// A queue of this length shows that packets are scarce, for a spell that doubles each time that it comes back.
+/// A queue of this length that comes back shows that packets are scarce, for a spell that doubles each time.
 const QUEUE: Duration = Duration::from_millis(12);
-const FIRST_SPELL: Duration = Duration::from_millis(500);
+/// Answers that are held up within this time of each other met one hiccup, which counts for nothing by itself.
+const HICCUP: Duration = Duration::from_millis(500);
+const FIRST_SPELL: Duration = Duration::from_secs(1);
 const LONGEST_SPELL: Duration = Duration::from_secs(64);
 
 /// What lets claims go early, or keeps them for longer.
@@ -54,18 +56,19 @@ impl Gathering {
     }
 
     /// Takes the time that a run's notice took. It is not known after a repeat, since the notice may be for either copy.
-    pub fn saved(&mut self, took: Option<Duration>) {
+    pub fn saved(&mut self, took: Option<Duration>, now: Stamp) {
         let took = took.unwrap_or(self.saving() * 5 / 4);
+        self.queued(took.saturating_sub(SAVE_WITHIN), now);
         let usual = self.saving.unwrap_or(took);
         self.saving = Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_SAVING));
     }
 
-    /// Takes the time that an answer spent in queues. One hiccup costs a short spell, however many answers it holds up.
+    /// Takes the time that an answer spent in queues.
     pub fn queued(&mut self, queue: Duration, now: Stamp) {
         let (since, length) = (now.at_least_since(self.spell.0), self.spell.1);
-        if queue > QUEUE && since > length.min(FIRST_SPELL) {
-            let came_back = since < 4 * length.max(2 * FIRST_SPELL);
-            self.spell = (now, if came_back { (2 * length).clamp(FIRST_SPELL, LONGEST_SPELL) } else { FIRST_SPELL });
+        if queue > QUEUE && since > HICCUP {
+            let came_back = since < 4 * length.max(FIRST_SPELL);
+            self.spell = (now, (2 * length).clamp(FIRST_SPELL, LONGEST_SPELL) * u32::from(came_back));
         }
     }
 
@@ -94,21 +97,21 @@ mod tests {
     #[test]
     fn claims_leave_in_time_unless_that_is_hopeless_or_would_take_somebody_s_room() {
         let mut gathering = Gathering::default();
-        gathering.saved(Some(Duration::from_millis(100)));
+        gathering.saved(Some(Duration::from_millis(100)), at(0));
         assert_eq!(gathering.time(BUSY, at(0)) + gathering.saving(), SAVE_WITHIN);
         assert_eq!(gathering.time(Chance { crowded: true, ..BUSY }, at(0)), THRIFTY);
-        gathering.saved(Some(Duration::from_secs(2)));
+        gathering.saved(Some(Duration::from_secs(2)), at(0));
         assert_eq!(gathering.time(BUSY, at(0)), THRIFTY);
     }
 
     #[test]
-    fn a_hiccup_costs_a_moment_of_thrift_and_a_lasting_queue_a_minute() {
+    fn a_hiccup_brings_no_thrift_and_a_lasting_queue_a_minute_of_it() {
         let thrifty_ms = |queue_ms: u64| {
             let mut gathering = Gathering::default();
             (0..queue_ms).step_by(20).for_each(|ms| gathering.queued(2 * QUEUE, at(ms)));
             (queue_ms..).take_while(|ms| gathering.time(BUSY, at(*ms)) == THRIFTY).count()
         };
-        assert_eq!(thrifty_ms(100), 400);
+        assert_eq!(thrifty_ms(400), 0);
         assert!((60_000..=64_000).contains(&thrifty_ms(5_000)));
     }
 }

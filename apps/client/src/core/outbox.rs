@@ -319,7 +319,7 @@ impl Outbox {
     /// Takes the log's answer, and returns the run's context and claims unless they were settled before.
     pub fn saved(&mut self, saved: &Saved, turn: &mut Turn) -> Option<(Arc<Sealed>, Vec<Settled>)> {
         if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run()) {
-            self.gathering.saved((self.stalls == 0).then(|| turn.now.at_most_since(flying.left)));
+            self.gathering.saved((self.stalls == 0).then(|| turn.now.at_most_since(flying.left)), turn.now);
         }
         let Signed { context, run, marks, .. } = self.forget(saved.run(), turn)?;
         self.trouble = NotSaved::Unreachable;
