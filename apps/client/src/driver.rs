@@ -127,7 +127,9 @@ impl Driver {
 
     /// Sends a round trip now if it can, and otherwise holds it for a while or refuses it.
     pub fn offer(&mut self, client: ClientId, offer: Offer) {
-        if self.seats[client.0 as usize].core.offer(offer, clock::now(), &mut self.shared) {
+        let core = &mut self.seats[client.0 as usize].core;
+        core.prefetch();
+        if core.offer(offer, clock::now(), &mut self.shared) {
             self.turn(client);
         } else {
             self.carry_out(client);
@@ -208,6 +210,7 @@ impl Driver {
         while clock::raw_ns() < start_ns + LONGEST_STINT_NS
             && let Some(client) = self.timers.pop_due(start_ns)
         {
+            self.seats[client.0 as usize].core.prefetch();
             self.turn(client);
         }
         self.events.drain(..).for_each(|(client, at, event)| tell(client, at, event));
@@ -226,6 +229,7 @@ impl Driver {
                 continue;
             };
             let seat = &mut self.seats[client.0 as usize];
+            seat.core.prefetch();
             let arrived = reading.arrival(&datagram);
             if !seat.core.receive(link, datagram.bytes, arrived) {
                 self.outbox.decline(&datagram);

@@ -10,6 +10,7 @@ mod home;
 mod in_use;
 mod keys;
 pub mod planted;
+mod prefetch;
 mod private;
 mod stamp;
 pub mod version;
@@ -18,6 +19,7 @@ pub use hash::Hash;
 pub use home::Home;
 pub use in_use::InUse;
 pub use keys::{Identity, Peer, PublicKey, Signature};
+pub use prefetch::prefetch;
 pub use private::Private;
 pub use stamp::Stamp;
 

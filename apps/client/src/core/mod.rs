@@ -38,7 +38,7 @@ mod turn;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use alibi_base::{PublicKey, Stamp, codec};
+use alibi_base::{PublicKey, Stamp, codec, prefetch};
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
 use alibi_protocol::{Contacts, MixedContacts};
@@ -167,6 +167,16 @@ impl Core {
         }
         core.see_link(link, now, shared);
         core
+    }
+
+    /// Has the processor fetch what a turn will need, since a client has nearly always slept since its last.
+    pub fn prefetch(&self) {
+        prefetch(self);
+        prefetch(&self.circuits[..]);
+        if let Some(circuit) = self.in_role(Role::Active).map(|active| &self.circuits[active]) {
+            circuit.wire.prefetch();
+            circuit.prover.as_deref().into_iter().for_each(prefetch);
+        }
     }
 
     pub fn key(&self) -> PublicKey {

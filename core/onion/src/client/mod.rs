@@ -11,7 +11,7 @@ mod transmit;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use alibi_base::Stamp;
+use alibi_base::{Stamp, prefetch};
 use rand::prelude::*;
 
 use self::build::Builder;
@@ -189,6 +189,12 @@ impl ClientCircuit {
         self.next_trip = trip.checked_add(1).filter(|_| trip - self.floor() < WINDOW).ok_or(SendError::Full)?;
         self.flights.push_back(Flight::new(trip, cargo, expires));
         Ok(trip)
+    }
+
+    /// Has the processor fetch the keys, and the oldest round trips.
+    pub fn prefetch(&self) {
+        prefetch(&self.onion.layers[..]);
+        self.flights.iter().take(2).for_each(prefetch);
     }
 
     /// The oldest unfinished round trip.

@@ -9,7 +9,7 @@ mod waiting;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::Stamp;
+use alibi_base::{Stamp, prefetch};
 use foldhash::HashMap;
 use rand::CryptoRng;
 
@@ -23,7 +23,6 @@ use crate::survey::{self, Load};
 use crate::{CELL_BYTES, Direction, Incoming, LinkId, NodeKeys, Outgoing, Purpose, RELAYS, watch};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
-const CACHE_LINE_BYTES: usize = 64;
 
 /// The process around a relay: its socket and its policy.
 pub trait Host {
@@ -119,10 +118,7 @@ impl Relay {
             _ => None,
         };
         if let Some(circuit) = id.and_then(|id| self.circuits.get(&id)) {
-            let start = std::ptr::from_ref::<Circuit>(circuit).cast::<u8>();
-            for offset in (0..size_of::<Circuit>()).step_by(CACHE_LINE_BYTES) {
-                branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
-            }
+            prefetch::<Circuit>(circuit);
         }
     }
 
