@@ -26,6 +26,9 @@ pub struct Position {
     /// The coarse disc that held her then.
     pub disc: Private<Disc>,
     /// The machine never moves, so its disc does not grow, and does not expire with age alone.
+    ///
+    /// She then proves as much as just after confirming, for good. It is off because a move that the client cannot see
+    /// would give false proofs. Turn it on for a desktop or server only. See `journal/moving-reporters.md`.
     pub fixed: bool,
     /// The network that the machine was on when she confirmed it.
     pub link: Link,

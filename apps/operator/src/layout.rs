@@ -40,6 +40,10 @@ pub struct Site {
     #[serde(default = "default_radius_m")]
     pub radius_m: u32,
     /// The operator's statement that the host is one physical machine, which nothing pauses or migrates.
+    ///
+    /// Steady landmarks end stages, which on measured pings lets 34% of never-once offers prove in place of 21%. It is
+    /// off because a clock that stops there could make a proof false, and no check can see that. Turn it on for every
+    /// host of which it is true. See `journal/stages.md` and `journal/figures-of-stages.md`.
     #[serde(default)]
     pub steady: bool,
     /// For an endpoint.
