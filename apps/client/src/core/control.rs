@@ -66,10 +66,7 @@ impl Core {
             WireEvent::Unanswered => circuit.health.unanswered(turn),
             // Streams resend their own pieces, and would only be ended by leaving an instance that has merely stalled.
             WireEvent::Warned if self.streams.at(turn.now).is_some() => {}
-            WireEvent::Warned => {
-                circuit.health.unanswered(turn);
-                circuit.health.heard_relay(RELAYS - 1);
-            }
+            WireEvent::Warned => circuit.health.warned(turn),
             WireEvent::Spoiled { trip, flaw } => self.spoiled(index, trip, flaw, turn),
             WireEvent::Replied { trip, reply } => {
                 circuit.health.heard_endpoint(turn.now);

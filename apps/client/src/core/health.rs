@@ -34,6 +34,8 @@ const SILENT_TIMEOUTS: u32 = 2;
 const ENDPOINT_SILENCE: Duration = Duration::from_millis(800);
 /// While nothing at all is heard, it is dead after this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(6);
+/// An exit could follow every probe's answer with a warning, and so hold her payload up for ever without blame.
+const BETWEEN_WARNINGS: Duration = Duration::from_secs(5);
 
 pub struct Health {
     pub slack: Slack,
@@ -50,6 +52,7 @@ pub struct Health {
     awaited: bool,
     give_up_at: Stamp,
     silence: Option<Silence>,
+    heeds_warnings_at: Stamp,
     pub last_heard: Stamp,
 }
 
@@ -85,6 +88,7 @@ impl Health {
             awaited: false,
             give_up_at: now,
             silence: None,
+            heeds_warnings_at: now,
             last_heard: now,
         }
     }
@@ -117,6 +121,15 @@ impl Health {
         self.begin(turn);
         let silence = self.fall_silent(turn.now);
         silence.lost = silence.lost.max(1);
+    }
+
+    /// Takes the exit's word that the endpoint may be dead.
+    pub fn warned(&mut self, turn: &mut Turn) {
+        if self.heeds_warnings_at <= turn.now {
+            self.heeds_warnings_at = turn.now + BETWEEN_WARNINGS;
+            self.unanswered(turn);
+            self.heard_relay(RELAYS - 1);
+        }
     }
 
     /// Ends its trials: from now on it only has to answer.

@@ -103,6 +103,8 @@ pub struct Sim {
     /// A relay, and the range of milliseconds that each packet to it takes longer.
     pub slow: Option<(usize, RangeInclusive<u64>)>,
     pub dead: BTreeSet<usize>,
+    /// Whether each cell from the endpoint is followed by a false warning of its death.
+    pub false_warnings: bool,
     pub sheds: bool,
     relays: Vec<Relay>,
     endpoint: Endpoint<()>,
@@ -181,6 +183,7 @@ impl Sim {
             diversion_back: Duration::ZERO,
             slow: None,
             dead: BTreeSet::new(),
+            false_warnings: false,
             sheds: false,
             in_flight: BTreeMap::new(),
             storing: None,
@@ -281,6 +284,9 @@ impl Sim {
         self.bureau.serve(&mut self.endpoint, now);
         let mut sent = Sent::default();
         self.endpoint.transmit(now, &mut |packet| sent.send(packet));
+        let warning =
+            |(exit, cell, _): &(usize, Vec<u8>, u64)| (*exit, [&[cell[0] & 0xf0 | 8], &cell[1..9]].concat(), 0);
+        sent.0.extend(Vec::from_iter(sent.0.iter().filter(|_| self.false_warnings).map(warning)));
         self.post(ENDPOINT, sent);
         if let Some((_, number)) = self.storing.take_if(|(at, _)| *at <= now) {
             self.disk.insert(Slot::Snapshot, codec::encode(&number));

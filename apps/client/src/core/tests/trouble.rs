@@ -358,3 +358,16 @@ fn while_her_only_entry_is_silent_she_does_not_ask_for_plan_after_plan() {
     sim.run_s(8);
     assert!(sim.bureau.plans_asked < 8, "{}", sim.bureau.plans_asked);
 }
+
+#[test]
+fn endless_false_warnings_cost_a_probe_now_and_then() {
+    let packets = [false, true].map(|false_warnings| {
+        let mut sim = working(460);
+        sim.false_warnings = false_warnings;
+        offer_each_half_second(&mut sim, 20);
+        assert_eq!(cost(&mut sim), (1, 0));
+        assert!(sim.history().values().all(Trip::is_proved));
+        sim.packet_count
+    });
+    assert!(packets[0] < packets[1] && packets[1] < 2 * packets[0], "{packets:?}");
+}
