@@ -47,7 +47,7 @@ const FAR_TOO_SLOW_US: u32 = 5_000;
 const SCOUTING_ROUNDS: u32 = 3;
 /// Pings taken at a bad moment must not refuse a client for ever, so they are forgotten after this many refusals.
 /// The few that came from circuits alone are forgotten after each.
-const REFUSALS_PER_SCOUTING: u32 = 4;
+const REFUSALS_PER_SCOUTING: u32 = 6;
 /// Proved round trips after which a circuit's entry is forgiven its earlier failures.
 const GOOD_SPELL: u32 = 20;
 /// A ping's time for each kilometre on an ordinary route, and the least on top of that which is put down to the last mile.
@@ -414,6 +414,8 @@ impl Chooser {
     /// A refusal stands for as long as its cause is likely to last.
     fn refuse(&mut self, now: Stamp, refusal: Refusal) {
         let doubled = |times: u32| (FIRST_REFUSAL * (1 << times.min(16))).min(LONGEST_REFUSAL);
+        // A slow spell gives these too, so after one leap their waits only double, and end soon after it does.
+        let leaping = |times: u32| doubled(if self.refusals > 0 { self.refusals + times } else { 0 });
         // A refusal that rests on such pings stands no longer than a crowd.
         let pings_met_queues = self.pings.met_queues();
         let wait = match &refusal.cause {
@@ -423,8 +425,8 @@ impl Chooser {
             Cause::NoPlanner => doubled(self.refusals.min(4)),
             // Only a new landmark or relay could help.
             Cause::NoWayAround => doubled(self.refusals + 4),
-            Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. } | Cause::NoNearRelay => doubled(3 * self.refusals),
-            Cause::TooSlow { .. } | Cause::SlowLastMile { .. } => doubled(2 * self.refusals),
+            Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. } | Cause::NoNearRelay => leaping(2),
+            Cause::TooSlow { .. } | Cause::SlowLastMile { .. } => leaping(1),
             _ => doubled(self.refusals.min(6)),
         };
         self.refusals += u32::from(refusal.cause != Cause::Busy && !pings_met_queues);

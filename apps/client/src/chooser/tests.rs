@@ -170,7 +170,7 @@ fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {
 
 #[test]
 fn a_refusal_stands_for_minutes_unless_it_rests_on_pings_that_met_queues() {
-    for (second_ping_us, asks) in [(21_000, 4..10), (60_000, 40..100)] {
+    for (second_ping_us, asks) in [(21_000, 4..12), (60_000, 40..100)] {
         let (mut client, mut asked) = (Client::new(Memory::default(), 1), 0);
         let scout = Peer { key: client.volunteers[0].key, address: client.volunteers[0].address };
         while client.now < Stamp::default() + Duration::from_secs(600) {
@@ -189,6 +189,23 @@ fn a_refusal_stands_for_minutes_unless_it_rests_on_pings_that_met_queues() {
             }
         }
         assert!(asks.contains(&asked), "{asked}");
+    }
+}
+
+#[test]
+fn refusals_in_a_slow_spell_end_soon_after_it() {
+    for cause in [Cause::NoNearRelay, Cause::TooSlow { by_us: 1_000 }] {
+        let back_s = |seed| {
+            let mut client = Client::new(Memory::default(), seed);
+            while client.now < Stamp::default() + Duration::from_secs(45) {
+                client.chooser.answered(client.now, Some(Answer::Refused(cause.clone().into())), client.standpoint);
+                let Step::Refuse { until, .. } = client.chooser.next(client.now, client.standpoint) else { panic!() };
+                client.now = until;
+            }
+            client.now.at_least_since(Stamp::default()).as_secs()
+        };
+        let mean_s = (0..100).map(back_s).sum::<u64>() / 100;
+        assert!(mean_s < 90, "{cause:?}: {mean_s}");
     }
 }
 
