@@ -75,12 +75,17 @@ fn a_network_whose_relays_all_restart_proves_again() {
 }
 
 /// Clients of bureaus that have three instances each. Their policy is so easy that no death leaves one without a route.
-fn with_instances(events: impl IntoIterator<Item = (f64, Action)>) -> Report {
+fn of_instances(events: impl IntoIterator<Item = (f64, Action)>) -> World {
     let mut world = small("leader-loss");
     (world.settings.duration_s, world.settings.infrastructure.endpoint_instances) = (20.0, 3);
     let easy = Policy { never: "FJ".parse().unwrap(), never_twice: false };
     world.clients.iter_mut().for_each(|client| client.policy = easy);
     world.events = events.into_iter().map(|(at_s, action)| Event { at_s, action }).collect();
+    world
+}
+
+fn with_instances(events: impl IntoIterator<Item = (f64, Action)>) -> Report {
+    let world = of_instances(events);
     let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
     assert_eq!(report.broken_promises, [""; 0]);
     report
@@ -113,6 +118,20 @@ fn an_instance_that_only_stalls_loses_nothing_by_the_warning() {
     let waits = with_instances([(10.0, Action::Pause(instance)), (10.3, Action::Resume(instance))]).waits;
     let fault = &waits.faults[0];
     assert!(waits.unanswered == 0 && fault.refused == 0 && fault.held_max_ms < Some(1_000.0), "{fault:?}");
+}
+
+#[test]
+fn a_stall_that_sets_off_a_warning_sets_off_no_building() {
+    let instance = Node::Instance(0, 0);
+    let stall = vec![(10.0, Action::Pause(instance)), (10.5, Action::Resume(instance))];
+    let [calm, stalled] = [vec![], stall].map(|events| {
+        let mut world = of_instances(events);
+        (world.settings.warmup_s, world.clients) =
+            (25.0, world.clients.into_iter().map(|it| alibi_world::Client { per_minute: 2.0, ..it }).collect());
+        alibi_sim::simulate(&world, None).unwrap().packets.for_each_of(1)
+    });
+    assert!(stalled["control_or_probe"] > calm["control_or_probe"], "{calm:?} {stalled:?}");
+    assert!(stalled["setup"] < calm["setup"] + 30.0, "{calm:?} {stalled:?}");
 }
 
 #[test]

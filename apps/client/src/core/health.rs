@@ -60,6 +60,7 @@ struct Silence {
     since: Stamp,
     lost: u32,
     witnessed: u8,
+    warned: bool,
     /// How many relays, from the entry on, have been pinged, and how many of those pings are overdue.
     pinged: usize,
     overdue: usize,
@@ -128,8 +129,15 @@ impl Health {
         if self.heeds_warnings_at <= turn.now {
             self.heeds_warnings_at = turn.now + BETWEEN_WARNINGS;
             self.unanswered(turn);
-            self.heard_relay(RELAYS - 1);
+            // The warning came through every relay, so none needs a ping, and her own link works.
+            let silence = self.fall_silent(turn.now);
+            (silence.warned, silence.witnessed, silence.answered) = (true, WITNESSED, RELAYS);
         }
+    }
+
+    /// Whether it is silent, and all of its endpoint's clients may have been told so.
+    pub fn is_warned(&self) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.warned)
     }
 
     /// Ends its trials: from now on it only has to answer.
@@ -147,7 +155,15 @@ impl Health {
     }
 
     fn fall_silent(&mut self, now: Stamp) -> &mut Silence {
-        self.silence.get_or_insert(Silence { since: now, lost: 0, witnessed: 0, pinged: 0, overdue: 0, answered: 0 })
+        self.silence.get_or_insert(Silence {
+            since: now,
+            lost: 0,
+            witnessed: 0,
+            warned: false,
+            pinged: 0,
+            overdue: 0,
+            answered: 0,
+        })
     }
 
     pub fn heard_endpoint(&mut self, now: Stamp) {
@@ -226,11 +242,12 @@ impl Health {
             self.awaited = false;
             let silence = self.fall_silent(turn.now);
             (silence.lost, silence.overdue) = (silence.lost + 1, silence.pinged);
-            silence.witnessed += u8::from(any_heard > Some(silence.since));
+            silence.witnessed = silence.witnessed.saturating_add(u8::from(any_heard > Some(silence.since)));
         }
         let silence = self.silence.as_ref().filter(|silence| silence.lost > WITNESSED.into())?;
+        let is_traced = silence.warned || silence.overdue == RELAYS;
         let longest = match silence.answered {
-            _ if silence.witnessed < WITNESSED || any_heard.is_none() || silence.overdue < RELAYS => LONGEST_SILENCE,
+            _ if silence.witnessed < WITNESSED || any_heard.is_none() || !is_traced => LONGEST_SILENCE,
             RELAYS => ENDPOINT_SILENCE,
             _ => LEAST_SILENCE,
         };
@@ -246,7 +263,11 @@ impl Health {
         (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
         // Most silences come of one lost packet, or stall, and a probe or two end them. While nothing at all answers,
         // every other client may be asking too, and the entry is the first to show a queue.
-        let pinged = if unheard { 1 } else { RELAYS * usize::from(lost > 1) };
+        let pinged = match unheard {
+            _ if self.is_warned() => 0,
+            true => 1,
+            false => RELAYS * usize::from(lost > 1),
+        };
         self.silence.iter_mut().for_each(|silence| silence.pinged = silence.pinged.max(pinged));
         pinged
     }

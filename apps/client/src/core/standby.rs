@@ -41,7 +41,9 @@ impl Core {
         let standby = self.in_role(Role::Standby).map(|standby| &self.circuits[standby].health);
         if let Some(since) = self.circuits[active].health.silent_since() {
             let overdue = since + 2 * self.circuits[active].wire.timeout();
-            return standby.is_none_or(|standby| standby.is_silent()) && turn.reached(overdue);
+            // If the endpoint has only stalled, it must not come back to a new circuit from each of its clients.
+            let is_warned = self.circuits[active].health.is_warned();
+            return !is_warned && standby.is_none_or(|standby| standby.is_silent()) && turn.reached(overdue);
         }
         self.circuits[active].health.is_fit()
             && standby.is_none()
