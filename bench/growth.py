@@ -56,7 +56,7 @@ def simulate(options: argparse.Namespace, scale: int) -> Figures:
             elif what in UNDIVIDED:
                 figures[role, what] *= times
     # One client's or volunteer's traffic is its own, and a sample cannot show the busiest.
-    return {name: figure for name, figure in figures.items() if name[0] not in ("client", "relay") or "bytes" in name[1]}
+    return {name: figure for name, figure in figures.items() if name[0] not in ("client", "relay")}
 
 
 def main() -> None:

@@ -74,9 +74,8 @@ pub enum Lab {
     Sim {
         #[command(flatten)]
         folders: Folders,
-        /// As if split over hosts between which a bundle of packets takes this long on average
-        #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
-        transit_us: u32,
+        #[command(flatten)]
+        transit: alibi_sim::Transit,
     },
     /// Start a world's nodes with no load, and write a script that is `alibi` for each of its clients
     Serve {
@@ -178,8 +177,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
             return alibi_lab::run(read(&world)?, &alibi_lab::Options { out, keep_clients, data, split, resume })
                 .map(verdict);
         }
-        Lab::Sim { folders: Folders { world, out, keep_clients }, transit_us } => {
-            let transit = Duration::from_micros(transit_us.into());
+        Lab::Sim { folders: Folders { world, out, keep_clients }, transit } => {
             return alibi_sim::run(&read(&world)?, &out, keep_clients, transit).map(verdict);
         }
         Lab::Serve { world } => alibi_lab::serve(read(&world)?)?,

@@ -24,7 +24,7 @@ mod surveyors;
 mod tunnels;
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use alibi_judge::{Costs, Report, Summary};
 use alibi_lab::parts::{Output, Recorder, Scenery};
@@ -34,7 +34,7 @@ pub use census::{Tallies, Tally};
 pub use packets::Packets;
 pub use search::Search;
 use simulation::Simulation;
-use tunnels::Tunnels;
+pub use tunnels::Transit;
 
 /// What a run showed.
 pub struct Findings {
@@ -46,19 +46,18 @@ pub struct Findings {
 
 /// Runs a world. With a folder, it writes the history and receipts of that share of the clients there.
 pub fn simulate(world: &World, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
-    simulate_split(world, Duration::ZERO, out)
+    simulate_split(world, Transit::default(), out)
 }
 
-/// The same, as if on hosts between which a bundle of packets takes this long on average.
-pub fn simulate_split(world: &World, transit: Duration, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
+/// The same, as if on several hosts.
+pub fn simulate_split(world: &World, transit: Transit, out: Option<(&Path, f64)>) -> anyhow::Result<Findings> {
     events::check(world)?;
     let (scenery, courier) = Scenery::on_virtual_time(world.clone())?;
     let Output { kept, history, export } = match out {
         Some((folder, keep_clients)) => Output::create(&scenery, folder, keep_clients)?,
         None => Output::none(&scenery),
     };
-    let mut simulation = Simulation::new(&scenery, courier, Recorder::new(&scenery, history, &kept));
-    simulation.network.tunnels = Tunnels::new(transit, world.settings.seed);
+    let mut simulation = Simulation::new(&scenery, courier, transit, Recorder::new(&scenery, history, &kept));
     simulation.run()?;
     let Simulation { mut recorder, log, directory, network, .. } = simulation;
 
@@ -81,7 +80,7 @@ impl Findings {
 }
 
 /// `lab sim`: writes a run's folder, prints its report, and returns whether every promise held.
-pub fn run(world: &World, folder: &Path, keep_clients: f64, transit: Duration) -> anyhow::Result<bool> {
+pub fn run(world: &World, folder: &Path, keep_clients: f64, transit: Transit) -> anyhow::Result<bool> {
     let (start, findings) = (Instant::now(), simulate_split(world, transit, Some((folder, keep_clients)))?);
     tracing::info!("simulated in {:.1?}", start.elapsed());
     let report = findings.report(world)?;

@@ -35,7 +35,7 @@ pub enum Due {
 pub struct Network {
     pub queue: Queue<Due>,
     pub courier: Courier,
-    pub tunnels: Option<Tunnels>,
+    pub tunnels: Tunnels,
     pub packets: Packets,
     pub census: Census,
     pub scored_ns: Range<u64>,
@@ -53,7 +53,7 @@ impl Network {
         let SocketAddr::V4(to) = to else { return };
         let frame = Frame { kind: Kind::Packet, from, to, stride: 0, tag, sent_ns: self.queue.now_ns };
         if let Some((due_ns, frame)) = self.courier.send(frame) {
-            let due_ns = self.tunnels.as_mut().map_or(due_ns, |it| it.arrival_ns(self.queue.now_ns, due_ns));
+            let due_ns = self.tunnels.arrival_ns(self.queue.now_ns, due_ns);
             self.queue.at(due_ns, Due::Packet(frame, bytes.to_vec()));
         }
     }

@@ -27,6 +27,7 @@ use crate::network::{Due, Network};
 use crate::planners::Planners;
 use crate::queue::{Queue, nanos};
 use crate::relays::Relay;
+use crate::tunnels::{Transit, Tunnels};
 
 /// The machines have been up for this long when the run begins.
 const UPTIME: Duration = Duration::from_secs(1_000);
@@ -82,7 +83,7 @@ pub struct Simulation<'a> {
 }
 
 impl<'a> Simulation<'a> {
-    pub fn new(scenery: &'a Scenery, courier: Courier, mut recorder: Recorder<'a>) -> Self {
+    pub fn new(scenery: &'a Scenery, courier: Courier, transit: Transit, mut recorder: Recorder<'a>) -> Self {
         let (world, nodes) = (&scenery.world, scenery.cast.members.len());
         let mut random = StdRng::seed_from_u64(world.settings.seed);
         let timeline = Timeline::through(nanos(UPTIME + OPENING + RAMP + SETTLING), -world.settings.warmup_s);
@@ -100,7 +101,7 @@ impl<'a> Simulation<'a> {
             network: Network {
                 queue: Queue::new(nanos(UPTIME)),
                 courier,
-                tunnels: None,
+                tunnels: Tunnels::new(transit, timeline, world.settings.seed),
                 packets: Default::default(),
                 census: Default::default(),
                 scored_ns,

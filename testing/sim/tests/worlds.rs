@@ -1,9 +1,9 @@
 //! Whole worlds on virtual time.
 
 use std::fs;
-use std::time::Duration;
 
 use alibi_judge::Report;
+use alibi_sim::Transit;
 use alibi_world::{Action, Event, Node, Options, Policy, Which, World};
 
 fn small(name: &str) -> World {
@@ -171,8 +171,8 @@ fn busy_clients_receipts_are_saved_within_600_ms_for_few_packets() {
 #[test]
 fn tunnels_between_hosts_make_replies_late_and_no_proof_false() {
     let world = small("leader-loss");
-    let [near, far] = [0, 4].map(|transit_ms| {
-        let findings = alibi_sim::simulate_split(&world, Duration::from_millis(transit_ms), None).unwrap();
+    let [near, far] = [Some(-1.0), None].map(|transit_until_s| {
+        let findings = alibi_sim::simulate_split(&world, Transit { transit_us: 4_000, transit_until_s }, None).unwrap();
         findings.report(&world).unwrap()
     });
     assert_eq!(far.broken_promises, [""; 0]);
