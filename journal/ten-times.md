@@ -43,7 +43,11 @@ Keeping feedback within each group of planners was not built. Each group would h
 | Calls a second at the directory | 75 | 109 | 214 | 364 | 1,250 | |
 | Its news, kB a second | 9 | 22 | 48 | 92 | 426 | |
 
-An instance's cells, planners and shards, a shard's receipts and a planner's requests stay flat. None of the three limits has been lifted.
+An instance's cells, planners and shards, a shard's receipts and a planner's requests stay flat. Only the first limit has been lifted:
+an instance now sends a client about 256 instances in all, at even steps through each bureau's, so that her own is still in her slot. That is under 20 kB for any number of instances. It is checked in a unit test, since no world goes past scale 20.
+
+The roster's limit stands, and by arithmetic a far instance meets another first: a call carries 2 MiB for each RTT and has 10 s, which at 300 ms is 70 MB, or scale 30. A higher limit would mend neither that
+nor each instance's memory. Pages would have to be reconciled with the events between them, in the code that leases rest on, and were not built.
 
 ## The 11% of `ProbesFail`
 
@@ -118,4 +122,4 @@ The share and the p99 miss their aims widely, and the share falls by far more th
 but for 7.3 times the proofs, so that aim is not shown to be met either. Planners took 27 times the cores. Clients switched circuits 18 times as often, which may be why.
 
 The share follows the wire's lateness, and not the fault: it was as low before the host was destroyed. Other tenants took 1.1% of the median host's time at scale 10, and 20% of the worst.
-On the simulator's perfect wire, at a tenth of the rates and before these changes, the two scales proved 82.1% and 81.9%. Whether real hosts with a quiet network would do as well is not known.
+[The simulator accounts for that](late-wire.md), and [the planners' cost](planner-cost.md) has since been cut.
