@@ -21,7 +21,8 @@ const AWAITED: u8 = 16;
 const QUEUE: Duration = Duration::from_millis(12);
 /// Answers that are held up within this time of each other met one hiccup, which counts for nothing by itself.
 const HICCUP: Duration = Duration::from_millis(500);
-const FIRST_SPELL: Duration = Duration::from_secs(1);
+/// A spell lasts at least this many times as long as its queue.
+const QUEUE_TIMES: u32 = 100;
 const LONGEST_SPELL: Duration = Duration::from_secs(64);
 
 /// What lets claims go early, or keeps them for longer.
@@ -67,8 +68,9 @@ impl Gathering {
     pub fn queued(&mut self, queue: Duration, now: Stamp) {
         let (since, length) = (now.at_least_since(self.spell.0), self.spell.1);
         if queue > QUEUE && since > HICCUP {
-            let came_back = since < 4 * length.max(FIRST_SPELL);
-            self.spell = (now, (2 * length).clamp(FIRST_SPELL, LONGEST_SPELL) * u32::from(came_back));
+            let came_back = since < 4 * length.max(2 * HICCUP);
+            let length = (2 * length).max(QUEUE_TIMES * queue).min(LONGEST_SPELL);
+            self.spell = (now, if came_back { length } else { Duration::ZERO });
         }
     }
 
