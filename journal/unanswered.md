@@ -7,14 +7,14 @@ On seeds 1 to 3 at scale 0.05 there were 606 among 434,000, of three kinds.
 |---|---|---|
 | A relay died, and she turned to another instance of her bureau, where the retry may not go | About 0.035% | She keeps to an instance that owes her a reply, or that another circuit hears. |
 | A relay or landmark died, and no other route proves for her | About 0.005% | Stays. Sending on a circuit that cannot prove would be worse. |
-| The request left for an instance that was dead already | About 0.09% | Stays. |
+| The request left for an instance that was dead already | About 0.09% | A [warning](warnings.md) later took most of it. |
 
 With real processes, at scale 0.1 on 8 cores, seed 708 left 0.148% with 0.4.0 and 0.089% now. Of its 293 requests, the instance held 11, and 281 left for it after its death. That leaves one.
 
 ## The last kind
 
 A client hears of her instance's death only by sending to it, so each of its clients loses about one request. No other process can know that the request never ran, and the word of an exit
-that it was never delivered could make it run twice. So only a warning could help, and the traces show how soon it would have to come. Neither was built.
+that it was never delivered could make it run twice. So only a warning could help, and the traces show how soon it would have to come. The second was [built later](warnings.md).
 
 | She is warned | Would still be lost |
 |---|---|
@@ -43,7 +43,7 @@ Offer to saved at p99 on that seed, for the clients that each fault hit, in seco
 | 0.4.0 | 8.3 | 4.3 | 8.5 | 5.1 | 2.6 |
 | Now | 4.7 | 3.9 | 5.7 | 4.1 | 2.7 |
 
-About 2.3 s of each is a claim's usual [gathering](claims.md) and saving. A site's death is still slow, since she tries one route at a time, many pass through that site, and each failure lengthens her time-outs.
+About 2.3 s of each is a claim's usual [gathering](claims.md) and saving. A site's death was [still slow](dead-routes.md), since she tried one route at a time, many passed through that site, and each failure lengthened her time-outs.
 
 Two more were tried in the simulator and dropped. Giving up a silent circuit's round trips the moment that the standby takes over gained nothing, and made a quarter more retries on lossy links.
 Doubting a circuit at the first late notice gained about 0.2 s, but would hold payload up for each lost claim.
