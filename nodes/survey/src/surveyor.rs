@@ -170,7 +170,11 @@ impl Surveyor {
             self.late_turn = self.late_turn.max(now) + LATE_GAP;
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
-        if self.conflicts.timed(now, own, target, rtt_us) {
+        let is_new_conflict = self.conflicts.timed(now, own, target, rtt_us);
+        if target.is_anchor && self.conflicts.is_with(&key) {
+            self.schedule.after(sent, CLOSELY, Task::Node(key));
+        }
+        if is_new_conflict {
             // It may be this surveyor that is misplaced, and the other anchors can tell.
             for &anchor in self.targets.surveyors.keys() {
                 self.schedule.once_within(now, EAGER_ANCHOR_PERIOD, Task::Node(anchor));

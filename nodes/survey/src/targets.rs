@@ -20,6 +20,7 @@ pub(crate) struct Target {
     pub place: Disc,
     pub is_anchor: bool,
     pub is_endpoint: bool,
+    pub is_steady: bool,
     pub capacity: u32,
     pub watched: bool,
     pub visits: u32,
@@ -49,7 +50,8 @@ impl Targets {
     pub fn list(&mut self, entry: &Entry) -> bool {
         let place = entry.surveyed().unwrap_or(entry.place().into());
         let same = |old: &Target| (old.peer, old.circuit_key, old.place) == (entry.peer(), entry.circuit_key, place);
-        if self.nodes.get(&entry.key).is_some_and(|old| same(old) && old.is_anchor == entry.is_anchor()) {
+        let is_alike = |old: &Target| (old.is_anchor, old.is_steady) == (entry.is_anchor(), entry.is_steady());
+        if self.nodes.get(&entry.key).is_some_and(|old| same(old) && is_alike(old)) {
             return false;
         }
         self.unlist(&entry.key);
@@ -64,6 +66,7 @@ impl Targets {
             place,
             is_anchor: entry.is_anchor(),
             is_endpoint: entry.endpoint_name().is_some(),
+            is_steady: entry.is_steady(),
             capacity: entry.capacity,
             watched: false,
             visits: 0,
