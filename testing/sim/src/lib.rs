@@ -16,6 +16,7 @@ mod log;
 mod network;
 mod packets;
 mod planners;
+mod processor;
 mod queue;
 mod relays;
 mod search;

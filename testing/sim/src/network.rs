@@ -12,6 +12,7 @@ use alibi_onion::Outgoing;
 use crate::Packets;
 use crate::census::Census;
 use crate::host::Input;
+use crate::processor::Processor;
 use crate::queue::Queue;
 use crate::tunnels::Tunnels;
 
@@ -36,6 +37,7 @@ pub struct Network {
     pub queue: Queue<Due>,
     pub courier: Courier,
     pub tunnels: Tunnels,
+    pub processor: Option<Processor>,
     pub packets: Packets,
     pub census: Census,
     pub scored_ns: Range<u64>,
@@ -54,6 +56,8 @@ impl Network {
         let frame = Frame { kind: Kind::Packet, from, to, stride: 0, tag, sent_ns: self.queue.now_ns };
         if let Some((due_ns, frame)) = self.courier.send(frame) {
             let due_ns = self.tunnels.arrival_ns(self.queue.now_ns, due_ns);
+            let (is_scored, now_ns) = (self.is_scored(), self.queue.now_ns);
+            let due_ns = due_ns + self.processor.as_mut().filter(|_| is_scored).map_or(0, |it| it.wait_ns(now_ns));
             self.queue.at(due_ns, Due::Packet(frame, bytes.to_vec()));
         }
     }

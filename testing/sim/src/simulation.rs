@@ -25,6 +25,7 @@ use crate::host::{Host, Input, State};
 use crate::log::Log;
 use crate::network::{Due, Network};
 use crate::planners::Planners;
+use crate::processor::Processor;
 use crate::queue::{Queue, nanos};
 use crate::relays::Relay;
 use crate::tunnels::{Transit, Tunnels};
@@ -102,6 +103,7 @@ impl<'a> Simulation<'a> {
                 queue: Queue::new(nanos(UPTIME)),
                 courier,
                 tunnels: Tunnels::new(transit, timeline, world.settings.seed),
+                processor: transit.packets_per_s.map(|per_s| Processor::new(per_s, world.settings.seed)),
                 packets: Default::default(),
                 census: Default::default(),
                 scored_ns,

@@ -13,6 +13,9 @@ pub struct Transit {
     /// End that at this time, counted like an event's, to see how soon a slow spell is forgotten
     #[arg(long, value_name = "SECONDS", allow_negative_numbers = true)]
     pub transit_until_s: Option<f64>,
+    /// As if on a machine that carries at most this many packets a second in the scored time, and queues the rest
+    #[arg(long, value_name = "N")]
+    pub packets_per_s: Option<u32>,
 }
 
 pub struct Tunnels {

@@ -172,7 +172,12 @@ fn busy_clients_receipts_are_saved_within_600_ms_for_few_packets() {
 fn tunnels_between_hosts_make_replies_late_and_no_proof_false() {
     let world = small("leader-loss");
     let [near, far] = [Some(-1.0), None].map(|transit_until_s| {
-        let findings = alibi_sim::simulate_split(&world, Transit { transit_us: 4_000, transit_until_s }, None).unwrap();
+        let findings = alibi_sim::simulate_split(
+            &world,
+            Transit { transit_us: 4_000, transit_until_s, packets_per_s: None },
+            None,
+        )
+        .unwrap();
         findings.report(&world).unwrap()
     });
     assert_eq!(far.broken_promises, [""; 0]);
