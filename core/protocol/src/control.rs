@@ -1,5 +1,7 @@
 //! The payload-free messages of a circuit.
 
+use std::time::Duration;
+
 use alibi_base::{Hash, PublicKey};
 use alibi_records::receipts::{Context, NotSaved, Run, RunId, Saved};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
@@ -91,4 +93,10 @@ pub struct Claims {
     /// Needed until a run under this context was saved through this circuit.
     pub context: Option<Box<Context>>,
     pub run: Run,
+}
+
+/// How long the notice that a run is saved may wait for a reply to ride on, if the run rode on a request. So many claims
+/// show a client who will very soon send again, or who gathers them because packets are scarce.
+pub fn notice_wait(run: &Run) -> Duration {
+    Duration::from_millis(if run.claims().len() >= 4 { 500 } else { 0 })
 }

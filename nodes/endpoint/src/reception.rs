@@ -12,7 +12,7 @@ use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_protocol::advice::Feedback;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList};
-use alibi_protocol::{Down, Rejection};
+use alibi_protocol::{Down, Rejection, notice_wait};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
@@ -64,6 +64,7 @@ pub struct Reception {
     running: HashMap<Asker, (Sender, u64)>,
     retries: Vec<(Asker, Sender, MessageId)>,
     look_at: Stamp,
+    last_request: Option<(Handle, Stamp)>,
 }
 
 impl Reception {
@@ -81,6 +82,7 @@ impl Reception {
             running,
             retries,
             look_at,
+            last_request: None,
         }
     }
 
@@ -211,6 +213,7 @@ impl Reception {
     }
 
     fn request(&mut self, asker: Asker, request: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
+        self.last_request = Some((asker.0, now));
         let caller = self.circuits.data(asker.0)?;
         let (client, request) = (caller.key, Request::decode(request));
         if let (Some((_, Some(id))), Some(sender)) = (&request, caller.sender.clone()) {
@@ -245,6 +248,10 @@ impl Reception {
                 None
             }
             Answer::Later(question, within, _errand) => {
+                let within = match &question {
+                    Question::Save { run, .. } if self.last_request == Some((circuit, now)) => notice_wait(run),
+                    _ => within,
+                };
                 Some(Errand::Ask(question, Waiting { circuit, due: due(within), _errand }))
             }
             Answer::PassOn(feedback) => Some(Errand::Feedback(feedback)),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_proof::{Reason, Verdict};
-use alibi_protocol::{Claims, Up};
+use alibi_protocol::{Claims, Up, notice_wait};
 use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
 
 use super::allowance::Allowance;
@@ -290,7 +290,7 @@ impl Outbox {
             } else {
                 circuit.say(&Up::Claims(claims), turn.now);
             }
-            let usual = self.gathering.saving() + circuit.wire.timeout();
+            let usual = self.gathering.saving() + circuit.wire.timeout() + notice_wait(&signed.run);
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
                 signed: Signed { copies: signed.copies + 1, is_refused: false, ..signed },
@@ -318,7 +318,10 @@ impl Outbox {
 
     /// Takes the log's answer, and returns the run's context and claims unless they were settled before.
     pub fn saved(&mut self, saved: &Saved, turn: &mut Turn) -> Option<(Arc<Sealed>, Vec<Settled>)> {
-        if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run()) {
+        // A notice that may have waited for a reply says nothing of the log's speed.
+        if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run())
+            && (self.stalls > 0 || notice_wait(&flying.signed.run).is_zero())
+        {
             self.gathering.saved((self.stalls == 0).then(|| turn.now.at_most_since(flying.left)), turn.now);
         }
         let Signed { context, run, marks, .. } = self.forget(saved.run(), turn)?;
