@@ -26,7 +26,7 @@ const CIRCUIT_LOAD: f32 = 10.0;
 const RISKY_CAPACITY: f32 = 20.0;
 const MOST_RISK: f32 = 0.1;
 /// What a full relay's refusals and shedding cost a circuit, and the power of its fullness by which that falls.
-const FULL_RISK: (f32, i32) = (0.2, 10);
+const FULL_RISK: (f32, i32) = (0.1, 2);
 /// How much one circuit's outcome moves a relay's suspicion.
 const OUTCOME_WEIGHT: f32 = 0.4;
 /// What is left of a suspicion a second later: half after two minutes. A shunned relay gets no good reports.
