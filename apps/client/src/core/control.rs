@@ -101,6 +101,7 @@ impl Core {
                     self.queued(queue * (RELAYS as u32 + 1) / (hop as u32 + 1), turn.now);
                 }
             }
+            WireEvent::Filling => circuit.prover.iter_mut().for_each(|prover| prover.is_filling = true),
             WireEvent::Crowded { .. } if !circuit.is_chosen() => self.allowance.shed(turn),
             WireEvent::Crowded { hop } => self.leave(index, Left::Full { hop: hop as u8 }, turn),
             WireEvent::Control(bytes) => {
@@ -255,7 +256,7 @@ impl Core {
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
         let prover = control.and_then(|control| self.circuits[control].prover.as_ref());
-        let crowded = prover.is_some_and(|prover| prover.choice.is_crowded());
+        let crowded = prover.is_some_and(|prover| prover.is_filling);
         self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding, crowded }, turn);
         if closing && idle {
             self.close_session(turn);
