@@ -93,10 +93,13 @@ pub struct Claims {
     /// Needed until a run under this context was saved through this circuit.
     pub context: Option<Box<Context>>,
     pub run: Run,
+    /// Packets are scarce on this circuit, and she will probably soon send again.
+    pub unhurried: bool,
 }
 
-/// How long the notice that a run is saved may wait for a reply to ride on, if the run rode on a request. So many claims
-/// show a client who will very soon send again, or who gathers them because packets are scarce.
-pub fn notice_wait(run: &Run) -> Duration {
-    Duration::from_millis(if run.claims().len() >= 4 { 500 } else { 0 })
+impl Claims {
+    /// How long the notice that the run is saved may wait for a reply to ride on, if the run rode on a request.
+    pub fn notice_wait(&self) -> Duration {
+        Duration::from_millis(if self.unhurried { 500 } else { 0 })
+    }
 }

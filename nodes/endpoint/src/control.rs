@@ -91,7 +91,7 @@ fn lease(
 }
 
 fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Option<Answer> {
-    let Claims { context, run } = claims;
+    let (within, Claims { context, run, .. }) = (claims.notice_wait(), claims);
     let id = run.id();
     // The first copy's answer is still to come, and the answers to a long outage's repeats would all leave at once.
     if caller.is_saving(id) {
@@ -107,7 +107,7 @@ fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Opti
     }
     let Some(context) = caller.context(&run.context) else { return refuse(NotSaved::NeedContext) };
     let Some(token) = caller.errand(Some(id)) else { return refuse(NotSaved::Busy) };
-    Some(Answer::Later(Question::Save { context, run }, Duration::ZERO, token))
+    Some(Answer::Later(Question::Save { context, run }, within, token))
 }
 
 fn later(caller: &mut Caller, within_ms: u16, question: Question) -> Option<Answer> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_proof::{Reason, Verdict};
-use alibi_protocol::{Claims, Up, notice_wait};
+use alibi_protocol::{Claims, Up};
 use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
 
 use super::allowance::Allowance;
@@ -107,6 +107,7 @@ struct Flying {
     via: LinkId,
     left: Stamp,
     until: Stamp,
+    unhurried: bool,
 }
 
 pub struct Outbox {
@@ -284,19 +285,22 @@ impl Outbox {
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
                 run: signed.run.clone(),
+                unhurried: signed.run.claims().len() >= 3 && circuit.prover.as_ref().is_some_and(|it| it.is_filling),
             };
+            let (unhurried, notice_wait) = (claims.unhurried, claims.notice_wait());
             if signed.rests_on_clocks() {
                 circuit.wire.send_timely(codec::encode(&Up::Claims(claims)), turn.now).ok();
             } else {
                 circuit.say(&Up::Claims(claims), turn.now);
             }
-            let usual = self.gathering.saving() + circuit.wire.timeout() + notice_wait(&signed.run);
+            let usual = self.gathering.saving() + circuit.wire.timeout() + notice_wait;
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
                 signed: Signed { copies: signed.copies + 1, is_refused: false, ..signed },
                 via: circuit.id(),
                 left: turn.now,
                 until,
+                unhurried,
             });
         }
         self.flying.len() > before
@@ -320,7 +324,7 @@ impl Outbox {
     pub fn saved(&mut self, saved: &Saved, turn: &mut Turn) -> Option<(Arc<Sealed>, Vec<Settled>)> {
         // A notice that may have waited for a reply says nothing of the log's speed.
         if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run())
-            && (self.stalls > 0 || notice_wait(&flying.signed.run).is_zero())
+            && (self.stalls > 0 || !flying.unhurried)
         {
             self.gathering.saved((self.stalls == 0).then(|| turn.now.at_most_since(flying.left)), turn.now);
         }
