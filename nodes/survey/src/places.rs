@@ -43,8 +43,8 @@ pub(crate) struct Conflicts(HashMap<PublicKey, Conflict>);
 struct Conflict {
     since: Stamp,
     rtt_us: u32,
-    /// The later answers that put it down to a stop of this surveyor's clock, less those that bear it out.
-    excuses: i32,
+    /// The later answers that put it down to a stop of this surveyor's clock, or `None` once any has borne it out.
+    excuses: Option<u32>,
 }
 
 impl Conflicts {
@@ -56,12 +56,12 @@ impl Conflicts {
         let believed = planted(planted::Fault::ClaimedPositions) && !target.is_anchor;
         if let Some(conflict) = self.0.get_mut(&target.peer.key) {
             let excuses = !own.is_steady && !too_soon && rtt_us > conflict.rtt_us + JITTER_US;
-            conflict.excuses += if excuses { 1 } else { -1 };
+            conflict.excuses = conflict.excuses.filter(|_| excuses).map(|count| count + 1);
             return false;
         }
         let new = too_soon && !believed;
         if new {
-            self.0.insert(target.peer.key, Conflict { since: now, rtt_us, excuses: 0 });
+            self.0.insert(target.peer.key, Conflict { since: now, rtt_us, excuses: Some(0) });
         }
         new
     }
@@ -85,7 +85,7 @@ impl Conflicts {
         let mut misplaced = Vec::new();
         for (key, conflict) in self.0.iter().filter(|(_, conflict)| conflict.since + PATIENCE <= now) {
             if is_anchor(key) {
-                misplaced.extend((conflict.excuses < 2).then_some(*key).into_iter().chain([own]));
+                misplaced.extend((conflict.excuses < Some(2)).then_some(*key).into_iter().chain([own]));
             } else if with_anchors == 0 {
                 misplaced.push(*key);
             }

@@ -117,15 +117,20 @@ fn a_landmark_that_moved_is_dropped_and_the_honest_nodes_near_it_are_not() {
 }
 
 #[test]
-fn a_landmark_whose_clock_stops_once_takes_no_other_anchor_with_it() {
-    let mut world = World::new();
-    world.run(20, None, |_, _| true);
-    let (now, asked) = (0..)
-        .map(|step| world.now + STEP * step)
-        .find_map(|now| Some((now, world.surveyors[0].poll(now).into_iter().find(|it| it.1.node.0[0] == 1)?.1)))
-        .unwrap();
-    world.surveyors[0].answered(now, &Answer { nonce: asked.nonce, circuit_key: asked.node.0, load: Load::default() });
-    assert_eq!(world.run(30, None, |_, _| true), [0]);
+fn one_short_time_costs_only_the_landmark_that_took_it_and_a_second_costs_both() {
+    for (short_times, dropped) in [(1, &[0][..]), (2, &[0, 1])] {
+        let mut world = World::new();
+        world.run(20, None, |_, _| true);
+        for _ in 0..short_times {
+            let (now, asked) = (0..)
+                .map(|step| world.now + STEP * step)
+                .find_map(|now| Some((now, world.surveyors[0].poll(now).into_iter().find(|it| it.1.node.0[0] == 1)?.1)))
+                .unwrap();
+            let answer = Answer { nonce: asked.nonce, circuit_key: asked.node.0, load: Load::default() };
+            world.surveyors[0].answered(now, &answer);
+        }
+        assert_eq!(world.run(30, None, |_, _| true), dropped);
+    }
 }
 
 #[test]
