@@ -23,6 +23,8 @@ pub enum Up {
     Contacts,
     /// Only on a circuit whose hello was an invitation's.
     Redeem(Redemption),
+    /// Comes just before a run, if packets are scarce on this circuit and she will probably soon send again.
+    Unhurried,
 }
 
 /// From the endpoint.
@@ -93,13 +95,7 @@ pub struct Claims {
     /// Needed until a run under this context was saved through this circuit.
     pub context: Option<Box<Context>>,
     pub run: Run,
-    /// Packets are scarce on this circuit, and she will probably soon send again.
-    pub unhurried: bool,
 }
 
-impl Claims {
-    /// How long the notice that the run is saved may wait for a reply to ride on, if the run rode on a request.
-    pub fn notice_wait(&self) -> Duration {
-        Duration::from_millis(if self.unhurried { 500 } else { 0 })
-    }
-}
+/// How long the notice that an [unhurried](Up::Unhurried) run is saved may wait for a reply, if the run rode on a request.
+pub const NOTICE_WAIT: Duration = Duration::from_millis(500);

@@ -135,7 +135,7 @@ pub fn ups() -> Vec<Vec<u8>> {
         pings_us: Some([500, 12_000, 13_000]),
     });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
-    let claims = Up::Claims(Claims { context, run, unhurried: false });
+    let claims = Up::Claims(Claims { context, run });
     vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims)]
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_proof::{Reason, Verdict};
-use alibi_protocol::{Claims, Up};
+use alibi_protocol::{Claims, NOTICE_WAIT, Up};
 use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
 
 use super::allowance::Allowance;
@@ -285,15 +285,17 @@ impl Outbox {
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
                 run: signed.run.clone(),
-                unhurried: signed.run.claims().len() >= 3 && circuit.prover.as_ref().is_some_and(|it| it.is_filling),
             };
-            let (unhurried, notice_wait) = (claims.unhurried, claims.notice_wait());
+            let unhurried = signed.run.claims().len() >= 3 && circuit.prover.as_ref().is_some_and(|it| it.is_filling);
+            if unhurried {
+                circuit.say(&Up::Unhurried, turn.now);
+            }
             if signed.rests_on_clocks() {
                 circuit.wire.send_timely(codec::encode(&Up::Claims(claims)), turn.now).ok();
             } else {
                 circuit.say(&Up::Claims(claims), turn.now);
             }
-            let usual = self.gathering.saving() + circuit.wire.timeout() + notice_wait;
+            let usual = self.gathering.saving() + circuit.wire.timeout() + NOTICE_WAIT * u32::from(unhurried);
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
                 signed: Signed { copies: signed.copies + 1, is_refused: false, ..signed },
