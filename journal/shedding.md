@@ -239,3 +239,59 @@ as often late under them.
 
 Release builds did no better on 8 cores: 66% and 75% on seeds 7031 and 7032, against 84% and 87%. But on 32 cores seed 7031 gave 84.6%, against 88.5%. So most of that gap needs a machine that is short of cores,
 and four points do not. Those go at the onset, which takes about 15 s to reach its full rate, and after the relay's death. The two programs' worlds also differ in their landmarks, which 0.3.0 may use as entries.
+
+## The shed had the rest shed
+
+**Problem.** `surge` proved less than in 0.3.0. With real processes on 8 cores, at scale 0.5 on seed 7031, it was 84.0% against 87.7%. Landmarks as entries are no part of that: the world has none within 3,500 km of the story,
+and every one of 0.3.0's commonest routes ran through three of the story's volunteers. By `bench/offers.py`, half of the gap was `Busy` in the first ten seconds.
+
+**Cause.** At the onset a third of the circuits had to go, and all 1,550 were shed. In that second the story sent 2,000 messages, and beside them 5,900 probes, 1,500 queries, 1,400 runs of claims, 800 builds and 600 dials.
+A shed cell is dropped, so its client asked after it, probed, turned to a standby that had been admitted while idle, and rebuilt at once. Each of those cells had somebody else shed. The relays then stood at 2%, and refilled over 15 s.
+
+Simulated figures are the story's share in a world of 40 s, with the onset at 5 s and the death at 25 s. **One run moves by up to two points**, so small differences mean nothing.
+
+| Step | Seed 7031 | Mean of 7031, 21 and 7032 | |
+|---|---|---|---|
+| Before | 76.1% | | |
+| A shed client sends nothing for 1.5 s, and a backlog on a crowded route leaves slowly | 81.1% | | Kept |
+| She gives up her standby too | 85.9% | | Kept. Alone it gave 79.5% |
+| Claims became [quick](claims.md), and notices stopped waiting | 81.0% | 81.5% | For another aim |
+| A relay's risk goes by the square of its fullness, and not the tenth power | 84.0% | 84.2% | Kept: Durban's relays take a share before the others are full |
+| A long run's notice waits for a reply again | 86.3% | 86.0% | Kept, but only where the client asks: otherwise receipts took 770 ms at p99 |
+| Every client gathers claims for long | 87.4% | 88.3% | No: it shows what quick claims cost |
+| Instead, a nearly full relay tells its circuits | 87.1% | 85.8% | Kept, although the simulator shows no gain. With the notice, real runs went from 84.1% to 85.4% |
+
+The square left `fenwater` as it was on two seeds, and cost it 0.1 to 0.4 points on a third, all `Busy`. In `fenwater-internet` it was within the noise on three.
+
+| Did not help | |
+|---|---|
+| Admitting up to 0.7 ms, with quicker tries | One or two points in the simulator. With real processes none, and nearly three times the Unproved. `surge-3x` fell from 12.6% to 11.4% |
+| Drawing by a steeper function of room; a risk that starts at 30% to 60% of full | Nothing, or a point less |
+| Shedding later, or crediting more for each circuit shed | One or two points less |
+| A wait after any failure on a crowded route; longer gathering for one who sped up | Under a point |
+
+**What is left** is the steady state. About a quarter of a full relay's packets are not payload: claims and notices, and the queries, plans and probes of some fifty circuits a second that are shed or stopped.
+
+With real processes on seed 7031, 85.4% is **still short** of 0.3.0's 87.7%, although the worst ten seconds went from 63% of what could be carried to 81%, against 0.3.0's 80%. That run was before notices waited only on request. One after it
+had 84.6% against 85.4% over the story's first 68 s, and then lost its cores to a compiler. In the simulator `surge-3x` went from 13.0% to 12.2% (scale 0.5, seed 14).
+
+### What each part is worth
+
+Each is removed alone, on seeds 7031 and 21, where the whole gave 86.3% and 85.7% in a run that was probably lucky: two builds either side gave 84.0% and 83.3%, and 87.1% and 83.1%.
+
+| Removed | 7031 | 21 |
+|---|---|---|
+| One refusal marks the whole plan as crowded | 82.7% | 81.6% |
+| The least wait between tries in a crowd | 82.8% | 82.1% |
+| Quiet after being shed | 83.9% | 81.8% |
+| Giving up the standby | 84.0% | 83.2% |
+| Slow catching up on a crowded route | 85.1% | 82.4% |
+| Passing a plan's first route over at random | 84.6% | 83.0% |
+| Tolerant circuits | 86.5% | 82.1% |
+| Avoiding a full relay for 3 s | 86.6% | 82.6% |
+| Holding room for circuits too new to show | 85.2% | 84.4% |
+| Weights for kinds of failure, in the debt | 86.9% | 83.1% |
+| Lifting the allowance when a relay is full | 85.8% | 84.3% |
+| Taking late probes on a crowded route for the crowd's | 86.1% | 84.1% |
+
+The first six cost something on both seeds. The last four are within the noise here, and are the ones to try deleting. On a later build, over three seeds, the weights gave 85.6% without and 85.8% with, and the last row 86.1% and 85.8%. None was deleted, since each also acts in `surge-3x` or after a death, where it was not measured.

@@ -94,3 +94,43 @@ In those bursts 0.4.0 proved 4,619 and 5,383 a second, and this 3,571 and 2,210.
 
 A 32-core machine of the generation before is overloaded by `deaths` (seed 7014) and `fenwater-meetable` (7015) at scale 1, which at first looked like a regression. Side by side there, 0.4.0 proved and saved
 1,855 and 12,123 a second, and this design 23,837 and 17,190.
+
+## An allowance that follows the queue
+
+**Problem.** The allowance above grew by the clock, whatever had cut it. So a lone batch that met a hiccup was paced for half a minute and refused, and a burst left most of a machine's room unused.
+
+Now a queue cuts the rate by its length, and adds to a *caution*: the time in which answers that meet no queue raise the rate e times. Each such answer takes a twentieth off the caution.
+Messages are refused only after a second queue. In the client's own test, 50 messages a second that meet a hiccup of 40, 100 or 300 ms are never refused, and wait no more after 1, 2 and 4 s.
+
+It was tuned with `lab sim --packets-per-s`, which puts every packet through one machine and does show the collapse. `storms` at scale 0.04 sends 14,900 packets a second when calm, and proves 1,000.
+Each row is one run, with the changes above it. Figures are hundreds proved in each second of the burst, and in the three after it.
+
+| On a machine of 40,000 packets a second | The burst | After | |
+|---|---|---|---|
+| As before | 2 5 11 11 14 16 17 19 19 31 | 8 10 10 | |
+| Cut and growth by the queue | 3 7 12 15 20 19 18 20 20 37 | 8 9 9 | At 25,000 it stayed at half its rate after the burst |
+| Fewer first cells for one who is ahead, and a floor under her usual rate | 9 11 13 18 19 19 23 26 21 30 | 7 9 9 | Kept, but for a lower threshold of speeding up |
+| The excess is refused for a second after she slows, and no longer | 7 11 16 22 22 24 27 26 28 39 | 8 10 9 | Kept. The backlog had kept the machine full, and then slow clients were refused |
+
+Against that last row, these made no difference that one run could show, and were left out: a debt for each late answer, pacing until the backlog is empty, a usual rate that is frozen while the allowance is in force, and a
+threshold of speeding up that falls with caution. Taking 2.5 ms for a queue and not 6 gave a tenth more, but was not kept, since any busy host would then slow a lone client. With debts of 2 s, and growth only for clients that had sped up, lossy links lost their
+probes, and the reply overhead's p99 in a small `fenwater-internet` went from 16 to 102 ms.
+
+**The roofline.** That machine has room for about 3,500 round trips a second, at eleven packets each, and the burst settles at 2,400 to 2,900.
+
+**The first second cannot be had.** In the burst's first 0.4 s, before any answer is overdue, 1,200 clients sent 1,600 messages: under two each. No client can tell two messages from chance, so a bound on her rise would either
+let them through or hold a tenth of a calm day's messages. It was not built. Those messages, and one query and one probe for most of them, are the queue of 1 to 2 s.
+
+**The lock was a wrong guess.** With every wait for the Earth's logbook timed, a run whose other cores were full for half a minute had three waits of over 2 ms at a worker, and the longest was 23 ms. The workers are themselves full at those times.
+
+**Cutting for a slow log** was tried again at scale 0.17, and the log still went 12 s without saving, since the lab runs it behind everything else.
+
+Real processes on 8 cores, seed 641, with the freeze and the burst close together. At scale 0.13 the four cores without a worker are about 70% busy when calm. At 0.17 they are 95% busy since claims became quick.
+
+| Scale 0.13, one run each | Back after the freeze | Proved a second in the burst, over the usual | Its lowest second, of its highest | Back after it | Longest gap in saving |
+|---|---|---|---|---|---|
+| As before | 2 s | 1.7 | 13% | 1 s | 2.6 s |
+| Following the queue | 3 s | 3.2 | 22% | 0 s | 7.6 s |
+
+The whole `storms` world on a new seed (7101), with the final build and those cores 70% to 80% busy, was back 0 s after the freeze, 3 s after the burst and 1 s after the directory's return. The burst proved 1.9 times the usual rate.
+Its lowest second was 21% of its highest, and 91% of its highest so far. The price of the higher rate is the log's: it went 20 s without saving, on cores that were full.
