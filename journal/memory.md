@@ -1,11 +1,90 @@
 # An hour's memory
 
-The aim is that no role's memory moves by more than 3% in an hour of `fenwater` at scale 1. Three roles still miss it.
+The aim is that no role's memory moves by more than 3% in an hour of `fenwater` at scale 1. Clients, the log and planners still rise by more, after two rounds of mends.
+Both rounds removed growth in what is in use. In clients, and probably in the log, most of what is left is free room that glibc's allocator cannot give back.
 
 Memory here is resident and private, so without code or the page cache, and is summed over a role's processes. Each figure is a mean of ten minutes, since a log replica
-swings by a quarter between saves. The first ten minutes fill the caches, and are left out of the comparison.
+swings between saves. The first ten minutes fill the caches, and are left out of the comparison.
 
-## What grew
+## The hour
+
+`bench/split.py --scale 1 --seed 8141 --duration-s 3600`, on ten hosts of 8 cores and three of 4, with a build from before this release's last changes. It proved and saved 25,612 round trips a second,
+76.8% of those offered. It sent 95 million, of which 26,133 were truly detoured, and every promise held. `bench/memory.py` read each host every 5 s or so. In MiB:
+
+| Minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 | Last against second | By the report's readings |
+|---|---|---|---|---|---|---|---|---|
+| Relays | 6,626 | 6,645 | 6,653 | 6,659 | 6,669 | 6,673 | +0.4% | +0.4% |
+| Clients | 1,244 | 1,328 | 1,347 | 1,362 | 1,386 | 1,392 | **+4.8%** | **+4.4%** |
+| Endpoints | 578 | 673 | 672 | 665 | 657 | 651 | −3.2% | −4.9% |
+| Log | 458 | 539 | 555 | 570 | 586 | 582 | **+8.1%** | **+4.7%** |
+| Planners | 152 | 157 | 159 | 161 | 164 | 165 | **+5.2%** | **+5.4%** |
+| Directory | 117 | 120 | 109 | 106 | 106 | 106 | −12% | −11% |
+
+The table flatters. In the 12th minute a log shard stopped answering for some seconds, unasked, and changed its leader. That left clients 4% larger, endpoints 14% and the log 17%, and so raised the
+figure that the last is set against. All three were level in the last quarter of an hour, which is too short to show a bound.
+
+The hour before the second round had seed 705, the same number of hosts, and no such step:
+
+| Last ten minutes | Relays | Clients | Endpoints | Log | Planners | Directory |
+|---|---|---|---|---|---|---|
+| MiB | 6,672 | 1,906 | 610 | 536 | 189 | 109 |
+| Against the second ten | +0.3% | +4.2% | +0.8% | +4.1%, or +6.0% read every 7 s | +7.4% | −11% |
+
+The builds differ in more than these mends. Above all, claims now gather for less time, so the log takes more runs.
+
+## What is left
+
+The running processes' heaps were read through `/proc`, and their chunks counted.
+
+| Role | What was found |
+|---|---|
+| Clients | From the 30th minute to the 44th, one process of 3,000 gained 1.0 MiB in use, and 4.1 MiB of holes. The rise began when every client renewed its contacts, and ended a quarter of an hour later. That the renewal caused it was not shown, and the shrinking of lists may make holes too. |
+| Log | A replica has 9 to 13 heaps, one for each of its threads at their most. They hold 23 to 70 MiB in use, and 27 to 79 MiB of holes, part of which stays resident. The deposed leader stayed at 95 MiB, beside followers of 70. Most of the later rise was in the new leader. |
+| Planners | Each gained 2.7 MiB with no step, until the 45th minute. Clients' links explain about a fifth, by arithmetic. The rest is unknown. |
+
+On one machine, at 12,500 receipts a second, a leader also rose from 130 to 170 MiB when it first indexed a segment, and stayed there. Followers rose by 6.
+
+The next thing to try is an allocator that keeps each size on pages of its own, in every role but relays. Fewer glibc heaps would be a smaller change. Neither was tried.
+A session must keep something for each circuit that had an Unproved round trip, so a client can never be quite flat: that is now about 3 bytes a minute.
+
+## The second round
+
+### Clients
+
+In the simulator, 300 clients ran for an hour in the full network, and each live allocation was put down to its caller. Bytes gained by one client, from the second ten minutes to the last:
+
+| What | Before | After | Mend |
+|---|---|---|---|
+| The list of circuits | 1,237 | 56 | A circuit takes over 2 kB, and the list stayed as long as its worst moment had made it. A client now shrinks its lists every 30 s. |
+| Counts of circuits that were left unstopped | 213 | 34 | An idle count is packed into 24 bytes. Rounding it up to whole round trips would be smaller, but would stop a rebuilt circuit early. |
+| Names of stopped circuits | 78 | 78 | |
+| All | 1,735 | 275 | |
+
+The hour's outcomes were the same with and without. That run also shrank the outbox's lists, which had not grown, and the client does not.
+
+Real processes grew where the simulator did not. After an overload, 600 clients held 8 MiB more than before, and one trim freed over 5. So `proxy` and the lab's clients now give back what is freed, as nodes do.
+
+### Planners
+
+The step of 3.5 MiB was the table of links. It took 3,392 KiB, and doubles past 57,344 entries. Surveyors measure 38,000 links at once, and clients add about 15 a second, each kept for half an hour.
+Each area now has a sorted row, which grows by a sixteenth, and the step is gone. A shorter life for clients' links would save more, but they are all that is known of the ways between volunteers.
+
+### The log
+
+`logbench` drove three builds side by side at 12,500 receipts a second. A follower's mean, in MiB:
+
+| | Minutes 5 to 10 | After one segment | After two |
+|---|---|---|---|
+| Before | 61.8 | 66.9 | 70.1 |
+| The heap is trimmed at uneven times | 63.5 | 69.3 | 70.0 |
+| And saved entries are purged twice a second, not once a save | 58.8 | 65.2 | 66.0 |
+
+The guess was that saves and trims, both every 10 s, drift past each other, so that for minutes a trim comes only when least is free. At 33,000 a second a follower's mean over 20 s did move
+between 73 and 82 MiB with that phase. In the table it explains 3 MiB at most, so it is not shown to be what raised one by 15 in the earlier hour.
+
+A reader of the open segment made the next one copy all its contexts. They now share all but the last 1,024, and a segment's are dropped once it is read by its index. No editor reads during the hour, and the gain was not measured.
+
+## The first round
 
 A run of 24 minutes on overloaded hosts showed endpoints up by 11% and planners by 7% in its second half, and still rising. heaptrack, attached to one process of each role, found the first two rows.
 
@@ -13,29 +92,8 @@ A run of 24 minutes on overloaded hosts showed endpoints up by 11% and planners 
 |---|---|
 | QUIC keeps a spare stream for each that a peer may open, and fills that pool one call at a time. At 1,024 for each landmark, a planner grew for as long as it ran here. | Landmarks get 32. |
 | Caches had a size but no age, so they filled with dead entries for hours: a planner's legs and refusals, and the contexts that an endpoint had sent. | `InUse` forgets what is idle. Smaller caches would fill sooner, but must be sized for each network. |
-| The allocator stayed at the size of the worst burst. | Endpoints and planners give back what is freed, as replicas did. Another allocator would cost each of 6,000 relays more, and was not tried. |
+| The allocator stayed at the size of the worst burst. | Endpoints and planners give back what is freed, as replicas did. |
 | A client kept about 200 bytes for each circuit that it had stopped. | It keeps an 8-byte name. |
 | A shard's table of contexts was built up again with each segment. | It keeps its room. |
 
 The first guess for the planner was its geometry alone, which was under two fifths of the growth.
-
-## The hour
-
-`bench/split.py --scale 1 --seed 705 --duration-s 3600`, on ten hosts of 8 cores and three of 4. It sent 92 million round trips, of which 26,407 were truly detoured, and every promise held. In MiB:
-
-| Minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 | Last against second |
-|---|---|---|---|---|---|---|---|
-| Relays | 6,631 | 6,651 | 6,658 | 6,664 | 6,668 | 6,672 | +0.3% |
-| Clients | 1,736 | 1,830 | 1,850 | 1,872 | 1,891 | 1,906 | **+4.2%** |
-| Endpoints | 579 | 605 | 600 | 610 | 608 | 610 | +0.8% |
-| Log | 484 | 515 | 513 | 517 | 520 | 536 | **+4.1%** |
-| Planners | 172 | 176 | 181 | 188 | 189 | 189 | **+7.4%** |
-| Directory | 119 | 122 | 108 | 107 | 108 | 109 | −11% |
-
-Those are the report's readings, once a minute. Readings every 7 s agree, but for the log, where they give **+6.0%**.
-
-| Role | What is left |
-|---|---|
-| Planners | All three stepped up by 3.5 MiB in the 26th minute, and were flat after. That fits one doubling of the table of links, which holds the last 30 minutes. It was not confirmed. |
-| Clients | Each gains 2.6 kB in 40 minutes, and the gain had not stopped. In the simulator under a quarter of such growth is the counts that a session must keep for circuits that had an Unproved round trip. The rest is spread over buffers and tables. |
-| Log | A follower of two shards rose from 130 to 145 MiB after the 35th minute. Its segments' contexts did not grow. The cause is unknown. |
