@@ -33,8 +33,6 @@ pub enum Note {
     Stamped(Reading),
     /// The exit has been warned that the endpoint may be dead.
     Warned,
-    /// This relay is nearly full, and asks the client to spare it what cells she can.
-    Filling,
 }
 
 /// The layers of one kind of cell.

@@ -23,8 +23,6 @@ pub enum Up {
     Contacts,
     /// Only on a circuit whose hello was an invitation's.
     Redeem(Redemption),
-    /// Comes just before a run, if packets are scarce on this circuit and she will probably soon send again.
-    Unhurried,
 }
 
 /// From the endpoint.
@@ -97,5 +95,8 @@ pub struct Claims {
     pub run: Run,
 }
 
-/// How long the notice that an [unhurried](Up::Unhurried) run is saved may wait for a reply, if the run rode on a request.
-pub const NOTICE_WAIT: Duration = Duration::from_millis(500);
+/// How long the notice that a run is saved may wait for a reply to ride on, if the run rode on a request. Several claims
+/// show a client who will soon send again, and does not wait for her receipts.
+pub fn notice_wait(run: &Run) -> Duration {
+    Duration::from_millis(if run.claims().len() >= 3 { 500 } else { 0 })
+}

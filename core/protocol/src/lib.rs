@@ -11,7 +11,7 @@ pub mod service;
 mod vouched;
 
 pub use contacts::{Bureau, Contact, Contacts, MixedContacts};
-pub use control::{Claims, Down, Lease, LeaseRequest, NOTICE_WAIT, Up};
+pub use control::{Claims, Down, Lease, LeaseRequest, Up, notice_wait};
 pub use hello::{Dismissal, Hello, Redemption, Rejection};
 pub use invitation::Invitation;
 pub use vouched::Vouched;

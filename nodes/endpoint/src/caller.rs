@@ -27,8 +27,6 @@ pub struct Caller {
     /// `None` if the circuit carries no payload.
     pub sender: Option<Sender>,
     pub link: LastLink,
-    /// Whether the notice of her next run may wait.
-    pub unhurried: bool,
     contexts: VecDeque<(Hash, Arc<Context>)>,
     /// Landmarks that it has said it relies on.
     landmarks: Vec<PublicKey>,
@@ -47,7 +45,6 @@ impl Caller {
             guest: view.roster.role(&greeting.key) == Some(&Role::Invitation) && !hello.carries_payload,
             sender: None,
             link: hello.link,
-            unhurried: false,
             contexts: VecDeque::new(),
             landmarks: Vec::new(),
             errands: Vec::new(),
@@ -109,16 +106,7 @@ mod tests {
     fn a_run_is_being_saved_only_while_its_errand_lasts_and_errands_are_bounded() {
         let (sender, contexts, landmarks, errands) = Default::default();
         let link = LastLink { exit: ([192, 0, 2, 1], 7400).into(), id: alibi_onion::LinkId(1) };
-        let mut caller = Caller {
-            key: PublicKey([1; 32]),
-            guest: false,
-            sender,
-            link,
-            unhurried: false,
-            contexts,
-            landmarks,
-            errands,
-        };
+        let mut caller = Caller { key: PublicKey([1; 32]), guest: false, sender, link, contexts, landmarks, errands };
         let (run, other) = (RunId([1; 16]), RunId([2; 16]));
         let saving = caller.errand(Some(run));
         assert!(caller.is_saving(run) && !caller.is_saving(other));

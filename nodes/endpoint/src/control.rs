@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_protocol::advice::{self, Feedback};
-use alibi_protocol::{Claims, Down, LeaseRequest, NOTICE_WAIT, Up};
+use alibi_protocol::{Claims, Down, LeaseRequest, Up};
 use alibi_records::receipts::{Context, Hop, NotSaved, Run};
 
 use crate::caller::Caller;
@@ -65,10 +65,6 @@ pub(crate) fn answer(
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(feedback)),
         Up::Claims(claims) => save(directory, caller, claims),
-        Up::Unhurried => {
-            caller.unhurried = true;
-            None
-        }
     }
 }
 
@@ -96,7 +92,6 @@ fn lease(
 
 fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Option<Answer> {
     let Claims { context, run } = claims;
-    let within = if std::mem::take(&mut caller.unhurried) { NOTICE_WAIT } else { Duration::ZERO };
     let id = run.id();
     // The first copy's answer is still to come, and the answers to a long outage's repeats would all leave at once.
     if caller.is_saving(id) {
@@ -112,7 +107,7 @@ fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Opti
     }
     let Some(context) = caller.context(&run.context) else { return refuse(NotSaved::NeedContext) };
     let Some(token) = caller.errand(Some(id)) else { return refuse(NotSaved::Busy) };
-    Some(Answer::Later(Question::Save { context, run }, within, token))
+    Some(Answer::Later(Question::Save { context, run }, Duration::ZERO, token))
 }
 
 fn later(caller: &mut Caller, within_ms: u16, question: Question) -> Option<Answer> {

@@ -12,7 +12,7 @@ use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_protocol::advice::Feedback;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList};
-use alibi_protocol::{Down, Rejection};
+use alibi_protocol::{Down, Rejection, notice_wait};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
@@ -249,7 +249,7 @@ impl Reception {
             }
             Answer::Later(question, within, _errand) => {
                 let within = match &question {
-                    Question::Save { .. } if self.last_request != Some((circuit, now)) => Duration::ZERO,
+                    Question::Save { run, .. } if self.last_request == Some((circuit, now)) => notice_wait(run),
                     _ => within,
                 };
                 Some(Errand::Ask(question, Waiting { circuit, due: due(within), _errand }))

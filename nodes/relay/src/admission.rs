@@ -2,7 +2,7 @@
 
 use alibi_base::Stamp;
 
-use alibi_protocol::advice::queue::{ADMIT_SHARES, ADMIT_WAIT_US, NEARLY_FULL, SHED_SHARES, load_for};
+use alibi_protocol::advice::queue::{ADMIT_SHARES, ADMIT_WAIT_US, SHED_SHARES, load_for};
 
 /// The same for a *tolerant* circuit, whose client says that it has ample slack.
 const TOLERANT_WAIT_US: f32 = 1_600.0;
@@ -102,12 +102,6 @@ impl Admission {
         shed
     }
 
-    /// Whether it was nearly full at the last call, and had the room to say so.
-    pub fn is_filling(&self) -> bool {
-        let limit = &self.limits[0];
-        self.rate > NEARLY_FULL * limit.full_load && !limit.is_over(0.25, self.rate)
-    }
-
     /// The packets a second that the relay is sending, which it reports when challenged.
     pub fn load(&mut self, now: Stamp) -> u32 {
         self.age(now);
@@ -152,16 +146,6 @@ mod tests {
     fn a_crowd_fills_a_relay_without_overloading_it() {
         let (peak, last) = crowd(false, |_| 8.0);
         assert!(peak < 800.0 && last > 500.0, "{peak} {last}");
-    }
-
-    #[test]
-    fn it_is_filling_near_its_limit_and_not_while_it_is_overrun() {
-        let is_filling = |gap_us: u64| {
-            let mut admission = Admission::new(1000);
-            (0..2_000).for_each(|packet| admission.sent(Stamp::default() + Duration::from_micros(packet * gap_us), 1));
-            admission.is_filling()
-        };
-        assert_eq!([5_000, 2_000, 1_000].map(is_filling), [false, true, false]);
     }
 
     #[test]

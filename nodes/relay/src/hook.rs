@@ -83,10 +83,6 @@ impl<H: Hook> Host for Hooked<'_, H> {
         self.uplink.sheds(now, circuits, tolerant)
     }
 
-    fn is_filling(&self) -> bool {
-        self.uplink.is_filling()
-    }
-
     fn passing(&mut self, cell: Passing<'_>) -> bool {
         self.hook.passing(self.uplink.now, cell)
     }

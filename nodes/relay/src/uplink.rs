@@ -130,10 +130,6 @@ impl Host for Uplink {
         self.shedding
     }
 
-    fn is_filling(&self) -> bool {
-        self.admission.is_filling()
-    }
-
     fn load(&mut self, _: Stamp) -> Load {
         self.meter();
         Load { packets_per_s: self.packets_per_s, circuits: 0, rise_us: self.rise_us }

@@ -30,7 +30,7 @@ use crate::{CLIENTS, Contender};
 const PORTS: u16 = 22_000;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// A little under what the log's benchmark finds for `fenwater`.
-const CLAIMS_A_RUN: f64 = 1.7;
+const CLAIMS_A_RUN: f64 = 2.7;
 /// Between the creates of one client, to stay under a relay's ration for one address.
 const CREATE_GAP: Duration = Duration::from_millis(1);
 

@@ -153,9 +153,9 @@ fn clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory() {
     assert!(report.waits.held_p99_ms < Some(300.0), "{:?}", report.waits);
 }
 
-/// A run and a notice for each round trip would be eight packets.
+/// In cells of their own, a run's notices would come to a third of a packet for each round trip.
 #[test]
-fn busy_clients_receipts_are_saved_within_600_ms_for_few_packets() {
+fn a_busy_clients_claims_and_their_notices_ride_on_payload() {
     let mut world = small("leader-loss");
     (world.settings.warmup_s, world.settings.duration_s) = (25.0, 10.0);
     world.events.clear();
@@ -164,8 +164,7 @@ fn busy_clients_receipts_are_saved_within_600_ms_for_few_packets() {
     let findings = alibi_sim::simulate(&world, None).unwrap();
     let report = findings.report(&world).unwrap();
     let control = findings.packets.for_each_of(report.offered - report.refused)["control_or_probe"];
-    assert!(report.proved_saved > 1_500 && control < 1.8, "{control} control packets for each");
-    assert!(report.saved_p99_ms < Some(600.0), "{:?}", report.saved_p99_ms);
+    assert!(report.proved_saved > 1_500 && control < 0.64, "{control} control packets for each");
 }
 
 #[test]

@@ -72,8 +72,6 @@ pub struct Prover {
     pub flights: HashMap<Trip, Flight>,
     pub cells_per_s: u32,
     pub choice: Choice,
-    /// Whether its plan or one of its relays has said that a relay is nearly full.
-    pub is_filling: bool,
     /// The circuit key of the endpoint's process, which is new at each start.
     pub process: CircuitKey,
     pub service: Service,
@@ -99,7 +97,6 @@ impl Prover {
             flights: HashMap::default(),
             cells_per_s,
             choice,
-            is_filling: choice.is_crowded(),
             process: nodes[RELAYS].circuit_key,
             service: Service::default(),
             slowness: Slowness::default(),

@@ -14,8 +14,8 @@ use alibi_records::receipts::NotSaved;
 use super::build::SET_UP_CELLS;
 use super::circuit::{Circuit, Role};
 use super::dial::{self, Call};
-use super::gathering::Chance;
 use super::lease::Needs;
+use super::outbox::Chance;
 use super::progress::Activity;
 use super::turn::{Turn, micros};
 use super::{Core, Phase};
@@ -101,7 +101,6 @@ impl Core {
                     self.queued(queue * (RELAYS as u32 + 1) / (hop as u32 + 1), turn.now);
                 }
             }
-            WireEvent::Filling => circuit.prover.iter_mut().for_each(|prover| prover.is_filling = true),
             WireEvent::Crowded { .. } if !circuit.is_chosen() => self.allowance.shed(turn),
             WireEvent::Crowded { hop } => self.leave(index, Left::Full { hop: hop as u8 }, turn),
             WireEvent::Control(bytes) => {
@@ -255,9 +254,7 @@ impl Core {
     /// Signs and sends the claims that are due. Returns whether any was sent.
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
-        let prover = control.and_then(|control| self.circuits[control].prover.as_ref());
-        let crowded = prover.is_some_and(|prover| prover.is_filling);
-        self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding, crowded }, turn);
+        self.outbox.sign(&self.profile.identity, Chance { idle, closing, riding }, turn);
         if closing && idle {
             self.close_session(turn);
         }

@@ -16,6 +16,7 @@ const MOST_ATTEMPTS: u8 = 3;
 /// An offer, or a later attempt at one.
 pub struct Attempt {
     pub offer: Offer,
+    pub offered: Stamp,
     /// When this attempt began to wait.
     pub since: Stamp,
     /// The same for every attempt at one offer.

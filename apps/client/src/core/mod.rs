@@ -13,7 +13,6 @@ mod control;
 mod counts;
 mod dial;
 mod flight;
-mod gathering;
 mod growth;
 mod health;
 mod knock;
@@ -294,7 +293,6 @@ impl Core {
     /// Takes the time that an answer spent in queues.
     fn queued(&mut self, queue: Duration, now: Stamp) {
         self.lateness.answered(queue, now);
-        self.outbox.gathering.queued(queue, now);
         self.allowance.answered(queue, now);
     }
 

@@ -1,4 +1,8 @@
 //! Claims that the log has not yet saved.
+//!
+//! A run in a cell of its own costs as many packets as a round trip. So a client that sends on without waiting for its
+//! receipts lets claims gather for as long as they are still saved in time, and puts them on a data cell if one leaves
+//! near the end of that. For any other they leave as soon as no reply is outstanding.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,17 +11,23 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_proof::{Reason, Verdict};
-use alibi_protocol::{Claims, NOTICE_WAIT, Up};
+use alibi_protocol::{Claims, Up, notice_wait};
 use alibi_records::receipts::{Claim, ClaimId, Context, MAX_CLAIMS, NotSaved, Run, RunId, Saved};
 
 use super::allowance::Allowance;
 use super::circuit::Circuit;
-use super::gathering::{Chance, Gathering};
 use super::turn::{Action, Turn};
 use crate::store::{Kept, Slot};
 
 /// The unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
+/// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip,
+/// so a shorter time costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
+const GATHER: Duration = Duration::from_millis(1_800);
+/// How long saving is expected to take, until it has been timed.
+const FIRST_SAVING: Duration = Duration::from_millis(300);
+/// Claims gather until this many offers in a row have each found every receipt saved.
+const AWAITED: u8 = 16;
 /// Runs that may await the log's answer at once; one only, while it does not answer.
 const WINDOW: usize = 8;
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
@@ -61,6 +71,8 @@ struct Draft {
     claims: Vec<Claim>,
     marks: Vec<Mark>,
     since: Stamp,
+    /// The longest that one of its offers waited before it left.
+    held: Duration,
 }
 
 struct Signed {
@@ -107,7 +119,6 @@ struct Flying {
     via: LinkId,
     left: Stamp,
     until: Stamp,
-    unhurried: bool,
 }
 
 pub struct Outbox {
@@ -122,7 +133,20 @@ pub struct Outbox {
     stalled_at: Stamp,
     /// Why the latest attempt came to nothing.
     trouble: NotSaved,
-    pub gathering: Gathering,
+    /// The time from a run's leaving to its notice. It rises faster than it falls.
+    saving: Option<Duration>,
+    /// The offers for which claims will still gather.
+    gathering: u8,
+}
+
+/// What lets claims go early.
+#[derive(Clone, Copy)]
+pub struct Chance {
+    /// No round trip is in flight or waiting.
+    pub idle: bool,
+    pub closing: bool,
+    /// A data cell is about to leave.
+    pub riding: bool,
 }
 
 impl Outbox {
@@ -138,7 +162,8 @@ impl Outbox {
             stalled_at: Stamp::default(),
             queued,
             flying: Vec::new(),
-            gathering: Gathering::default(),
+            saving: None,
+            gathering: 0,
             trouble: NotSaved::Unreachable,
         }
     }
@@ -161,17 +186,23 @@ impl Outbox {
         self.flying.iter().any(|flying| flying.via == via)
     }
 
-    /// The claim gathers from `since`: its reply, if it had one.
-    pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp) {
+    /// The claim gathers from `since`: its reply, if it had one. Its offer was `held` for so long before it left.
+    pub fn push(&mut self, context: &Arc<Sealed>, claim: Claim, mark: Mark, since: Stamp, held: Duration) {
         self.claims += 1;
         let has_room = |draft: &Draft| draft.context.hash == context.hash && draft.claims.len() < MAX_CLAIMS;
         match self.drafts.iter_mut().find(|draft| has_room(draft)) {
             Some(draft) => {
                 draft.claims.push(claim);
                 draft.marks.push(mark);
-                draft.since = draft.since.min(since);
+                (draft.since, draft.held) = (draft.since.min(since), draft.held.max(held));
             }
-            None => self.drafts.push(Draft { context: context.clone(), claims: vec![claim], marks: vec![mark], since }),
+            None => self.drafts.push(Draft {
+                context: context.clone(),
+                claims: vec![claim],
+                marks: vec![mark],
+                since,
+                held,
+            }),
         }
     }
 
@@ -212,16 +243,22 @@ impl Outbox {
     }
 
     pub fn offered(&mut self) {
-        self.gathering.offered(self.claims > 0);
+        self.gathering = if self.claims > 0 { AWAITED } else { self.gathering.saturating_sub(1) };
     }
 
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
         self.sign_doubted_anew(identity, turn);
-        let gather = self.gathering.time(Chance { crowded: chance.crowded || self.stalls > 1, ..chance }, turn.now);
+        let gather = match chance {
+            Chance { idle: true, closing, .. } if closing || self.gathering == 0 => Duration::ZERO,
+            Chance { riding: true, .. } => GATHER * 2 / 3,
+            _ => GATHER,
+        };
         // An Unproved round trip is what an editor most needs to see, and the machine may not last.
         let is_urgent = |draft: &Draft| draft.marks.iter().any(|mark| mark.counted);
         let is_due = |draft: &Draft, turn: &mut Turn| {
+            // An offer that waited has done its gathering, but a backlog's claims still share one run.
+            let gather = if chance.idle { gather.saturating_sub(draft.held) } else { gather };
             draft.claims.len() == MAX_CLAIMS || is_urgent(draft) || turn.reached(draft.since + gather)
         };
         while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
@@ -286,23 +323,18 @@ impl Outbox {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
                 run: signed.run.clone(),
             };
-            let unhurried = signed.run.claims().len() >= 3 && circuit.prover.as_ref().is_some_and(|it| it.is_filling);
-            if unhurried {
-                circuit.say(&Up::Unhurried, turn.now);
-            }
             if signed.rests_on_clocks() {
                 circuit.wire.send_timely(codec::encode(&Up::Claims(claims)), turn.now).ok();
             } else {
                 circuit.say(&Up::Claims(claims), turn.now);
             }
-            let usual = self.gathering.saving() + circuit.wire.timeout() + NOTICE_WAIT * u32::from(unhurried);
+            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + notice_wait(&signed.run);
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
                 signed: Signed { copies: signed.copies + 1, is_refused: false, ..signed },
                 via: circuit.id(),
                 left: turn.now,
                 until,
-                unhurried,
             });
         }
         self.flying.len() > before
@@ -324,11 +356,13 @@ impl Outbox {
 
     /// Takes the log's answer, and returns the run's context and claims unless they were settled before.
     pub fn saved(&mut self, saved: &Saved, turn: &mut Turn) -> Option<(Arc<Sealed>, Vec<Settled>)> {
-        // A notice that may have waited for a reply says nothing of the log's speed.
-        if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run())
-            && (self.stalls > 0 || !flying.unhurried)
-        {
-            self.gathering.saved((self.stalls == 0).then(|| turn.now.at_most_since(flying.left)), turn.now);
+        if let Some(flying) = self.flying.iter().find(|flying| flying.signed.id == saved.run()) {
+            // After a repeat, the answer may be to either.
+            let usual = self.saving.unwrap_or(FIRST_SAVING);
+            let took = if self.stalls > 0 { usual * 5 / 4 } else { turn.now.at_most_since(flying.left) };
+            let usual = self.saving.unwrap_or(took);
+            self.saving =
+                Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_ANSWER_WAIT));
         }
         let Signed { context, run, marks, .. } = self.forget(saved.run(), turn)?;
         self.trouble = NotSaved::Unreachable;

@@ -89,7 +89,8 @@ impl Core {
         let verdict = measured.map_or_else(Verdict::Unproved, |timings| prover.terms.judge(&timings, lease_age_ms));
         let claim = Claim { seq: id.seq, snapshot: under.snapshot, lease_age_ms, measured };
         let mark = Mark { id, tag, cells, counted: !verdict.is_proved() };
-        self.outbox.push(&prover.context, claim, mark, replied.unwrap_or(turn.now));
+        let held = first_payload.at_least_since(attempt.offered);
+        self.outbox.push(&prover.context, claim, mark, replied.unwrap_or(turn.now), held);
 
         let queue = measured.ok().map(|timings| prover.queue(&timings, &circuit.health.slack));
         let slack_us = measured.ok().and_then(|timings| prover.timed(timings, &mut circuit.health.slack));

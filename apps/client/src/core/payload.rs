@@ -35,7 +35,13 @@ impl Core {
                 // Behind one that is held it needs no turn, and a burst's turns would take much of the machine.
                 let is_held = self.allowance.holds_messages() && self.waiting.front().is_some_and(Attempt::is_message);
                 shared.offers += 1;
-                self.waiting.push_back(Attempt { offer, since: now, number: shared.offers, earlier: None });
+                self.waiting.push_back(Attempt {
+                    offer,
+                    offered: now,
+                    since: now,
+                    number: shared.offers,
+                    earlier: None,
+                });
                 self.outbox.offered();
                 self.backlog.offered();
                 self.refuse_excess(&mut Turn::new(now, shared));

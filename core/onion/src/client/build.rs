@@ -137,12 +137,6 @@ pub fn ending(depth: usize, note: Note) -> Option<Ending> {
     match note {
         Note::Refused(cause) => Some(Ending::Hop { hop: depth, cause }),
         Note::Rejected(cause) => Some(Ending::Hop { hop: depth + 1, cause }),
-        Note::Pass
-        | Note::Ping(_)
-        | Note::Reached
-        | Note::Crowded
-        | Note::Stamped(_)
-        | Note::Warned
-        | Note::Filling => None,
+        Note::Pass | Note::Ping(_) | Note::Reached | Note::Crowded | Note::Stamped(_) | Note::Warned => None,
     }
 }

@@ -58,8 +58,6 @@ pub enum Event {
     },
     /// The exit says that the endpoint may be dead. That is advice, like a pong.
     Warned,
-    /// A relay is nearly full. Each says so once at most, unless it is hostile.
-    Filling,
     Control(Vec<u8>),
     /// The first word of the endpoint's clock, or word that the client's own were stopped. It comes before
     /// the events of the cell that brought it.

@@ -385,9 +385,6 @@ impl ClientCircuit {
             let (_, sent) = self.pings[hop].sent.take_if(|(ours, _)| *ours == value)?;
             self.shared.events.push_back(Event::Pong { hop, rtt: now.at_most_since(sent) });
         }
-        if note == Note::Filling {
-            self.shared.events.push_back(Event::Filling);
-        }
         if note == Note::Crowded {
             self.shared.events.push_back(Event::Crowded { hop });
         }

@@ -51,7 +51,6 @@ pub struct Circuit {
     /// Whether a queue does it little harm, as with any circuit that has no payload to prove.
     tolerant: bool,
     warnings: u8,
-    told_of_filling: bool,
     /// Whether the client has been told that the endpoint may be dead, since it was last heard.
     told_of_endpoint: bool,
     /// The end of the grace that follows a warning.
@@ -85,7 +84,6 @@ impl Circuit {
             heard: now,
             tolerant: orders.tolerant || !orders.carries_payload,
             warnings: 0,
-            told_of_filling: !orders.carries_payload,
             told_of_endpoint: false,
             spared_until: now,
             building: Some(building.into()),
@@ -216,10 +214,6 @@ impl Circuit {
             match note {
                 Note::Pass if cx.now >= self.spared_until && cx.host.sheds(cx.now, cx.circuits, self.tolerant) => {
                     return self.shed(cx);
-                }
-                Note::Pass if !self.told_of_filling && cx.host.is_filling() => {
-                    self.told_of_filling = true;
-                    self.tell_client(cx.host, Note::Filling, 0);
                 }
                 Note::Pass => {}
                 Note::Ping(_) => return self.tell_client(cx.host, note, tag).map(|()| Fate::Lives),

@@ -38,11 +38,6 @@ pub trait Host {
         false
     }
 
-    /// Whether it is so nearly full that its clients should spare it what cells they can.
-    fn is_filling(&self) -> bool {
-        false
-    }
-
     /// Shows a cell that is being relayed, and says whether it goes on. With [`Relay::inject`], this gives a
     /// test all the power of someone who holds the relay's keys.
     fn passing(&mut self, _cell: Passing<'_>) -> bool {

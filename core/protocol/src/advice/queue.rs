@@ -2,8 +2,6 @@
 
 /// A relay admits circuits until a packet waits this long on average. Six such waits leave most proofs standing.
 pub const ADMIT_WAIT_US: f32 = 550.0;
-/// Of the load at which a relay stops admitting.
-pub const NEARLY_FULL: f32 = 0.7;
 /// The least and most shares of its capacity at which a relay stops admitting, and starts shedding.
 pub const ADMIT_SHARES: (f32, f32) = (0.2, 0.85);
 pub const SHED_SHARES: (f32, f32) = (0.35, 0.93);

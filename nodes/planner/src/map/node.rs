@@ -8,7 +8,7 @@ use super::places::{Ticks, ticks};
 use super::recent::Recent;
 use super::supply::Counted;
 use alibi_protocol::advice::RelayId;
-use alibi_protocol::advice::queue::{NEARLY_FULL, full_load, wait_us};
+use alibi_protocol::advice::queue::{full_load, wait_us};
 
 /// Lateness up to this much is taken for jitter.
 const NOISE_US: f32 = 300.0;
@@ -18,6 +18,8 @@ const TOLERATED_DELAY_US: f32 = 1_500.0;
 const AMPLE_SPARE: f32 = 4_000.0;
 /// A relay whose load should make packets wait this long is crowded.
 const CROWDED_US: f32 = 100.0;
+/// Of the load at which a relay stops admitting.
+const NEARLY_FULL: f32 = 0.7;
 /// The packets a second that a circuit usually adds.
 const CIRCUIT_LOAD: f32 = 10.0;
 /// A relay of ten times this capacity makes one round trip in a hundred late.

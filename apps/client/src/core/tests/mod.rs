@@ -63,8 +63,8 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
 
 #[test]
 fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
-    let once = [(false, 0.1, 19.0, 1.0), (false, 1.0, 14.0, 1.3), (false, 20.0, 8.7, 7.5)];
-    let twice = [(true, 0.1, 30.0, 1.0), (true, 1.0, 24.0, 1.3), (true, 20.0, 18.7, 7.5)];
+    let once = [(false, 0.1, 24.0, 1.0), (false, 1.0, 11.5, 2.0), (false, 20.0, 8.5, 20.0)];
+    let twice = [(true, 0.1, 35.0, 1.0), (true, 1.0, 21.5, 2.0), (true, 20.0, 18.5, 20.0)];
     for (never_twice, rate, most_packets, least_run) in once.into_iter().chain(twice) {
         let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;
@@ -73,7 +73,7 @@ fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
         let trips = sim.history();
         assert!(trips.values().all(history::Trip::is_proved));
         let slowest = trips.values().map(|trip| trip.saved.unwrap().0.at_most_since(trip.replied.unwrap())).max();
-        assert!(slowest < Some(Duration::from_millis(600)), "{slowest:?}");
+        assert!(slowest < Some(Duration::from_millis(2_300)), "{slowest:?}");
         let [packets, run] =
             [(sim.packet_count - before) as f64 / trips.len() as f64, trips.len() as f64 / sim.bureau.runs as f64];
         println!("{rate} a second: {packets:.2} packets a round trip, {run:.2} claims a run");

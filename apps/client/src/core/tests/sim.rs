@@ -42,9 +42,9 @@ pub fn berlin(serial: u64) -> Position {
     Position { serial, fixed: true, ..Position::exact(place("52.52,13.40"), address(CLIENT).ip()) }
 }
 
-/// Packets, each with the node that it is for and its tag, and whether their sender sheds, or is nearly full.
+/// Packets, each with the node that it is for and its tag, and whether their sender is a relay that sheds.
 #[derive(Default)]
-struct Sent(Vec<(usize, Vec<u8>, u64)>, bool, bool);
+struct Sent(Vec<(usize, Vec<u8>, u64)>, bool);
 
 impl Host for Sent {
     fn send(&mut self, packet: Outgoing<'_>) {
@@ -58,10 +58,6 @@ impl Host for Sent {
 
     fn sheds(&mut self, _: Stamp, _: usize, _: bool) -> bool {
         self.1
-    }
-
-    fn is_filling(&self) -> bool {
-        self.2
     }
 
     fn load(&mut self, _: Stamp) -> Load {
@@ -110,7 +106,6 @@ pub struct Sim {
     /// Whether each cell from the endpoint is followed by a false warning of its death.
     pub false_warnings: bool,
     pub sheds: bool,
-    pub filling: bool,
     relays: Vec<Relay>,
     endpoint: Endpoint<()>,
     in_flight: BTreeMap<(u64, u64), Packet>,
@@ -190,7 +185,6 @@ impl Sim {
             dead: BTreeSet::new(),
             false_warnings: false,
             sheds: false,
-            filling: false,
             in_flight: BTreeMap::new(),
             storing: None,
             wake: now,
@@ -274,7 +268,7 @@ impl Sim {
         if let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now.raw_ns) {
             let Packet { from, to, mut bytes, tag } = first.remove();
             let packet = Incoming { from: address(from), bytes: &mut bytes, tag };
-            let mut sent = Sent(Vec::new(), self.sheds, self.filling);
+            let mut sent = Sent(Vec::new(), self.sheds);
             match to {
                 CLIENT if now < self.stopped.1 => {
                     self.packet_count += 1;

@@ -126,18 +126,6 @@ fn one_that_is_shed_leaves_the_relays_alone_for_a_while_and_then_carries_on() {
 }
 
 #[test]
-fn relays_that_say_they_are_nearly_full_are_sent_fewer_claims() {
-    let [roomy, filling] = [false, true].map(|filling| {
-        let mut sim = usual(470);
-        sim.filling = filling;
-        let (start, packets) = (sim.now, sim.packet_count);
-        sim.load(60, USUAL_PER_S);
-        (sim.packet_count - packets) as f64 / sent_since(&sim, start).len() as f64
-    });
-    assert!(filling < roomy - 1.0, "{filling} {roomy}");
-}
-
-#[test]
 fn offers_that_piled_up_while_her_program_was_stopped_leave_little_faster_than_usual() {
     for seed in 450..460 {
         let mut sim = usual(seed);

@@ -21,7 +21,7 @@ const UNPROVED_SHARE: f64 = 0.02;
 const CLAIMS_A_CIRCUIT: f64 = 150.0;
 /// The claims that follow a run's first within this time share its signature. That gives runs a little shorter than the
 /// shipped client's.
-const GATHER_SECONDS: f64 = 0.3;
+const GATHER_SECONDS: f64 = 1.0;
 
 #[derive(Clone, Copy)]
 pub enum Mix {
