@@ -109,8 +109,9 @@ fn founders(at: Option<LogId>, members: &[Peer]) -> io::Result<Members> {
 
 fn open_empty(data: &Path) -> io::Result<Arc<Disk>> {
     let disk = Arc::new(Disk::open(data)?);
-    let has_log = Wal::peek(disk.clone(), None)?.term() > 0;
-    if has_log || disk.manifest().exists() || disk.files().read_dir()?.next().is_some() {
+    // The log comes last, since a running replica may remove a part of it meanwhile.
+    let has_files = disk.manifest().exists() || disk.files().read_dir()?.next().is_some();
+    if has_files || Wal::peek(disk.clone(), None)?.term() > 0 {
         return Err(io::Error::new(
             io::ErrorKind::AlreadyExists,
             format!("{} already holds a replica", data.display()),
