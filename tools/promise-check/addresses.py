@@ -31,7 +31,9 @@ def check(network: Network, findings: Findings) -> None:
     trace(network, f"join {invitation} --at {PLACE} --fixed --never WS", findings)
     findings.require(findings.counts["packets"], "the trace shows her packets", "")
     volunteers = [name for name in network.commands if name.startswith("volunteer")]
-    for down in [[], volunteers[2:], volunteers, ["endpoint-7400"], ["planner-7200"], DIRECTORY, SHARDS[0] + SHARDS[1]]:
+    bureau = ["endpoint-7400", "endpoint-7401"]
+    cooperative = [bureau[:1], bureau[1:], bureau, ["planner-7200"], DIRECTORY, SHARDS[0] + SHARDS[1]]
+    for down in [[], volunteers[2:], volunteers, *cooperative]:
         network.kill(*down)
         for command in COMMANDS:
             trace(network, command, findings)
@@ -42,7 +44,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--alibi", type=Path, default=Path("target/release/alibi"))
     options, findings = parser.parse_args(), Findings()
-    with trial.founded(options.alibi, Service) as network:
+    with trial.founded(options.alibi, Service, instances=2) as network:
         check(network, findings)
     return findings.conclude()
 

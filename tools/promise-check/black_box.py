@@ -252,6 +252,7 @@ def main() -> int:
     parser.add_argument("--alibi", type=Path, default=Path("target/release/alibi"))
     parser.add_argument("--seconds", type=float, default=180)
     parser.add_argument("--reporters", type=int, default=24)
+    parser.add_argument("--instances", type=int, default=1, help="of the bureau; if several, one fails in each round")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--restores", action="store_true", help="also give orders, and restore from older copies")
     options = parser.parse_args()
@@ -261,7 +262,7 @@ def main() -> int:
     service = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Service)
     threading.Thread(target=service.serve_forever, daemon=True).start()
     try:
-        network.found(service.server_address[1])
+        network.found(service.server_address[1], options.instances)
         return drive(network, options).conclude()
     finally:
         network.kill(*network.running)

@@ -78,8 +78,27 @@ class Faults:
                 network.replace_disk(leader, None)
         self.done[f"replica faults: {kind}"] += 1
 
+    def trouble_an_instance(self) -> None:
+        """Its clients are warned. After a stall it still runs what they sent, which must then have gone to no other."""
+        network = self.network
+        instances = [name for name in network.commands if name.startswith("endpoint")]
+        if len(instances) < 2:
+            return
+        name, kind = self.random.choice(instances), self.random.choice(["stalled", "restarted"])
+        if kind == "stalled":
+            network.pause(name)
+            time.sleep(self.random.choice([0.1, 0.5, 1, 3]))
+            network.resume(name)
+        else:
+            network.kill(name)
+            time.sleep(self.random.uniform(0, 2))
+            network.start(name)
+        self.done[f"faults: one of several instances {kind}"] += 1
+        time.sleep(1)
+
     def round(self) -> None:
         network, began = self.network, None
+        self.trouble_an_instance()
         if self.random.random() < 0.1:
             network.kill(*network.running)
             began = time.monotonic()

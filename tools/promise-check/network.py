@@ -53,14 +53,17 @@ class Network:
             raise RuntimeError(f"{arguments}: {ran.stderr}")
         return ran
 
-    def found(self, service_port: int) -> None:
+    def found(self, service_port: int, instances: int = 1) -> None:
         addresses = [[f"{self.ip}:{port_of(name)}" for name in group] for group in GROUPS]
+        bureau = "".join(
+            f'[[endpoint]]\nname = "paris"\naddress = "{self.ip}:{port}"\nplace = "{PLACE}"\n'
+            f'services.inbox = {{ address = "127.0.0.1:{service_port}" }}\n'
+            for port in range(7400, 7400 + instances)
+        )
         (self.folder / "layout.toml").write_text(
             f'name = "check"\ndirectory = {addresses[0]}\nlog_shards = {addresses[1:]}\n'
             f'planners = ["{self.ip}:7200"]\n'
-            f'[[landmark]]\nname = "tower"\naddress = "{self.ip}:7300"\nplace = "{PLACE}"\n'
-            f'[[endpoint]]\nname = "paris"\naddress = "{self.ip}:7400"\nplace = "{PLACE}"\n'
-            f'services.inbox = {{ address = "127.0.0.1:{service_port}" }}\n'
+            f'[[landmark]]\nname = "tower"\naddress = "{self.ip}:7300"\nplace = "{PLACE}"\n{bureau}'
         )
         self.run("init", "layout.toml", check=True)
         self.learn_homes()
@@ -100,6 +103,9 @@ class Network:
         for name in names:
             self.running[name].send_signal(signal.SIGSTOP)
 
+    def resume(self, name: str) -> None:
+        self.running[name].send_signal(signal.SIGCONT)
+
     def start(self, name: str) -> None:
         with (self.folder / f"{name}.log").open("ab") as log:
             command = [str(self.program), *self.commands[name]]
@@ -124,7 +130,7 @@ class Network:
         """Starts and resumes every node, and waits until no replica's disk counts as lost."""
         for name in self.commands:
             if name in self.running:
-                self.running[name].send_signal(signal.SIGCONT)
+                self.resume(name)
             else:
                 self.start(name)
         replicas = [name for name in self.commands if name.startswith(("directory", "log"))]

@@ -74,6 +74,7 @@ OUTAGES = [
     ),
     Outage("an instance is dead", "bureau_down", kills=[("bureau 1", "endpoint")]),
     Outage("an instance is cut off from the directory", "bureau_down", cuts=apart("bureau 1", "directory")),
+    Outage("the instances are cut off from each other", None, cuts=apart("bureau 1", "bureau 2")),
     Outage("an instance is cut off from the first shard", "cannot_save", cuts=apart("bureau 1", "log")),
     Outage(
         "a landmark is dead, and an instance restarts",

@@ -13,14 +13,14 @@ from network import Network
 
 
 @contextmanager
-def founded(alibi: Path, handler: type[socketserver.BaseRequestHandler]) -> Iterator[Network]:
+def founded(alibi: Path, handler: type[socketserver.BaseRequestHandler], instances: int = 1) -> Iterator[Network]:
     """`handler` is the bureau's service."""
     service = socketserver.ThreadingTCPServer(("127.0.0.1", 0), handler)
     threading.Thread(target=service.serve_forever, daemon=True).start()
     with tempfile.TemporaryDirectory() as folder:
         network = Network(alibi.resolve(), Path(folder))
         try:
-            network.found(service.server_address[1])
+            network.found(service.server_address[1], instances)
             yield network
         finally:
             network.kill(*network.running)
