@@ -4,17 +4,18 @@
 import argparse
 import itertools
 import json
+import multiprocessing
 import signal
 import socketserver
 import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from black_box import Send, Service, check, edit
-from findings import Findings
+from findings import Findings, Json
 from network import PLACE, VOLUNTEERS, Network, await_true, is_set
 from outages import FAULT_S, OUTAGES, STEP_S, Outage
 
@@ -134,6 +135,12 @@ def ask_status(network: Network, stop: threading.Event) -> list[tuple[float, set
     return [call.result() for call in calls]
 
 
+def edit_apart(network: Network, stop: threading.Event) -> tuple[dict[str, Json], Findings]:
+    """For a process of its own. Parsing an export beside the service and the reporters' timers holds them up for seconds."""
+    findings = Findings()
+    return edit(network, stop, findings, 60), findings
+
+
 def time_outages(
     sends: list[list[Send]], statuses: list[tuple[float, set[str]]], begins: float, findings: Findings
 ) -> None:
@@ -162,7 +169,7 @@ def time_outages(
 
 def watch(network: Network, begins: float) -> int:
     """Sends until SIGTERM."""
-    findings, stop = Findings(), threading.Event()
+    stop, spawn = threading.Event(), multiprocessing.get_context("spawn")
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     Service.slow_share, socketserver.ThreadingTCPServer.request_queue_size = 0, 256
     socketserver.ThreadingTCPServer.allow_reuse_address = True
@@ -171,13 +178,18 @@ def watch(network: Network, begins: float) -> int:
     await_true("all is well", lambda: f"{VOLUNTEERS} volunteer relays" in network.run("status").stdout)
     names = [f"reporter-{number}" for number in range(REPORTERS)]
     network.enrol(names)
-    with ThreadPoolExecutor(len(names) + 2) as pool:
+    with spawn.Manager() as manager, ProcessPoolExecutor(1, spawn) as apart, ThreadPoolExecutor(len(names) + 1) as pool:
+        sent = manager.Event()
         reporters = [pool.submit(report, network, name, stop) for name in names]
-        editor, statuses = pool.submit(edit, network, stop, findings, 60), pool.submit(ask_status, network, stop)
-        sends = [reporter.result() for reporter in reporters]
+        editor, statuses = apart.submit(edit_apart, network, sent), pool.submit(ask_status, network, stop)
+        try:
+            sends = [reporter.result() for reporter in reporters]
+        finally:
+            sent.set()
+        seen, findings = editor.result()
     time_outages(sends, statuses.result(), begins, findings)
     every = list(itertools.chain.from_iterable(sends))
-    check(network, names, every, [], editor.result(), findings)
+    check(network, names, every, [], seen, findings)
     return findings.conclude()
 
 
