@@ -526,3 +526,62 @@ After the mend, another reader repeated a shorter check on the release build, wi
 
 Real power losses, the eleven machines, `suspended.py` and `addresses.py` were not repeated. The client's test of an outage no longer asks for few runs, which was the joining, and now asks that no run on disk is replaced.
 That reader found it as strict for what remains.
+
+## The second check of 0.5.0
+
+It followed the warnings, the new allowance, the packed counts and the purges between saves, with seeds from 13001, on virtual machines of 1 to 8 cores. None of P1 to P6 broke, and no request ran twice.
+The last build is `2f4bd16`. It differs from `6d28842` in letting claims gather for longer again, and in one mend below. `b1f64d2` is a development build from a little before.
+
+| Build | Run | Record |
+|---|---|---|
+| `2f4bd16` | One shard on three hosts, 8,000 round trips a second; 7 real power losses, 4 of them of all three, and two hosts away for 20 s | 1,299,723 told saved, none lost |
+| | `hostile` and `deaths` at scale 0.02 | 108,615 told saved, 1,181 detoured |
+| | 25 simulated minutes of `hostile`, with 60 clients on lossy links | 32,385 told saved. 149 counts rose after being idle long enough to be packed, and 103 of those circuits had a fourth Unproved. |
+| | The search | 19 worlds, 1,937,430 sent, 171,729 detoured |
+| | The black box with three instances, of which one stalled or restarted 13 times; `addresses.py`; `cut_short.py` | 3,981 sends and 39 faults of replicas; 632 packets, all to volunteers; 2 resets |
+| `6d28842` | The same power losses | 1,336,738 told saved, none lost |
+| | Eleven machines, twice | 112,409 sends |
+| `b1f64d2` | `replicas`, `hostile`, `deaths` and `clients`; the long `hostile` | 185,720 and 29,380 told saved |
+| | A replica is paused, cut off, dead, old or empty across purges, and another then fails | 1,013,971 told saved. A first run, on cores so overloaded that it saved nothing for 87 s, lost none of its 100,302. |
+| | The search; the black box twice; `stand_ins.py` | 40 worlds; 9,303 sends; 15 shards stopped |
+
+The second reference checker passed the 125,974 Proved receipts of the last build's three worlds, and those of the first build's five.
+
+| Outage, on `6d28842` | Cost | First run |
+|---|---|---|
+| The log's leader is cut off from the bureau, both ways or either one; or from the directory | 0.4 to 1.2 s | 0.6 to 1.2 s |
+| It does not hear its group; its group does not hear it | 2.2 s; 1.2 s | 2.2 s; 2.2 s |
+| It is cut off from two followers, or a follower from all | 0.3 s | 0.3 s |
+| One of five replicas is dead, and two restart in turn | 2.3 s | 1.3 s |
+| A whole shard is down | 1.6 s | 2.2 s |
+| The directory's leader is cut off from the bureau; an instance from a shard | 0.4 s; 0.2 s | 0.9 s; 1.5 s |
+| An instance is dead; restarts while a landmark is dead | 1.1 s; 0.7 s | 1.1 s; 0.7 s |
+| An instance is cut off from the directory | 2.0 s | 2.1 s |
+| The instances are cut off from each other, and each warns the other's clients | 0.2 s | **3.1 s** |
+| An instance's date, or the reporters', leaps 20 times | 0.3 s; 0.4 s, and 34 sends were not Proved | 0.2 s; 2.8 s, and 50 |
+| A leader's host loses power; an instance's; all ten do, and are started 2 s later | Not run | Under 1.5 s; 2.0 s; 5.1 s |
+
+The first run failed its limit of 3 s, by a fault of `hosts.py`. Once a minute it parsed an export in the process that is also the service and the timer. With no outage the slowest send took 2.39 s during
+that, and 0.18 s during the same audit unparsed. The editor now has a process of its own, and the limits are unchanged. Another reader checked that change.
+
+### What it found
+
+- **A misplaced anchor could outlast its only witness.** A new rule excused a time that came too soon if most later answers were 1 ms longer. With an anchor 66 km off and 2 or 4 ms of jitter, the witness went
+  alone in 36 of 400 runs, and the anchor was caught in 294, where the old rule caught 335. Now any answer that bears the time out convicts, which gave 4 and 340.
+- **Formatting a running replica's folder could fail with the wrong error**, and so fail a test at random. It was refused all the same. That is mended.
+- **A warning shows more than the documents said.** [The promises](../docs/promises.md#who-learns-what) now list it.
+- **The black box had one instance**, so none of its clients was ever warned. It now takes several.
+
+Not checked on the last build: the eleven machines, old and empty disks under a world's load, restores, the proxy, revocation and suspension. Not at all: a landmark's longer routes, and purges driven by bytes
+at the shipped sizes. The replica crate's `faults` has those at small sizes, and passed with seed 13001 but for the wrong error above.
+
+### Changed tests
+
+These were read, not run. None was removed, and the judge is unchanged.
+
+| Change | Verdict |
+|---|---|
+| A client that speeds up into a queue keeps under three times her usual rate for 3 s, where it was 9 | Looser, since the allowance is now meant to come back sooner. Nothing bounds the other 6 s. |
+| A refused client may ask 11 times in ten minutes, where it was 9 | Looser, since those waits now only double. A new test bounds them from the other side. |
+| One that stays fast is allowed all of it in 15 s, not 30; commands are timed before an instance knows that it is cut off; clients leave it before their leases end | Stricter |
+| Fixtures of the client's simulator, the endpoint's callers and the planner's supply | As strict |
