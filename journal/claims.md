@@ -11,7 +11,7 @@ and once packets are late, circuits are rebuilt, which takes more. Both designs 
 | While they are still saved in 480 ms; 2 s on a crowded route | 5c5b5b6 | 15,463 | 524,000 | 1,049 µs | 11 s | 28 s |
 | 2 s, unless somebody waits for the receipt | | 27,835 | 378,000 | 475 µs | 4.5 ms | 2.3 s |
 
-The second was chosen for 0.4.0, and [a fourth](#a-fourth-design-quick-until-packets-are-scarce) has replaced it. Nobody waited for the receipts that it delayed: a lone `send`, a closing session, a caller who awaits
+The second was chosen, and is the one client everywhere. Nobody waits for the receipts that it delays: a lone `send`, a closing session, a caller who awaits
 each receipt and an Unproved round trip all leave at once. A client that is killed loses up to 2 s of unsigned claims, where it lost half a second; its
 session shows as unclosed either way. A dead shard is noticed later, so its patience fell from 3 s to 2.6, and the gather was then cut to 1.8 s, so that she moves within 4 s.
 
@@ -40,6 +40,7 @@ In the third design the endpoint also lets every notice wait for a reply to ride
 | 0.9 | 0.9 | 14.5 | 1,020 | 2,023 |
 
 So 600 ms takes 19% more packets than 1.8 s of gathering, which has only 5 to 13% of the CPU to spare. At the same p99, a waiting notice gains 0.5 packets at 2 s, and next to nothing near 600 ms.
+Since then, only the notices of busy clients wait.
 
 **The cause is that most clients send seldom.** In that run's history, take a client who knew the future, rode on every data cell that left in time, and
 covered as many claims as she could with each other cell. To be told within 600 ms she would still need 0.32 cells of her own each way for a round trip, or 2.6 packets, where the 0.2 s row
@@ -47,7 +48,7 @@ spends about 4 on claims and notices. So even that schedule would leave two fift
 
 ## A fourth design: quick until packets are scarce
 
-The curve above gave every client one gathering time, so the farthest set the p99 and the nearest paid for it. Counting each cell's reason in the simulator showed what is paid, for each cell of payload:
+It is in commit 6d28842, and [was taken out again](#why-it-was-taken-out). The curve above gave every client one gathering time, so the farthest set the p99 and the nearest paid for it. Counting each cell's reason in the simulator showed what is paid, for each cell of payload:
 
 | Cells of their own | Gathering 1.8 s | By each client's own deadline |
 |---|---|---|
@@ -57,7 +58,7 @@ The curve above gave every client one gathering time, so the farthest set the p9
 | Leases, pings, probes and plans | 0.13 | 0.13 |
 | Claims for each signature | 3.1 | 1.9 |
 
-Now a run leaves when the client's own measured time to save would make it late. `fenwater` at scale 0.05 on seed 7, one run each; the packets are control packets for each round trip, of about 14 in all:
+In this design a run leaves when the client's own measured time to save would make it late. `fenwater` at scale 0.05 on seed 7, one run each; the packets are control packets for each round trip, of about 14 in all:
 
 | Aim in ms | Rides on a data cell after | Notices wait | Packets | p99 in ms |
 |---|---|---|---|---|
@@ -70,9 +71,9 @@ Now a run leaves when the client's own measured time to save would make it late.
 | 570 | Half | 0.2 s | 5.18 | 594 |
 
 So the deadline costs 2.1 packets where one time for all cost 2.9, and the client who knew the future would still need about 1 more than before. Riding early is a loss, since that request's own claim then needs another
-run. Waiting notices gained nothing and were deleted. On four worlds at scale 0.3 the share moved by 0.0 to +0.2 points, and the p99 was 561 ms in each.
+run. Waiting notices gained nothing at this pace. On four worlds at scale 0.3 the share moved by 0.0 to +0.2 points, and the p99 was 561 ms in each.
 
-Claims still gather for 1.8 s where those packets would cost proofs. Each cause was tried by itself:
+Claims still gathered for 1.8 s where those packets would cost proofs. Each cause was tried by itself:
 
 | Cause of thrift | What it gains | What it costs | |
 |---|---|---|---|
@@ -84,7 +85,25 @@ Claims still gather for 1.8 s where those packets would cost proofs. Each cause 
 **The price.** The log checks 1.7 times as many signatures, and a receipt takes 56 to 63 bytes in place of 40 to 47. And a machine that could only just carry the lab's whole network no longer can. A 32-core one, two generations old,
 ran `fenwater` at scale 1 in the development profile. Always gathering for 1.8 s, it proved 27,213, 27,384, 20,646 and 9,575 a second in four runs. With quick claims it proved 23,493, 19,525, 19,154 and 9,641. The lowest of each had a host that withheld time.
 There the clients, endpoints and log share 14 cores, and the log gets none when they are full. Thrift comes only after the queue, and the back-offs that the queue has caused outlast it.
-The quick design was chosen all the same: a real network's relays and clients have processors of their own, and `fenwater-internet` sends far fewer packets than any of these machines can carry.
+It was first chosen all the same, on the guess that newer machines had the room. In a crowd it was then helped by [two more messages](shedding.md#the-shed-had-the-rest-shed).
 
 Three tests failed on the way, and each showed an older fault that the new timing had only uncovered. Two runs that were late for one cause counted as two stalls. The standby took over after the other circuit's time-out, which the
 queue itself had lengthened. And a queue at the endpoint was charged to the budget once for each circuit, so that she refused offers for 26 s after it had gone.
+Those mends stay.
+
+### Why it was taken out
+
+With real processes it met 600 ms once: 586 ms at scale 0.15. At scale 1 it never did, since some queue always came back, and it cost proofs. These are release builds.
+
+| | Quick | Gathering for 1.8 s |
+|---|---|---|
+| `fenwater` on one 32-core machine, seed 8101: Proved and saved a second | 26,141 | 27,720 |
+| Reply to saved at p99 | 2,146 ms | 2,212 ms |
+| CPU a round trip | 546 µs | 489 µs |
+| `fenwater-meetable` there, seed 8115 | 21,497 | 28,039 |
+| `fenwater-internet` there, seed 8111: reply to saved at p99 | 2,130 ms | 2,376 ms |
+| An hour of `fenwater` on 13 hosts: reply to saved at p50 and p99 | 541 and 1,925 ms | |
+| The log against etcd; the quick figures are in the development profile | 9.7 and 10.8 times | 15.4 to 16.4 |
+
+That machine's speed was the wrong guess. It took 8 µs for a relay's packet when the design was chosen, and 15 to 17 two hours later, with the same code. So the median was halved and the p99 was not, for a seventh more packets.
+The lab runs the log and the planners behind everything else. At ordinary priority, three runs on the older machine proved 25,186, 27,471 and 19,511, against 19,366, 21,771 and 27,073: no clear gain, although receipts no longer waited half a minute. That was left as it is.

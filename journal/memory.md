@@ -30,7 +30,7 @@ The hour before the second round had seed 705, the same number of hosts, and no 
 | MiB | 6,672 | 1,906 | 610 | 536 | 189 | 109 |
 | Against the second ten | +0.3% | +4.2% | +0.8% | +4.1%, or +6.0% read every 7 s | +7.4% | −11% |
 
-The builds differ in more than these mends. Above all, claims now gather for less time, so the log takes more runs.
+The builds differ in more than these mends. Above all, that one had [quick claims](claims.md#why-it-was-taken-out), so its log took more runs.
 
 ## What is left
 

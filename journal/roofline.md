@@ -1,10 +1,10 @@
 # How far a round trip's CPU is from its floor
 
-**Problem.** [Quick claims](claims.md#a-fourth-design-quick-until-packets-are-scarce) add a seventh to the packets, and slower machines have no such room. What could be taken back?
+**Problem.** [Quick claims](claims.md#a-fourth-design-quick-until-packets-are-scarce) would add a seventh to the packets, and slower machines have no such room. What could be taken back?
 
 ## The floor
 
-A profile of all 32 cores in `fenwater` at scale 1, seed 8001, with a release build on the newest kind of machine, before quick claims. The machine has no hardware counters, so it samples by the clock.
+A profile of all 32 cores in `fenwater` at scale 1, seed 8001, with a release build on the newest kind of machine, when its host was quiet. Two hours later the same work took 1.6 times as long. The machine has no hardware counters, so it samples by the clock.
 The floor is the time in the kernel and in cryptography, which only fewer packets or weaker promises could lower.
 
 | For each round trip | µs | Kernel | Cryptography | Floor, µs | Times the floor |
@@ -19,7 +19,7 @@ Arithmetic is not the limit: three AES-GCM calls take 0.9 µs, and a relay's pac
 Six thousand processes and 30,000 clients' state, 8 GB in all, share caches of a few dozen megabytes, so nearly every packet finds its circuit cold. No function of the program has over 6% of its role,
 but for those that hold a system call.
 
-The packets have a floor too. Of about 15.6 for each round trip, 8.2 are payload and 1.1 are never-twice's timed exchanges. Claims and notices take 3.7, where a client who knew the future would need 2.6, and the survey and calls about 1.
+The packets have a floor too. Of about 13.5 for each round trip, 8.2 are payload and 1.1 are never-twice's timed exchanges. Claims and notices take 1.7, trailers 0.7, and the survey and calls about 1.
 
 ## What was tried
 
@@ -38,5 +38,5 @@ So local changes give back one or two per cent each, and the 1.8 times stands. M
 Not built:
 
 - **Laying the relay's hot code on fewer pages.** Its small functions have about 8% of its time, so under 3% of the whole. It needs profile-guided builds, which `cargo install` cannot make.
-- **Letting trailers wait for a reply.** They are 0.7 packets, but a claim that must leave within 0.4 s leaves them no time to wait.
+- **Letting trailers wait for a reply.** [That once saved](ends-speed.md#counting-packets) most of their packets, but it delays the verdict that can stop a circuit.
 - **Polling in place of sleeping.** It would halve the kernel's part, and take a whole core from every volunteer.

@@ -272,7 +272,8 @@ The square left `fenwater` as it was on two seeds, and cost it 0.1 to 0.4 points
 
 **What is left** is the steady state. About a quarter of a full relay's packets are not payload: claims and notices, and the queries, plans and probes of some fifty circuits a second that are shed or stopped.
 
-With real processes on seed 7031, 85.4% is **still short** of 0.3.0's 87.7%, although the worst ten seconds went from 63% of what could be carried to 81%, against 0.3.0's 80%. That run was before notices waited only on request. One after it
+With real processes on seed 7031, 85.4% is **still short** of 0.3.0's 87.7%, although the worst ten seconds went from 63% of what could be carried to 81%, against 0.3.0's 80%. Quick claims, and both messages that softened them, were [then taken out](claims.md#why-it-was-taken-out). On two new seeds and 32 cores the story then proved 92.5% and 95.6%, against 0.3.0's 90.0% and 85.7%.
+The 85.4% was before notices waited only on request. One after it
 had 84.6% against 85.4% over the story's first 68 s, and then lost its cores to a compiler. In the simulator `surge-3x` went from 13.0% to 12.2% (scale 0.5, seed 14).
 
 ### What each part is worth

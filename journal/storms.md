@@ -134,3 +134,17 @@ Real processes on 8 cores, seed 641, with the freeze and the burst close togethe
 
 The whole `storms` world on a new seed (7101), with the final build and those cores 70% to 80% busy, was back 0 s after the freeze, 3 s after the burst and 1 s after the directory's return. The burst proved 1.9 times the usual rate.
 Its lowest second was 21% of its highest, and 91% of its highest so far. The price of the higher rate is the log's: it went 20 s without saving, on cores that were full.
+
+## A machine that stays full
+
+A 32-core machine whose host was busy ran these at scale 1, in release builds, one run each. Its Earth's cores were three quarters full before any fault.
+
+| Proved and saved a second | d844382, before the allowance followed the queue | With that, the quicker failover and quick claims | The same without quick claims |
+|---|---|---|---|
+| `deaths`, seed 8114 | 21,489 | 15,581 | 6,682 |
+| Reply to saved at p99 | 30 s | 123 s | 132 s |
+| `fenwater-meetable`, seed 8115 | 34,862 | 21,497 | 28,039 |
+
+All three were overloaded by `deaths`, but only the first got over it between faults. **So this is probably a regression, and it is not mended.** The runs were not bisected, and the machine's speed varied.
+The guess is that an allowance which finds all the room leaves none for a log that runs last. A third of the last run's offers were sent and still unsaved at its end, and two thirds of its packets were not payload.
+Overdue notices make circuits seem silent, which brings probes. The shorter time-outs after a death are the other suspect. `lab sim --packets-per-s` could tell the two apart, but it has no log that starves.
