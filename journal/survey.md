@@ -29,9 +29,9 @@ operator enrols it again, and it is the only choice that cannot keep the wrong o
 
 That rule let one hiccup cost a bureau. In the simulator's `hostile` at scale 0.05, seed 1, landmarks that are not steady have their clocks stopped for a few milliseconds. Two of them timed a bureau too soon, once each, and
 took Berlin and Nairobi with them for good: 67.3% of offers proved. Now the surveyor asks that anchor again each second while it waits. A misplaced anchor keeps answering about as soon, even if jitter lifts it just over the limit,
-and a stopped clock does not come again. So if all of those answers take over 1 ms longer, a surveyor that is not steady goes alone. That world then proves 81.4%, and keeps its bureaus.
-At first a majority of them was enough. The independent check then put an anchor 66 km off, behind 2 to 4 ms of jitter. Of 400 runs the old rule caught it in 335, the majority in 294, and this rule in 340.
-Its witness went alone in 0, 36 and 4 of them.
+and a stopped clock does not come again. So if all of those answers take over 1 ms longer, a surveyor that is not steady goes alone.
+At first a majority of them was enough, and that world then proved 81.4% and kept its bureaus. But the independent check then put an anchor 66 km off, behind 2 to 4 ms of jitter. Of 400 runs the old rule caught it in 335, the majority in 294, and this rule in 340.
+Its witness went alone in 0, 36 and 4 of them. The price is that a second stop within those seconds convicts. That world stops each such clock over twice a second, so it **still loses a bureau**, and proves 68.3%.
 Letting no such surveyor accuse anybody would be simpler. But once it had withdrawn, a moved anchor would forget its own side of the conflict, and stay.
 
 A test on virtual time holds each of these cases. What the survey missed is in [moved-anchors](moved-anchors.md).
