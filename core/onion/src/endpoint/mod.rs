@@ -26,6 +26,9 @@ use crate::{
     keys,
 };
 
+/// How often a circuit that waits for the endpoint's place to be confirmed is looked at.
+const HELD_LOOK: Duration = Duration::from_millis(200);
+
 /// Names a circuit in one table. It is never used again, so a late reply cannot reach another client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Handle(pub u64);
@@ -136,8 +139,8 @@ impl<T> Endpoint<T> {
         }
     }
 
-    /// Says whether the endpoint's place is confirmed, and gives its [`Load::rise_us`]. While it is not, it ignores
-    /// every circuit that could carry payload, and the others carry on.
+    /// Says whether the endpoint's place is confirmed, and gives its [`Load::rise_us`]. While it is not, it neither
+    /// hears nor sends on any circuit that could carry payload, and the others carry on.
     pub fn stand(&mut self, in_place: bool, rise_us: u32) {
         (self.in_place, self.rise_us) = (in_place, rise_us);
     }
@@ -289,10 +292,13 @@ impl<T> Endpoint<T> {
             return;
         }
         self.buffered_bytes -= entry.circuit.buffered_bytes();
-        entry.circuit.transmit(now, &mut self.gate.rng, out);
+        let is_held = !self.in_place && entry.circuit.carries_payload();
+        if !is_held {
+            entry.circuit.transmit(now, &mut self.gate.rng, out);
+        }
         self.buffered_bytes += entry.circuit.buffered_bytes();
         entry.touched = false;
-        let deadline = entry.circuit.deadline();
+        let deadline = if is_held { now + HELD_LOOK } else { entry.circuit.deadline() };
         if deadline < entry.timer || entry.timer <= now {
             self.timers.remove(&(std::mem::replace(&mut entry.timer, deadline), handle));
             self.timers.insert((deadline, handle));

@@ -98,6 +98,21 @@ fn an_endpoint_in_doubt_of_its_place_takes_control_messages_and_no_payload() {
 }
 
 #[test]
+fn a_reply_that_is_owed_does_not_leave_an_endpoint_while_its_place_is_in_doubt() {
+    let mut net = Network::open(12, false);
+    net.service_time = ms(300);
+    let trip = net.send(request(400, 400), 1);
+    net.run(ms(200));
+    net.endpoint.stand(false, 0);
+    net.log.clear();
+    net.run(ms(400));
+    assert_eq!((net.served.len(), net.sent_by(ENDPOINT)), (1, 0));
+    net.endpoint.stand(true, 0);
+    net.run(ms(400));
+    assert!(net.reply(trip).is_some());
+}
+
+#[test]
 fn only_an_exit_passes_a_warning_on_and_only_once_for_each_cell_of_its_client() {
     let mut net = Network::open(5, false);
     for _ in 0..2 {
