@@ -84,6 +84,19 @@ fn a_directory_leader_that_the_bureau_cannot_reach_still_enrols_reporters() {
 }
 
 #[test]
+fn nodes_register_although_their_nearest_directory_replica_is_cut_off() {
+    let (mut network, switch) = start();
+    let leader = leader(&network, 0);
+    let nearest = DIRECTORY_PORTS.into_iter().find(|port| *port != leader).unwrap();
+    // Each replica's registry is on the next port.
+    DIRECTORY_PORTS.into_iter().filter(|port| *port != nearest).for_each(|port| switch.delay(port + 1, 100));
+    switch.cut(&[nearest], &DIRECTORY_PORTS);
+    switch.cut(&DIRECTORY_PORTS, &[nearest]);
+    network.start_volunteer(VOLUNTEERS);
+    network.run(&["relay", "status", "--home", &format!("volunteer-{VOLUNTEERS}"), "--wait", "40"]).ok();
+}
+
+#[test]
 fn status_names_a_follower_that_is_cut_off_or_lagging_and_a_bureau_that_cannot_save() {
     let (network, switch) = start();
     let leader = leader(&network, 1);

@@ -194,6 +194,8 @@ pub struct Registrar {
     identity: Identity,
     descriptor: Descriptor,
     registries: Vec<SocketAddr>,
+    /// Those that were sent the registration, and have given no standing.
+    tried: Vec<SocketAddr>,
     nonce: u64,
     due: Stamp,
     asked: Stamp,
@@ -223,6 +225,7 @@ impl Registrar {
             identity,
             descriptor,
             registries,
+            tried: Vec::new(),
             nonce,
             due,
             asked: due,
@@ -265,7 +268,8 @@ impl Registrar {
         self.standing
     }
 
-    /// The datagrams that are due. Every replica is asked, and the first to answer gets the registration.
+    /// The datagrams that are due. The first replica to answer gets the registration. If no standing comes of it, that
+    /// replica is passed over until the others have had their turns.
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Vec<u8>)> {
         if now < self.due {
             return Vec::new();
@@ -277,11 +281,15 @@ impl Registrar {
             self.due = now + HOLD_POLL;
             return Vec::new();
         }
+        if self.asking || self.tried.len() == self.registries.len() {
+            self.tried.clear();
+        }
         (self.settled, self.asking, self.asked) = (None, true, now);
         self.due = now + self.jittered(self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
         let ask = Request { nonce: self.nonce, registration: None }.encode();
-        self.registries.iter().map(|registry| (*registry, ask.clone())).collect()
+        let untried = self.registries.iter().filter(|registry| !self.tried.contains(registry));
+        untried.map(|registry| (*registry, ask.clone())).collect()
     }
 
     /// Whether a datagram from this address belongs to [`Self::handle`].
@@ -290,10 +298,11 @@ impl Registrar {
     }
 
     /// Takes a registry's datagram, and returns any to send back to it.
-    pub fn handle(&mut self, bytes: &[u8], now: Stamp) -> Option<Vec<u8>> {
+    pub fn handle(&mut self, from: SocketAddr, bytes: &[u8], now: Stamp) -> Option<Vec<u8>> {
         match codec::decode(bytes).ok()? {
-            Answer::Ticket { nonce, ticket } if nonce == self.nonce && self.asking => {
+            Answer::Ticket { nonce, ticket } if nonce == self.nonce && self.asking && !self.tried.contains(&from) => {
                 self.asking = false;
+                self.tried.push(from);
                 let registration = Registration::new(&self.identity, self.descriptor.clone(), ticket);
                 Some(Request { nonce, registration: Some(registration) }.encode())
             }
@@ -302,6 +311,7 @@ impl Registrar {
                     tracing::error!("this node is {standing}");
                 }
                 (self.standing, self.settled) = (Some(standing), Some(now));
+                self.tried.clear();
                 let wait = if self.confirmation.is_some() { ANCHOR_RETRY } else { NEGLECT };
                 (self.nonce, self.retry, self.due) = (self.random.random(), FIRST_RETRY, now + self.jittered(wait));
                 None
@@ -344,6 +354,33 @@ mod tests {
             let both = [Descriptor { ipv6: "2001:db8::1".parse().ok(), ..plain.clone() }, plain];
             assert_eq!(codec::decode(&codec::encode(&both)), Ok(both));
         }
+    }
+
+    #[test]
+    fn a_replica_that_gives_tickets_and_no_standing_is_passed_over() {
+        let (node, claimed) = (Identity::from_seed([1; 32]), "1,2".parse().unwrap());
+        let (circuit_key, endorsement) = (CircuitKey([7; 32]), Endorsement::new(&node, &node.public()));
+        let descriptor = Descriptor { port: 1, ipv6: None, circuit_key, claimed, capacity: 9, endorsement };
+        let replica = |port| {
+            let address = ([127, 0, 0, 1], port).into();
+            crate::DirectoryReplica { key: node.public(), address, registry: address }
+        };
+        let ([operator_keys, snapshot_keys, log_keys], directory) =
+            (Default::default(), (1..=4).map(replica).collect());
+        let network =
+            Network { format: Network::FORMAT, name: String::new(), operator_keys, snapshot_keys, log_keys, directory };
+        let mut registrar = Registrar::new(&network, node, descriptor, &mut StdRng::seed_from_u64(1));
+        // They answer in the order of their ports, but for the last, which is dead.
+        let attempt = |_| {
+            let now = registrar.deadline();
+            let mut asked = registrar.poll(now).into_iter().filter(|(registry, _)| registry.port() < 4);
+            asked.find_map(|(registry, request)| {
+                let nonce = Request::decode(&request)?.ok()?.nonce;
+                let ticket = Answer::Ticket { nonce, ticket: Ticket { position: 0, seal: [0; 16] } };
+                registrar.handle(registry, &codec::encode(&ticket), now).map(|_| registry.port())
+            })
+        };
+        assert_eq!(Vec::from_iter((0..6).filter_map(attempt)), [1, 2, 3, 1, 2]);
     }
 
     #[test]

@@ -2,6 +2,8 @@
 //!
 //! A stranger's datagram costs one HMAC and gets a shorter answer. Signatures are checked only once a ticket shows
 //! that the sender receives at its address.
+//!
+//! A replica gives tickets only while it is in touch with a majority, and no standing that a majority has not confirmed.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -11,7 +13,7 @@ use std::time::Duration;
 use alibi_base::{Hash, Identity, codec};
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
 use alibi_records::Network;
-use alibi_records::registration::{Answer, Request, Ticket};
+use alibi_records::registration::{Answer, Request, Standing, Ticket};
 use alibi_replica::{Group, Replica};
 use alibi_rpc::Node;
 use aws_lc_rs::{constant_time, hmac};
@@ -77,13 +79,16 @@ pub fn start(
     let reminder = Reminder(socket.clone());
     tokio::spawn(reminder.clone().remind_unheard(replica.clone()));
     let (waiting, queue) = mpsc::channel(MAX_WAITING);
-    tokio::spawn(commit(queue, Group::new(node, &network.directory_peers()), socket.clone()));
+    tokio::spawn(commit(queue, replica.clone(), Group::new(node, &network.directory_peers()), socket.clone()));
     let seal_key = hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0);
     let registry = Registry { seal_key, replica, waiting };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
         loop {
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
+            if !registry.replica.status().has_quorum {
+                continue;
+            }
             for datagram in inbox.datagrams() {
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
                 if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
@@ -113,11 +118,6 @@ impl Registry {
         constant_time::verify_slices_are_equal(&seal, &self.ticket(from.ip(), position).seal).ok()?;
         let descriptor = registration.descriptor.clone();
         let application = Application { key: registration.key, ip: from.ip(), descriptor, ticket_position: position };
-        if let Some(standing) =
-            self.replica.local(|state| state.listing.settled(&application, &state.view.roster)).ok()?
-        {
-            return Some(Answer::Standing { nonce, standing });
-        }
         let place = self.waiting.try_reserve().ok()?;
         if registration.is_signed() {
             place.send(Waiting { from, local, nonce, application });
@@ -126,16 +126,30 @@ impl Registry {
     }
 }
 
-async fn commit(mut queue: mpsc::Receiver<Waiting>, group: Group, socket: Arc<Socket>) {
+async fn commit(mut queue: mpsc::Receiver<Waiting>, replica: Replica<State>, group: Group, socket: Arc<Socket>) {
     let (mut batch, mut outbox) = (Vec::new(), Outbox::default());
-    while queue.recv_many(&mut batch, BATCH).await > 0 {
-        let call = Register(batch.iter().map(|waiting| waiting.application.clone()).collect());
-        let standings = group.call(&call, COMMIT_TIMEOUT).await.unwrap_or_default();
-        for (Waiting { from, local, nonce, .. }, standing) in batch.drain(..).zip(standings) {
-            if let Some(standing) = standing {
-                outbox.push(from, local, 0, &codec::encode(&Answer::Standing { nonce, standing }));
-            }
-        }
+    let mut answer = |batch: &mut Vec<Waiting>, standings: Vec<Option<Standing>>| {
+        let mut standings = standings.into_iter();
+        batch.retain(|&Waiting { from, local, nonce, .. }| {
+            let Some(standing) = standings.next().flatten() else { return true };
+            outbox.push(from, local, 0, &codec::encode(&Answer::Standing { nonce, standing }));
+            false
+        });
         socket.send(&mut outbox);
+    };
+    while queue.recv_many(&mut batch, BATCH).await > 0 {
+        // Those that would change nothing need a read, and no write.
+        let settled = |state: &State| -> Vec<_> {
+            batch.iter().map(|waiting| state.listing.settled(&waiting.application, &state.view.roster)).collect()
+        };
+        if replica.local(settled).is_ok_and(|standings| standings.iter().any(Option::is_some)) {
+            let standings = replica.read(settled).await.unwrap_or_default();
+            answer(&mut batch, standings);
+        }
+        if !batch.is_empty() {
+            let call = Register(batch.iter().map(|waiting| waiting.application.clone()).collect());
+            answer(&mut batch, group.call(&call, COMMIT_TIMEOUT).await.unwrap_or_default());
+            batch.clear();
+        }
     }
 }

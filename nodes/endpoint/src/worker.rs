@@ -114,15 +114,20 @@ impl Worker {
         Ok(())
     }
 
+    fn stand(&mut self, now: Stamp) {
+        let confirmation = &self.backend.confirmation;
+        self.circuits.stand(confirmation.is_confirmed(now), confirmation.rise_us());
+    }
+
     fn receive(&mut self, inbox: &mut Inbox) {
         let reading = self.arrivals.read();
-        let (now, confirmation) = (reading.now, &self.backend.confirmation);
-        self.circuits.stand(confirmation.is_confirmed(now), confirmation.rise_us());
+        let now = reading.now;
+        self.stand(now);
         self.circuits.see_date(clock::wall(), now);
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
             if backend.registries.contains(&datagram.peer) {
-                if let Some(answer) = backend.registrar.lock().handle(datagram.bytes, now) {
+                if let Some(answer) = backend.registrar.lock().handle(datagram.peer, datagram.bytes, now) {
                     self.outbox.push(datagram.peer, None, 0, &answer);
                 }
                 continue;
@@ -178,8 +183,10 @@ impl Worker {
     }
 
     fn transmit(&mut self, socket: &Socket) {
+        let now = clock::now();
+        self.stand(now);
         let out = &mut |packet: Outgoing<'_>| self.outbox.push(packet.to, None, packet.tag, packet.bytes);
-        self.circuits.transmit(clock::now(), out);
+        self.circuits.transmit(now, out);
         socket.send(&mut self.outbox);
     }
 

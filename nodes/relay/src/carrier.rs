@@ -53,7 +53,9 @@ impl<H: Hook> Carrier<H> {
         self.uplink.now = now;
         self.uplink.count(packet.bytes);
         if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
-            let Some(registration) = self.registrar.handle(packet.bytes, now) else { return Some(Heard::Standing) };
+            let Some(registration) = self.registrar.handle(packet.from, packet.bytes, now) else {
+                return Some(Heard::Standing);
+            };
             self.uplink.push(packet.from, 0, &registration);
             return None;
         }

@@ -270,7 +270,7 @@ impl Rig {
             loop {
                 socket.send_to(&request, registry).await.ok()?;
                 let length = tokio::time::timeout(Duration::from_secs(1), socket.recv(&mut answer)).await.ok()?.ok()?;
-                match registrar.handle(&answer[..length], Stamp::default()) {
+                match registrar.handle(registry, &answer[..length], Stamp::default()) {
                     Some(next) => request = next,
                     None => return registrar.standing(),
                 }

@@ -116,7 +116,7 @@ impl Endpoint {
             self.survey.receive(now, &bytes);
         } else if self.registrar.is_registry(from) {
             self.registrar
-                .handle(&bytes, now)
+                .handle(from, &bytes, now)
                 .iter()
                 .for_each(|bytes| network.send_bytes(self.address, from, 0, bytes));
         } else {
