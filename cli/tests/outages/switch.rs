@@ -34,6 +34,7 @@ pub fn start() -> (Network, Switch) {
 #[derive(Clone)]
 pub struct Switch {
     address: SocketAddrV4,
+    socket: Arc<UdpSocket>,
     cuts: Arc<Mutex<HashSet<(u16, u16)>>>,
     delays: Arc<Mutex<HashMap<u16, Duration>>>,
 }
@@ -42,7 +43,7 @@ impl Switch {
     fn start(ip: Ipv4Addr) -> Self {
         let socket = Arc::new(UdpSocket::bind((ip, 0)).unwrap());
         let SocketAddr::V4(address) = socket.local_addr().unwrap() else { unreachable!() };
-        let switch = Self { address, cuts: Arc::default(), delays: Arc::default() };
+        let switch = Self { address, socket: socket.clone(), cuts: Arc::default(), delays: Arc::default() };
         let Self { cuts, delays, .. } = switch.clone();
         thread::spawn(move || {
             let mut datagram = vec![0; 1 << 16];
@@ -77,6 +78,13 @@ impl Switch {
     /// Sets how long what a node sends is held.
     pub fn delay(&self, node: u16, ms: u64) {
         self.delays.lock().unwrap().insert(node, Duration::from_millis(ms));
+    }
+
+    /// Steps a running node's wall clock.
+    pub fn step_date(&self, node: u16, days: i64) {
+        let (to, mut datagram) = (SocketAddrV4::new(*self.address.ip(), node), Vec::new());
+        Frame::clock(to, days * 86_400_000, 0, 0).write(&[], &mut datagram);
+        self.socket.send_to(&datagram, to).unwrap();
     }
 
     pub fn heal(&self) {

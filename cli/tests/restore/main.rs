@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod dates;
 mod forgetting;
 #[path = "../outages/switch.rs"]
 mod switch;

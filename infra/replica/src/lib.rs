@@ -57,6 +57,8 @@ pub enum Unavailable {
     DiskFull,
     #[error("the command is too large")]
     TooLarge,
+    #[error("no majority of the replicas agrees on the date: set their clocks")]
+    NoDate,
 }
 
 /// Runs disk or machine work off the async workers, which must stay free for heartbeats.

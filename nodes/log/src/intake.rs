@@ -5,13 +5,14 @@ use std::num::NonZero;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_records::receipts::{Context, NotSaved, Saved, with_encoding};
+use alibi_records::receipts::{Context, Day, NotSaved, Saved, with_encoding};
 use alibi_replica::{Replica, Unavailable};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::batch::{Batcher, Pace};
+use crate::calendar::Calendar;
 use crate::calls::{Submit, Trial};
 use crate::check::{Checked, Checker, Judged, Known};
 use crate::machine::{Append, Command, Log, Outcome};
@@ -51,13 +52,14 @@ struct Waiting {
 struct Worker {
     checker: Checker,
     replica: Replica<Log>,
+    calendar: Calendar,
     cores: Semaphore,
 }
 
 impl Intake {
-    pub fn start(checker: Checker, replica: Replica<Log>) -> Self {
+    pub fn start(checker: Checker, replica: Replica<Log>, calendar: Calendar) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
-        let worker = Arc::new(Worker { checker, replica, cores });
+        let worker = Arc::new(Worker { checker, replica, calendar, cores });
         tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
         let it = worker.clone();
         let calls = Arc::new(Batcher::start(PACE, move |batch| it.clone().handle(batch)));
@@ -90,6 +92,7 @@ impl Intake {
         if snapshot.is_some_and(|id| matches!(self.worker.checker.snapshot(id), Known::NotYet)) {
             return Ok(Err(NotSaved::Lagging));
         }
+        self.worker.calendar.today().await?;
         self.worker.replica.commit_nothing().await.map(Ok)
     }
 
@@ -130,8 +133,9 @@ impl Worker {
     }
 
     async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
+        let day = self.calendar.today().await?;
         let (core, worker) = (self.cores.acquire().await, self.clone());
-        let prepare = move || worker.prepare(worker.checker.check(&call.contexts, call.runs));
+        let prepare = move || worker.prepare(day, worker.checker.check(&call.contexts, call.runs));
         let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
         drop(core);
         let mut committed = Vec::new().into_iter();
@@ -145,9 +149,8 @@ impl Worker {
     }
 
     /// Puts the runs that passed into a command, with the contexts and snapshots that the open segment lacks.
-    fn prepare(&self, checked: Checked) -> Result<(Vec<Result<(), NotSaved>>, Command), Unavailable> {
+    fn prepare(&self, day: Day, checked: Checked) -> Result<(Vec<Result<(), NotSaved>>, Command), Unavailable> {
         let Checked { runs: judged, snapshots: mut known } = checked;
-        let day = crate::node::today();
         let (mut attached, mut bytes) = (HashSet::default(), 0);
         let fits = |context: &&Context| {
             bytes += with_encoding(context, <[u8]>::len);

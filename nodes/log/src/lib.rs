@@ -5,6 +5,7 @@
 //! is read back is left to `alibi-audit`.
 
 mod batch;
+mod calendar;
 pub mod calls;
 mod check;
 mod gate;

@@ -1,12 +1,11 @@
 //! One replica's process: who may call what.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Peer, PublicKey};
 use alibi_directory::Follower;
 use alibi_records::Network;
-use alibi_records::receipts::Day;
 use alibi_records::roster::Role;
 use alibi_replica::{Options, Replica, Unavailable, runtime};
 use alibi_rpc::{Call, Node};
@@ -14,6 +13,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
+use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, GetStatus, Latest, Losses, Read, Reply, Retain, Retained, Submit, Trial};
 use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
@@ -63,10 +63,6 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let _server = Server::start(home).await?;
         std::future::pending().await
     })
-}
-
-pub(crate) fn today() -> Day {
-    Day::of(SystemTime::UNIX_EPOCH + alibi_net::clock::wall())
 }
 
 /// A running replica, for a program that has a runtime of its own.
@@ -119,12 +115,16 @@ impl Server {
         node.ready_when(|| false);
         let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
         let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
-        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone());
+        let calendar =
+            Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
+        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone());
         let mut tasks = JoinSet::new();
+        tasks.spawn(calendar.clone().keep());
+        tasks.spawn(upkeep::date_losses(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         tasks.spawn(upkeep::report_size(replica.clone(), directory.clone(), own.key, full_bytes));
-        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica));
+        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
@@ -140,7 +140,7 @@ impl Drop for Server {
 }
 
 fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
-    let endpoint = || with_role(&log, |role| matches!(role, Role::Endpoint { .. }));
+    let endpoint = || with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. }));
     let operators = log.network.operator_keys.clone();
     let operator = move |key: &PublicKey| operators.contains(key);
 
@@ -158,8 +158,8 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
 }
 
-fn with_role(log: &Reading, allowed: fn(&Role) -> bool) -> impl Fn(&PublicKey) -> bool + use<> {
-    let directory = log.directory.clone();
+fn with_role(directory: &Follower, allowed: fn(&Role) -> bool) -> impl Fn(&PublicKey) -> bool + use<> {
+    let directory = directory.clone();
     move |key| directory.view().roster.role(key).is_some_and(allowed)
 }
 
@@ -170,7 +170,7 @@ fn serve_readers<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
     handler: fn(Arc<Reading>, PublicKey, Role, C) -> F,
 ) {
     let (gate, it) = (Gate { own: node.peer().key, directory: log.directory.clone() }, log.clone());
-    node.serve_or_refuse(with_role(log, is_reader), move |reader, call| {
+    node.serve_or_refuse(with_role(&log.directory, is_reader), move |reader, call| {
         let (gate, log) = (gate.clone(), it.clone());
         async move { Ok(handler(log, reader, gate.admit(&reader).await?, call).await) }
     });
@@ -195,7 +195,8 @@ async fn publish_metrics(log: Arc<Reading>, intake: Intake) {
 async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
     let mut pruned = None;
     if !matches!(order, Retain::Look) {
-        let segment = match log.replica.propose_to_free(&Command::Retain { order, operator, today: today() }).await? {
+        let today = log.calendar.today().await?;
+        let segment = match log.replica.propose_to_free(&Command::Retain { order, operator, today }).await? {
             Outcome::Retained(segment) => segment,
             Outcome::Refused(why) => return Ok(Err(why)),
             Outcome::Appended(_) | Outcome::Done => unreachable!("an order has an outcome of its own"),

@@ -12,6 +12,7 @@ use alibi_replica::{Replica, Unavailable};
 use tokio::sync::Semaphore;
 
 use crate::Filter;
+use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Page, Read, Refusal, Reply};
 use crate::machine::Log;
 use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
@@ -22,6 +23,7 @@ pub struct Reading {
     pub signing_key: Identity,
     pub directory: Follower,
     pub replica: Replica<Log>,
+    pub calendar: Calendar,
     dictionaries: Arc<Dictionaries>,
     turns: Arc<Semaphore>,
 }
@@ -33,9 +35,10 @@ impl Reading {
         signing_key: Identity,
         directory: Follower,
         replica: Replica<Log>,
+        calendar: Calendar,
     ) -> Self {
         let (dictionaries, turns) = (Arc::default(), Arc::new(Semaphore::new(READS_AT_ONCE)));
-        Self { shard, network, signing_key, directory, replica, dictionaries, turns }
+        Self { shard, network, signing_key, directory, replica, calendar, dictionaries, turns }
     }
 
     pub async fn latest(self: Arc<Self>) -> Reply<Checkpoint> {
@@ -56,8 +59,9 @@ impl Reading {
         role: Role,
         asked: AskScope,
     ) -> Reply<(Filter, Option<Permit>)> {
+        let today = self.calendar.today().await?;
         Ok(narrow(asked.filter, reader, &role).map(|scope| {
-            let sign = || Permit::sign(reader, &scope, crate::node::today(), asked.checkpoints, &self.signing_key);
+            let sign = || Permit::sign(reader, &scope, today, asked.checkpoints, &self.signing_key);
             let permit = matches!(role, Role::Editor { .. }).then(sign);
             (scope, permit)
         }))

@@ -24,11 +24,14 @@ pub struct Orders {
 pub struct Loss {
     /// The day of the last receipt in the copy, if that had any.
     pub from: Option<Day>,
-    /// The day of the restore.
+    /// The day on which the restore took effect, by the date of a majority of the replicas.
     pub to: Day,
 }
 
 impl Loss {
+    /// Until the shard has dated a restore, it touches every later day.
+    pub const UNDATED: Day = Day(u16::MAX);
+
     pub fn touches(&self, filter: &Filter) -> bool {
         filter.from.is_none_or(|from| from <= self.to) && filter.to.is_none_or(|to| self.from <= Some(to))
     }
@@ -36,9 +39,10 @@ impl Loss {
 
 impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let when = if self.to == Self::UNDATED { "just now".into() } else { format!("on {}", self.to) };
         match self.from {
-            Some(from) => write!(f, "restored on {} from a copy that ends on {from}", self.to),
-            None => write!(f, "restored on {} from an empty copy", self.to),
+            Some(from) => write!(f, "restored {when} from a copy that ends on {from}"),
+            None => write!(f, "restored {when} from an empty copy"),
         }
     }
 }
@@ -56,6 +60,5 @@ pub async fn restore(
 ) -> io::Result<()> {
     let pruned = orders.pruned.iter().filter(|pruned| pruned.shard == shard).cloned().collect();
     let orders = Orders { holds: orders.holds.clone(), pruned };
-    alibi_replica::restore(source, data, replicas, start, &[Command::Restored { orders, today: crate::node::today() }])
-        .await
+    alibi_replica::restore(source, data, replicas, start, &[Command::Restored { orders, today: Loss::UNDATED }]).await
 }

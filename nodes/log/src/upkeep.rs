@@ -15,6 +15,8 @@ use alibi_replica::{Files, Replica};
 use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
+use crate::Loss;
+use crate::calendar::Calendar;
 use crate::machine::{Command, Log};
 use crate::store::{Dictionaries, Records, Segment, Snapshot, Snapshots, index};
 
@@ -43,6 +45,19 @@ pub async fn report_size(replica: Replica<Log>, directory: Follower, own: Public
         let full = bytes >= if was_full { full_bytes / 2 } else { full_bytes };
         if full != was_full && directory.set_full(full).await.is_ok() {
             tracing::info!(full, bytes, "told the directory whether this shard is full");
+        }
+    }
+}
+
+/// Gives a restore the date on which it took effect.
+pub async fn date_losses(replica: Replica<Log>, calendar: Calendar) {
+    loop {
+        tokio::time::sleep(PAUSE).await;
+        let is_undated = |log: &Log| log.losses().iter().any(|loss| loss.to == Loss::UNDATED);
+        if replica.leading().and_then(|_| replica.local(is_undated)) == Ok(true)
+            && let Ok(today) = calendar.today().await
+        {
+            drop(replica.propose(&Command::DateLosses(today)).await);
         }
     }
 }

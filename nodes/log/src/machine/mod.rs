@@ -47,8 +47,11 @@ pub enum Command {
     /// Written by a restore.
     Restored {
         orders: Orders,
+        /// [`Loss::UNDATED`], unless a release before 0.6 wrote it.
         today: Day,
     },
+    /// The day on which the shard first worked after a restore.
+    DateLosses(Day),
 }
 
 #[derive(Debug)]
@@ -98,6 +101,12 @@ impl Machine for Log {
                 let from = self.state.segments.last().map(|last| last.day.min(today));
                 self.state.losses.push(Loss { from, to: today });
                 self.repeat(orders).map(|()| Outcome::Done)
+            }
+            Command::DateLosses(today) => {
+                for loss in self.state.losses.iter_mut().filter(|loss| loss.to == Loss::UNDATED) {
+                    *loss = Loss { from: loss.from.map(|from| from.min(today)), to: today };
+                }
+                Ok(Outcome::Done)
             }
         }
     }

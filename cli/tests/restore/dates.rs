@@ -1,0 +1,49 @@
+//! No one machine's date files a receipt, or says which days a restore lost.
+
+use std::time::SystemTime;
+
+use alibi_records::receipts::Day;
+use serde_json::Value;
+
+use crate::common::{LOG_PORTS, Network, Ran, eventually};
+use crate::switch;
+
+impl Network {
+    /// Audits one day, counted from today.
+    fn audit_day(&self, later: u16) -> Ran {
+        let day = Day(Day::of(SystemTime::now()).0 + later).to_string();
+        self.run(&["audit", "--home", "eve", "--from", &day, "--to", &day])
+    }
+}
+
+#[test]
+fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
+    let (mut network, switch) = switch::start();
+    network.add_editor("eve");
+    let leader: u16 = eventually("a leader", || {
+        let status: Value = serde_json::from_str(&network.run(&["status", "--json"]).out).unwrap();
+        let shard = status["groups"].as_array().unwrap().iter().find(|group| group["name"] == "log-0");
+        shard.and_then(|it| it["leader"].as_str()?.rsplit(':').next()?.parse().ok()).ok_or(status.clone())
+    });
+    switch.step_date(leader, -400);
+    network.send("ana", "harbour", "hello").ok();
+    let all = network.run(&["audit", "--home", "eve", "--export", "all.jsonl"]);
+    let receipt: Value = serde_json::from_slice(&std::fs::read(network.path("all.jsonl")).unwrap()).unwrap();
+    let filed: Day = receipt["date"].as_str().unwrap().parse().unwrap();
+    assert!(filed.0.abs_diff(Day::of(SystemTime::now()).0) <= 1, "{filed}: {all:?}");
+
+    // The restore takes effect a month after the date of the machine that ran it.
+    network.run(&["admin", "backup", "backup"]).ok();
+    let replicas = network.stop("log");
+    network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+    for (name, port) in replicas.iter().zip(LOG_PORTS) {
+        network.start_node(name);
+        eventually("its start", || (network.log_of(name).matches("serving").count() == 2).then_some(()).ok_or(()));
+        if port != LOG_PORTS[2] {
+            switch.step_date(port, 30);
+        }
+    }
+    eventually("the restore's date", || network.audit_day(30).out.find("restored on").ok_or(()));
+    let later = network.audit_day(33);
+    assert!(!later.out.contains("restored"), "{later:?}");
+}
