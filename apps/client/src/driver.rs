@@ -16,10 +16,11 @@ use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use crate::confirmation::Follower;
 use crate::core::{Action, Core, DriverState};
 use crate::store::{Kept, Slot, Store};
 use crate::timers::Timers;
-use crate::{Event, Link, Offer, Position, Profile, machine};
+use crate::{Event, Expiry, Link, Offer, Position, Profile, Reporter, machine};
 
 /// No machine moves to another network faster than this, so one look serves every reply within it.
 const LINK_LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -50,6 +51,8 @@ pub struct Driver {
     events: Vec<(ClientId, Stamp, Event)>,
     store: Store,
     kept: HashMap<PublicKey, Kept>,
+    /// Whether the store was looked at, and could be read, since the latest offer or packet came.
+    looked: Option<bool>,
     /// Snapshot numbers whose writes a client waits for, by ticket.
     storing: VecDeque<(u64, ClientId, u64)>,
 }
@@ -58,6 +61,7 @@ struct Seat {
     core: Core,
     source: Source,
     stirred: bool,
+    home: Option<Box<Follower>>,
 }
 
 enum Source {
@@ -66,6 +70,16 @@ enum Source {
     /// Whichever address the machine uses toward a relay. The family is chosen only as a position is given: a link that
     /// is coming back often has IPv6 first, and would seem to be another network.
     Machine { relay: Option<SocketAddr>, toward: Option<SocketAddr>, looked: Stamp },
+}
+
+impl Source {
+    /// She may have confirmed her position on a network that the client has not looked at yet.
+    fn look_anew(&mut self, core: &mut Core, now: Stamp, shared: &mut DriverState) {
+        if let Self::Machine { relay, toward, .. } = self {
+            *toward = relay.map(machine::toward);
+            core.see_link(toward.and_then(|toward| machine::link(toward).ok()).unwrap_or_default(), now, shared);
+        }
+    }
 }
 
 impl Driver {
@@ -79,6 +93,7 @@ impl Driver {
         let waker = socket.waker()?;
         let (store, kept) = Store::open(folder, move || waker.wake())?;
         let mut shared = DriverState::new(network.snapshot_keys, StdRng::from_os_rng());
+        shared.store_failing = true;
         shared.boot = machine::Uptime::now()?.boot;
         Ok(Self {
             socket,
@@ -94,6 +109,7 @@ impl Driver {
             events: Vec::new(),
             store,
             kept,
+            looked: None,
             storing: VecDeque::new(),
         })
     }
@@ -113,20 +129,79 @@ impl Driver {
                 let toward = relay.map(machine::toward);
                 (
                     Source::Machine { relay, toward, looked: Stamp::default() },
-                    toward.map(machine::link).unwrap_or_default(),
+                    toward.and_then(|toward| machine::link(toward).ok()).unwrap_or_default(),
                 )
             }
         };
         let kept = self.kept.remove(&profile.identity.public()).unwrap_or_default();
         let core = Core::new(profile, &kept, link, now, &mut self.shared);
-        self.seats.push(Seat { core, source, stirred: false });
+        self.seats.push(Seat { core, source, stirred: false, home: None });
         self.carry_out(id);
         self.timers.set(id, now.raw_ns, now.raw_ns);
         id
     }
 
+    /// Keeps a client to the position in this home, and records there any expiry that it sees.
+    pub(crate) fn follow(&mut self, client: ClientId, reporter: Reporter) {
+        self.seats[client.0 as usize].home = Some(Follower::new(reporter).into());
+    }
+
+    /// Gives a client a turn if her home's position has changed. Every turn that matters looks anyway.
+    pub(crate) fn look_at_position(&mut self, client: ClientId) {
+        if self.take_position(client) {
+            self.turn(client);
+        }
+    }
+
+    /// Returns whether there was news.
+    fn take_position(&mut self, client: ClientId) -> bool {
+        let Seat { core, source, home, .. } = &mut self.seats[client.0 as usize];
+        // The reading is earlier than the position's age, so no time between the two is lost.
+        let Some((now, news)) = home.as_mut().and_then(|home| Some((clock::now(), home.news()?))) else { return false };
+        match news {
+            Ok(position) => {
+                if position.serial != core.position_serial() {
+                    source.look_anew(core, now, &mut self.shared);
+                }
+                core.see_position(position, now, &mut self.shared);
+            }
+            Err(_) => core.expire(Expiry::Unreadable, now, &mut self.shared),
+        }
+        true
+    }
+
+    /// Takes what other programs have written, and whether the store can be relied on.
+    fn look_at_store(&mut self) {
+        let (seats, shared, timers) = (&mut self.seats, &mut self.shared, &mut self.timers);
+        let mut news = Vec::new();
+        let is_readable = *self.looked.get_or_insert_with(|| {
+            let tell = |key, slot, value: &[u8]| {
+                news.extend(matches!(slot, Slot::Snapshot | Slot::Expiry(_)).then(|| (key, (slot, value.to_vec()))));
+            };
+            self.store.look(tell).is_ok()
+        });
+        let is_failing = !is_readable || !self.store.is_writable();
+        if std::mem::replace(&mut shared.store_failing, is_failing) != is_failing {
+            (0..seats.len()).for_each(|client| timers.set(ClientId(client as u32), 0, 0));
+        }
+        if news.is_empty() {
+            return;
+        }
+        news.sort_by_key(|(key, _)| *key);
+        for client in 0..self.seats.len() {
+            let core = &mut self.seats[client].core;
+            let (key, first) = (core.key(), news.partition_point(|(key, _)| *key < core.key()));
+            for (_, (slot, value)) in news[first..].iter().take_while(|(it, _)| *it == key) {
+                core.hear_of(*slot, value, clock::now(), &mut self.shared);
+            }
+            self.carry_out(ClientId(client as u32));
+        }
+    }
+
     /// Sends a round trip now if it can, and otherwise holds it for a while or refuses it.
     pub fn offer(&mut self, client: ClientId, offer: Offer) {
+        self.looked = None;
+        self.look_at_position(client);
         let core = &mut self.seats[client.0 as usize].core;
         core.prefetch();
         if core.offer(offer, clock::now(), &mut self.shared) {
@@ -157,10 +232,8 @@ impl Driver {
     }
 
     pub fn confirm_position(&mut self, client: ClientId, position: Position) {
-        // She may have confirmed it on a network that the client has not looked at yet.
-        if let Source::Machine { relay, toward, looked } = &mut self.seats[client.0 as usize].source {
-            (*toward, *looked) = (relay.map(machine::toward), Stamp::default());
-        }
+        let Seat { core, source, .. } = &mut self.seats[client.0 as usize];
+        source.look_anew(core, clock::now(), &mut self.shared);
         self.turn(client);
         self.order(client, |core, now, shared| core.confirm_position(position, now, shared));
     }
@@ -168,6 +241,11 @@ impl Driver {
     /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].
     pub fn close(&mut self, client: ClientId) {
         self.order(client, |core, _, _| core.close());
+    }
+
+    /// Closes, and refuses the offers that have not left.
+    pub fn withdraw(&mut self, client: ClientId) {
+        self.order(client, Core::withdraw);
     }
 
     /// Closes without waiting. What is in flight is Unproved, and what is unsaved is kept for the next start.
@@ -197,7 +275,10 @@ impl Driver {
         self.receive(if self.events.is_empty() { wait } else { Duration::ZERO })?;
         self.note_stall();
 
-        self.shared.store_failing = self.store.is_failing();
+        self.looked = None;
+        if self.shared.store_failing {
+            self.look_at_store();
+        }
         let durable = self.store.durable();
         while let Some((_, client, number)) = self.storing.pop_front_if(|(ticket, ..)| *ticket <= durable) {
             self.seats[client.0 as usize].core.snapshot_stored(number);
@@ -258,6 +339,10 @@ impl Driver {
     }
 
     fn turn(&mut self, client: ClientId) {
+        if self.seats[client.0 as usize].core.rests_on_home() {
+            self.look_at_store();
+            self.take_position(client);
+        }
         let now = self.note_stall();
         let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
@@ -265,7 +350,7 @@ impl Driver {
             Source::Given(address) => Some(*address),
             Source::Machine { toward, looked, .. } => {
                 if let Some(toward) = toward.filter(|_| now.at_most_since(*looked) >= LINK_LOOK_EVERY) {
-                    let link = machine::link(toward);
+                    let link = machine::link(toward).unwrap_or_default();
                     // A new network's router shows only once a packet has passed it, so look again after each.
                     if !core.misses_router(&link) {
                         *looked = now;
@@ -289,8 +374,12 @@ impl Driver {
     }
 
     fn carry_out(&mut self, client: ClientId) {
-        let key = self.seats[client.0 as usize].core.key();
+        let Seat { core, home, .. } = &self.seats[client.0 as usize];
+        let key = core.key();
         for action in self.shared.actions.drain(..) {
+            if let (Action::Write(Slot::Expiry(serial), Some(cause)), Some(home)) = (&action, home) {
+                codec::decode(cause).into_iter().for_each(|cause| home.record_expiry(*serial, cause));
+            }
             match action {
                 Action::Tell(at, event) => self.events.push((client, at, event)),
                 Action::Write(slot, value) => drop(self.store.write(key, slot, value, matches!(slot, Slot::Expiry(_)))),

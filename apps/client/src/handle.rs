@@ -5,7 +5,6 @@ use std::io;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use alibi_net::clock;
 use alibi_net::udp::{Socket, Waker};
 use alibi_proof::{Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
@@ -16,7 +15,7 @@ use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::{ClientId, Driver, Event, Offer, Outlook, Profile, Refusal, Reporter};
 
-/// How soon a running client notices that the reporter has set her position again.
+/// How soon a client that is sending nothing notices that her position has changed.
 const POSITION_POLL: Duration = Duration::from_millis(500);
 const BELLS_QUEUED: usize = 256;
 
@@ -101,6 +100,7 @@ enum Order {
     Pace(Duration),
     KeepTo(String),
     Close,
+    Withdraw,
     Abandon,
 }
 
@@ -116,19 +116,11 @@ impl Client {
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));
-        let (waker, serial) = (driver.waker()?, profile.position.serial);
-        let id = driver.add(profile);
+        let (waker, id) = (driver.waker()?, driver.add(profile));
+        driver.follow(id, reporter.clone());
         let bells = broadcast::Sender::new(BELLS_QUEUED);
         let (sent_to, last_bureau) = watch::channel(None);
-        let worker = Worker {
-            sent_to,
-            driver,
-            id,
-            reporter: reporter.clone(),
-            serial,
-            waiters: HashMap::default(),
-            bells: bells.clone(),
-        };
+        let worker = Worker { sent_to, driver, id, waiters: HashMap::default(), bells: bells.clone() };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
@@ -184,6 +176,11 @@ impl Client {
         self.order(Order::Close);
     }
 
+    /// As [`Self::finish`], and those that have not left yet never do.
+    pub fn withdraw(&self) {
+        self.order(Order::Withdraw);
+    }
+
     /// Waits for every receipt and the session's count to be saved. After `patience`, what is in flight is Unproved,
     /// and what is unsaved stays on disk for the next start.
     pub async fn close(&self, patience: Duration) -> Result<(), Unfinished> {
@@ -211,9 +208,6 @@ impl Client {
 struct Worker {
     driver: Driver,
     id: ClientId,
-    reporter: Reporter,
-    /// Of the position in use.
-    serial: u64,
     waiters: HashMap<u64, Waiters>,
     sent_to: watch::Sender<Option<String>>,
     bells: broadcast::Sender<u64>,
@@ -225,7 +219,7 @@ impl Worker {
         orders: &mpsc::Receiver<Order>,
         told: &watch::Sender<Status>,
     ) -> io::Result<Result<(), Unfinished>> {
-        let (mut tags, mut position_due) = (1.., clock::now() + POSITION_POLL);
+        let mut tags = 1..;
         let mut abandoned = false;
         while !abandoned && !self.driver.is_closed() {
             loop {
@@ -238,6 +232,7 @@ impl Worker {
                     Ok(Order::Pace(gap)) => self.driver.set_pace(self.id, gap),
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
                     Ok(Order::Close) => self.driver.close(self.id),
+                    Ok(Order::Withdraw) => self.driver.withdraw(self.id),
                     Ok(Order::Abandon) | Err(mpsc::TryRecvError::Disconnected) => {
                         self.driver.abandon(self.id);
                         abandoned = true;
@@ -246,10 +241,7 @@ impl Worker {
                     Err(mpsc::TryRecvError::Empty) => break,
                 }
             }
-            if position_due <= clock::now() {
-                position_due = clock::now() + POSITION_POLL;
-                self.follow_position();
-            }
+            self.driver.look_at_position(self.id);
             let wait = if abandoned { Duration::ZERO } else { POSITION_POLL };
             self.driver.poll(wait, |_, _, event| {
                 if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
@@ -261,15 +253,6 @@ impl Worker {
         let closed = self.driver.is_closed();
         self.driver.finish()?;
         Ok(if closed { Ok(()) } else { Err(Unfinished::Unsaved) })
-    }
-
-    fn follow_position(&mut self) {
-        if let Ok((position, _)) = self.reporter.position()
-            && position.serial != self.serial
-        {
-            self.serial = position.serial;
-            self.driver.confirm_position(self.id, position);
-        }
     }
 }
 

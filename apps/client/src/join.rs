@@ -82,7 +82,7 @@ fn knock(
     redemption: Option<Redemption>,
 ) -> anyhow::Result<(Result<(), Refusal>, Vec<Contact>)> {
     let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
-    let (socket, link) = (Socket::bind_everywhere(0)?, machine::link(machine::toward(relay)));
+    let (socket, link) = (Socket::bind_everywhere(0)?, machine::link(machine::toward(relay))?);
     let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
     let mut shared = DriverState::new(Vec::new(), StdRng::from_os_rng());
     let mut knock =

@@ -11,16 +11,19 @@
 //! ```
 
 pub mod chooser;
+mod confirmation;
 pub mod core;
 mod driver;
 mod event;
 mod handle;
 mod join;
+mod link;
 mod machine;
 mod position;
 mod profile;
 mod refusal;
 mod reporter;
+mod routes;
 mod store;
 mod timers;
 pub mod transfer;
@@ -29,7 +32,8 @@ pub use driver::{ClientId, Driver};
 pub use event::{Event, Offer, Outlook};
 pub use handle::{Client, NoReply, Status, Trip, Unfinished};
 pub use join::{find_volunteers, join};
-pub use position::{Expiry, Link, Position};
+pub use link::Link;
+pub use position::{Expiry, Position};
 pub use profile::{Bureaus, DEFAULT_MAX_UNPROVED, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use reporter::{Reporter, Settings};

@@ -11,6 +11,8 @@ use alibi_base::{Private, PublicKey, Stamp};
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::Link;
+
 /// How long the position of a machine that is not marked fixed holds.
 pub const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A client's disc has 5 km to spare, which is this long by road in a city.
@@ -66,16 +68,6 @@ impl DateLeads {
     }
 }
 
-/// What a machine can see of the network that it is on, without sending anything.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Link {
-    /// The address that its packets leave from. `None` while it has no route.
-    pub source: Option<Private<IpAddr>>,
-    /// The router's hardware address, where known. Two homes often hand out the same private address.
-    pub router: Option<Private<[u8; 6]>>,
-}
-
 /// Why a position no longer holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Expiry {
@@ -89,6 +81,8 @@ pub enum Expiry {
     TooOld,
     #[error("this machine's date was wrong, so nothing shows how old it is")]
     WrongDate,
+    #[error("its file is gone or damaged")]
+    Unreadable,
 }
 
 impl Position {
@@ -135,25 +129,6 @@ fn growth_km(age: Duration) -> u32 {
     steps.find(|&km| u64::from(km) > gone_km).expect("the steps have no end")
 }
 
-impl From<IpAddr> for Link {
-    fn from(source: IpAddr) -> Self {
-        Self { source: Some(source.into()), router: None }
-    }
-}
-
-impl Link {
-    /// Whether she reaches the network over IPv6, which she does only for want of IPv4.
-    pub fn is_ipv6(&self) -> bool {
-        self.source.is_some_and(|source| source.is_ipv6())
-    }
-
-    /// Whether `now` is another network. Being offline, or having forgotten the router, shows nothing.
-    pub fn is_left_for(&self, now: &Self) -> bool {
-        let other_router = self.router.zip(now.router).is_some_and(|(then, now)| then != now);
-        other_router || now.source.is_some() && now.source != self.source
-    }
-}
-
 /// A position under watch. Once it has expired, nothing but a new confirmation brings it back.
 #[derive(Debug)]
 pub(crate) struct Watch {
@@ -165,11 +140,21 @@ pub(crate) struct Watch {
     /// An endpoint's date has made the position out much younger than it is, so it could hide a stop of the clocks.
     wrong_date: bool,
     expired: Option<Expiry>,
+    /// Since when every look has missed the network that it was confirmed on.
+    missed_since: Option<Stamp>,
 }
 
 impl Watch {
     pub fn new(position: Position, now: Stamp) -> Self {
-        Self { age: position.age, position, since: now, last_look: now, wrong_date: false, expired: None }
+        Self {
+            age: position.age,
+            position,
+            since: now,
+            last_look: now,
+            wrong_date: false,
+            expired: None,
+            missed_since: None,
+        }
     }
 
     pub fn position(&self) -> &Position {
@@ -185,11 +170,11 @@ impl Watch {
         self.position.grown_km_at(self.age)
     }
 
-    /// Returns whether this is another network. The first router seen stands in for one that was not known yet.
-    pub fn see_link(&mut self, link: &Link) -> bool {
-        let home = &mut self.position.link;
-        home.router = home.router.or(link.router);
-        home.is_left_for(link)
+    /// Returns whether this is another network. So is one that carries packets, and shows nothing to recognise it by.
+    pub fn see_link(&mut self, link: &Link, last_heard: Stamp, now: Stamp) -> bool {
+        let home = &self.position.link;
+        self.missed_since = (home.is_missed_in(link) && !home.is_local()).then(|| self.missed_since.unwrap_or(now));
+        home.is_left_for(link) || self.missed_since.is_some_and(|since| since < last_heard)
     }
 
     /// A virtual machine's clocks may all stop while its host sleeps, and then only a date shows the time that has
@@ -277,9 +262,12 @@ mod tests {
     }
 
     #[test]
-    fn a_router_that_was_unknown_at_first_is_learned_and_then_missed() {
-        let mut watch = Watch::new(warsaw(), Stamp::default());
-        let behind = |router| Link { router: Some([router; 6].into()), ..warsaw().link };
-        assert_eq!([1, 1, 2].map(|router| watch.see_link(&behind(router))), [false, false, true]);
+    fn a_router_that_is_missed_is_another_network_once_packets_get_through() {
+        let (bare, at) = (warsaw().link, |seconds| Stamp::default() + Duration::from_secs(seconds));
+        let link = Link { router: Some([1; 6].into()), ..bare };
+        let mut watch = Watch::new(Position { link, ..warsaw() }, at(0));
+        let looks = [(bare, 1, 2), (bare, 1, 3), (link, 4, 5), (bare, 6, 7), (bare, 8, 9)];
+        let moved = looks.map(|(link, heard, now)| watch.see_link(&link, at(heard), at(now)));
+        assert_eq!(moved, [false, false, false, false, true]);
     }
 }

@@ -1,24 +1,25 @@
 //! A reporter's home folder: her key, her network, her settings and her position.
 
+use std::fs::{File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use alibi_base::{BadInput, Home, Identity, codec, files};
-use alibi_net::clock;
-use alibi_proof::{Disc, Policy};
+use alibi_base::{BadInput, Home, Identity, files};
+use alibi_proof::Policy;
 use alibi_protocol::{Contacts, MixedContacts};
 use alibi_records::Network;
 use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::machine::{self, Uptime};
-use crate::position::{DateLeads, LIFETIME, LONG_SUSPEND};
 use crate::store::{self, Slot};
-use crate::{Bureaus, Expiry, Link, Position, Profile, bureau_names};
+use crate::{Bureaus, Profile, bureau_names};
 
+/// How long to wait for another command that is changing her settings or her position.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+const LOCK_POLL: Duration = Duration::from_millis(5);
 const FORMAT: u32 = 1;
 
 #[derive(Debug, Clone)]
@@ -41,20 +42,16 @@ pub struct Settings {
     pub policy: Option<Policy>,
 }
 
-/// A position as she gave it, and the state of the machine at that moment.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Confirmation {
-    name: String,
-    fixed: bool,
-    serial: u32,
-    /// The wall clock, in seconds. Releases before 0.4.0 did not store it.
-    date_s: Option<u64>,
-    #[serde(default)]
-    date_leads: DateLeads,
-    disc: Disc,
-    link: Link,
-    uptime: Uptime,
+impl Settings {
+    /// These where they say something, and `saved` elsewhere.
+    pub fn over(self, saved: &Self) -> Self {
+        Self {
+            bureau: self.bureau.or_else(|| saved.bureau.clone()),
+            max_unproved: self.max_unproved.or(saved.max_unproved),
+            stop_after: self.stop_after.or(saved.stop_after),
+            policy: self.policy.or_else(|| saved.policy.clone()),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,6 +98,34 @@ impl Reporter {
         contacts_path(home).exists()
     }
 
+    /// Changes the saved settings, with no other command's change between the reading and the writing.
+    pub fn change_settings(
+        &mut self,
+        change: impl FnOnce(&Settings) -> Result<Settings, BadInput>,
+    ) -> anyhow::Result<()> {
+        let _alone = self.lock()?;
+        self.settings = change(&read(&self.home.config_path())?)?;
+        self.save_settings()
+    }
+
+    /// Keeps other commands from changing what she has said. None that sends ever waits for it.
+    pub(crate) fn lock(&self) -> anyhow::Result<File> {
+        let (name, since) = (self.home.path().display(), Instant::now());
+        let folder = File::open(self.home.path()).with_context(|| name.to_string())?;
+        loop {
+            match folder.try_lock() {
+                Ok(()) => return Ok(folder),
+                Err(TryLockError::WouldBlock) if since.elapsed() < LOCK_PATIENCE => std::thread::sleep(LOCK_POLL),
+                Err(TryLockError::WouldBlock) => {
+                    anyhow::bail!(
+                        "{name}: another command is changing it, and seems to be stopped; resume or end that one"
+                    )
+                }
+                Err(TryLockError::Error(why)) => return Err(why).with_context(|| name.to_string()),
+            }
+        }
+    }
+
     pub fn save_settings(&self) -> anyhow::Result<()> {
         write(&self.home.config_path(), &self.settings)
     }
@@ -119,61 +144,14 @@ impl Reporter {
         bureau_names(&self.contacts.bureaus)
     }
 
-    /// Records her word that she is in this disc now. `name` is only for showing back to her.
-    pub fn set_position(&self, disc: Disc, name: String, fixed: bool) -> anyhow::Result<()> {
-        let link = self.link();
-        anyhow::ensure!(link.source.is_some(), "this machine is offline; set your position once it is connected");
-        let date_leads = store::peek(&self.home.data(), self.identity.public(), Slot::DateLeads)?;
-        write(
-            &self.position_path(),
-            &Confirmation {
-                name,
-                fixed,
-                serial: rand::random(),
-                date_s: Some(clock::wall().as_secs()),
-                date_leads: date_leads.and_then(|leads| codec::decode(&leads).ok()).unwrap_or_default(),
-                disc,
-                link,
-                uptime: Uptime::now()?,
-            },
-        )
-    }
-
-    /// Her position and its name. It says whether it expired while no client was running.
-    pub fn position(&self) -> Result<(Position, String), BadInput> {
-        if !self.position_path().exists() {
-            return Err(BadInput::new(
-                "your position is not set; run `alibi position CITY` or `alibi position LAT,LON`",
-            ));
-        }
-        let Confirmation { name, fixed, serial, date_s, date_leads, disc, link, uptime } = read(&self.position_path())?;
-        let date = date_s.map(Duration::from_secs);
-        let by_date = date.map_or(Duration::ZERO, |date| clock::wall().saturating_sub(date));
-        let passed =
-            Uptime::now().map_err(BadInput::new)?.since(&uptime).map(|(age, asleep)| (age.max(by_date), asleep));
-        let expired = match passed {
-            _ if link.is_left_for(&self.link()) => Some(Expiry::NetworkChanged),
-            None => (!fixed).then_some(Expiry::Suspended),
-            Some((_, asleep)) if asleep >= LONG_SUSPEND => Some(Expiry::Suspended),
-            Some((age, _)) => (!fixed && age >= LIFETIME).then_some(Expiry::TooOld),
-        };
-        let age = passed.map(|(age, _)| age).unwrap_or_default();
-        Ok((Position { disc: disc.into(), fixed, link, age, date, date_leads, serial: serial.into(), expired }, name))
-    }
-
-    /// Why a position has expired, counting what clients saw while they ran, such as a time that contradicts it.
-    pub fn expiry(&self, position: &Position) -> std::io::Result<Option<Expiry>> {
-        let seen = store::peek(&self.home.data(), self.identity.public(), Slot::Expiry(position.serial))?;
-        Ok(seen.and_then(|cause| codec::decode(&cause).ok()).or(position.expired))
-    }
-
     /// A client's profile, from `chosen` where it says something and from her settings otherwise.
     pub fn profile(&self, chosen: Settings, story: Option<String>) -> Result<Profile, BadInput> {
-        let policy = chosen.policy.or_else(|| self.settings.policy.clone()).ok_or_else(|| {
+        let Settings { bureau, max_unproved, stop_after, policy } = chosen.over(&self.settings);
+        let policy = policy.ok_or_else(|| {
             BadInput::new("there is no policy: give one such as --never RU,BY, or save one with `alibi settings`")
         })?;
         policy.check().map_err(BadInput::new)?;
-        let bureaus = match (chosen.bureau.or_else(|| self.settings.bureau.clone()), &self.bureaus()[..]) {
+        let bureaus = match (bureau, &self.bureaus()[..]) {
             (Some(text), known) => Bureaus::parse(&text, known)?,
             (None, [only]) => Bureaus::one(only),
             (None, several) => return Err(BadInput(format!("choose a --bureau: {}, or any", several.join(", ")))),
@@ -185,19 +163,11 @@ impl Reporter {
             bureaus,
             contacts: self.contacts.clone(),
             policy,
-            max_unproved: chosen.max_unproved.or(self.settings.max_unproved),
-            stop_after: chosen.stop_after.or(self.settings.stop_after),
+            max_unproved,
+            stop_after,
             story,
             local_ip: None,
         })
-    }
-
-    fn link(&self) -> Link {
-        self.contacts.an_address().map(machine::toward).map(machine::link).unwrap_or_default()
-    }
-
-    fn position_path(&self) -> PathBuf {
-        self.home.path().join("position.toml")
     }
 }
 
@@ -216,12 +186,12 @@ fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {
         .or_else(|why| read::<MixedContacts>(path).map(Contacts::from).or(Err(why)))
 }
 
-fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+pub(crate) fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let text = format!("format = {FORMAT}\n{}", toml::to_string(value)?);
     files::write_durably(path, text.as_bytes()).with_context(|| path.display().to_string())
 }
 
-fn read<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
     let mut table: toml::Table = files::read_toml(path)?;
     if table.remove("format") != Some(FORMAT.into()) {
         return Err(files::blame(path, format!("this version reads only format {FORMAT}")));

@@ -278,6 +278,17 @@ impl Chooser {
         self.trouble = Some(cause);
     }
 
+    /// Takes word that the snapshot has dropped a relay, which shows that the plan is out of date.
+    pub fn unlisted(&mut self, now: Stamp, relay: &alibi_base::PublicKey) {
+        self.avoided.push((RelayId::from(relay), now + AVOID_DEAD));
+        if let Some(plan) = &mut self.memory.plan
+            && let Some(index) = plan.relays.iter().position(|entry| entry.key == *relay)
+        {
+            plan.routes.retain(|route| !route.hops.contains(&(index as u8)));
+            self.tries_left = 0;
+        }
+    }
+
     /// What the planners should hear. It is not urgent, and may be lost.
     pub fn take_feedback(&mut self) -> Vec<Feedback> {
         std::mem::take(&mut self.feedback)

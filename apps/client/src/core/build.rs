@@ -6,7 +6,7 @@ use crate::chooser::{Ending, Standpoint, Step};
 use alibi_base::Stamp;
 use alibi_onion::LinkId;
 use alibi_onion::client::{Hop, Route};
-use alibi_proof::{Borders, Terms, Timings};
+use alibi_proof::{Borders, Reason, Terms, Timings, Verdict};
 use alibi_protocol::Up;
 use alibi_protocol::advice::{Cause, Goal};
 use alibi_records::receipts::{Anchor, Context};
@@ -89,6 +89,7 @@ impl Core {
             let goal = self.goal(turn.now)?;
             let endpoint = goal.endpoint;
             self.progress.pursue(goal, *self.watch.position().disc, &mut turn.shared.random);
+            self.listed.plan = 0;
             // The plan that was kept may be for a bureau to which she turned later.
             let is_for_this_place = self.profile.bureaus.is_one();
             self.progress.chooser()?.turn_to(endpoint, is_for_this_place);
@@ -120,6 +121,7 @@ impl Core {
             Step::Build { hops, choice } => {
                 // In a crowd most tries are turned away, so offers are not held, nor the lease renewed, for each.
                 self.progress.refusal.take_if(|refusal| !refusal.is_busy());
+                self.listed.drawn(hops.iter().map(|hop| hop.key));
                 Activity::Drawn { hops, choice }
             }
             Step::Wait(until) => Activity::Until(until),
@@ -153,7 +155,7 @@ impl Core {
 
     fn ask_for_plan(&mut self, turn: &mut Turn) -> Option<Activity> {
         // No plan can be checked under a key that she lacks, and that is not the planners' fault.
-        let control = self.control().filter(|_| self.leases.trouble(false) != Refusal::UnknownSigner)?;
+        let control = self.control().filter(|_| self.leases.trouble() != Refusal::UnknownSigner)?;
         let standpoint = self.standpoint();
         let Activity::Asking { request, nonce, asks, until } = &mut self.progress.activity else { return None };
         if !turn.reached(*until) {
@@ -242,7 +244,7 @@ impl Core {
         let Some(circuit) = Some(&mut self.circuits[index]).filter(|circuit| circuit.is_chosen()) else { return };
         let Some(prover) = &mut circuit.prover else { return };
         // Until the snapshot vouches for the landmarks, the fault may be the plan's and not the position's.
-        if timings.is_some_and(|timings| timings.rtt_us < prover.terms.least_rtt_us())
+        if timings.is_some_and(|timings| prover.terms.judge(&timings, 0) == Verdict::Unproved(Reason::TooFast))
             && prover.vouched(&self.leases) == Some(true)
         {
             return self.expire_position(Expiry::Contradicted, turn);

@@ -7,6 +7,7 @@ use crate::chooser::Ending as Left;
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
+use alibi_protocol::advice::Answer;
 use alibi_protocol::service::ServiceList;
 use alibi_protocol::{Dismissal, Down, Up};
 use alibi_records::receipts::NotSaved;
@@ -123,13 +124,7 @@ impl Core {
                     true => self.lease_given(self.circuits[index].endpoint, turn),
                     false => self.lease_declined(self.circuits[index].endpoint, turn),
                 }
-                for index in [Role::Standby, Role::Active].map(|role| self.in_role(role)).into_iter().flatten() {
-                    if let Some(hop) =
-                        self.circuits[index].relays.iter().position(|relay| lease.unlisted.contains(relay))
-                    {
-                        self.leave(index, Left::Broken { hop: Some(hop as u8) }, turn);
-                    }
-                }
+                self.hear_of_relays(&lease, turn);
             }
             Down::ComeBack { after_ms } => {
                 let at = turn.back_off(Duration::from_millis(after_ms.into()), 0, Duration::MAX);
@@ -141,10 +136,18 @@ impl Core {
                 self.lease_declined(self.circuits[index].endpoint, turn);
             }
             Down::Plan { nonce, answer } if self.progress.awaits(nonce) => {
-                match answer.map(|answer| answer.check(|head| turn.shared.verify(head))) {
+                let mut snapshot = 0;
+                match answer
+                    .map(|answer| answer.check(|head| turn.shared.verify(head).inspect(|it| snapshot = it.number)))
+                {
                     // One that the snapshot does not bear out is as good as lost.
                     Some(None) => {}
-                    checked => self.take_answer(checked.flatten(), turn),
+                    checked => {
+                        if matches!(checked, Some(Some(Answer::Plan(_)))) {
+                            self.listed.plan = snapshot;
+                        }
+                        self.take_answer(checked.flatten(), turn);
+                    }
                 }
             }
             Down::Saved(saved) => {
@@ -297,7 +300,9 @@ impl Core {
             self.leases.is_due(for_payload, riding || awaits_reply, turn)
         };
         let all_asked = provers().map(|prover| prover.vouched(&self.leases).is_some()).min() == Some(true);
-        if !due && all_asked && self.progress.drawn().is_empty() {
+        let unchecked = !self.relays_in_use().all(|relay| self.is_listed(relay))
+            || self.leases.is_behind() && self.has_round_trips();
+        if !due && all_asked && !unchecked && self.progress.drawn().is_empty() {
             return self.leases.suffices();
         }
         let entries = provers().flat_map(|prover| &prover.anchors).chain(self.progress.drawn());
@@ -305,7 +310,8 @@ impl Core {
         let endpoint = self.progress.goal().map(|goal| goal.endpoint);
         let needs = Needs {
             anchors: &Vec::from_iter(BTreeSet::from_iter(landmarks.map(|entry| entry.key).chain(endpoint))),
-            relays: &chosen().flat_map(|circuit| circuit.relays).collect::<Vec<_>>(),
+            relays: &Vec::from_iter(self.relays_in_use()),
+            unchecked,
             due,
             riding,
             via: self.circuits[control].id(),
@@ -317,6 +323,7 @@ impl Core {
         {
             self.allowance.spend(f32::from(!riding));
             let awaits_read = request.fresh && self.lateness.queued_until() <= turn.now;
+            self.listed.asked(&request);
             self.circuits[control].say(&Up::Lease(request), turn.now);
             if overdue {
                 self.circuits[control].answer_overdue(turn);

@@ -78,6 +78,8 @@ struct Ask {
 pub struct Needs<'a> {
     pub anchors: &'a [PublicKey],
     pub relays: &'a [PublicKey],
+    /// The lease in hand will not do, since it says nothing of one of those or [`Leases::is_behind`].
+    pub unchecked: bool,
     /// From [`Leases::is_due`].
     pub due: bool,
     /// A cell is about to leave.
@@ -125,8 +127,24 @@ impl Leases {
         self.current.as_ref()
     }
 
+    /// Takes word that another command of her home has used this snapshot.
+    pub fn raise(&mut self, number: u64) {
+        if number > self.newest {
+            self.newest = number;
+            self.next.take_if(|grant| grant.head.number < number);
+            // Their answers may be older through no fault of the directory.
+            self.rerouted();
+            self.asks.clear();
+        }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.current().is_some_and(|grant| grant.head.number < self.newest) && !planted(Fault::OlderSnapshot)
+    }
+
     pub fn allow_payload(&self, now: Stamp) -> bool {
-        self.current().is_some_and(|grant| grant.freshness.age(now) < USABLE || planted(Fault::IgnoreLease))
+        !self.is_behind()
+            && self.current().is_some_and(|grant| grant.freshness.age(now) < USABLE || planted(Fault::IgnoreLease))
     }
 
     /// The age of the youngest lease on the snapshot under which a round trip left.
@@ -193,12 +211,8 @@ impl Leases {
     }
 
     /// Why there is no lease for payload.
-    pub fn trouble(&self, store_failing: bool) -> Refusal {
-        match &self.fault {
-            Some(fault) => fault.clone(),
-            None if self.next.is_some() && store_failing => Refusal::Storage,
-            None => Refusal::NoLease,
-        }
+    pub fn trouble(&self) -> Refusal {
+        self.fault.clone().unwrap_or(Refusal::NoLease)
     }
 
     /// Whether the lease is old or in doubt. `riding` says that a cell is about to leave anyway, or a reply is awaited.
@@ -217,13 +231,14 @@ impl Leases {
     /// The request to send now, if one is called for.
     pub fn request(&mut self, needs: &Needs, turn: &mut Turn) -> Option<LeaseRequest> {
         let all_known = needs.anchors.iter().all(|key| !matches!(self.listing(key), Listing::NotAsked));
-        let urgent = self.doubted || !all_known;
+        let urgent = self.doubted || !all_known || needs.unchecked;
         if !urgent && !needs.due {
             self.suffices();
             return None;
         }
         // A new circuit's landmarks need not sit out the pause that follows every answer.
-        let first_need = !all_known && self.asks.is_empty() && self.fruitless <= 1 && self.current.is_some();
+        let first_need =
+            (!all_known || needs.unchecked) && self.asks.is_empty() && self.fruitless <= 1 && self.current.is_some();
         if self.next.is_some() || !first_need && !turn.reached(self.quiet_until) {
             return None;
         }

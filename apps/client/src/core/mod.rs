@@ -15,9 +15,11 @@ mod dial;
 mod flight;
 mod growth;
 mod health;
+mod home;
 mod knock;
 mod lateness;
 mod lease;
+mod listed;
 mod outbox;
 mod outcome;
 mod payload;
@@ -64,6 +66,7 @@ pub struct Core {
     /// The network that the machine was last seen on.
     link: Link,
     leases: Leases,
+    listed: listed::Listed,
     outbox: Outbox,
     /// It starts with the first payload circuit, since it names a log shard.
     session: Option<Session>,
@@ -133,6 +136,7 @@ impl Core {
             clocks: clocks::Clocks::new(kept),
             link,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
+            listed: listed::Listed::default(),
             outbox: Outbox::new(kept),
             session: None,
             counts: counts::Counts::new(&profile),
@@ -184,7 +188,7 @@ impl Core {
 
     /// Whether this look at the network missed the router that the position was confirmed behind.
     pub fn misses_router(&self, link: &Link) -> bool {
-        link.router.is_none() && self.watch.position().link.router.is_some()
+        self.watch.position().link.is_missed_in(link)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -251,7 +255,7 @@ impl Core {
 
     /// Takes the network that the machine is on. Call it between receiving replies and [`Self::advance`].
     pub fn see_link(&mut self, link: Link, now: Stamp, shared: &mut DriverState) {
-        if self.link.is_left_for(&link) {
+        if !self.link.agrees_with(&link) {
             // Entry relays still answer to the old address.
             self.circuits.iter_mut().for_each(Circuit::close);
             self.progress.restart();
@@ -259,7 +263,7 @@ impl Core {
         if link.source.is_some() {
             self.link = link;
         }
-        if self.watch.see_link(&link) {
+        if self.watch.see_link(&link, self.last_heard, now) {
             self.expire_position(Expiry::NetworkChanged, &mut Turn::new(now, shared));
         }
     }

@@ -52,6 +52,16 @@ impl Core {
         false
     }
 
+    /// Closes, and refuses the offers that have not left.
+    pub fn withdraw(&mut self, now: Stamp, shared: &mut DriverState) {
+        self.close();
+        self.abandoned = true;
+        for attempt in self.waiting.drain(..) {
+            self.backlog.left();
+            shared.actions.push(Action::Tell(now, Event::Refused { tag: attempt.offer.tag, cause: Refusal::Closed }));
+        }
+    }
+
     /// Refuses the messages that have waited too long for an allowance that is exceeded. It sets no timer for each.
     fn refuse_excess(&mut self, turn: &mut Turn) {
         let now = turn.now;
@@ -80,8 +90,11 @@ impl Core {
 
     /// The circuit on which payload may leave now, or what is being waited for.
     fn clearance(&self, turn: &Turn) -> Result<usize, Refusal> {
+        if turn.shared.store_failing {
+            return Err(Refusal::Storage);
+        }
         self.control().ok_or_else(|| self.dialer.trouble(self.link.is_ipv6()))?;
-        let no_lease = || self.leases.trouble(turn.shared.store_failing);
+        let no_lease = || self.leases.trouble();
         if !self.leases.allow_payload(turn.now) {
             return Err(no_lease());
         }
@@ -94,7 +107,9 @@ impl Core {
         if !circuit.health.is_fit() {
             return Err(if circuit.health.is_silent() { Refusal::NoCircuit } else { Cause::Busy.into() });
         }
-        if circuit.prover.as_ref().and_then(|prover| prover.vouched(&self.leases)) != Some(true) {
+        if circuit.prover.as_ref().and_then(|prover| prover.vouched(&self.leases)) != Some(true)
+            || !circuit.relays.iter().all(|&relay| self.is_listed(relay))
+        {
             return Err(no_lease());
         }
         if !self.waiting.is_empty() && !self.session.as_ref().is_some_and(|session| session.is_open(turn.now)) {

@@ -1,9 +1,11 @@
 //! The store's files: append-only lists of commits, one file for each running program.
 //!
 //! `send` must work while `proxy` runs on the same home, so each program writes a file of its own, and holds a lock
-//! on it. A program that starts reads them all, and takes over those whose program has ended.
+//! on it. A program that starts reads them all, and takes over those whose program has ended. None ever waits for
+//! another, which may be stopped.
 
-use std::fs::{self, File};
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -11,43 +13,66 @@ use std::path::{Path, PathBuf};
 use alibi_base::{Hash, PublicKey, codec, files};
 use anyhow::Context;
 use foldhash::HashMap;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use serde_bytes::{ByteBuf, Bytes};
 
+use super::others::Others;
 use super::{Changes, Slot};
+use crate::Refusal;
 
 const HEADER: &[u8] = b"alibi client ledger 1\n";
 const EXTENSION: &str = "ledger";
 const CHECK_BYTES: usize = 8;
 /// A file is written anew once it is this much longer than twice its first commit.
 const SLACK_BYTES: usize = 1 << 20;
+/// The room that is set aside on the disk, for the claims of round trips that are under way when it fills.
+const RESERVE_BYTES: u64 = 64 << 10;
 
-type Values = HashMap<(PublicKey, Slot), Vec<u8>>;
+pub type Values = HashMap<(PublicKey, Slot), Vec<u8>>;
 
 pub struct Ledger {
     folder: PathBuf,
+    /// How the names of its files begin.
+    program: String,
     values: Values,
     /// The files that the next rewrite replaces, each with its lock. Commits go to the last.
     held: Vec<(PathBuf, File)>,
     /// The bytes that may still be appended. Zero after a failed write, whose remains would hide later commits.
     room: usize,
+    /// What is left of the room that was set aside.
+    reserve: u64,
 }
 
 impl Ledger {
     pub fn open(folder: &Path) -> anyhow::Result<Self> {
-        let name_folder = || folder.display().to_string();
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(name_folder)?;
-        let _alone = lock_folder(folder).with_context(name_folder)?;
-        let mut ledger = Self { folder: folder.to_owned(), values: Values::default(), held: Vec::new(), room: 0 };
-        for path in files(folder)? {
-            let (mut file, mut bytes) = (File::open(&path)?, Vec::new());
-            let ended = file.try_lock().is_ok();
-            file.read_to_end(&mut bytes)?;
-            let values = replay(&bytes).ok_or_else(|| files::blame(&path, "this version cannot read its format"))?;
+        let name = |path: &Path| path.display().to_string();
+        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        made.with_context(|| name(folder)).context(Refusal::Storage)?;
+        let program = format!("{:016x}", rand::random::<u64>());
+        let mut ledger = Self {
+            folder: folder.to_owned(),
+            program,
+            values: Values::default(),
+            held: Vec::new(),
+            room: 0,
+            reserve: 0,
+        };
+        // NFS locks only a file that is open for writing.
+        let opened = open_all(folder, true).with_context(|| name(folder)).context(Refusal::Storage)?;
+        for (path, mut file) in opened {
+            let ended = claim(&path, &file).with_context(|| name(&path))?;
+            let values =
+                replay(&mut file)?.ok_or_else(|| files::blame(&path, "this version cannot read its format"))?;
             ledger.merge(values, ended);
             ledger.held.extend(ended.then_some((path, file)));
         }
         // Taking the files over at once would cost a start two fsyncs. The first commit does it.
         Ok(ledger)
+    }
+
+    pub fn others(&self) -> Others {
+        Others::new(&self.folder, &self.program)
     }
 
     pub fn values(&self) -> &Values {
@@ -71,8 +96,7 @@ impl Ledger {
     /// Makes the changes durable. If that fails, the next commit includes them.
     pub fn commit(&mut self, mut changes: Changes) -> io::Result<()> {
         changes.retain(|key, value| value.as_ref() != self.values.get(key));
-        let behind = self.room == 0 && !self.values.is_empty();
-        if changes.is_empty() && !behind {
+        if changes.is_empty() && self.room > 0 {
             return Ok(());
         }
         let frame = frame(changes.iter().map(|(key, value)| (key, value.as_deref())));
@@ -82,57 +106,91 @@ impl Ledger {
             Some((_, file)) => {
                 file.write_all(&frame)?;
                 file.sync_data()?;
-                self.room = room - frame.len();
+                (self.room, self.reserve) = (room - frame.len(), self.reserve.saturating_sub(frame.len() as u64));
                 Ok(())
             }
             None => self.rewrite(),
         }
     }
 
+    /// Fails unless the disk has room for what payload may leave to write.
+    pub fn reserve(&mut self) -> io::Result<()> {
+        if let Some((_, file)) = self.held.last().filter(|_| self.reserve < RESERVE_BYTES / 2) {
+            match fallocate(file, FallocateFlags::KEEP_SIZE, file.metadata()?.len(), RESERVE_BYTES) {
+                Ok(()) | Err(Errno::OPNOTSUPP) => self.reserve = RESERVE_BYTES,
+                Err(why) => return Err(why.into()),
+            }
+        }
+        Ok(())
+    }
+
     fn rewrite(&mut self) -> io::Result<()> {
-        let folder = lock_folder(&self.folder)?;
-        let path = self.folder.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>()));
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        let (path, mut file) = loop {
+            let path = self.folder.join(format!("{}{:08x}.{EXTENSION}", self.program, rand::random::<u32>()));
+            let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+            // A program that starts just now may take the empty file over.
+            if claim(&path, &file)? {
+                break (path, file);
+            }
+        };
         let frame = frame(self.values.iter().map(|(key, value)| (key, Some(&value[..]))));
         let mut write = || {
-            file.lock()?;
             file.write_all(&[HEADER, &frame].concat())?;
             file.sync_data()?;
-            folder.sync_all()
+            File::open(&self.folder)?.sync_all()
         };
         // A full disk must not gather a file for every attempt.
         write().inspect_err(|_| drop(fs::remove_file(&path)))?;
-        self.room = frame.len() + SLACK_BYTES;
+        (self.room, self.reserve) = (frame.len() + SLACK_BYTES, 0);
         let replaced = std::mem::replace(&mut self.held, vec![(path, file)]);
         replaced.into_iter().try_for_each(|(path, _)| fs::remove_file(path))
     }
 }
 
+/// Locks a file, and returns whether it is this program's: no other holds it, or has removed it.
+fn claim(path: &Path, file: &File) -> io::Result<bool> {
+    match file.try_lock() {
+        Ok(()) => path.try_exists(),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(why)) => Err(why),
+    }
+}
+
 /// One value as some program last wrote it. No file is taken over.
 pub fn peek(folder: &Path, client: PublicKey, slot: Slot) -> io::Result<Option<Vec<u8>>> {
-    if !folder.try_exists()? {
-        return Ok(None);
-    }
-    let (_alone, mut newest) = (lock_folder(folder)?, None);
-    for path in files(folder)? {
-        newest = replay(&fs::read(path)?).and_then(|mut values| values.remove(&(client, slot))).or(newest);
+    let mut newest = None;
+    if folder.try_exists()? {
+        for (_, mut file) in open_all(folder, false)? {
+            newest = replay(&mut file)?.and_then(|mut values| values.remove(&(client, slot))).or(newest);
+        }
     }
     Ok(newest)
 }
 
-/// Keeps other programs from listing, adding or removing ledgers.
-fn lock_folder(folder: &Path) -> io::Result<File> {
-    let folder = File::open(folder)?;
-    folder.lock()?;
-    Ok(folder)
+pub fn names(folder: &Path) -> io::Result<Vec<OsString>> {
+    let mut names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    names.retain(|name| Path::new(name).extension().is_some_and(|extension| extension == EXTENSION));
+    Ok(names)
 }
 
 /// The folder's ledgers, the most recently written last.
-pub fn files(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
-    paths.sort_by_cached_key(|path| path.metadata().and_then(|facts| facts.modified()).ok());
-    Ok(paths)
+pub fn open_all(folder: &Path, write: bool) -> io::Result<Vec<(PathBuf, File)>> {
+    let open = |name: &OsString| {
+        let path = folder.join(name);
+        File::options().read(true).write(write).open(&path).map(|file| (path, file))
+    };
+    loop {
+        let listed = names(folder)?;
+        match listed.iter().map(open).collect::<io::Result<Vec<_>>>() {
+            // It was replaced by one that the list may lack.
+            Err(why) if why.kind() == io::ErrorKind::NotFound && names(folder)? != listed => {}
+            opened => {
+                let mut opened = opened?;
+                opened.sort_by_cached_key(|(_, file)| file.metadata().and_then(|facts| facts.modified()).ok());
+                return Ok(opened);
+            }
+        }
+    }
 }
 
 fn apply(values: &mut Values, key: (PublicKey, Slot), value: Option<Vec<u8>>) {
@@ -151,20 +209,37 @@ fn frame<'a>(changes: impl Iterator<Item = (&'a (PublicKey, Slot), Option<&'a [u
     codec::encode(&(check(&body), Bytes::new(&body)))
 }
 
-/// The values after the last whole commit, or `None` if the file has another format. A damaged file reads as an old
-/// one, which is safe: a client trusts no disk to be current.
-fn replay(bytes: &[u8]) -> Option<Values> {
-    let mut values = Values::default();
-    let Some(mut rest) = bytes.strip_prefix(HEADER) else {
-        return (!bytes.starts_with(&HEADER[..HEADER.len() - 2]) || bytes.len() < HEADER.len()).then_some(values);
-    };
-    while let Ok(((sum, body), after)) = codec::decode_prefix::<([u8; CHECK_BYTES], ByteBuf)>(rest)
-        && sum == check(&body)
-    {
-        for (key, value) in codec::decode::<Vec<(_, Option<ByteBuf>)>>(&body).ok()? {
-            apply(&mut values, key, value.map(ByteBuf::into_vec));
+/// The values after the last whole commit, or `None` if the file has another format.
+fn replay(file: &mut File) -> io::Result<Option<Values>> {
+    let mut replay = Replay::default();
+    file.read_to_end(&mut replay.unread)?;
+    Ok(replay.advance())
+}
+
+/// Reads a file that may still be growing.
+#[derive(Default)]
+pub struct Replay {
+    pub unread: Vec<u8>,
+    is_past_header: bool,
+}
+
+impl Replay {
+    /// What the whole commits among the unread bytes have set, or `None` if the file has another format. A damaged
+    /// file reads as an old one, which is safe: a client trusts no disk to be current.
+    pub fn advance(&mut self) -> Option<Values> {
+        let (bytes, mut values) = (&self.unread[..], Values::default());
+        let Some(mut rest) = bytes.strip_prefix(if self.is_past_header { &HEADER[..0] } else { HEADER }) else {
+            return (!bytes.starts_with(&HEADER[..HEADER.len() - 2]) || bytes.len() < HEADER.len()).then_some(values);
+        };
+        while let Ok(((sum, body), after)) = codec::decode_prefix::<([u8; CHECK_BYTES], ByteBuf)>(rest)
+            && sum == check(&body)
+        {
+            for (key, value) in codec::decode::<Vec<(_, Option<ByteBuf>)>>(&body).ok()? {
+                apply(&mut values, key, value.map(ByteBuf::into_vec));
+            }
+            rest = after;
         }
-        rest = after;
+        (self.unread, self.is_past_header) = (rest.to_vec(), true);
+        Some(values)
     }
-    Some(values)
 }

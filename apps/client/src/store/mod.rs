@@ -2,6 +2,7 @@
 //! no fsync ever hides inside a timed round trip.
 
 mod ledger;
+mod others;
 
 use std::io;
 use std::path::Path;
@@ -15,6 +16,7 @@ use alibi_records::receipts::RunId;
 use foldhash::HashMap;
 use ledger::Ledger;
 pub(crate) use ledger::peek;
+use others::Others;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +50,7 @@ type Changes = HashMap<(PublicKey, Slot), Option<Vec<u8>>>;
 
 pub struct Store {
     shared: Arc<Pending>,
+    others: Others,
     writer: Option<JoinHandle<io::Result<()>>>,
 }
 
@@ -56,7 +59,7 @@ struct Pending {
     queue: Mutex<Queue>,
     hurry: Condvar,
     durable: AtomicU64,
-    failing: AtomicBool,
+    writable: AtomicBool,
 }
 
 #[derive(Default)]
@@ -68,7 +71,8 @@ struct Queue {
 }
 
 impl Store {
-    /// Opens the store, and returns what each client had kept. `committed` is called when awaited writes are durable.
+    /// Opens the store, and returns what each client had kept. `committed` is called when awaited writes are durable,
+    /// and when it starts or ceases to be writable.
     pub fn open(
         folder: &Path,
         committed: impl Fn() + Send + 'static,
@@ -78,12 +82,14 @@ impl Store {
         for (&(client, slot), value) in ledger.values() {
             kept.entry(client).or_default().insert(slot, value.clone());
         }
-        let shared = Arc::<Pending>::default();
+        let (shared, others) = (Arc::<Pending>::default(), ledger.others());
+        // The first commit shows whether the folder can be written.
+        shared.queue.lock().urgent = true;
         let writer = std::thread::Builder::new().name("store".into()).spawn({
             let shared = shared.clone();
             move || shared.write_until_closed(ledger, committed)
         })?;
-        Ok((Self { shared, writer: Some(writer) }, kept))
+        Ok((Self { shared, others, writer: Some(writer) }, kept))
     }
 
     /// Queues a change, and returns the ticket that [`Self::durable`] reaches once it is on disk.
@@ -101,9 +107,14 @@ impl Store {
         self.shared.durable.load(Ordering::Acquire)
     }
 
-    /// Whether the latest attempt to write failed. The writer keeps trying.
-    pub fn is_failing(&self) -> bool {
-        self.shared.failing.load(Ordering::Relaxed)
+    /// Whether the latest attempt to write succeeded, and left room to spare. The writer keeps trying.
+    pub fn is_writable(&self) -> bool {
+        self.shared.writable.load(Ordering::Relaxed)
+    }
+
+    /// Tells what the folder's other programs have written since the last look.
+    pub fn look(&mut self, mut tell: impl FnMut(PublicKey, Slot, &[u8])) -> io::Result<()> {
+        self.others.look(|values| values.iter().for_each(|(&(client, slot), value)| tell(client, slot, value)))
     }
 
     /// Writes what is queued, and stops the writer.
@@ -124,6 +135,7 @@ impl Drop for Store {
 
 impl Pending {
     fn write_until_closed(&self, mut ledger: Ledger, committed: impl Fn()) -> io::Result<()> {
+        let mut has_warned = false;
         loop {
             let mut queue = self.queue.lock();
             if !queue.urgent && !queue.closing {
@@ -134,11 +146,15 @@ impl Pending {
             drop(queue);
 
             let outcome = ledger.commit(changes);
-            let was_failing = self.failing.swap(outcome.is_err(), Ordering::Relaxed);
-            match &outcome {
-                Ok(()) if self.durable.swap(ticket, Ordering::Release) != ticket => committed(),
-                Err(error) if !was_failing => tracing::warn!("the client's state cannot be written: {error}"),
-                _ => {}
+            let is_news = outcome.is_ok() && self.durable.swap(ticket, Ordering::Release) != ticket;
+            let trouble = outcome.as_ref().err().map(ToString::to_string);
+            let trouble = trouble.or_else(|| ledger.reserve().err().map(|why| why.to_string()));
+            let is_writable = trouble.is_none();
+            if self.writable.swap(is_writable, Ordering::Relaxed) != is_writable || is_news {
+                committed();
+            }
+            if let (false, Some(why)) = (std::mem::replace(&mut has_warned, !is_writable), trouble) {
+                tracing::warn!("the client's state cannot be written: {why}");
             }
             if closing {
                 return outcome;
@@ -176,7 +192,7 @@ mod tests {
         let (store, _) = open(folder.path());
         (1..=3).for_each(|n| put(&store, Slot::Snapshot, Some(number(n))));
         drop(store);
-        let path = ledger::files(folder.path()).unwrap().remove(0);
+        let path = ledger::open_all(folder.path(), false).unwrap().remove(0).0;
         let whole = std::fs::read(&path).unwrap();
         let mut found: Vec<_> = (0..=whole.len())
             .map(|cut| {
@@ -206,6 +222,53 @@ mod tests {
         put(&third, RUN, None);
         drop(third);
         assert_eq!(open(folder.path()).1.get(&RUN), None);
+    }
+
+    #[test]
+    fn a_look_finds_all_that_others_have_committed_while_they_come_and_go() {
+        let folder = tempfile::tempdir().unwrap();
+        let ((mut looker, _), committed) = (open(folder.path()), AtomicU64::new(0));
+        std::thread::scope(|scope| {
+            let write = || {
+                for n in 1..=40 {
+                    put(&open(folder.path()).0, Slot::Snapshot, Some(number(n)));
+                    committed.fetch_max(n, Ordering::SeqCst);
+                }
+            };
+            let (writer, mut newest) = (scope.spawn(write), 0);
+            while newest < 40 {
+                let (has_ended, least) = (writer.is_finished(), committed.load(Ordering::SeqCst));
+                looker.look(|_, _, value| newest = newest.max(alibi_base::codec::decode(value).unwrap())).unwrap();
+                assert!(newest >= least && (newest == 40 || !has_ended));
+            }
+        });
+    }
+
+    #[test]
+    fn a_program_that_is_stopped_with_any_lock_holds_up_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let (stopped, _) = open(folder.path());
+        put(&stopped, Slot::Snapshot, Some(number(7)));
+        let whole_folder = std::fs::File::open(folder.path()).unwrap();
+        whole_folder.lock().unwrap();
+        let (path, (done, told)) = (folder.path().to_owned(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            put(&open(&path).0, RUN, Some(vec![9]));
+            done.send(peek(&path, CLIENT, Slot::Snapshot).unwrap())
+        });
+        assert_eq!(told.recv_timeout(Duration::from_secs(30)), Ok(Some(number(7))));
+    }
+
+    #[test]
+    fn the_files_that_are_locked_are_open_for_writing_as_nfs_demands() {
+        let folder = tempfile::tempdir().unwrap();
+        put(&open(folder.path()).0, RUN, Some(vec![9]));
+        let _taken_over = Ledger::open(folder.path()).unwrap();
+        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+        let held = descriptors.filter(|link| link.read_link().is_ok_and(|file| file.starts_with(folder.path())));
+        // A descriptor's link has the permissions that it was opened with.
+        let read_only = Vec::from_iter(held.map(|link| link.symlink_metadata().unwrap().permissions().readonly()));
+        assert_eq!(read_only, [false]);
     }
 
     #[test]

@@ -112,15 +112,14 @@ fn set_position(reporter: &Reporter, Location { point, disc, name }: Location, f
 
 pub fn confirm(asked: &Confirm) -> anyhow::Result<ExitCode> {
     let reporter = asked.home.reporter()?;
-    let (position, name) = reporter.position()?;
-    reporter.set_position(*position.disc, name, position.fixed || asked.fixed)?;
+    reporter.confirm(asked.fixed)?;
     show_position(&reporter)
 }
 
 fn show_position(reporter: &Reporter) -> anyhow::Result<ExitCode> {
     let (position, name) = reporter.position()?;
     writeln!(stdout(), "Position: {}", in_words(&position, &name))?;
-    reporter.expiry(&position)?.map_or(Ok(ExitCode::SUCCESS), |cause| Err(Refusal::Position(cause).into()))
+    position.expired.map_or(Ok(ExitCode::SUCCESS), |cause| Err(Refusal::Position(cause).into()))
 }
 
 pub fn in_words(position: &alibi_client::Position, name: &str) -> String {
@@ -140,15 +139,7 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
                 "alibi: your invitation lists only {known}; `alibi doctor` says whether this one has opened since"
             );
         }
-        let Settings { bureau, max_unproved, stop_after, policy } = reporter.settings;
-        let (bureau, max_unproved) = (given.bureau.or(bureau), given.max_unproved.or(max_unproved));
-        reporter.settings = Settings {
-            bureau,
-            max_unproved,
-            stop_after: given.stop_after.or(stop_after),
-            policy: given.policy.or(policy),
-        };
-        reporter.save_settings()?;
+        reporter.change_settings(|saved| Ok(asked.settings.given(saved)?.over(saved)))?;
     }
     let Settings { bureau, max_unproved, stop_after, policy } = &reporter.settings;
     let bureau = match (bureau, &reporter.bureaus()[..]) {

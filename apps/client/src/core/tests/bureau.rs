@@ -112,7 +112,12 @@ impl Bureau {
             read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
             open_shards: vec![0],
             anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
-            unlisted: Vec::new(),
+            unlisted: request
+                .relays
+                .iter()
+                .filter(|key| self.listed.iter().all(|it| it.key != **key))
+                .copied()
+                .collect(),
         }))
     }
 

@@ -5,6 +5,7 @@ mod clocks;
 mod entries;
 mod growth;
 mod history;
+mod home;
 mod printing;
 mod room;
 mod sim;

@@ -1,0 +1,81 @@
+//! What a client owes to her home: its other commands, its disk, and the plans that it keeps.
+
+use alibi_base::codec;
+
+use super::*;
+use crate::Slot;
+
+#[test]
+fn no_payload_leaves_under_an_older_snapshot_than_another_command_has_used() {
+    let mut sim = working(50);
+    let hear = |sim: &mut Sim, number: u64| {
+        sim.disk.insert(Slot::Snapshot, codec::encode(&number));
+        sim.core.hear_of(Slot::Snapshot, &codec::encode(&number), sim.now, &mut sim.shared);
+    };
+    sim.bureau.snapshot = 11;
+    hear(&mut sim, 11);
+    let (offered, sent) = (sim.now, sim.try_one().sent.unwrap());
+    assert!(sent.snapshot == 11 && sent.at.at_most_since(offered) < 2 * RTT);
+    hear(&mut sim, 12);
+    assert_eq!(sim.try_one().refused, Some(Refusal::Rewound { used: 12, offered: 11 }));
+}
+
+#[test]
+fn a_reply_that_came_before_a_new_position_was_noticed_is_not_proved_from_the_old() {
+    for position in [berlin(1), Position { expired: Some(Expiry::Contradicted), ..berlin(0) }] {
+        let mut sim = working(51);
+        let caught = sim.offer();
+        sim.run(RTT - LINK / 2);
+        sim.core.see_position(position.clone(), sim.now, &mut sim.shared);
+        assert_eq!(sim.try_one().refused, position.expired.map(Refusal::Position));
+        assert!(!sim.history()[&caught].is_proved());
+    }
+}
+
+#[test]
+fn a_home_that_cannot_be_written_sends_nothing_under_a_snapshot_that_it_has_stored() {
+    let mut sim = working(52);
+    sim.disk_works = false;
+    sim.restart();
+    assert_eq!(sim.try_one().refused, Some(Refusal::Storage));
+    sim.disk_works = true;
+    assert!(sim.try_one().is_proved());
+}
+
+#[test]
+fn a_relay_that_was_dropped_since_her_plan_was_kept_is_not_used_again() {
+    for (seed, planner_down) in (53..61).zip([false, true].into_iter().cycle()) {
+        let mut sim = working(seed);
+        let banned = sim.history()[&1].sent.unwrap().relays[0];
+        let node = sim.bureau.listed.iter().position(|entry| entry.key == banned).unwrap() as u8;
+        sim.bureau.listed.remove(node.into());
+        sim.bureau.planned[usize::from(node)] = sim.bureau.planned[usize::from((node + 3) % RELAYS as u8)].clone();
+        (sim.bureau.snapshot, sim.bureau.planner_down) = (11, planner_down);
+        sim.restart();
+        let trip = sim.try_one();
+        assert!(trip.is_proved() && !trip.sent.unwrap().relays.contains(&banned), "seed {seed}");
+    }
+}
+
+#[test]
+fn what_she_withdraws_before_it_has_left_never_leaves() {
+    let mut sim = Sim::new(61, |_| {});
+    let tag = sim.offer();
+    sim.run(RTT);
+    sim.core.withdraw(sim.now, &mut sim.shared);
+    sim.run_s(5);
+    assert!(sim.history()[&tag].refused == Some(Refusal::Closed) && sim.core.is_closed());
+}
+
+#[test]
+fn probes_that_beat_light_in_one_stage_expire_the_position() {
+    let mut sim = Sim::new(62, |profile| profile.position.disc = Disc::coarse(place("38.72,-9.14")).into());
+    let Kind::Landmark { surveyed, .. } = sim.bureau.listed[LANDMARK].kind else { unreachable!() };
+    sim.bureau.listed[LANDMARK].kind = Kind::Landmark { surveyed, steady: true };
+    sim.bureau.planned[LANDMARK] = sim.bureau.listed[LANDMARK].clone();
+    // The way to Frankfurt is too quick for Lisbon, and the way on is slow enough to hide that in the whole.
+    (sim.bureau.routes, sim.slow) = (vec![[0, LANDMARK as u8, 2]], Some((2, 20..=20)));
+    sim.run_s(5);
+    assert_eq!(sim.try_one().refused, Some(Refusal::Position(Expiry::Contradicted)));
+    assert!(sim.payload_cells.is_empty());
+}
