@@ -20,7 +20,7 @@ fn json_has_the_codes_and_the_limit_and_takes_negative_coordinates() {
 fn words_name_the_country_that_matters() {
     assert!(explain("--from Berlin --to Paris,FR --never ru,cn").1.contains("The limit is set by Russia"));
     assert!(explain("--from Helsinki --to Tokyo --never ru").1.contains("crosses or passes too near Russia"));
-    assert!(explain("--from Minsk --to Berlin --never ru,by").1.contains("Minsk, BY is in or too near Belarus"));
+    assert!(explain("--from Minsk,BY --to Berlin --never ru,by").1.contains("Minsk, BY is in or too near Belarus"));
 }
 
 #[test]

@@ -1,17 +1,12 @@
-//! Lists of countries, by code, name or group.
+//! What a code, a name or a group means.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use alibi_base::BadInput;
 use alibi_proof::Country;
 
 use crate::fold;
-
-/// Room for every country by its longest name, several times over.
-const LONGEST_LIST: usize = 32 * 1024;
-
-const SEPARATORS: [char; 14] = [',', ';', '+', '/', '|', '{', '}', '[', ']', '"', '“', '”', '\n', '\r'];
 
 const NEGATIONS: [&str; 7] = ["no", "not", "but", "except", "without", "minus", "excluding"];
 
@@ -29,30 +24,31 @@ const OTHER_NAMES: &[(&str, &str)] = &[
     ("EL", "GR"),
     ("UAE|Emirates", "AE"),
     ("Bosnia", "BA"),
-    ("DRC|DR Congo|Congo-Kinshasa|Congo Dem Rep", "CD"),
-    ("Congo-Brazzaville|Congo Rep", "CG"),
+    ("DRC|DR Congo|Congo-Kinshasa|Congo, Dem. Rep.", "CD"),
+    ("Congo-Brazzaville|Congo, Rep.", "CG"),
     ("Ivory Coast", "CI"),
     ("PRC", "CN"),
     ("Cape Verde", "CV"),
-    ("Egypt Arab Rep", "EG"),
+    ("Egypt, Arab Rep.", "EG"),
     ("Falklands", "FK"),
-    ("Micronesia Fed Sts", "FM"),
+    ("Micronesia, Fed. Sts.", "FM"),
     ("Hong Kong SAR", "HK"),
-    ("Iran Islamic Rep", "IR"),
-    ("DPRK|Korea Dem People's Rep", "KP"),
-    ("Republic of Korea|Korea Rep", "KR"),
+    ("Republic of Ireland", "IE"),
+    ("Iran, Islamic Rep.", "IR"),
+    ("DPRK|Korea, Dem. People's Rep.", "KP"),
+    ("Republic of Korea|Korea, Rep.", "KR"),
     ("Lao PDR", "LA"),
     ("Macedonia", "MK"),
-    ("Burma", "MM"),
+    ("Burma|Myanmar (Burma)", "MM"),
     ("Macau|Macao SAR|Macau SAR", "MO"),
     ("Holland", "NL"),
-    ("Palestine", "PS"),
+    ("Palestine|West Bank and Gaza", "PS"),
     ("Swaziland", "SZ"),
     ("East Timor", "TL"),
     ("Turkey", "TR"),
     ("Vatican City|Holy See", "VA"),
-    ("Venezuela RB", "VE"),
-    ("Yemen Rep", "YE"),
+    ("Venezuela, RB", "VE"),
+    ("Yemen, Rep.", "YE"),
 ];
 
 /// Names that people use for more than one place, whatever a standard says.
@@ -74,13 +70,20 @@ pub(crate) static COUNTRIES: LazyLock<Vec<Row>> = LazyLock::new(|| {
     include_str!("../data/countries.tsv").lines().map(parse).collect()
 });
 
-/// Each folded name, with its proper spelling and what it means.
-static NAMES: LazyLock<BTreeMap<String, (&str, Vec<Country>)>> = LazyLock::new(|| {
+/// A name's proper spellings, and what it means.
+type Named = (Vec<&'static str>, Vec<Country>);
+
+/// By folded name.
+static NAMES: LazyLock<BTreeMap<String, Named>> = LazyLock::new(|| {
     let standard = COUNTRIES
         .iter()
         .flat_map(|row| row.names.iter().copied().chain([row.code.as_str()]).map(|name| (name, vec![row.code])));
     let others = OTHER_NAMES.iter().flat_map(|(names, members)| names.split('|').map(|name| (name, codes(members))));
-    standard.chain(others).map(|(name, members)| (fold(name), (name, members))).collect()
+    let mut names = BTreeMap::new();
+    for (name, members) in standard.chain(others) {
+        names.entry(fold(name)).or_insert((Vec::new(), members)).0.push(name);
+    }
+    names
 });
 
 fn code(text: &str) -> Country {
@@ -96,87 +99,10 @@ pub fn country_name(country: Country) -> Option<&'static str> {
     COUNTRIES.iter().find(|row| row.code == country).map(|row| row.names[0])
 }
 
-/// Reads a list such as `ru, BY`, `{uk},{us}`, `RU BY` or `United Kingdom; 14 eyes`. A blank list is an empty set.
-pub fn parse_countries(list: &str) -> Result<BTreeSet<Country>, BadInput> {
-    if list.len() > LONGEST_LIST {
-        return Err(BadInput(format!("a list of countries may have {LONGEST_LIST} bytes, not {}", list.len())));
-    }
-    let list = list.trim();
-    let bare = list.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')).unwrap_or(list);
-    let items = bare.split(|c| SEPARATORS.contains(&c) || c == '\u{feff}').map(str::trim);
-    let items: Vec<&str> = items.filter(|item| !item.is_empty()).collect();
-    let (mut countries, mut rest) = (BTreeSet::new(), &items[..]);
-    while let [item, after @ ..] = rest {
-        rest = after;
-        if let [next, after @ ..] = after
-            && let Some(members) = with_comma(item, next)
-        {
-            countries.extend(members);
-            rest = after;
-            continue;
-        }
-        match look_up(item) {
-            Ok(members) => countries.extend(members),
-            Err(_) if let Some(names) = conjoined(item) => {
-                for name in names {
-                    countries.extend(look_up(&name)?);
-                }
-            }
-            Err(_) if is_spaced_list(item, items.len() == 1) => {
-                for word in item.split_whitespace() {
-                    countries.extend(look_up(word)?);
-                }
-            }
-            Err(why) => return Err(why),
-        }
-    }
-    Ok(countries)
-}
-
-/// Refuses `Hong Kong, China`, which is an official name and also a list of two. A list of what is allowed must not take
-/// it for both.
-pub(crate) fn refuse_part_beside_whole(list: &str) -> Result<(), BadInput> {
-    let between_commas: Vec<&str> = list.split(',').collect();
-    for pair in between_commas.windows(2) {
-        let [part, whole] = [pair[0].rsplit(SEPARATORS).next(), pair[1].split(SEPARATORS).next()]
-            .map(|name| name.unwrap_or_default().trim_matches([' ', '(', ')']));
-        let (Some(&[inner]), Some(&[outer])) = (meaning(part).filter(|_| part.len() > 3), meaning(whole)) else {
-            continue;
-        };
-        let is_territory = COUNTRIES.iter().any(|row| row.code == inner && row.sovereign == outer);
-        if inner != outer && is_territory || [inner, outer] == [code("TW"), code("CN")] {
-            return Err(BadInput(format!(
-                "\"{part}, {whole}\" may be one place or two: write {inner}, or \"{inner}, {outer}\""
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Two items that are one name, as in `Korea, Republic of` and `Korea, South`. Two names are never taken for one.
-fn with_comma(first: &str, second: &str) -> Option<&'static [Country]> {
-    let one = |name: String| meaning(&name).filter(|members| members.len() == 1 && fold(&name).len() > 3);
-    let are_two = meaning(first).is_some() && meaning(second).is_some();
-    one(format!("{first} {second}")).or_else(|| one(format!("{second} {first}"))).filter(|_| !are_two)
-}
-
-/// The names around `and` or `&`, if an item has either. Only in capitals is `AND` Andorra.
-fn conjoined(item: &str) -> Option<Vec<String>> {
-    let words: Vec<&str> = item.split_whitespace().collect();
-    let names: Vec<String> =
-        words.split(|word| ["and", "And", "&"].contains(word)).map(|name| name.join(" ")).collect();
-    (names.len() > 1).then(|| names.into_iter().filter(|name| !name.is_empty()).collect())
-}
-
-/// Whether each word stands for itself. Short words in a phrase do not: `no russia` is not Norway and Russia, and
-/// `NO US` is Norway and the US only where the whole list is codes in capitals.
-fn is_spaced_list(item: &str, is_whole_list: bool) -> bool {
-    let words: Vec<&str> = item.split_whitespace().collect();
-    let (upper, lower) = (item == item.to_uppercase(), item == item.to_lowercase());
-    let may_negate = words.iter().rev().skip(1).any(|word| word.eq_ignore_ascii_case("no"));
-    let stands_alone = |word: &&str| meaning(word).is_some() && (word.len() > 3 || **word == word.to_uppercase());
-    let are_codes = (upper || lower) && words.iter().all(|word| word.len() == 2);
-    if may_negate { are_codes && upper && is_whole_list } else { are_codes || words.iter().all(stands_alone) }
+/// Whether one is a territory of the other, or is written after it as if it were.
+pub(crate) fn is_part_of(part: Country, whole: Country) -> bool {
+    part != whole && COUNTRIES.iter().any(|row| row.code == part && row.sovereign == whole)
+        || [part, whole] == [code("TW"), code("CN")]
 }
 
 /// Whether it has only what names have. Folding would drop a minus, brackets or a stroke through the letters, and turn
@@ -195,15 +121,25 @@ fn is_spelled_as_a_name(name: &str) -> bool {
 }
 
 fn ambiguity(folded: &str) -> Option<&'static str> {
-    AMBIGUOUS.iter().find(|(ambiguous, _)| fold(ambiguous) == folded).map(|(_, meanings)| *meanings)
+    static FOLDED: LazyLock<BTreeMap<String, &str>> =
+        LazyLock::new(|| AMBIGUOUS.iter().map(|&(name, meanings)| (fold(name), meanings)).collect());
+    FOLDED.get(folded).copied()
 }
 
-fn meaning(name: &str) -> Option<&'static [Country]> {
+pub(crate) fn meaning(name: &str) -> Option<&'static [Country]> {
     let folded = fold(name);
-    // Folding joins words, but `us a` is no way to write `USA`, nor `r u` to write `RU`.
-    let split_code = folded.len() <= 3 && name.contains(' ') && !name.to_lowercase().starts_with("the ");
-    let (_, members) = NAMES.get(&folded)?;
-    (!split_code && is_spelled_as_a_name(name) && ambiguity(&folded).is_none()).then_some(members)
+    let (spellings, members) = NAMES.get(&folded)?;
+    // Folding joins words, but `PE RU` is no way to write `Peru`, nor `us a` to write `USA`.
+    let words = name.split_whitespace().filter(|word| !word.eq_ignore_ascii_case("the")).count();
+    let fits = |known: &&str| {
+        words <= known.split(|c: char| !c.is_alphanumeric() && c != '&').filter(|word| !word.is_empty()).count()
+    };
+    (spellings.iter().any(fits) && is_spelled_as_a_name(name) && ambiguity(&folded).is_none()).then_some(members)
+}
+
+/// Whether a standard writes this name with a comma, as in `Korea, Republic of`.
+pub(crate) fn has_comma(name: &str) -> bool {
+    NAMES.get(&fold(name)).is_some_and(|(spellings, _)| spellings.iter().any(|known| known.contains(',')))
 }
 
 pub(crate) fn look_up(name: &str) -> Result<&'static [Country], BadInput> {
@@ -237,8 +173,8 @@ fn hint(name: &str, folded: &str) -> String {
     if ["england", "scotland", "wales", "northernireland"].contains(&folded) {
         return "; write UK for all of the United Kingdom".into();
     }
-    let likeness = |(known, (spelling, _)): (&String, &(&'static str, _))| {
-        (strsim::normalized_damerau_levenshtein(folded, known), *spelling)
+    let likeness = |(known, (spellings, _)): (&String, &Named)| {
+        (strsim::normalized_damerau_levenshtein(folded, known), spellings[0])
     };
     match NAMES.iter().map(likeness).max_by(|a, b| a.0.total_cmp(&b.0)) {
         Some((likeness, spelling)) if likeness >= LEAST_LIKENESS => format!("; did you mean {spelling}?"),

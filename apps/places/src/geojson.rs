@@ -7,6 +7,7 @@ use alibi_base::files::{blame, read_text};
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::enclosure::Effort;
 use crate::outline::{self, Polygon, Position};
 
 const LARGEST_FILE: u64 = 16 << 20;
@@ -52,13 +53,16 @@ enum Shape {
         coordinates: Vec<f64>,
     },
     #[serde(alias = "MultiLineString")]
-    LineString {},
+    LineString {
+        coordinates: Vec<Vec<Value>>,
+    },
 }
 
 #[derive(Default)]
 struct Drawing {
     polygons: Vec<Polygon>,
     points: Vec<Position>,
+    effort: Effort,
 }
 
 pub fn read(path: &Path) -> Result<Vec<Polygon>, BadInput> {
@@ -70,9 +74,11 @@ pub fn read(path: &Path) -> Result<Vec<Polygon>, BadInput> {
     let mut drawing = Drawing::default();
     drawing.gather(object).map_err(|why| blame(path, why))?;
     // A boundary often comes with its centre or capital. A point elsewhere is a place that she meant to forbid.
-    let is_label = |point: &&Position| drawing.polygons.iter().any(|polygon| outline::spans(polygon, **point));
-    match drawing.points.iter().find(|point| !is_label(point)) {
-        Some(point) => Err(blame(path, format!("has a point at {point:?}, which encloses nothing; draw a polygon"))),
+    match outline::first_outside(&drawing.points, &drawing.polygons, &drawing.effort).map_err(|why| blame(path, why))? {
+        Some(point) => Err(blame(
+            path,
+            format!("has a point at {point:?}, outside every polygon, which encloses nothing; draw a polygon"),
+        )),
         None if drawing.polygons.is_empty() => Err(blame(path, "has no polygon")),
         None => Ok(drawing.polygons),
     }
@@ -95,18 +101,23 @@ impl Drawing {
             Shape::Feature { geometry: Some(geometry) } => self.gather(*geometry)?,
             Shape::MultiPolygon { coordinates } => coordinates.iter().try_for_each(|rings| self.polygon(rings))?,
             // The RFC lets empty coordinates stand for no geometry.
-            Shape::Polygon { coordinates } if coordinates.is_empty() => {}
+            Shape::LineString { coordinates } if coordinates.iter().all(Vec::is_empty) => {}
             Shape::Point { coordinates } if coordinates.is_empty() => {}
             Shape::Polygon { coordinates } => self.polygon(&coordinates)?,
             Shape::MultiPoint { coordinates } => self.points.extend(positions(&coordinates)?),
             Shape::Point { coordinates } => self.points.extend(positions(&[coordinates])?),
-            Shape::LineString {} => return Err(BadInput::new("has a line, which encloses nothing; draw a polygon")),
+            Shape::LineString { .. } => {
+                return Err(BadInput::new("has a line, which encloses nothing; draw a polygon"));
+            }
         }
         Ok(())
     }
 
     fn polygon(&mut self, rings: &RawPolygon) -> Result<(), BadInput> {
-        self.polygons.push(outline::polygon(rings.iter().map(|ring| positions(ring)).collect::<Result<_, _>>()?)?);
+        if !rings.iter().all(Vec::is_empty) {
+            let rings = rings.iter().map(|ring| positions(ring)).collect::<Result<_, _>>()?;
+            self.polygons.push(outline::polygon(rings, &self.effort)?);
+        }
         Ok(())
     }
 }

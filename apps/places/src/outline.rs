@@ -1,9 +1,13 @@
 //! Polygons on the flat map of longitude and latitude, made from rings that may wrap around the Earth.
 
+use std::collections::BTreeSet;
+
 use alibi_base::BadInput;
 
+use crate::enclosure::{Effort, Lies, Positions};
+
 /// Degrees that arithmetic may have added or lost: a decimetre.
-const NOISE: f64 = 1e-6;
+pub const NOISE: f64 = 1e-6;
 /// Maps that scroll sideways count on past 180°. Much more than this is metres.
 const MOST_LONGITUDE: f64 = 900.0;
 
@@ -27,15 +31,58 @@ pub fn wrap(lon: f64) -> f64 {
     if lon.abs() <= 180.0 { lon } else { (lon + 180.0).rem_euclid(360.0) - 180.0 }
 }
 
-pub fn polygon(rings: Vec<Vec<Position>>) -> Result<Polygon, BadInput> {
+/// The rings must not be empty.
+pub fn polygon(rings: Vec<Vec<Position>>, effort: &Effort) -> Result<Polygon, BadInput> {
     let mut polygon: Polygon = rings.into_iter().map(flatten).collect::<Result<_, _>>()?;
-    let (outer, holes) = polygon.split_at_checked(1).ok_or_else(|| BadInput::new("has an empty polygon"))?;
-    if holes.iter().any(|hole| !hole.iter().any(|&corner| spans(outer, corner))) {
-        return Err(BadInput::new("has a hole that lies outside its polygon; write separate parts as a MultiPolygon"));
+    let west = wrap(extent(&polygon[0], 0)[0]);
+    // Each ring goes to the first turn of the map that is east of the outer ring's western end.
+    for ring in &mut polygon {
+        let turns = ((west - NOISE - extent(ring, 0)[0]) / 360.0).ceil();
+        ring.iter_mut().for_each(|[lon, _]| *lon += 360.0 * turns);
     }
-    let [west, _] = extent(outer, 0);
-    polygon.iter_mut().flatten().for_each(|[lon, _]| *lon += wrap(west) - west);
+    if !are_holes(&polygon[0], &polygon[1..], effort)? {
+        return Err(BadInput::new(
+            "has a further ring that is not a hole, since some of it is outside its polygon; write separate parts as a MultiPolygon",
+        ));
+    }
     Ok(polygon)
+}
+
+/// Whether each ring lies in the outer one, and in no other. Else she may have meant to forbid what it encloses.
+fn are_holes(outer: &[Position], rings: &[Vec<Position>], effort: &Effort) -> Result<bool, BadInput> {
+    // The middles of the edges show most of those that leave the polygon between two corners.
+    let marks = |ring| edges_of(ring).flat_map(|[from, to]| [from, [0, 1].map(|axis| (from[axis] + to[axis]) / 2.0)]);
+    let marks =
+        Vec::from_iter(rings.iter().enumerate().flat_map(|(number, ring)| marks(ring).map(move |at| (at, number))));
+    let (count, marks) = (marks.len(), Positions::new(marks));
+    let enclosed = marks.within(outer, effort)?;
+    let entered: BTreeSet<_> = enclosed.iter().filter(|(_, lies)| *lies == Lies::Inside).collect();
+    if enclosed.len() < count || entered.len() < rings.len() {
+        return Ok(false);
+    }
+    for (number, ring) in rings.iter().enumerate() {
+        if marks.within(ring, effort)?.iter().any(|&(other, lies)| other != number && lies == Lies::Inside) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// The first of the points that no polygon holds.
+pub fn first_outside(points: &[Position], polygons: &[Polygon], effort: &Effort) -> Result<Option<Position>, BadInput> {
+    let turns = |(number, &[lon, lat]): (usize, &Position)| [0.0, 360.0].map(|turn| ([wrap(lon) + turn, lat], number));
+    let (positions, mut held) = (Positions::new(points.iter().enumerate().flat_map(turns)), BTreeSet::new());
+    for polygon in polygons {
+        let mut inside =
+            BTreeSet::from_iter(positions.within(&polygon[0], effort)?.into_iter().map(|(number, _)| number));
+        for hole in &polygon[1..] {
+            for (number, _) in positions.within(hole, effort)?.iter().filter(|(_, lies)| *lies == Lies::Inside) {
+                inside.remove(number);
+            }
+        }
+        held.extend(inside);
+    }
+    Ok((0..points.len()).find(|number| !held.contains(number)).map(|number| points[number]))
 }
 
 /// The ring without jumps from one side of the map to the other. One that circles a pole is closed through it.
@@ -66,7 +113,7 @@ fn flatten(mut ring: Vec<Position>) -> Result<Vec<Position>, BadInput> {
         return Err(too_long());
     }
     if shift != 0.0 {
-        let pole = match extent(std::slice::from_ref(&flat), 1) {
+        let pole = match extent(&flat, 1) {
             [south, _] if south > 0.0 => 90.0,
             [_, north] if north < 0.0 => -90.0,
             _ => return Err(BadInput::new("has a ring around the Earth, with either pole inside; cut it into parts")),
@@ -81,15 +128,9 @@ fn too_long() -> BadInput {
     BadInput::new("has an edge half way round the Earth or more; add corners, or cut the polygon at the antimeridian")
 }
 
-/// The outer ring's least and greatest longitude (axis 0) or latitude (axis 1).
-fn extent(polygon: &[Vec<Position>], axis: usize) -> [f64; 2] {
-    polygon[0].iter().fold([f64::MAX, f64::MIN], |[least, most], at| [least.min(at[axis]), most.max(at[axis])])
-}
-
-/// Whether the position lies in the box around the polygon.
-pub fn spans(polygon: &[Vec<Position>], [lon, lat]: Position) -> bool {
-    let ([west, east], [south, north]) = (extent(polygon, 0), extent(polygon, 1));
-    (lon - west).rem_euclid(360.0) <= east - west && (south..=north).contains(&lat)
+/// The ring's least and greatest longitude (axis 0) or latitude (axis 1).
+pub fn extent(ring: &[Position], axis: usize) -> [f64; 2] {
+    ring.iter().fold([f64::MAX, f64::MIN], |[least, most], at| [least.min(at[axis]), most.max(at[axis])])
 }
 
 pub fn edges_of(ring: &[Position]) -> impl Iterator<Item = Edge> {
@@ -101,13 +142,17 @@ pub fn side([from, to]: Edge, [x, y]: Position) -> f64 {
     (to[0] - from[0]) * (y - from[1]) - (to[1] - from[1]) * (x - from[0])
 }
 
-/// By winding number, so that a ring may run either way and cross itself.
-pub fn holds(polygon: &Polygon, at: Position) -> bool {
-    let turn = |edge: Edge| match (edge[0][1] <= at[1], edge[1][1] <= at[1]) {
+/// What the edge adds to a ring's winding number around the position.
+pub fn turn(edge: Edge, at: Position) -> i32 {
+    match (edge[0][1] <= at[1], edge[1][1] <= at[1]) {
         (true, false) => i32::from(side(edge, at) > 0.0),
         (false, true) => -i32::from(side(edge, at) < 0.0),
         _ => 0,
-    };
-    let mut encloses = polygon.iter().map(|ring| edges_of(ring).map(turn).sum::<i32>() != 0);
+    }
+}
+
+/// By winding number, so that a ring may run either way and cross itself.
+pub fn holds(polygon: &Polygon, at: Position) -> bool {
+    let mut encloses = polygon.iter().map(|ring| edges_of(ring).map(|edge| turn(edge, at)).sum::<i32>() != 0);
     encloses.next() == Some(true) && !encloses.any(|in_hole| in_hole)
 }

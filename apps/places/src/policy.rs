@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use alibi_base::BadInput;
 use alibi_proof::{Alliance, Country, Disc, LEAST_MARGIN_PPM, Policy, Reason};
 
-use crate::countries::{COUNTRIES, refuse_part_beside_whole};
+use crate::countries::COUNTRIES;
+use crate::lists::parse_allowed;
 use crate::{City, cities, cover, geojson, nearest_town, parse_countries};
 
 const PPM_PER_PERCENT: f64 = 10_000.0;
@@ -35,11 +36,9 @@ impl PolicyText {
 
     /// Takes each part that was not typed from a saved policy, so that asking for more never drops a country.
     pub fn parse_over(&self, saved: Option<&Policy>) -> Result<Policy, BadInput> {
-        let mut never = parse_lists(&self.never, "avoid")?;
+        let mut never = parse_lists(&self.never, parse_countries, "avoid")?;
         if !self.only.is_empty() {
-            let lists: Vec<String> = self.only.iter().map(|list| without_only(list)).collect();
-            let allowed = parse_lists(&lists, "allow")?;
-            lists.iter().try_for_each(|list| refuse_part_beside_whole(list))?;
+            let allowed = parse_lists(&self.only, parse_allowed, "allow")?;
             let others =
                 COUNTRIES.iter().filter(|row| !allowed.contains(&row.code) && !allowed.contains(&row.sovereign));
             never.extend(others.map(|row| row.code));
@@ -76,21 +75,20 @@ impl PolicyText {
 }
 
 /// A list that was given but is blank is a mistake, such as an unset shell variable, even if others are not.
-fn parse_lists(lists: &[String], verb: &str) -> Result<BTreeSet<Country>, BadInput> {
+fn parse_lists(
+    lists: &[String],
+    parse: fn(&str) -> Result<BTreeSet<Country>, BadInput>,
+    verb: &str,
+) -> Result<BTreeSet<Country>, BadInput> {
     let mut all = BTreeSet::new();
     for list in lists {
-        let countries = parse_countries(list)?;
+        let countries = parse(list)?;
         if countries.is_empty() {
             return Err(BadInput(format!("the list of countries to {verb} is empty")));
         }
         all.extend(countries);
     }
     Ok(all)
-}
-
-/// `EU only` and `only EU` are `EU`.
-fn without_only(list: &str) -> String {
-    list.split(' ').filter(|word| !word.eq_ignore_ascii_case("only")).collect::<Vec<_>>().join(" ")
 }
 
 fn parse_alliance(text: &str) -> Result<Alliance, BadInput> {

@@ -1,9 +1,12 @@
 //! What may follow a town's name: its country or its province.
 
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
 use alibi_proof::Country;
 
 use crate::cities::provinces;
-use crate::countries::possible_meanings;
+use crate::countries::{is_part_of, possible_meanings};
 use crate::{City, fold};
 
 /// What some countries are called at home, where that is not the English name.
@@ -25,16 +28,18 @@ fn rows(table: &'static str) -> impl Iterator<Item = (&'static str, &'static str
     table.split('|').filter_map(|row| row.split_once(' '))
 }
 
-/// Tells whether a city lies in any country or province that goes by this name.
+/// Tells whether a city lies in any country or province that goes by this name. A territory's towns are its country's too.
 pub(crate) fn lies_in(name: &str) -> impl Fn(&City) -> bool {
+    static AT_HOME: LazyLock<HashMap<String, Country>> =
+        LazyLock::new(|| rows(HOME_NAMES).map(|(code, name)| (fold(name), code.parse().expect("a code"))).collect());
     let folded = fold(name);
-    let at_home = rows(HOME_NAMES).filter(|(_, known)| fold(known) == folded).filter_map(|(code, _)| code.parse().ok());
-    let countries: Vec<Country> = at_home.chain(possible_meanings(name)).collect();
-    let spelled_out = rows(ABBREVIATIONS).filter(|(short, _)| fold(short) == folded).map(|(_, whole)| whole);
-    let provinces: Vec<_> = spelled_out.flat_map(provinces).chain(provinces(name)).collect();
+    let countries: Vec<Country> = AT_HOME.get(&folded).copied().into_iter().chain(possible_meanings(name)).collect();
+    let spelled_out =
+        rows(ABBREVIATIONS).filter(|(short, _)| short.eq_ignore_ascii_case(&folded)).map(|(_, whole)| whole);
+    let provinces: Vec<_> = spelled_out.flat_map(provinces).chain(provinces(name)).copied().collect();
     move |city| {
-        countries.contains(&city.country)
+        countries.iter().any(|&country| country == city.country || is_part_of(city.country, country))
             || provinces.contains(&(city.country, city.province))
-            || !city.province.is_empty() && fold(city.province) == folded
+            || !city.province.is_empty() && city.province.eq_ignore_ascii_case(&folded)
     }
 }

@@ -65,7 +65,10 @@ fn lists_are_read_however_they_are_written() {
         ("five-eyes", "AU CA GB NZ US"),
         ("Korea, Republic of", "KR"),
         ("Iran, Islamic Republic of, Korea, North, Iraq", "IQ IR KP"),
-        ("\"Congo, The Democratic Republic of the\"\nGambia, The\nVirgin Islands, U.S.", "CD GM VI"),
+        ("\"Congo, The Democratic Republic of the\"\nGambia, The\nVirgin Islands, British", "CD GM VG"),
+        ("Russia and Trinidad and Tobago", "RU TT"),
+        ("rus blr", "BY RU"),
+        ("Republic of Ireland, Myanmar (Burma), West Bank and Gaza", "IE MM PS"),
         ("Bonaire, Sint Eustatius and Saba, Bolivia (Plurinational State of)", "BO BQ"),
         ("Papua New Guinea, Guinea, Guinea-Bissau", "GN GW PG"),
         ("Korea, Dem. People's Rep., Iran, Islamic Rep., Congo, Dem. Rep., Congo, Rep.", "CD CG IR KP"),
@@ -190,6 +193,36 @@ fn a_file_that_encloses_nothing_certain_is_refused() {
         let error = area(&text).unwrap_err().0;
         assert!(error.contains(cause), "{error}");
     }
+}
+
+#[test]
+fn nothing_drawn_beside_a_polygon_is_dropped_for_lying_in_its_box() {
+    let triangle = "[[0,40],[10,40],[0,50],[0,40]]";
+    let lake = "[[1,41],[5,41],[1,45],[1,41]]";
+    for rings in [
+        format!("[{triangle}, [[8,48],[9,48],[9,49],[8,48]]]"),
+        format!("[{triangle}, [[1,41],[9,48],[9,49],[1,41]]]"),
+        format!("[{triangle}, {triangle}]"),
+        format!("[{triangle}, {lake}, [[2,42],[3,42],[2,43],[2,42]]]"),
+    ] {
+        assert!(area(&polygon(&rings)).unwrap_err().0.contains("MultiPolygon"), "{rings}");
+    }
+    assert!(area(&polygon(&format!("[{triangle}, [[0,40],[2,41],[1,42],[0,40]]]"))).is_ok(), "a hole may touch");
+    let with_marker = |at: &str| {
+        let shape = polygon(&format!("[{triangle}, {lake}]"));
+        area(&format!(
+            r#"{{"type":"GeometryCollection","geometries":[{shape},{{"type":"Point","coordinates":{at}}}]}}"#
+        ))
+    };
+    assert!(["[9,49]", "[2,42]"].iter().all(|at| with_marker(at).unwrap_err().0.contains("encloses nothing")));
+    assert!(["[6,41]", "[366,41]", "[10,40]"].iter().all(|at| with_marker(at).is_ok()));
+}
+
+#[test]
+fn a_hole_beyond_the_antimeridian_stays_open() {
+    let outer = "[[150,-20],[180,-20],[-180,-20],[-150,-20],[-150,20],[-180,20],[180,20],[150,20],[150,-20]]";
+    let policy = area(&polygon(&format!("[{outer}, [[-175,-10],[-155,-10],[-155,10],[-175,10],[-175,-10]]]"))).unwrap();
+    assert!(forbids(&policy, 15.0, -165.0) && !forbids(&policy, 0.0, -165.0));
 }
 
 #[test]
@@ -370,6 +403,9 @@ fn what_map_tools_add_to_a_boundary_changes_nothing() {
         beside_square(r#""geometry":{"type":"Polygon","coordinates":[]}"#),
         beside_square(r#""geometry":{"type":"Point","coordinates":[]}"#),
         polygon("[[[0,40],[10,40],[10,50],[0,50],[1e-13,40]]]"),
+        beside_square(r#""geometry":{"type":"Polygon","coordinates":[[]]}"#),
+        beside_square(r#""geometry":{"type":"MultiPolygon","coordinates":[[]]}"#),
+        beside_square(r#""geometry":{"type":"LineString","coordinates":[]}"#),
         beside_square(CENTRE),
         in_system("null"),
         in_system(r#"{"type":"name","properties":{"name":"urn:ogc:def:crs:OGC:1.3:CRS84"}}"#),

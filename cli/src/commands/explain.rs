@@ -77,6 +77,15 @@ impl PolicyArgs {
         Ok(policy)
     }
 
+    /// The list that this argument of the command line ends with, if it is one.
+    pub fn list_in(&self, argument: &str) -> Option<&str> {
+        let lists = self.never.iter().chain(&self.only).chain(&self.alliance);
+        lists
+            .filter(|list| argument.ends_with(*list))
+            .filter_map(|list| list.rsplit('=').next())
+            .max_by_key(|list| list.len())
+    }
+
     /// The options as typed: equal to the default when none was given.
     pub fn text(&self) -> PolicyText {
         let Self { never, only, never_area, never_twice, alliance, margin } = self.clone();

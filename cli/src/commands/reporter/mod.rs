@@ -2,6 +2,7 @@
 
 mod doctor;
 mod json;
+mod message;
 mod proxy;
 mod running;
 mod send;
@@ -94,6 +95,7 @@ impl SettingsArgs {
         let saved = saved.policy.as_ref().filter(|_| !self.new_policy);
         let is_given = self.new_policy || self.policy.text() != Default::default();
         let policy = is_given.then(|| self.policy.policy_over(saved)).transpose()?;
+        policy.iter().for_each(|policy| eprintln!("The policy is read as: {}.", alibi_places::describe(policy)));
         Ok(Settings {
             bureau: self.bureau.clone(),
             max_unproved: self.max_unproved,

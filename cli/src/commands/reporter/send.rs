@@ -1,18 +1,18 @@
 //! `alibi send`: one message, its reply and its receipt.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_base::{BadInput, codec};
 use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip};
 use alibi_proof::{Reason, Verdict};
-use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
+use alibi_protocol::service::{Failure, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 use serde_json::json;
 
-use super::SessionArgs;
 use super::json::Json;
+use super::{SessionArgs, message};
 
 /// How long to wait for the log after the reply.
 const SAVE_PATIENCE: Duration = Duration::from_secs(15);
@@ -20,7 +20,7 @@ const INTERRUPTED_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Send {
-    /// The text to send [default: standard input]
+    /// The text to send, or - for standard input [default: -]
     message: Option<String>,
     /// The bureau's service that gets it
     #[arg(long, value_name = "NAME", default_value = "inbox")]
@@ -39,7 +39,10 @@ pub async fn run(asked: &Send) -> anyhow::Result<ExitCode> {
     if let Some(cause) = profile.position.expired {
         return Err(NoReply::Refused(Refusal::Position(cause)).into());
     }
-    let request = Request::Message { service: asked.service.clone(), body: read_message(asked.message.clone())? };
+    let request = Request::Message {
+        service: asked.service.clone(),
+        body: message::read(asked.message.as_deref(), &asked.session.settings.policy)?,
+    };
     asked
         .session
         .way_in
@@ -59,18 +62,6 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Js
             client.close(INTERRUPTED_PATIENCE).await.unwrap_or_else(|unfinished| eprintln!("alibi: {unfinished}"));
             bail!("interrupted; the message may have been sent")
         }
-    }
-}
-
-fn read_message(typed: Option<String>) -> Result<Vec<u8>, BadInput> {
-    let mut body = typed.clone().unwrap_or_default().into_bytes();
-    if typed.is_none() {
-        std::io::stdin().take(MAX_BODY_BYTES as u64 + 1).read_to_end(&mut body).map_err(BadInput::new)?;
-    }
-    match body.len() {
-        0 => Err(BadInput::new("the message is empty")),
-        1..=MAX_BODY_BYTES => Ok(body),
-        _ => Err(BadInput(format!("a message holds at most {MAX_BODY_BYTES} bytes; send a longer one as a file"))),
     }
 }
 

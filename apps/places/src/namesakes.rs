@@ -1,0 +1,117 @@
+//! The places that go by one name, and which of them she may mean.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use alibi_proof::Country;
+
+use crate::cities::{cities_in, provinces};
+use crate::surroundings::lies_in;
+use crate::{City, cities, fold, villages, words};
+
+const MOST_SUGGESTIONS: usize = 5;
+/// Without some such limit no capital could be named: `Berlin` is also eight villages, and North Canton's old name.
+const FAR_SMALLER: u32 = 50;
+/// A city with no town of a province this near is not that province's own.
+const BESIDE_PROVINCE_M: f64 = 100_000.0;
+
+/// How a name fits a place. Only the first two can choose it. The others stop another place from being chosen.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fit {
+    OwnName,
+    OtherName,
+    FirstWords,
+    Village,
+}
+
+type Fitting = (&'static City, Fit);
+
+/// Each folded name with the places that it fits, the most populous cities first.
+static PLACES: LazyLock<HashMap<String, Vec<Fitting>>> = LazyLock::new(|| {
+    let mut places: HashMap<String, Vec<Fitting>> = HashMap::new();
+    let mut add = |name: String, place: &'static City, fit| {
+        let fitting = places.entry(name).or_default();
+        if fitting.last().is_none_or(|(last, _)| !std::ptr::eq(*last, place)) {
+            fitting.push((place, fit));
+        }
+    };
+    for city in cities() {
+        let words = words(city.name);
+        add(words.concat(), city, Fit::OwnName);
+        city.other_names.iter().for_each(|name| add(fold(name), city, Fit::OtherName));
+        (1..words.len()).for_each(|count| add(words[..count].concat(), city, Fit::FirstWords));
+    }
+    for village in villages() {
+        village.other_names.iter().chain([&village.name]).for_each(|name| add(fold(name), village, Fit::Village));
+    }
+    places.remove("");
+    places
+});
+
+pub struct Namesakes {
+    name: String,
+    places: &'static [Fitting],
+}
+
+impl Namesakes {
+    pub fn of(name: &str) -> Self {
+        Self { name: name.into(), places: PLACES.get(&fold(name)).map_or(&[], Vec::as_slice) }
+    }
+
+    pub fn has_a_city(&self) -> bool {
+        self.places.iter().any(|&(_, fit)| fit <= Fit::OtherName)
+    }
+
+    /// Those that the name may mean within each of these countries or provinces. None, unless a city is among them.
+    pub fn within(&self, parts: &[&str]) -> Vec<&'static City> {
+        let mut found = self.places.to_vec();
+        for part in parts {
+            let is_inside = lies_in(part);
+            found.retain(|(place, _)| is_inside(place));
+        }
+        let Some(&(first, best)) = found.iter().find(|&&(_, fit)| fit <= Fit::OtherName) else { return Vec::new() };
+        let counts = |&(place, fit): &Fitting| {
+            let may_yield = fit > Fit::OtherName || fit > best;
+            let yields = may_yield && place.population < first.population / FAR_SMALLER;
+            std::ptr::eq(place, first) || !yields && !first.takes_in(place)
+        };
+        found.into_iter().filter(counts).map(|(place, _)| place).collect()
+    }
+
+    /// The country of a province, far from the city, that the same text names: `Ontario, CA` is in California too.
+    pub fn far_province(&self, city: &City, parts: &[&str]) -> Option<Country> {
+        let is_far =
+            |towns: &[&City]| towns.iter().all(|town| town.point.approx_distance_m(city.point) > BESIDE_PROVINCE_M);
+        let is_named = |towns: &[&City]| towns.first().is_some_and(|town| parts.iter().all(|part| lies_in(part)(town)));
+        let mut named = provinces(&self.name).iter().filter(|&&province| is_named(cities_in(province)));
+        named.find(|&&province| is_far(cities_in(province))).map(|&(country, _)| country)
+    }
+
+    pub fn choices(&self, places: &[&City]) -> String {
+        places.iter().take(MOST_SUGGESTIONS).map(|place| spell(place)).collect::<Vec<_>>().join(" or ")
+    }
+
+    pub fn hint(&self) -> String {
+        match &self.within(&[])[..] {
+            [] => String::new(),
+            places => format!("; of that name there is {}", self.choices(places)),
+        }
+    }
+}
+
+/// The shortest way to write a place that means no other. `Richmond, CA` is both in Canada and in California.
+fn spell(place: &City) -> String {
+    let City { name, province, country, point, population, .. } = place;
+    let namesakes = Namesakes::of(name);
+    // What follows a comma in the name itself would be read as its country.
+    let is_alone = |parts: &[&str]| {
+        !name.contains(',') && namesakes.within(parts) == [place] && namesakes.far_province(place, parts).is_none()
+    };
+    if is_alone(&[country.as_str()]) {
+        format!("\"{name}, {country}\"")
+    } else if is_alone(&[province, country.as_str()]) {
+        format!("\"{name}, {province}, {country}\" (at {point})")
+    } else {
+        format!("{point} ({name}, {country}, population {population})")
+    }
+}

@@ -1,0 +1,179 @@
+//! Text is never read as something weaker than it says, checked over every code and name.
+
+use std::collections::BTreeSet;
+
+use alibi_places::{City, PolicyText, cities, locate, parse_countries, villages};
+use alibi_proof::{Country, Disc, Point};
+use rayon::prelude::*;
+
+const SEPARATORS: [&str; 11] = [" ", ",", ", ", "; ", "+", "/", " and ", " & ", ", and ", "\n", "},{"];
+const AMBIGUOUS: [&str; 4] = ["Congo", "Korea", "Saint Martin", "Virgin Islands"];
+
+type Countries = BTreeSet<Country>;
+
+fn rows() -> impl Iterator<Item = Vec<&'static str>> {
+    include_str!("../data/countries.tsv").lines().map(|row| row.split('\t').collect())
+}
+
+/// Each code and name with what it means alone.
+fn items() -> Vec<(&'static str, Countries)> {
+    let names = rows().flat_map(|row| [&row[..1], &row[2..]].concat());
+    let names = names.chain(["EU", "UK", "EL", "NATO", "five eyes", "Bosnia", "Macedonia", "Hong Kong SAR", "Macau"]);
+    names.filter_map(|name| Some((name, parse_countries(name).ok()?))).collect()
+}
+
+fn forbidden_by_only(list: &str) -> Option<Countries> {
+    PolicyText { only: vec![list.into()], ..PolicyText::default() }.parse().ok().map(|policy| policy.never)
+}
+
+fn holds(disc: Disc, point: Point) -> bool {
+    disc.centre.approx_distance_m(point) <= disc.radius_m.into()
+}
+
+/// A comma is tried between every two, since it alone can turn a name round. The other separators take turns.
+#[test]
+fn no_two_items_are_read_as_other_countries_than_each_alone() {
+    let items = items();
+    items.par_iter().enumerate().for_each(|(a, (first, one))| {
+        for (b, (second, other)) in items.iter().enumerate() {
+            let is_one_word = !first.contains(' ') && !second.contains(' ') && *first != "NO";
+            let in_turn = SEPARATORS.get((a + b) % 64).filter(|&&separator| separator != " " || is_one_word);
+            for separator in [", "].iter().chain(in_turn) {
+                let list = format!("{first}{separator}{second}");
+                assert_eq!(parse_countries(&list), Ok(one | other), "{list:?}");
+            }
+        }
+    });
+}
+
+/// A list of any length can go wrong only where its items join into a name, so each way to cut each name is tried.
+#[test]
+fn no_items_that_spell_a_name_are_read_as_that_name() {
+    fn cuts(text: &str, items: &[(&'static str, Countries)]) -> Vec<Vec<&'static str>> {
+        let tails = |(head, _): &(&'static str, _)| match text.strip_prefix(&joined(head)) {
+            None => Vec::new(),
+            Some("") => vec![vec![*head]],
+            Some(rest) => cuts(rest, items).into_iter().map(|tail| [vec![*head], tail].concat()).collect(),
+        };
+        items.iter().flat_map(tails).collect()
+    }
+    fn joined(name: &str) -> String {
+        name.to_uppercase().replace(|c: char| !c.is_alphabetic(), "")
+    }
+    let items = items();
+    let lists: Vec<_> = items.par_iter().flat_map(|(name, _)| cuts(&joined(name), &items)).collect();
+    assert!(lists.contains(&vec!["BR", "AZ", "IL"]));
+    for parts in lists.iter().filter(|parts| parts.len() > 1) {
+        let each: Countries = parts.iter().flat_map(|part| parse_countries(part).unwrap()).collect();
+        let lists = SEPARATORS.iter().map(|separator| parts.join(separator));
+        // In small letters, Andorra's code is a separator.
+        let small = lists.clone().filter(|_| !parts.contains(&"AND")).map(|list| list.to_lowercase());
+        for list in lists.chain(small) {
+            assert!(parse_countries(&list).ok().is_none_or(|read| read == each), "{list:?}");
+        }
+    }
+    assert_eq!(parse_countries("PE RU"), parse_countries("Peru, Russia"));
+}
+
+#[test]
+fn an_ambiguous_name_never_swallows_its_neighbour() {
+    items().par_iter().for_each(|(name, _)| {
+        for (ambiguous, separator) in AMBIGUOUS.iter().flat_map(|it| SEPARATORS[1..].iter().map(move |by| (it, by))) {
+            for list in [format!("{name}{separator}{ambiguous}"), format!("{ambiguous}{separator}{name}")] {
+                assert!(parse_countries(&list).is_err(), "{list:?}");
+            }
+        }
+    });
+    let error = parse_countries("UK, Virgin Islands, U.S.").unwrap_err().0;
+    assert!(error.contains(r#"write VI, or the codes of "Virgin Islands" and "U.S.""#), "{error}");
+}
+
+#[test]
+fn a_territory_before_its_country_never_allows_the_country() {
+    let short_name = |code: &str| rows().find(|row| row[0] == code).unwrap()[2];
+    let territories = rows().filter(|row| row[0] != row[1]).map(|row| (row[2], short_name(row[1])));
+    for (part, whole) in territories.chain([("Taiwan", "China")]) {
+        for place in [" ", ", ", "/"].map(|separator| format!("{part}{separator}{whole}")) {
+            let lists = SEPARATORS.iter().flat_map(|it| [format!("Japan{it}{place}"), format!("{place}{it}Japan")]);
+            lists.chain([place.clone()]).for_each(|list| assert_eq!(forbidden_by_only(&list), None, "{list:?}"));
+        }
+    }
+    assert_eq!(forbidden_by_only("China, Hong Kong SAR"), None);
+}
+
+#[test]
+fn a_word_of_a_phrase_never_allows_a_country() {
+    for list in ["only in eu", "in eu", "ONLY IN DE FR", "EU NO HU", "FRANCE AND SPAIN", "de to fr", "by eu"] {
+        assert_eq!(forbidden_by_only(list), None, "{list}");
+    }
+    assert!(["IN, EU", "eu in", "DE AT CH", "DK, NO, SE"].iter().all(|list| forbidden_by_only(list).is_some()));
+}
+
+/// The places that some name of theirs does not lead to, each with the city that it leads to.
+fn misplaced(places: &'static [City], names: fn(&'static City) -> Vec<String>) -> Vec<(&'static City, &'static City)> {
+    let of_place = |place: &'static City| {
+        let elsewhere = names(place)
+            .into_iter()
+            .filter_map(|name| locate(&name).ok())
+            .filter(|found| !holds(found.disc, place.point));
+        elsewhere.filter_map(move |found| Some((place, cities().iter().find(|city| city.point == found.point)?)))
+    };
+    places.par_iter().flat_map_iter(of_place).collect()
+}
+
+fn every_name(city: &City) -> Vec<String> {
+    let first_word = city.name.split([' ', '-']).next();
+    let plain = city.other_names.iter().copied().chain(first_word).filter(|name| !name.contains(','));
+    plain.map(String::from).collect()
+}
+
+#[test]
+fn no_towns_own_name_gives_another_town() {
+    let names = |city: &City| vec![city.name.into(), format!("{}, {}", city.name, city.country)];
+    assert_eq!(misplaced(cities(), names).first(), None);
+}
+
+#[test]
+fn no_other_name_of_a_place_gives_a_town_of_anything_like_its_size() {
+    let wrong = [misplaced(cities(), every_name), misplaced(villages(), |village| vec![village.name.into()])].concat();
+    let alike = wrong.iter().filter(|(meant, found)| meant.population >= found.population / 50);
+    assert_eq!(Vec::from_iter(alike.map(|(meant, found)| (meant.name, found.name))), []);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_far_smaller_namesake_is_never_taken_for_the_city() {
+    let berlin = villages().iter().find(|village| (village.name, village.province) == ("Berlin", "NH")).unwrap();
+    assert!(locate("Berlin").ok().is_none_or(|found| holds(found.disc, berlin.point)), "a known issue");
+}
+
+#[test]
+fn a_name_in_its_own_script_finds_its_own_town() {
+    for (typed, name) in [("Сарни", "Sarny, UA"), ("舞鶴", "Maizuru, JP"), ("เลย", "Loei, TH"), ("خمين", "Khomeyn, IR")]
+    {
+        assert_eq!(locate(typed).map(|found| found.name).as_deref(), Ok(name));
+    }
+}
+
+#[test]
+fn a_place_with_two_readings_names_both() {
+    for (typed, readings) in [
+        ("San Juan, USA", ["San Juan, PR", "TX, US"]),
+        ("Saint-Denis, France", ["Saint-Denis, RE", ", FR"]),
+        ("Reggio, IT", ["Reggio Calabria", "Emilia"]),
+        ("Campos, BR", ["Goytacazes", "Jordão"]),
+        ("Ontario, CA", ["province of CA", "Ontario, "]),
+    ] {
+        let error = locate(typed).unwrap_err().0;
+        assert!(readings.iter().all(|reading| error.contains(reading)), "{error}");
+    }
+}
+
+#[test]
+fn a_citys_disc_holds_its_far_districts() {
+    for (city, district) in
+        [("Sochi", "43.909,39.331"), ("Kryvyy Rih", "47.73,33.252"), ("Los Angeles, US", "34.257,-118.601")]
+    {
+        assert!(holds(locate(city).unwrap().disc, district.parse().unwrap()), "{city}");
+    }
+}

@@ -1,0 +1,29 @@
+//! A command line that the shell has split in the wrong place sends nothing.
+
+mod common;
+
+use std::fs::{self, File};
+
+use common::{FAR, Network, Ran};
+
+#[test]
+fn a_stray_word_is_never_sent_in_place_of_the_note() {
+    let network = Network::start();
+    network.join("ana");
+    fs::write(network.path("note"), "the note").unwrap();
+    let send = |typed: &str, input: &str| {
+        let arguments = Vec::from_iter("send --home ana --service echo".split(' ').chain(typed.split(' ')));
+        Ran::from(network.command(&arguments).stdin(File::open(network.path(input)).unwrap()).output().unwrap())
+    };
+    for typed in ["--never RU, BY", "--never RU BY", "--never=RU Belarus", "--never Guinea Bissau", "--never RU, Rusia"]
+    {
+        send(typed, "/dev/null").fails(2, "the rest of the list");
+    }
+    send("--story harbour strike", "note").fails(2, "the file on standard input");
+
+    let sent = send(&format!("--never {FAR} -"), "note");
+    assert!(sent.err.contains(&format!("The policy is read as: never {FAR}.")), "{sent:?}");
+    assert_eq!(sent.ok(), "the note");
+    assert_eq!(send(&format!("--never {FAR} -- BY"), "note").ok(), "BY");
+    assert_eq!(send(&format!("--never {FAR} hello"), "/dev/null").ok(), "hello");
+}

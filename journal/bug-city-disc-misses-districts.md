@@ -1,0 +1,13 @@
+# A city's disc missed its districts
+
+Found by the independent test of 0.5.0's typed policies and places. Cases: `input/city-disc-misses-districts`.
+
+**How it showed.** Sochi's disc of 15 km missed Lazarevskoye by 32 km.
+
+**Cause.** The radius came from the population alone.
+
+**Fix.** From 100,000 people, the disc holds each smaller town of the province within 50 km, and 5 km around it. The gazetteer has no city limits, and does not say which towns are districts, so all count.
+
+**Test.** `a_citys_disc_holds_its_far_districts` in `apps/places/tests/readings.rs`.
+
+**Cost.** A disc of up to 55 km in place of 15 takes up to 80 km, or 0.4 ms, off a round trip's limit. Coordinates still give 15 km. A municipality that reaches past 50 km, such as Chongqing, is not covered to its limits.

@@ -1,0 +1,13 @@
+# A stray word was sent in place of the note
+
+Found by the independent test of 0.5.0's typed policies and places. Cases: `input/send-ignores-piped-message`.
+
+**How it showed.** `send --never RU, BY < note` sent the word BY under never RU, and exited 0. `send -` sent a dash.
+
+**Cause.** Any argument was the message, whatever stood before it or on standard input.
+
+**Fix.** `-` reads standard input. A message is refused if it may be the rest of the list just before it, or if an unread file is on standard input. `--` before it says that it is meant.
+
+**Test.** `cli/tests/typing.rs`.
+
+Refusing whenever a pipe has data was passed over: it would break every `... | while read line; do alibi send "$line"; done`. So `cat note | alibi send --story harbour strike` still sends `strike`, as typed.
