@@ -50,7 +50,8 @@ impl Session {
     /// `source` is a backup, or the home or `data` folder of a stopped replica. A group is left alone, and `tell` hears
     /// why, while one of its replicas runs with more than the source has.
     pub async fn restore(&self, source: &Path, only: Option<&str>, tell: impl Fn(String)) -> anyhow::Result<Vec<Home>> {
-        let mut copies = self.folder.copies_in(source)?;
+        let folder = self.folder.lock()?;
+        let mut copies = folder.copies_in(source)?;
         copies.retain(|(group, _)| only.is_none_or(|name| name == group.to_string()));
         ensure!(!copies.is_empty(), files::blame(source, "holds no such group"));
         let newer = try_join_all(copies.iter().map(|(group, copy)| self.newer_replica(group, copy))).await?;
@@ -69,7 +70,7 @@ impl Session {
         if wanted.iter().any(|(group, _)| group.shard.is_none()) {
             tell("An anchor that was surveyed after the copy, was out of service or has lost its disk, waits for `resurvey`: see `alibi status`.".into());
         }
-        self.folder.fill_homes(&wanted).await
+        folder.fill_homes(&wanted).await
     }
 
     async fn newer_replica(&self, group: &Group, copy: &Path) -> anyhow::Result<Option<SocketAddr>> {

@@ -7,10 +7,10 @@ use std::path::Path;
 use alibi_base::{BadInput, files};
 use alibi_endpoint::Service;
 use alibi_proof::{Disc, Point};
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// A whole new network, or nodes to add to one.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Layout {
     pub name: Option<String>,
@@ -29,7 +29,7 @@ pub struct Layout {
 }
 
 /// A landmark or an endpoint, at its surveyed place.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Site {
     pub name: String,
@@ -96,6 +96,16 @@ pub fn registry_of(replica: SocketAddr) -> SocketAddr {
 pub fn check_name(name: &str) -> Result<(), BadInput> {
     if name.trim().is_empty() || name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
         return Err(BadInput(format!("the name {name:?} must be 1 to {MAX_NAME_BYTES} bytes of printable text")));
+    }
+    Ok(())
+}
+
+/// A node calls the others from the one port at which it listens.
+pub fn check_family(address: SocketAddr, of_network: SocketAddr) -> Result<(), BadInput> {
+    if address.is_ipv4() != of_network.is_ipv4() {
+        return Err(BadInput(format!(
+            "{address} and {of_network} cannot call each other: the cooperative's nodes must be all on IPv4 or all on IPv6"
+        )));
     }
     Ok(())
 }

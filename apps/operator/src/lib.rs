@@ -5,8 +5,11 @@
 
 mod backups;
 mod folder;
+mod homes;
 mod instances;
+mod keys;
 mod layout;
+mod lock;
 mod nodes;
 mod orders;
 mod people;
@@ -14,6 +17,7 @@ mod replicas;
 mod retention;
 mod session;
 mod status;
+mod unfinished;
 
 pub use folder::Folder;
 pub use layout::{Layout, resolve};

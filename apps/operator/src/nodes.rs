@@ -3,14 +3,16 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use alibi_base::{BadInput, Home, Identity, Peer, files};
+use alibi_base::{BadInput, Hash, Home, Identity, Peer, files};
 use alibi_proof::{Disc, Point};
-use alibi_records::roster::{Member, Role};
+use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::{DirectoryReplica, Network};
 
-use crate::folder::Program;
+use crate::homes::{Homes, Program};
 use crate::instances::check_one_inbox;
-use crate::layout::registry_of;
+use crate::layout::{check_family, registry_of};
+use crate::session::{Change, find};
+use crate::unfinished::Unfinished;
 use crate::{Folder, Layout, Session};
 
 /// The packets a second that a landmark offers, until its `node.toml` says otherwise.
@@ -35,20 +37,23 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
     if let Some((_, missing)) = needs.iter().find(|(missing, _)| *missing) {
         return Err(BadInput(format!("a new network's layout needs `{missing}`")).into());
     }
+    layout.addresses().try_for_each(|address| check_family(address, layout.directory[0]))?;
     check_one_inbox(&layout.instances(), &[])?;
     let replicas = new_keys(&layout.directory);
     let directory = replicas.iter().map(|(_, peer)| directory_replica(*peer)).collect();
     let name = layout.name.clone().unwrap_or_default();
     let [operator_keys, snapshot_keys, log_keys] = Default::default();
     let network = Network { format: Network::FORMAT, name, operator_keys, snapshot_keys, log_keys, directory };
+    let unfinished = Unfinished::begin(path)?;
     let folder = Folder::create(path, network)?;
-    let Made { members, mut homes } = make(&folder, layout, 0)?;
+    let Made { members, mut homes } = make(&folder.hosts(), layout, 0)?;
     let config = alibi_directory::Config { founders: members };
     for (identity, peer) in &replicas {
-        let home = folder.add_node(Program::Directory, peer.address, identity, &config)?;
+        let home = folder.hosts().add(Program::Directory, peer.address, identity, &config)?;
         alibi_directory::create(&home)?;
         homes.push(home);
     }
+    unfinished.finish()?;
     Ok(homes)
 }
 
@@ -56,8 +61,8 @@ pub(crate) fn directory_replica(Peer { key, address }: Peer) -> DirectoryReplica
     DirectoryReplica { key, address, registry: registry_of(address) }
 }
 
-pub(crate) fn log_member(shard: u16, Peer { key, address }: Peer) -> Member {
-    Member { key, name: address.to_string(), role: Role::Log { shard, address, full: false } }
+pub(crate) fn log_member(shard: u16, Peer { key, address }: Peer, full: bool) -> Member {
+    Member { key, name: address.to_string(), role: Role::Log { shard, address, full } }
 }
 
 fn new_keys(addresses: &[SocketAddr]) -> Vec<(Identity, Peer)> {
@@ -70,20 +75,20 @@ fn new_keys(addresses: &[SocketAddr]) -> Vec<(Identity, Peer)> {
 }
 
 /// Writes the homes of all of a layout's nodes but the directory's.
-fn make(folder: &Folder, layout: &Layout, first_shard: u16) -> anyhow::Result<Made> {
+fn make(homes: &Homes, layout: &Layout, first_shard: u16) -> anyhow::Result<Made> {
     let mut made = Made::default();
     for (shard, addresses) in (first_shard..).zip(&layout.log_shards) {
         let replicas = new_keys(addresses);
         let peers: Vec<Peer> = replicas.iter().map(|(_, peer)| *peer).collect();
         for (identity, peer) in &replicas {
-            let home = folder.add_log_replica(shard, peer.address, identity)?;
+            let home = homes.add_log_replica(shard, peer.address, identity)?;
             alibi_replica::create(&home.data(), &peers)?;
             made.homes.push(home);
-            made.members.push(log_member(shard, *peer));
+            made.members.push(log_member(shard, *peer, false));
         }
     }
     for (identity, Peer { key, address }) in new_keys(&layout.planners) {
-        made.homes.push(folder.add_node(Program::Planner, address, &identity, &alibi_planner::Config::default())?);
+        made.homes.push(homes.add(Program::Planner, address, &identity, &alibi_planner::Config::default())?);
         made.members.push(Member { key, name: address.to_string(), role: Role::Planner { address } });
     }
     for site in &layout.landmarks {
@@ -98,7 +103,7 @@ fn make(folder: &Folder, layout: &Layout, first_shard: u16) -> anyhow::Result<Ma
             retired: Default::default(),
             caps: Default::default(),
         };
-        made.homes.push(folder.add_node(Program::Relay, site.address, &identity, &config)?);
+        made.homes.push(homes.add(Program::Relay, site.address, &identity, &config)?);
         made.members.push(Member { key: identity.public(), name: site.name.clone(), role });
     }
     for site in &layout.endpoints {
@@ -106,30 +111,60 @@ fn make(folder: &Folder, layout: &Layout, first_shard: u16) -> anyhow::Result<Ma
             (Identity::generate(), Role::Endpoint { surveyed: site.surveyed(), steady: site.steady });
         let services = site.services.clone();
         let config = alibi_endpoint::Config { listen: site.address, position: site.place, threads: None, services };
-        made.homes.push(folder.add_node(Program::Endpoint, site.address, &identity, &config)?);
+        made.homes.push(homes.add(Program::Endpoint, site.address, &identity, &config)?);
         made.members.push(Member { key: identity.public(), name: site.name.clone(), role });
     }
     Ok(made)
 }
 
-impl Session {
-    /// Enrols a layout's nodes in the running network, and returns their homes.
-    pub async fn add(&self, layout: &Layout) -> anyhow::Result<Vec<Home>> {
-        if layout.name.is_some() || !layout.directory.is_empty() {
-            return Err(BadInput::new("list only the new nodes; `add-replica` adds to the directory").into());
-        }
-        layout.addresses().try_for_each(|address| self.folder.check_free(address))?;
-        let (roster, mut running) = (self.view().await?.roster, Vec::new());
+impl Folder {
+    /// Refuses an address that a new node could not have. Another copy of the folder may have given it away.
+    pub(crate) fn check_new_address(&self, roster: &Roster, new: SocketAddr) -> Result<(), BadInput> {
+        self.network.directory.iter().take(1).try_for_each(|replica| check_family(new, replica.address))?;
+        self.check_free(new)?;
+        let has_it = |node: &&Member| matches!(node.role, Role::Log { address, .. } | Role::Planner { address } if address == new);
+        roster
+            .nodes()
+            .find(has_it)
+            .map_or(Ok(()), |node| Err(BadInput(format!("{new} is already the address of {:?}", node.key))))
+    }
+
+    fn check_addition(&self, roster: &Roster, layout: &Layout) -> anyhow::Result<()> {
+        layout.addresses().try_for_each(|address| self.check_new_address(roster, address))?;
+        let mut running = Vec::new();
         for node in roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. })) {
-            if let Some(home) = self.folder.find_home(&node.key)? {
+            if let Some(home) = self.find_home(&node.key)? {
                 running.push((&*node.name, home.config::<alibi_endpoint::Config>()?));
             }
         }
         let running: Vec<_> = running.iter().map(|(name, config)| (*name, config.listen, &config.services)).collect();
-        check_one_inbox(&layout.instances(), &running)?;
-        let Made { members, homes } = make(&self.folder, layout, roster.log_shards())?;
-        self.enrol(members).await?;
-        Ok(homes)
+        Ok(check_one_inbox(&layout.instances(), &running)?)
+    }
+}
+
+impl Session {
+    /// Enrols a layout's nodes in the running network, and `tell`s their homes.
+    pub async fn add(&self, layout: &Layout, tell: impl FnOnce(&[Home])) -> anyhow::Result<()> {
+        if layout.name.is_some() || !layout.directory.is_empty() {
+            return Err(BadInput::new("list only the new nodes; `add-replica` adds to the directory").into());
+        }
+        let folder = self.folder.lock()?;
+        let pending = folder.pending(&format!("{:.16}", Hash::of("alibi layout", layout)));
+        self.order(|view| {
+            let (roster, first_shard) = (&*view.roster, view.roster.log_shards());
+            folder.settle()?;
+            if pending.drafted().is_some_and(|members| members.iter().all(|member| roster.is_node(&member.key))) {
+                return Ok((Change::default(), ()));
+            }
+            folder.check_addition(roster, layout)?;
+            let fit = |members: &[Member]| !matches!(members[0].role, Role::Log { shard, .. } if shard != first_shard);
+            let members = pending.draft(roster, fit, |homes| Ok(make(homes, layout, first_shard)?.members))?;
+            Ok((Change::enrol(members), ()))
+        })
+        .await?;
+        folder.settle()?;
+        tell(&Vec::from_iter(layout.addresses().filter_map(|address| folder.hosts().at(address))));
+        pending.discard()
     }
 
     /// Records an anchor's surveyed place, which lifts any suspension, and its radius or steadiness if given.
@@ -141,28 +176,33 @@ impl Session {
         radius_m: Option<u32>,
         steady: Option<bool>,
     ) -> anyhow::Result<(Disc, Option<Home>)> {
-        let member = match &self.find(who).await?[..] {
-            [member] => member.clone(),
-            _ => return Err(BadInput(format!("several members are called {who:?}: give the key of one")).into()),
-        };
-        let home = self.folder.find_home(&member.key)?;
-        let surveyed = |old: Disc| Disc::new(position, radius_m.unwrap_or(old.radius_m));
-        let (disc, role) = match member.role {
-            Role::Landmark { surveyed: old, steady: was } => {
-                if let Some(home) = &home {
-                    files::write_toml(&home.config_path(), &alibi_relay::Config { position, ..home.config()? })?;
-                }
-                (surveyed(old), Role::Landmark { surveyed: surveyed(old), steady: steady.unwrap_or(was) })
+        let folder = self.folder.lock()?;
+        let recorded = self.order(|view| {
+            let [member] = &find(&view.roster, who)?[..] else {
+                return Err(BadInput(format!("several members are called {who:?}: give the key of one")).into());
+            };
+            let mut member = member.clone();
+            let (Role::Landmark { surveyed, steady: is_steady } | Role::Endpoint { surveyed, steady: is_steady }) =
+                &mut member.role
+            else {
+                return Err(BadInput(format!("{who:?} is neither a landmark nor an endpoint")).into());
+            };
+            let disc = Disc::new(position, radius_m.unwrap_or(surveyed.radius_m));
+            (*surveyed, *is_steady) = (disc, steady.unwrap_or(*is_steady));
+            Ok((Change::enrol(vec![member.clone()]), (member, disc)))
+        });
+        let (member, disc) = recorded.await?;
+        folder.settle()?;
+        let home = folder.find_home(&member.key)?;
+        match (&home, member.role) {
+            (None, _) => {}
+            (Some(home), Role::Landmark { .. }) => {
+                files::write_toml(&home.config_path(), &alibi_relay::Config { position, ..home.config()? })?
             }
-            Role::Endpoint { surveyed: old, steady: was } => {
-                if let Some(home) = &home {
-                    files::write_toml(&home.config_path(), &alibi_endpoint::Config { position, ..home.config()? })?;
-                }
-                (surveyed(old), Role::Endpoint { surveyed: surveyed(old), steady: steady.unwrap_or(was) })
+            (Some(home), _) => {
+                files::write_toml(&home.config_path(), &alibi_endpoint::Config { position, ..home.config()? })?
             }
-            _ => return Err(BadInput(format!("{who:?} is neither a landmark nor an endpoint")).into()),
-        };
-        self.enrol(vec![Member { role, ..member }]).await?;
+        }
         Ok((disc, home))
     }
 }

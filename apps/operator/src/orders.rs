@@ -1,17 +1,21 @@
 //! The operator's own record of what she has ordered, which no restore of a group can take back.
 
-use std::fs::{self, File};
-use std::io;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::SystemTime;
+use std::{fs, io};
 
-use alibi_base::{codec, files};
+use alibi_base::{Hash, PublicKey, codec, files};
 use alibi_directory::{Seen, View};
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
+use crate::lock::take_turn;
 
 const FILE: &str = "orders";
-const FORMAT: u8 = 1;
+/// Format 1 has no checksum, and ends with `log`.
+const FORMAT: u8 = 2;
 /// More snapshots than the directory can publish in a month.
 const LEAP: u64 = 1 << 24;
 
@@ -22,14 +26,36 @@ pub(crate) struct Orders {
     /// Where the last restore had its groups count on from.
     leapt_to: u64,
     pub log: alibi_log::Orders,
+    /// Nodes whose homes are to be retired unless they are enrolled.
+    pub gone: BTreeSet<PublicKey>,
+    /// The shard and key of each replica whose removal was begun, by which that can be run again.
+    pub removed: BTreeMap<SocketAddr, (Option<u16>, PublicKey)>,
 }
 
 impl Orders {
     /// Another command may have seen something newer meanwhile.
-    pub fn see(&mut self, view: &View) {
+    pub fn see(&mut self, view: &View, done: &BTreeSet<u64>) {
+        self.directory.orders.extend(done);
         if view.position > self.directory.position {
-            self.directory = Seen::of(view);
+            let nodes = self.directory.members.iter().filter(|member| member.role.is_node());
+            self.gone.extend(nodes.map(|node| node.key).filter(|key| !view.roster.is_node(key)));
+            self.directory = Seen::of(view, std::mem::take(&mut self.directory.orders));
         }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let bytes = codec::encode(&(FORMAT, self));
+        [&bytes[..], &Hash::of_parts(&[&bytes]).0].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        if let [1, orders @ ..] = bytes {
+            let ((position, snapshot, members, unlisted), leapt_to, log) = codec::decode(orders).ok()?;
+            let directory = Seen { position, snapshot, members, unlisted, orders: BTreeSet::new() };
+            return Some(Self { directory, leapt_to, log, ..Self::default() });
+        }
+        let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| Hash::of_parts(&[bytes]).0 == **sum)?;
+        codec::decode(bytes.strip_prefix(&[FORMAT])?).ok()
     }
 
     /// Where a restored group counts on from: above any snapshot, position or entry that was ever used.
@@ -46,9 +72,10 @@ impl Orders {
 impl Folder {
     pub(crate) fn orders(&self) -> anyhow::Result<Orders> {
         let path = self.home().path().join(FILE);
-        let orders = match fs::read(&path).as_deref() {
-            Ok([FORMAT, orders @ ..]) => codec::decode(orders).map_err(|why| files::blame(&path, why)),
-            Ok(_) => Err(files::blame(&path, format!("is not in format {FORMAT}"))),
+        let advice = "is damaged, or a newer release's: put back your copy of it; or, if the directory and the log are \
+                      sound, delete it and run `alibi admin backup`, which writes it again";
+        let orders = match fs::read(&path) {
+            Ok(bytes) => Orders::decode(&bytes).ok_or_else(|| files::blame(&path, advice)),
             // The folder is new, or from a release before 0.4.
             Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(Orders::default()),
             Err(why) => Err(files::blame(&path, why)),
@@ -58,11 +85,34 @@ impl Folder {
 
     /// Changes the record durably. Commands that run at once take turns.
     pub(crate) fn record<T>(&self, change: impl FnOnce(&mut Orders) -> T) -> anyhow::Result<T> {
-        let turn = File::open(self.home().path())?;
-        turn.lock()?;
+        let path = self.home().path().join(FILE);
+        let _turn = take_turn(&path.with_extension("lock"))?;
         let mut orders = self.orders()?;
-        let result = change(&mut orders);
-        files::write_durably(&self.home().path().join(FILE), &codec::encode(&(FORMAT, orders)))?;
+        let (before, result) = (orders.encode(), change(&mut orders));
+        // A command that was killed may have left the file's name unsynced.
+        let written = match orders.encode() {
+            after if after == before => crate::unfinished::sync_folder(self.home().path()),
+            after => files::write_durably(&path, &after),
+        };
+        written.with_context(|| format!("cannot write {}", path.display()))?;
         Ok(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_with_any_bit_changed_or_cut_short_is_refused() {
+        let mut orders = Orders { leapt_to: 7, ..Orders::default() };
+        orders.log.holds.insert("case-17".into(), Some(Default::default()));
+        let bytes = orders.encode();
+        assert_eq!(Orders::decode(&bytes).unwrap().log.holds, orders.log.holds);
+        for bit in 0..8 * bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Orders::decode(&damaged).is_none() && Orders::decode(&bytes[..bit / 8]).is_none(), "bit {bit}");
+        }
     }
 }

@@ -7,18 +7,22 @@ use std::path::Path;
 use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, Peer, files};
+use alibi_records::roster::{Role, Roster};
 use alibi_replica::Admin;
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::folder::Program;
+use crate::homes::{Homes, Program};
 use crate::layout::{check_address, registry_of};
 use crate::nodes::{directory_replica, log_member};
+use crate::session::Change;
 use crate::{Folder, Session};
 
 /// In a log replica's home: what a restore needs to know of it while the directory is down.
 const SEAT: &str = "shard.toml";
 pub(crate) const FORMAT: u32 = 1;
+/// How often a command that waits for a new replica looks whether another has removed it.
+const REMOVAL_POLL: Duration = Duration::from_secs(1);
 
 /// The directory or a log shard.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -66,78 +70,116 @@ impl Session {
     }
 
     pub(crate) async fn log_groups(&self) -> anyhow::Result<Vec<Group>> {
-        let roster = self.view().await?.roster;
-        Ok((0..roster.log_shards())
-            .map(|shard| Group { shard: Some(shard), members: roster.log_replicas(shard) })
-            .collect())
+        Ok(log_groups(&self.view().await?.roster))
+    }
+
+    /// As it is now, which another command may have changed.
+    async fn group(&self, shard: Option<u16>) -> anyhow::Result<Group> {
+        let members = match shard {
+            None => Folder::open(self.folder.home().path())?.network.directory_peers(),
+            Some(shard) => self.view().await?.roster.log_replicas(shard),
+        };
+        Ok(Group { shard, members })
     }
 
     /// A replica of the directory is found without asking the directory, which may be what is down.
-    async fn find_replica(&self, address: SocketAddr) -> anyhow::Result<(Group, Peer)> {
-        let directory = self.directory_group();
+    async fn look_for_replica(&self, address: SocketAddr) -> anyhow::Result<Option<(Group, Peer)>> {
+        let directory = self.group(None).await?;
         let groups = if directory.member_at(address).is_some() { vec![directory] } else { self.log_groups().await? };
-        let found = groups.into_iter().find_map(|group| group.member_at(address).map(|peer| (group, peer)));
-        Ok(found.ok_or(BadInput(format!("no replica has the address {address}; `alibi status` lists them")))?)
+        Ok(groups.into_iter().find_map(|group| group.member_at(address).map(|peer| (group, peer))))
+    }
+
+    async fn find_replica(&self, address: SocketAddr) -> anyhow::Result<(Group, Peer)> {
+        Ok(self.look_for_replica(address).await?.ok_or_else(|| no_replica(address))?)
+    }
+
+    /// The same, but an earlier try may have removed it.
+    async fn find_old_replica(&self, address: SocketAddr) -> anyhow::Result<(Group, Peer)> {
+        if let Some(found) = self.look_for_replica(address).await? {
+            return Ok(found);
+        }
+        let (shard, key) = *self.folder.orders()?.removed.get(&address).ok_or_else(|| no_replica(address))?;
+        Ok((self.group(shard).await?, Peer { key, address }))
     }
 
     /// Takes a replica out of its group. `force` is for a group whose other replicas restarted and wait for it.
     ///
     /// Returns the group, less that replica.
-    pub async fn remove_replica(&mut self, address: SocketAddr, force: bool) -> anyhow::Result<Group> {
-        let (mut group, old) = self.find_replica(address).await?;
-        let admin = Admin::new(&self.node, &group.members);
+    pub async fn remove_replica(&self, address: SocketAddr, force: bool) -> anyhow::Result<Group> {
+        let (Group { shard, members }, old) = self.find_old_replica(address).await?;
+        let admin = Admin::new(&self.node, &members);
         if force {
             admin.force_without(&[old.key]).await?
         } else {
             admin.remove(old.key).await?
         }
-        self.folder.retire(&old.key)?;
-        group.members.retain(|peer| *peer != old);
-        match group.shard {
-            Some(_) => self.remove(vec![old.key]).await?,
-            None => {
-                self.folder.network.directory.retain(|replica| replica.key != old.key);
-                self.folder.publish()?;
-            }
+        self.folder.record(|orders| {
+            orders.gone.insert(old.key);
+            orders.removed.insert(address, (shard, old.key));
+        })?;
+        if shard.is_some() {
+            self.order(|view| Ok((Change::remove(Vec::from_iter(view.roster.get(&old.key).map(|it| it.key))), ())))
+                .await?;
+        } else {
+            self.folder.lock()?.publish(|network| network.directory.retain(|replica| replica.key != old.key))?;
         }
-        Ok(group)
+        self.folder.lock()?;
+        // An `add-replica` that waited for it may have put it back before it was unlisted.
+        admin.remove(old.key).await?;
+        self.group(shard).await
     }
 
     /// Writes the home of a new replica for the group of the one at `beside`, unless an earlier try did.
-    pub async fn prepare_replica(&mut self, beside: SocketAddr, address: SocketAddr) -> anyhow::Result<Home> {
+    pub async fn prepare_replica(&self, beside: SocketAddr, address: SocketAddr) -> anyhow::Result<Home> {
+        let mut folder = self.folder.lock()?;
         let (group, _) = self.find_replica(beside).await?;
-        if group.member_at(address).is_some() {
-            return Ok(self.folder.node_home(group.program(), address));
-        }
-        self.check_room(&group, address)?;
-        let identity = Identity::generate();
+        let (name, identity) = (format!("{group}-{address}"), Identity::generate());
         let new = Peer { key: identity.public(), address };
-        match group.shard {
-            Some(shard) => {
-                self.enrol(vec![log_member(shard, new)]).await?;
-                self.folder.add_log_replica(shard, address, &identity)
-            }
-            None => {
-                self.folder.network.directory.push(directory_replica(new));
-                self.folder.publish()?;
-                self.folder.add_node(Program::Directory, address, &identity, &alibi_directory::Config::default())
-            }
+        if let Some(shard) = group.shard {
+            self.order(|view| {
+                folder.settle()?;
+                let others = view.roster.log_replicas(shard);
+                ensure!(!others.is_empty(), no_replica(beside));
+                if others.iter().any(|peer| peer.address == address) {
+                    return Ok((Change::default(), ()));
+                }
+                folder.check_room(&view.roster, &group, address)?;
+                let is_full = |peer: &Peer| matches!(view.roster.role(&peer.key), Some(Role::Log { full: true, .. }));
+                let write = |homes: &Homes| {
+                    let home = homes.add_log_replica(shard, address, &identity)?;
+                    if let Some(settings) = folder.find_home(&others[0].key)?.map(|other| other.config()) {
+                        files::write_toml::<alibi_log::Config>(&home.config_path(), &settings?)?;
+                    }
+                    Ok(vec![log_member(shard, new, others.iter().any(is_full))])
+                };
+                Ok((Change::enrol(folder.pending(&name).draft(&view.roster, |_| true, write)?), ()))
+            })
+            .await?;
+        } else if group.member_at(address).is_none() {
+            folder.check_room(&Roster::default(), &group, address)?;
+            folder.pending(&name).discard()?;
+            folder.pending(&name).add(Program::Directory, address, &identity, &alibi_directory::Config::default())?;
+            folder.publish(|network| network.directory.push(directory_replica(new)))?;
         }
-    }
-
-    /// Refuses an address that a replica of this group could not have.
-    fn check_room(&self, group: &Group, address: SocketAddr) -> Result<(), BadInput> {
-        check_address(address)?;
-        self.folder.check_free(address)?;
-        if group.shard.is_none() { self.folder.check_free(registry_of(address)) } else { Ok(()) }
+        folder.settle()?;
+        folder.pending(&name).discard()?;
+        let home = folder.hosts().home(group.program(), address);
+        let advice = "use the folder that has it, or `remove-replica` it and add it again";
+        ensure!(
+            home.identity_path().exists(),
+            BadInput(format!("{address} is in {group}, but has no home here: {advice}"))
+        );
+        Ok(home)
     }
 
     /// Refuses a replacement that would fail only once the old replica was gone.
     pub async fn begin_replacement(&self, old: SocketAddr, new: SocketAddr) -> anyhow::Result<()> {
-        let (group, _) = self.find_replica(old).await?;
-        ensure!(group.members.len() > 1, BadInput(format!("{old} is the only replica of {group}: add another first")));
+        let (group, _) = self.find_old_replica(old).await?;
+        let has_others = group.members.iter().any(|peer| peer.address != old);
+        ensure!(has_others, BadInput(format!("{old} is the only replica of {group}: add another first")));
         if group.member_at(new).is_none() {
-            self.check_room(&group, new)?;
+            let roster = if group.shard.is_some() { self.view().await?.roster } else { Default::default() };
+            self.folder.lock()?.check_room(&roster, &group, new)?;
         }
         Ok(())
     }
@@ -145,25 +187,64 @@ impl Session {
     /// Waits for a prepared replica to be started and filled, and gives it its vote.
     pub async fn admit_replica(&self, address: SocketAddr, patience: Duration) -> anyhow::Result<()> {
         let (group, new) = self.find_replica(address).await?;
-        Ok(Admin::new(&self.node, &group.members).add(new, patience).await?)
+        let admin = Admin::new(&self.node, &group.members);
+        let is_listed = async || anyhow::Ok(self.group(group.shard).await?.members.contains(&new));
+        let unlisted = async {
+            while is_listed().await.unwrap_or(true) {
+                tokio::time::sleep(REMOVAL_POLL).await;
+            }
+        };
+        let added = tokio::select! {
+            added = admin.add(new, patience) => added,
+            () = unlisted => Ok(()),
+        };
+        if !is_listed().await? {
+            admin.remove(new.key).await?;
+            bail!("another command has removed {address}");
+        }
+        Ok(added?)
     }
 }
 
-impl Folder {
-    pub(crate) fn add_log_replica(&self, shard: u16, address: SocketAddr, identity: &Identity) -> anyhow::Result<Home> {
-        let home = self.add_node(Program::Log, address, identity, &alibi_log::Config::default())?;
+fn no_replica(address: SocketAddr) -> BadInput {
+    BadInput(format!("no replica has the address {address}; `alibi status` lists them"))
+}
+
+pub(crate) fn log_groups(roster: &Roster) -> Vec<Group> {
+    (0..roster.log_shards()).map(|shard| Group { shard: Some(shard), members: roster.log_replicas(shard) }).collect()
+}
+
+impl Homes<'_> {
+    pub fn add_log_replica(&self, shard: u16, address: SocketAddr, identity: &Identity) -> anyhow::Result<Home> {
+        let home = self.add(Program::Log, address, identity, &alibi_log::Config::default())?;
         let seat = Seat { format: FORMAT, shard, replica: Peer { key: identity.public(), address } };
         files::write_toml(&home.path().join(SEAT), &seat)?;
         Ok(home)
     }
+}
 
-    /// Every group whose replicas have homes here.
+impl Folder {
+    /// Refuses an address that a replica of this group could not have.
+    fn check_room(&self, roster: &Roster, group: &Group, address: SocketAddr) -> Result<(), BadInput> {
+        check_address(address)?;
+        self.check_new_address(roster, address)?;
+        if group.shard.is_none() { self.check_free(registry_of(address)) } else { Ok(()) }
+    }
+
+    /// Every group, with no word from the directory: by the roster that the folder last saw, or else by its homes.
     pub(crate) fn groups(&self) -> anyhow::Result<Vec<Group>> {
         let mut groups = BTreeMap::from([(None, self.network.directory_peers())]);
-        for path in self.node_homes()?.iter().map(|home| home.path().join(SEAT)).filter(|path| path.exists()) {
-            let Seat { format, shard, replica } = files::read_toml(&path)?;
-            check_format(&path, format)?;
-            groups.entry(Some(shard)).or_default().push(replica);
+        for member in self.orders()?.directory.members {
+            if let Role::Log { shard, address, .. } = member.role {
+                groups.entry(Some(shard)).or_default().push(Peer { key: member.key, address });
+            }
+        }
+        if groups.len() == 1 {
+            for path in self.hosts().all()?.iter().map(|home| home.path().join(SEAT)).filter(|path| path.exists()) {
+                let Seat { format, shard, replica } = files::read_toml(&path)?;
+                check_format(&path, format)?;
+                groups.entry(Some(shard)).or_default().push(replica);
+            }
         }
         Ok(groups.into_iter().map(|(shard, members)| Group { shard, members }).collect())
     }

@@ -187,7 +187,7 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
+async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
     let session = Session::open;
     match action {
         Action::Invite { name } => println!("{}", session(folder)?.invite(&name).await?),
@@ -215,14 +215,14 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
             }
         }
         Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
-        Action::Add { layout } => to_start(&session(folder)?.add(&Layout::read(&layout)?).await?),
+        Action::Add { layout } => session(folder)?.add(&Layout::read(&layout)?, to_start).await?,
         Action::Resurvey { who, place, radius_m, steady } => {
             let (surveyed, home) = session(folder)?.resurvey(&who, place, radius_m, steady).await?;
             println!("Recorded: {who} is within {} m of {}.", surveyed.radius_m, surveyed.centre);
             home.inspect(|home| println!("Copy {} to its host, and restart it.", home.config_path().display()));
         }
         Action::ReplaceReplica { old, new } => {
-            let mut session = session(folder)?;
+            let session = session(folder)?;
             session.begin_replacement(old.old, new.new).await?;
             let group = session.remove_replica(old.old, old.force).await?;
             add_replica(session, group.members[0].address, new).await?;
@@ -240,16 +240,18 @@ async fn administer(mut folder: Folder, action: Action) -> anyhow::Result<()> {
             println!("Stop all the old replicas of these groups before you start any.");
             to_start(&homes);
         }
-        Action::ChangeKeys => {
-            folder.change_signing_keys()?;
+        Action::ChangeKeys => folder.change_signing_keys(|resumed| {
+            if resumed {
+                println!("This finished a change of keys that was cut short, and made no second one.");
+            }
             println!("Copy network.toml and signing.key from each node's home to its host, and restart them in turn.");
             println!("Reporters and editors need the new network.toml before the next change of keys.");
-        }
+        })?,
     }
     Ok(())
 }
 
-async fn add_replica(mut session: Session, beside: SocketAddr, new: NewReplica) -> anyhow::Result<()> {
+async fn add_replica(session: Session, beside: SocketAddr, new: NewReplica) -> anyhow::Result<()> {
     to_start(&[session.prepare_replica(beside, new.new).await?]);
     println!("Waiting for it. If this is cut short, `alibi admin add-replica {beside} --new {}` goes on.", new.new);
     session.admit_replica(new.new, Duration::from_secs(new.wait_s)).await?;

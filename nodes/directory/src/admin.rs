@@ -9,8 +9,8 @@ use alibi_records::roster::Member;
 use alibi_replica::Group;
 use alibi_rpc::Node;
 
-use crate::Error;
-use crate::calls::{ChangeRoster, GetLogShards, GetStandings};
+use crate::calls::{GetLedger, GetLogShards, GetStandings};
+use crate::{Error, Ledger, Order};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const MEMBERS_A_CALL: usize = 10_000;
@@ -29,16 +29,26 @@ impl Admin {
         Self(Group::new(node, &network.directory_peers()))
     }
 
-    /// Adds members, or replaces those with the same keys. For an anchor this also lifts a suspension.
+    /// Returns whether it was carried out. If not, the roster has changed since it was read, and it never will be.
+    pub async fn order(&self, order: &Order) -> Result<bool, Error> {
+        self.0.call(order, TIMEOUT).await
+    }
+
+    /// The orders that were carried out, and the position from which the last restore counted on.
+    pub async fn ledger(&self) -> Result<(Ledger, u64), Error> {
+        self.0.call_any(&GetLedger, TIMEOUT).await
+    }
+
+    /// Adds members or replaces them, whatever the roster has. For an anchor this also lifts a suspension.
     pub async fn enrol(&self, members: Vec<Member>) -> Result<(), Error> {
         for some in members.chunks(MEMBERS_A_CALL) {
-            self.0.call(&ChangeRoster { enrolled: some.to_vec(), removed: Vec::new() }, TIMEOUT).await?;
+            self.order(&Order { id: rand::random(), turn: None, enrolled: some.to_vec(), removed: Vec::new() }).await?;
         }
         Ok(())
     }
 
     pub async fn remove(&self, keys: Vec<PublicKey>) -> Result<(), Error> {
-        self.0.call(&ChangeRoster { enrolled: Vec::new(), removed: keys }, TIMEOUT).await
+        self.order(&Order { id: rand::random(), turn: None, enrolled: Vec::new(), removed: keys }).await.map(drop)
     }
 
     /// Every node that has registered, listed or not.

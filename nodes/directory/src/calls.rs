@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_records::registration::Standing;
-use alibi_records::roster::Member;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -14,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
 use crate::view::Event;
-use crate::{FOLLOW_WAIT, Finding, Learned, Recalled, Testimony, View};
+use crate::{FOLLOW_WAIT, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
 
 macro_rules! call {
     ($call:ty, $name:literal, $reply:ty, $max_request:expr $(, $more:item)?) => {
@@ -105,13 +104,13 @@ pub struct Redeem {
 }
 call!(Redeem, "directory.redeem", bool, 128);
 
-/// From the operator.
+// From the operator. The reply says whether it has been carried out, by this copy of it or another.
+call!(Order, "directory.order", bool, 4 << 20);
+
+/// From the operator: the orders that were carried out, and the position from which the last restore counted on.
 #[derive(Serialize, Deserialize)]
-pub struct ChangeRoster {
-    pub enrolled: Vec<Member>,
-    pub removed: Vec<PublicKey>,
-}
-call!(ChangeRoster, "directory.roster", (), 4 << 20);
+pub struct GetLedger;
+call!(GetLedger, "directory.ledger", (Ledger, u64), 0);
 
 /// From the operator: every registered node's standing.
 #[derive(Serialize, Deserialize)]

@@ -12,11 +12,12 @@ use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{
-    ChangeRoster, Feed, Follow, GetDeltas, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember, Report,
+    Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember, Report,
     SetFull, Testify,
 };
 use crate::checkup::Examine;
 use crate::history::History;
+use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
@@ -215,8 +216,13 @@ impl Server {
             server.replica.propose(&Command::Redeem { invitation, client }).await?;
             server.replica.local(|state| state.view.roster.is_client(&client))
         });
-        self.serve(Callers::Operator, |server, _, ChangeRoster { enrolled, removed }| async move {
-            server.replica.propose(&Command::Roster { enrolled, removed }).await.map(drop)
+        self.serve(Callers::Operator, |server, _, order: Order| async move {
+            let id = order.id;
+            server.replica.propose(&Command::Order(order)).await?;
+            server.replica.local(|state| state.ledger.done.contains(&id))
+        });
+        self.serve(Callers::Operator, |server, _, GetLedger| async move {
+            server.replica.read(|state| (state.ledger.clone(), state.leapt_to)).await
         });
         self.serve(Callers::Operator, |server, _, call: Examine| call.pass_on(server.node));
         self.serve(Callers::Operator, |server, _, GetStandings| async move {

@@ -1,5 +1,6 @@
 //! Making a replica that goes on from an old copy of the directory, without going back on anything.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -14,6 +15,7 @@ use crate::state::Command;
 
 /// A roster is sent in this many parts, so that each fits in a command.
 const PARTS: u8 = 32;
+const IDS_A_COMMAND: usize = 100_000;
 
 /// The directory as the operator last saw it.
 #[derive(Default, Serialize, Deserialize)]
@@ -22,12 +24,15 @@ pub struct Seen {
     pub snapshot: Option<SnapshotId>,
     pub members: Vec<Member>,
     /// The anchors that were out of service, perhaps for having moved.
-    unlisted: Vec<PublicKey>,
+    pub unlisted: Vec<PublicKey>,
+    /// The ids of the orders that had been carried out.
+    pub orders: BTreeSet<u64>,
 }
 
 impl Seen {
-    pub fn of(view: &View) -> Self {
+    pub fn of(view: &View, orders: BTreeSet<u64>) -> Self {
         Self {
+            orders,
             position: view.position,
             snapshot: view.snapshot(),
             members: view.roster.members().cloned().collect(),
@@ -53,7 +58,7 @@ impl RosterPart {
 
 /// Formats a replica from a backup or a stopped replica's folder. Give every one of `replicas` the same arguments.
 ///
-/// The roster that was `seen` replaces the source's if that is older. Snapshots and positions then count
+/// The roster that was `seen` replaces the source's if that is older, or lacks an order. Snapshots and positions then count
 /// on from `start`, which must be above any that was ever used.
 pub async fn restore(source: &Path, data: &Path, replicas: &[Peer], seen: &Seen, start: u64) -> io::Result<()> {
     let recall = |part| {
@@ -62,6 +67,8 @@ pub async fn restore(source: &Path, data: &Path, replicas: &[Peer], seen: &Seen,
         part.unlisted = seen.unlisted.iter().filter(|key| part.covers(key)).copied().collect();
         Command::Recall(part)
     };
-    let then: Vec<_> = (0..PARTS).map(recall).chain([Command::Leap { start }, Command::Doubt]).collect();
+    let ids = Vec::from_iter(seen.orders.iter().copied());
+    let orders = ids.chunks(IDS_A_COMMAND).map(|some| Command::RecallOrders(some.into()));
+    let then: Vec<_> = orders.chain((0..PARTS).map(recall)).chain([Command::Leap { start }, Command::Doubt]).collect();
     alibi_replica::restore(source, data, replicas, start, &then).await
 }

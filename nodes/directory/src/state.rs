@@ -18,10 +18,10 @@ use crate::listing::{Application, Listing, anchors_of};
 use crate::memory::Memory;
 use crate::restoring::RosterPart;
 use crate::view::Event;
-use crate::{Fault, Finding, Learned, Recalled, Testimony, View};
+use crate::{Fault, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
 
-/// Format 3 lacks the doubts, format 2 all that restores leave, and format 1 the memory of anchors' timings too.
-const FORMAT: u8 = 4;
+/// Format 4 lacks the ledger, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
+const FORMAT: u8 = 5;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
 
@@ -33,7 +33,8 @@ pub struct State {
     /// Whether the founding members were enrolled.
     pub founded: bool,
     /// Where the last restore had snapshots count on from.
-    leapt_to: u64,
+    pub leapt_to: u64,
+    pub ledger: Ledger,
     /// Anchors that the operator knew at a restore to have been surveyed or unlisted since the copy. They wait for a survey.
     doubted: BTreeSet<PublicKey>,
     /// The events that led to the view, the newest last.
@@ -60,7 +61,7 @@ pub enum Command {
         anchor: PublicKey,
         learned: Learned,
     },
-    /// Written by a restore. It counts only if the directory is older than it.
+    /// Written by a restore. It counts only if the directory is older than it, or lacked an order.
     Recall(RosterPart),
     /// Ends a restore: positions and snapshots count on from here.
     Leap {
@@ -79,6 +80,10 @@ pub enum Command {
     },
     /// An anchor has seen this position, and the directory has lost it without a restore.
     GoneBack(u64),
+    /// Becomes a [`Command::Roster`] if the ledger admits it.
+    Order(Order),
+    /// Written by a restore, before [`Command::Recall`]: the ids of orders that were carried out.
+    RecallOrders(Vec<u64>),
 }
 
 impl Machine for State {
@@ -88,10 +93,14 @@ impl Machine for State {
     type Outcome = Vec<Option<Standing>>;
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let mut doubts = Doubts::default();
+        let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
+                (doubts, ledger) = saved;
+                older
+            }),
+            Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
                 doubts = saved;
                 older
             }),
@@ -102,7 +111,8 @@ impl Machine for State {
         };
         let ((view, listing, founded), memory, (leapt_to, doubted)) = decoded.map_err(io::Error::other)?;
         let listing = Listing::with_doubts(listing, doubts);
-        Ok(Self { view, listing, memory, founded, leapt_to, doubted, history: History(files), recent: VecDeque::new() })
+        let (history, recent) = (History(files), VecDeque::new());
+        Ok(Self { view, listing, memory, founded, leapt_to, ledger, doubted, history, recent })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -119,6 +129,12 @@ impl Machine for State {
                 }
                 self.change_roster(enrolled, removed);
             }
+            Command::Order(order) => {
+                if self.ledger.admit(&order, &self.view.roster) {
+                    return self.apply(Command::Roster { enrolled: order.enrolled, removed: order.removed });
+                }
+            }
+            Command::RecallOrders(ids) => self.ledger.recall(ids),
             Command::Redeem { invitation, client } => self.redeem(invitation, client),
             Command::Register(applications) => {
                 return Ok(applications.into_iter().map(|one| self.register(one)).collect());
@@ -136,6 +152,7 @@ impl Machine for State {
             Command::Leap { start } => {
                 self.leapt_to = start.max(self.view.position + 1);
                 self.view.position = self.leapt_to;
+                self.ledger.leap(self.leapt_to);
                 self.recent.clear();
             }
             Command::Doubt => self.listing.restored(&self.view.roster),
@@ -153,7 +170,7 @@ impl Machine for State {
 
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, memory, leapt_to, doubted, .. } = self;
-        codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts()))
+        codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts(), &self.ledger))
     }
 }
 
@@ -202,7 +219,7 @@ impl State {
 
     fn recall_roster(&mut self, part: RosterPart) {
         let (position, roster) = (self.view.position, &self.view.roster);
-        if position >= part.position {
+        if position >= part.position && !self.ledger.lacked_an_order() {
             return;
         }
         let kept: BTreeSet<_> = part.members.iter().map(|member| member.key).collect();

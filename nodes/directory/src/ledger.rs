@@ -1,0 +1,89 @@
+//! Which of the operator's orders have been carried out, so that none counts twice, or after what it relied on has changed.
+
+use std::collections::BTreeSet;
+
+use alibi_base::PublicKey;
+use alibi_records::roster::{Member, Roster};
+use serde::{Deserialize, Serialize};
+
+/// A change to the roster.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Order {
+    /// Random. Every copy of the order has the same.
+    pub id: u64,
+    /// The [`Ledger::turn`] as it was before the roster on which this order rests was read. `None` if it rests on none.
+    pub turn: Option<u64>,
+    /// Added, or put in place of those with the same keys.
+    pub enrolled: Vec<Member>,
+    pub removed: Vec<PublicKey>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The id of every order that was carried out.
+    pub done: BTreeSet<u64>,
+    /// It moves on with each order that names it, and leaps at a restore.
+    pub turn: u64,
+    /// During a restore: the copy lacks an order that the operator saw carried out.
+    lacked: bool,
+}
+
+impl Ledger {
+    /// Whether to carry the order out. One that is refused once is refused for good.
+    pub(crate) fn admit(&mut self, order: &Order, roster: &Roster) -> bool {
+        // A reporter who joins changes her key with no order.
+        let as_expected = |turn| turn == self.turn && order.removed.iter().all(|key| roster.get(key).is_some());
+        let admitted = order.turn.is_none_or(as_expected) && self.done.insert(order.id);
+        self.turn += u64::from(admitted && order.turn.is_some());
+        admitted
+    }
+
+    /// Takes note, in a restore, of orders that the operator saw carried out.
+    pub(crate) fn recall(&mut self, ids: Vec<u64>) {
+        ids.into_iter().for_each(|id| self.lacked |= self.done.insert(id));
+    }
+
+    /// Positions cannot show this, since a directory on old disks counts on from its own.
+    pub(crate) fn lacked_an_order(&self) -> bool {
+        self.lacked
+    }
+
+    /// Ends a restore. No order that was sent before it can be carried out after it.
+    pub(crate) fn leap(&mut self, start: u64) {
+        (self.turn, self.lacked) = (start.max(self.turn + 1), false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_records::roster::Role;
+
+    use super::*;
+
+    const KEY: PublicKey = PublicKey([1; 32]);
+
+    fn order(id: u64, turn: Option<u64>, removed: &[PublicKey]) -> Order {
+        Order { id, turn, enrolled: Vec::new(), removed: removed.into() }
+    }
+
+    #[test]
+    fn an_order_counts_once_and_only_on_the_roster_that_it_was_made_for() {
+        let (mut ledger, mut roster) = (Ledger::default(), Roster::default());
+        assert!(!ledger.admit(&order(1, Some(0), &[KEY]), &roster), "she has joined under another key");
+        roster.insert(Member { key: KEY, name: "ana".into(), role: Role::Client });
+        let orders = [order(2, None, &[]), order(3, Some(0), &[KEY]), order(4, Some(0), &[]), order(5, Some(1), &[])];
+        assert_eq!(orders.each_ref().map(|order| ledger.admit(order, &roster)), [true, true, false, true]);
+        assert_eq!(orders.each_ref().map(|order| ledger.admit(order, &roster)), [false; 4]);
+    }
+
+    #[test]
+    fn no_order_from_before_a_restore_is_carried_out_after_it() {
+        let (mut ledger, roster) = (Ledger::default(), Roster::default());
+        ledger.recall(vec![1]);
+        assert!(ledger.lacked_an_order());
+        ledger.leap(1000);
+        assert!(!ledger.admit(&order(1, None, &[]), &roster) && !ledger.admit(&order(2, Some(0), &[]), &roster));
+        ledger.recall(vec![1]);
+        assert!(!ledger.lacked_an_order());
+    }
+}
