@@ -3,12 +3,17 @@
 mod common;
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use alibi_base::Home;
 use alibi_client::{Client, Expiry, NoReply, Refusal, Reporter, Settings};
 use alibi_protocol::service::Request;
-use common::{FAR, Network, PLACE, Ran, VOLUNTEERS};
+use common::{DIRECTORY_PORTS, FAR, Network, PLACE, Ran, VOLUNTEERS, eventually};
+use rustix::process::{Pid, Signal, kill_process};
 
 fn ana(network: &Network, arguments: &[&str]) -> Ran {
     network.run(&[arguments, &["--home", "ana"]].concat())
@@ -77,4 +82,106 @@ fn what_one_command_knows_of_her_home_a_running_one_heeds_at_once() {
         assert_eq!(saved.max_unproved, count.parse().ok());
         assert_eq!(saved.policy, Some(alibi_proof::Policy::new([never.parse().unwrap()], false)));
     }
+}
+
+#[test]
+fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
+    let mut network = Network::start();
+    let [invitation, another] = ["Ana", "Ana again"].map(|name| network.invite(name));
+    let join = ["join", &invitation, "--at", PLACE, "--fixed", "--never", FAR];
+    let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
+    let restart_directory = |network: &mut Network, script: &str| {
+        replicas.iter().for_each(|name| network.kill(name));
+        for name in &replicas {
+            let done = Command::new("sh").args(["-c", script]).current_dir(network.home_of(name)).status();
+            assert!(done.unwrap().success());
+            network.start_node(name);
+        }
+    };
+    restart_directory(&mut network, "cp -r data earlier");
+    network.await_status("");
+
+    // It is cut short at its last step but one.
+    fs::create_dir_all(network.path("ana/position.toml")).unwrap();
+    ana(&network, &join).fails(1, "position.toml");
+    fs::remove_dir(network.path("ana/position.toml")).unwrap();
+    let joined = ana(&network, &join).ok();
+    network.send("ana", "harbour", "hello").ok();
+
+    // The directory goes back to before she joined.
+    restart_directory(&mut network, "rm -r data && mv earlier data");
+    network.kill("endpoint-7400");
+    network.start_node("endpoint-7400");
+    network.await_status("");
+    let again = eventually("she joins again", || match ana(&network, &["join", &invitation]) {
+        Ran { code: Some(0), out, .. } => Ok(out),
+        other => Err(other),
+    });
+    assert_eq!(again.lines().next(), joined.lines().next());
+    assert_eq!(Reporter::open(Home::new(network.path("ana"))).unwrap().settings.policy.iter().count(), 1);
+
+    network.run(&["admin", "revoke", "Ana"]).ok();
+    eventually("her key is turned away", || match ana(&network, &["join", &another]) {
+        Ran { code: Some(2), err, .. } if err.contains("not enrolled") => Ok(()),
+        other => Err(other),
+    });
+    network.run(&["join", &another, "--home", "new"]).ok();
+}
+
+#[test]
+fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "harbour", "hello").ok();
+    let invited = Reporter::open(Home::new(network.path("ana"))).unwrap().contacts;
+    // Her invitation names an instance that has been replaced since.
+    let contacts = network.path("ana/contacts.toml");
+    fs::write(&contacts, fs::read_to_string(&contacts).unwrap().replace(":7400", ":7499")).unwrap();
+    for number in 0..VOLUNTEERS {
+        let (name, listen) = (format!("volunteer-{number}"), network.address(7600 + number));
+        network.kill(&name);
+        network.spawn(&name, &["relay", "--home", &name, "--listen", &listen]);
+    }
+    let reporter = Reporter::open(Home::new(network.path("ana"))).unwrap();
+    eventually("the bureau names the new addresses", || {
+        let told = alibi_client::find_volunteers(&invited).unwrap();
+        told.volunteers.iter().all(|(it, _)| it.address.port() >= 7600).then_some(()).ok_or(told)
+    });
+    reporter.find_volunteers().unwrap();
+    network.send("ana", "harbour", "hello").ok();
+
+    // She knows of no instance that is left.
+    fs::remove_dir_all(network.path("ana/data")).unwrap();
+    assert!(ana(&network, &["join", &network.invite("Ana again")]).ok().contains("keeps its key"));
+    network.send("ana", "harbour", "hello").ok();
+    ana(&network, &["doctor", "--bureau", "nowhere"]).fails(2, "there are: paris");
+}
+
+#[test]
+fn nohup_is_heeded_and_so_is_ctrl_c_while_a_landmark_is_asked() {
+    let mut network = Network::start();
+    ["ana", "bo"].iter().for_each(|name| network.join(name));
+    let (listen, mut nohup) = (network.address(1080), Command::new("nohup"));
+    nohup.arg(&network.program).args(["proxy", "--listen", &listen, "--home"]).arg(network.path("bo"));
+    let mut proxy = nohup.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(proxy.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("Listening")));
+    kill_process(Pid::from_child(&proxy), Signal::HUP).unwrap();
+    network.send("ana", "harbour", "hello").ok();
+    let outlived_hangup = proxy.try_wait().unwrap().is_none();
+    kill_process(Pid::from_child(&proxy), Signal::TERM).ok();
+    assert!(proxy.wait().unwrap().success() && outlived_hangup);
+
+    // With no volunteer in her home she turns to the landmark at once, and that is silent.
+    let mut contacts: toml::Table = alibi_base::files::read_toml(&network.path("ana/contacts.toml")).unwrap();
+    contacts["volunteers"] = toml::Value::Array(Vec::new());
+    fs::write(network.path("ana/contacts.toml"), contacts.to_string()).unwrap();
+    fs::remove_dir_all(network.path("ana/data")).unwrap();
+    network.names().iter().for_each(|name| network.kill(name));
+    let landmark = UdpSocket::bind(network.address(7300)).unwrap();
+    landmark.set_nonblocking(true).unwrap();
+    let mut send = network.command(&["send", "--home", "ana", "--via-landmark", "hello"]).spawn().unwrap();
+    eventually("she calls the landmark", || landmark.recv(&mut [0]));
+    kill_process(Pid::from_child(&send), Signal::INT).unwrap();
+    assert_eq!(send.wait().unwrap().signal(), Some(Signal::INT.as_raw()));
 }

@@ -1,9 +1,10 @@
 //! Joining: trading an invitation for the enrolment of a key that never leaves this machine, and getting back in.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Home, Identity, files};
+use alibi_base::{BadInput, Home, Identity, PublicKey, files};
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::LinkId;
@@ -11,40 +12,105 @@ use alibi_protocol::{Contact, Contacts, Dismissal, Invitation, Redemption};
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
 
 use crate::core::{DriverState, Knock};
-use crate::reporter::make_folder;
-use crate::{Refusal, Reporter, machine};
+use crate::reporter::{make_folder, read, write};
+use crate::{Refusal, Reporter, Settings, machine};
 
 const PATIENCE: Duration = Duration::from_secs(12);
 
+/// Which invitation the home's key was enrolled by. Releases before 0.6.0 did not store it.
+#[derive(Serialize, Deserialize)]
+struct Joined {
+    invitation: PublicKey,
+}
+
 /// Redeems the invitation, and makes a home. If it is cut short, running it again finishes the job.
 pub fn join(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
-    if home.config_path().exists() {
-        return Err(files::blame(home.path(), "this home is already in use; give another with --home").into());
-    }
+    join_with(home, invitation, |_| Ok(()))
+}
+
+/// As [`join`]. `set_up` may change the settings and set the position, and the home is complete only after it has.
+pub fn join_with(
+    home: Home,
+    invitation: &Invitation,
+    set_up: impl FnOnce(&mut Reporter) -> anyhow::Result<()>,
+) -> anyhow::Result<Reporter> {
     if invitation.contacts.an_address().is_none() || invitation.contacts.bureaus.is_empty() {
         return Err(BadInput::new("the invitation names no relay or no bureau; ask for a new one").into());
     }
+    let mut reporter =
+        if home.config_path().exists() { join_again(home, invitation)? } else { make_home(home, invitation)? };
+    set_up(&mut reporter)?;
+    // The settings come last, since they are what marks the home as complete.
+    reporter.save_settings()?;
+    Ok(reporter)
+}
+
+fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     // The key reaches the disk before the network hears of it, so that a spent invitation always has its key.
     make_folder(&home)?;
     if !home.identity_path().exists() {
         Identity::generate().write(&home.identity_path())?;
     }
-    let (identity, guest) = (home.identity()?, invitation.identity());
-    let redemption = Redemption::new(&identity, &guest.public());
-    let outcome = match knock(&invitation.contacts, guest, Some(redemption))?.0 {
+    let identity = home.identity()?;
+    redeem(&identity, invitation, &invitation.contacts)?;
+    files::write_toml(&home.network_path(), &invitation.network)?;
+    write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
+    let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
+    let reporter = Reporter { home, identity, network, contacts, settings: Settings::default() };
+    reporter.save_contacts()?;
+    Ok(reporter)
+}
+
+/// Her own invitation enrols her key again if a restored directory has forgotten it. A newer one only tells her of the
+/// network's present hosts: it must not enrol a key that was revoked.
+fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
+    let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
+    let is_same_network =
+        |it: &Reporter| it.network.snapshot_keys.iter().any(|key| invitation.network.snapshot_keys.contains(key));
+    let reporter = Reporter::open(home.clone()).ok().filter(is_same_network).ok_or_else(|| in_use(""))?;
+    let is_hers = match read::<Joined>(&joined_path(&home)) {
+        Ok(joined) => joined.invitation == invitation.identity().public(),
+        Err(_) => *reporter.contacts == invitation.contacts,
+    };
+    let mut contacts = invitation.contacts.clone();
+    if is_hers {
+        let known = reporter.all_contacts()?;
+        contacts
+            .volunteers
+            .extend(known.volunteers.into_iter().filter(|it| !invitation.contacts.volunteers.contains(it)));
+        contacts = Contacts { volunteers: contacts.volunteers, ..known };
+    }
+    match knock(&contacts, reporter.identity.clone(), None)?.0 {
+        Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
+        Ok(()) => reporter.start_from(&contacts)?,
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
+            redeem(&reporter.identity, invitation, &contacts)?
+        }
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
+        Err(cause) => return Err(cause.into()),
+    }
+    Ok(reporter)
+}
+
+fn redeem(identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
+    let guest = invitation.identity();
+    let redemption = Redemption::new(identity, &guest.public());
+    let outcome = match knock(contacts, guest, Some(redemption))?.0 {
         // An earlier try may have spent it, and lost the answer.
-        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(&invitation.contacts, identity.clone(), None)?.0,
+        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, identity.clone(), None)?.0,
         outcome => outcome,
     };
-    match outcome {
-        Ok(()) => Reporter::create(home, identity, invitation.network.clone(), invitation.contacts.clone()),
-        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => {
-            anyhow::bail!("the invitation was already used, or was revoked; ask the operator for a new one")
-        }
-        Err(cause) => Err(cause.into()),
+    if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {
+        anyhow::bail!("the invitation was already used, or was revoked; ask the operator for a new one");
     }
+    Ok(outcome?)
+}
+
+fn joined_path(home: &Home) -> PathBuf {
+    home.path().join("joined.toml")
 }
 
 /// The same contacts with new volunteers. It is the only thing that sends to a landmark, so ask her first.
@@ -69,9 +135,8 @@ pub fn find_volunteers(contacts: &Contacts) -> anyhow::Result<Contacts> {
 
 impl Reporter {
     /// Runs [`find_volunteers`], and keeps what it finds.
-    pub fn find_volunteers(&mut self) -> anyhow::Result<()> {
-        self.contacts = find_volunteers(&self.contacts)?.into();
-        self.save_contacts()
+    pub fn find_volunteers(&self) -> anyhow::Result<()> {
+        self.start_from(&find_volunteers(&self.all_contacts()?)?)
     }
 }
 

@@ -42,7 +42,10 @@ pub enum Refusal {
     NoIpv6Relay,
     #[error("the volunteers' relays that you know have only IPv6, and this machine has no route to them")]
     NoIpv6Route,
-    #[error("relays answer but the bureau does not; try again later, or choose another bureau")]
+    #[error(
+        "relays answer but the bureau does not; try again later, or choose another bureau. If it has moved while you \
+         were away, `alibi join` with a new invitation finds it, and keeps your key"
+    )]
     BureauSilent,
     #[error("no circuit opens, and a relay says that it {0}; ask the network's operator which release to run")]
     RelayVersion(Mismatch),

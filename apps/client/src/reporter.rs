@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_base::{BadInput, Home, Identity, files};
+use alibi_base::{BadInput, Home, Identity, codec, files};
 use alibi_proof::Policy;
 use alibi_protocol::{Contacts, MixedContacts};
 use alibi_records::Network;
@@ -14,8 +14,8 @@ use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::store::{self, Slot};
-use crate::{Bureaus, Profile, bureau_names};
+use crate::store::{self, Slot, Store};
+use crate::{Bureaus, Profile, Refusal, bureau_names};
 
 /// How long to wait for another command that is changing her settings or her position.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
@@ -73,18 +73,6 @@ impl From<StoredContacts> for Contacts {
 }
 
 impl Reporter {
-    /// Makes a home for a key that the network has enrolled.
-    pub fn create(home: Home, identity: Identity, network: Network, contacts: Contacts) -> anyhow::Result<Self> {
-        let reporter = Self { home, identity, network, contacts: contacts.into(), settings: Settings::default() };
-        make_folder(&reporter.home)?;
-        reporter.identity.write(&reporter.home.identity_path())?;
-        files::write_toml(&reporter.home.network_path(), &reporter.network)?;
-        reporter.save_contacts()?;
-        // The settings come last, since they are what marks the home as complete.
-        reporter.save_settings()?;
-        Ok(reporter)
-    }
-
     pub fn open(home: Home) -> Result<Self, BadInput> {
         if !home.config_path().exists() {
             return Err(files::blame(home.path(), "nobody has joined here; run `alibi join INVITATION` first"));
@@ -132,6 +120,28 @@ impl Reporter {
 
     pub(crate) fn save_contacts(&self) -> anyhow::Result<()> {
         write(&contacts_path(&self.home), &StoredContacts { kinds_known: true, contacts: (*self.contacts).clone() })
+    }
+
+    /// What the latest command that connected was told, and then whatever else her invitation names.
+    pub(crate) fn all_contacts(&self) -> std::io::Result<Contacts> {
+        let cached = store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?;
+        let mut all: Contacts = cached.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default();
+        let Contacts { mut volunteers, mut landmarks, mut bureaus } = (*self.contacts).clone();
+        for relays in [&mut volunteers, &mut landmarks] {
+            relays.retain(|(it, _)| all.volunteers.iter().chain(&all.landmarks).all(|(known, _)| known.key != it.key));
+        }
+        bureaus.retain(|it| all.bureaus.iter().all(|known| known.peer.key != it.peer.key));
+        all.volunteers.append(&mut volunteers);
+        all.landmarks.append(&mut landmarks);
+        all.bureaus.append(&mut bureaus);
+        Ok(all)
+    }
+
+    /// Makes these the contacts that her next command starts from.
+    pub(crate) fn start_from(&self, contacts: &Contacts) -> anyhow::Result<()> {
+        let (mut store, _) = Store::open(&self.home.data(), || {})?;
+        store.write(self.identity.public(), Slot::Contacts, Some(codec::encode(contacts)), true);
+        store.close().context(Refusal::Storage)
     }
 
     /// Whether some command has learned of volunteers from the network.

@@ -159,7 +159,8 @@ impl Files {
                 return Ok(Answer::Checking);
             }
         } else {
-            let marks = File::open(partial.join(MARKS))?;
+            // NFS locks only a file that is open for writing.
+            let marks = File::options().write(true).open(partial.join(MARKS))?;
             // This waits out the last writers. Later ones find their piece marked, and leave it alone.
             marks.lock()?;
             marks.unlock()?;

@@ -153,6 +153,23 @@ fn clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory() {
     assert!(report.waits.held_p99_ms < Some(300.0), "{:?}", report.waits);
 }
 
+#[test]
+fn clients_turn_to_the_first_instance_that_has_the_directory_again() {
+    let from = Some(Node::Directory(Which::All));
+    let mut world = of_instances([]);
+    (world.settings.duration_s, world.settings.infrastructure.endpoint_instances) = (50.0, 2);
+    world.clients.iter_mut().for_each(|client| client.per_minute = 120.0);
+    for bureau in 0..world.endpoints.len() {
+        let cut = |instance| Action::Cut { node: Node::Instance(bureau, instance), from, one_way: false };
+        let events = [(0.0, cut(0)), (0.0, cut(1)), (35.0, Action::Heal { node: Node::Instance(bureau, 1), from })];
+        world.events.extend(events.map(|(at_s, action)| Event { at_s, action }));
+    }
+    world.events.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
+    let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
+    let (before, after) = (share_proved(&report, 0..15), share_proved(&report, 41..46));
+    assert!(before > 0.8 && after > 0.95 * before, "{before} {after}");
+}
+
 /// In cells of their own, a run's notices would come to a third of a packet for each round trip.
 #[test]
 fn a_busy_clients_claims_and_their_notices_ride_on_payload() {

@@ -25,7 +25,8 @@ type Way = (Box<[Entry; RELAYS]>, Choice);
 
 /// Once this many instances have declined a lease within this time, the directory is taken to be down for all.
 const MOST_LEASELESS: usize = 3;
-const LEASELESS_FOR: Duration = Duration::from_secs(30);
+/// How long each is then left alone: while offers wait, and otherwise.
+const LEASELESS_FOR: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 
 /// While she has a circuit no refusal stands, so only this keeps her from asking for plan after plan.
 const BETWEEN_PLANS: Duration = Duration::from_millis(500);
@@ -169,7 +170,8 @@ impl Core {
 
     /// Takes word that an instance cannot read the directory. Her circuits stay, since the directory may be down for all.
     pub(super) fn lease_declined(&mut self, endpoint: PublicKey, turn: &mut Turn) {
-        self.leaseless.retain(|(key, at)| *key != endpoint && turn.now < *at + LEASELESS_FOR);
+        let left_alone = LEASELESS_FOR[usize::from(self.waiting.is_empty())];
+        self.leaseless.retain(|(key, at)| *key != endpoint && turn.now < *at + left_alone);
         self.leaseless.push((endpoint, turn.now));
     }
 

@@ -29,6 +29,8 @@ const SLOW_WAIT: Duration = Duration::from_secs(30);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
 /// region or at a suspect's site; for each circuit already tried through it; and at most by chance.
 const SHUNNED_M: f64 = 4e7;
+/// One that only her invitation names may have been banned since, so it comes after those that have failed once.
+const OUTDATED_M: f64 = 1.5 * SHUNNED_M;
 const TRIED_M: f64 = 4e6;
 const CHANCE_M: f64 = 1e6;
 /// One attempt in this many goes to any bureau, in case ours has moved.
@@ -120,7 +122,8 @@ impl Dialer {
         turn: &mut Turn,
     ) -> Option<Route> {
         let volunteers = entries(&self.cached, &self.invited, call.ipv6_only);
-        self.roll_call.advance(volunteers.map(|(relay, _)| relay), turn);
+        let cached = &self.cached;
+        self.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), turn);
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| self.roll_call.is_absent(relay)));
         let is_clear = self.roll_call.is_clear() || turn.reached(self.last_dialled + SLOW_WAIT);
         if hopeful.count() >= RACERS || !is_clear || !turn.reached(self.next_at) {
@@ -131,16 +134,30 @@ impl Dialer {
         let stagger = self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3);
         (self.next_at, self.last_dialled) = (turn.back_off(stagger, self.attempts as u32, LONGEST_WAIT), turn.now);
         self.attempts += 1;
-        let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
-        let mut bureaus: Vec<_> = call.bureaus.iter().filter_map(find).collect();
-        if bureaus.is_empty() || self.attempts.is_multiple_of(ELSEWHERE_EVERY) {
-            bureaus = self.bureaus().collect();
-        }
-        let bureau = bureaus.get((self.attempts - 1).checked_rem(bureaus.len())?)?;
+        let bureau = &self.destination(call)?.clone();
         let endpoint = bureau.peer;
         let [entry, middle, exit] = self.draw(call, bureau, &mut turn.shared.random)?;
         [entry, middle, exit].iter().for_each(|relay| self.penalise(relay.key, TRIED_M));
         Some(Route::new([entry, middle, exit, endpoint].map(Into::into)))
+    }
+
+    /// The instance for this attempt. Bureaus take turns, since all the instances of one may have died together.
+    fn destination(&self, call: &Call) -> Option<&Bureau> {
+        let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
+        let wanted = Vec::from_iter(call.bureaus.iter().filter_map(find));
+        let others = Vec::from_iter(self.bureaus().filter(|bureau| !call.bureaus.contains(&bureau.peer.key)));
+        let (mut bureaus, turn) = match self.attempts / ELSEWHERE_EVERY {
+            _ if wanted.is_empty() => (others, self.attempts - 1),
+            _ if others.is_empty() => (wanted, self.attempts - 1),
+            round if self.attempts.is_multiple_of(ELSEWHERE_EVERY) => (others, round - 1),
+            round => (wanted, self.attempts - 1 - round),
+        };
+        let is_listed = |key| self.cached.iter().all(|cached| cached.bureaus.iter().any(|it| it.peer.key == key));
+        let mut taken = foldhash::HashMap::<&str, usize>::default();
+        bureaus.sort_by_cached_key(|bureau| {
+            (!is_listed(bureau.peer.key), *taken.entry(&bureau.name).and_modify(|count| *count += 1).or_default())
+        });
+        bureaus.get(turn.checked_rem(bureaus.len())?).copied()
     }
 
     /// Three relays that lie near the way, in order along it. If fewer are known, the last of them is used again.
@@ -153,7 +170,9 @@ impl Dialer {
             let forbidden = regions.as_ref().is_some_and(|regions| regions.touches(place.into()));
             let shunned = forbidden || call.suspects.is_some_and(|suspects| suspects.are_near(place));
             let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
-            (way_m + penalty_m + f64::from(shunned) * SHUNNED_M + random.random_range(0.0..CHANCE_M)) as u64
+            let outdated_m = f64::from(is_outdated(&self.cached, &peer.key)) * OUTDATED_M;
+            (way_m + penalty_m + outdated_m + f64::from(shunned) * SHUNNED_M + random.random_range(0.0..CHANCE_M))
+                as u64
         };
         let entry = entries(&self.cached, &self.invited, call.ipv6_only)
             .filter(|(relay, _)| !self.roll_call.is_absent(&relay.key))
@@ -230,9 +249,13 @@ fn known<'a>(
     invited: &'a Contacts,
     kind: fn(&Contacts) -> &Vec<Contact>,
 ) -> impl Iterator<Item = Contact> + 'a {
-    let named = cached.iter().flat_map(|cached| cached.volunteers.iter().chain(&cached.landmarks));
-    let is_new = move |(relay, _): &&Contact| named.clone().all(|(known, _)| known.key != relay.key);
+    let is_new = move |(relay, _): &&Contact| cached.is_none() || is_outdated(cached, &relay.key);
     cached.iter().flat_map(kind).chain(kind(invited).iter().filter(is_new)).copied()
+}
+
+/// Whether she has had contacts since her invitation, and they do not name this relay.
+fn is_outdated(cached: &Option<Contacts>, relay: &PublicKey) -> bool {
+    cached.as_ref().is_some_and(|it| it.volunteers.iter().chain(&it.landmarks).all(|(known, _)| known.key != *relay))
 }
 
 pub fn rejection(ending: &Ending) -> Option<Rejection> {

@@ -33,6 +33,7 @@ pub struct RollCall {
 
 struct Called {
     relay: Peer,
+    is_last_resort: bool,
     nonce: u64,
     due: bool,
     /// When its latest challenge left, until that is answered.
@@ -41,22 +42,25 @@ struct Called {
 }
 
 impl RollCall {
-    /// Call it while no circuit is open.
-    pub fn advance(&mut self, volunteers: impl Iterator<Item = Peer>, turn: &mut Turn) {
+    /// Call it while no circuit is open. Each volunteer comes with whether it is a last resort.
+    pub fn advance(&mut self, volunteers: impl Iterator<Item = (Peer, bool)>, turn: &mut Turn) {
         let next_at = *self.next_at.get_or_insert_with(|| turn.after(FIRST_WAIT));
         if !turn.reached(next_at) {
             return;
         }
         if self.calls == 0 {
-            self.roll = volunteers.map(|relay| Called::new(relay, turn)).collect();
+            self.roll = volunteers.map(|(relay, is_last_resort)| Called::new(relay, is_last_resort, turn)).collect();
         }
         let strangers = match self.calls {
             0 => FIRST_CALLED,
-            1 if !self.is_answered() => self.roll.len().saturating_sub(FIRST_CALLED).max(FIRST_CALLED),
+            1 if !self.is_answered() => self.roll.iter().filter(|it| it.sent.is_none()).count().max(FIRST_CALLED),
             _ => 2 - usize::from(self.is_answered()),
         };
+        let is_desperate = self.calls > 0 && !self.is_answered();
         for (answered, count) in [(false, strangers), (true, 1)] {
-            self.roll.iter_mut().filter(|it| it.answered == answered).take(count).for_each(|it| it.due = true);
+            let is_wanted =
+                |it: &&mut Called| it.answered == answered && (answered || is_desperate || !it.is_last_resort);
+            self.roll.iter_mut().filter(is_wanted).take(count).for_each(|it| it.due = true);
         }
         self.roll.sort_by_key(|called| called.due);
         self.next_at = Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT));
@@ -107,9 +111,9 @@ impl RollCall {
 }
 
 impl Called {
-    fn new(relay: Peer, turn: &mut Turn) -> Self {
+    fn new(relay: Peer, is_last_resort: bool, turn: &mut Turn) -> Self {
         let nonce = turn.shared.random.random();
         turn.act(Action::Listen(LinkId(nonce)));
-        Self { relay, nonce, due: false, sent: None, answered: false }
+        Self { relay, is_last_resort, nonce, due: false, sent: None, answered: false }
     }
 }

@@ -4,6 +4,7 @@ use std::io::{Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use alibi_base::BadInput;
 use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
 use alibi_places::{describe, describe_area};
 use serde_json::{Value, json};
@@ -35,6 +36,9 @@ pub async fn run(Doctor { session, json }: &Doctor) -> anyhow::Result<ExitCode> 
         .enter(reporter, profile, async |reporter, profile| examine(reporter, profile, json).await)
         .await
     {
+        Err(error) if matches!(error.downcast_ref(), Some(Refusal::UnknownBureau { .. })) => {
+            Err(BadInput::new(error).into())
+        }
         Err(error) if error.is::<Refusal>() && !json.wanted => Ok(ExitCode::FAILURE),
         outcome => outcome,
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_base::{BadInput, codec};
-use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip};
+use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip, Unfinished};
 use alibi_proof::{Reason, Verdict};
 use alibi_protocol::service::{Failure, Reply, Request};
 use anyhow::{Context, anyhow, bail};
@@ -59,6 +59,7 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Js
     tokio::select! {
         outcome = follow(reporter, &client, trip, has_choice, json) => outcome.map(|()| ExitCode::SUCCESS),
         () = stop => {
+            client.withdraw();
             client.close(INTERRUPTED_PATIENCE).await.unwrap_or_else(|unfinished| eprintln!("alibi: {unfinished}"));
             bail!("interrupted; the message may have been sent")
         }
@@ -107,6 +108,7 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
         (Some((id, Verdict::Unproved(reason))), _) => eprintln!("Unproved and saved: receipt {id} ({reason})"),
         (None, _) => {}
     }
+    let is_lost = matches!(closed, Err(Unfinished::Failed(_)));
     if let Some(unfinished) = closed.err().filter(|_| verdict.is_some()) {
         eprintln!("alibi: {unfinished}");
     }
@@ -116,6 +118,7 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
         Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => {
             bail!("delivered, but Unproved: {reason}{}", advice(reporter, reason).unwrap_or_default())
         }
+        Err(None) if is_lost => bail!("delivered, but its receipt is not saved, and could not be kept in your home"),
         Err(None) => bail!("delivered, but its receipt is not saved yet"),
     }
 }

@@ -73,22 +73,25 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         return Err(BadInput::new(Refusal::UnknownBureau { known }).into());
     }
     let home = asked.defaults.home.home()?;
-    let mut joined = alibi_client::join(home.clone(), &invitation);
+    let was_in_use = home.config_path().exists();
+    let set_up = |reporter: &mut Reporter| {
+        reporter.settings = asked.defaults.settings.given(&reporter.settings)?.over(&reporter.settings);
+        place.clone().map_or(Ok(()), |place| set_position(reporter, place, asked.fixed))
+    };
+    let mut joined = alibi_client::join_with(home.clone(), &invitation, set_up);
     if asked.way_in.turns_to_landmark(&joined) {
         invitation.contacts = alibi_client::find_volunteers(&invitation.contacts)?;
-        joined = alibi_client::join(home, &invitation);
+        joined = alibi_client::join_with(home, &invitation, set_up);
     }
-    let mut reporter = joined?;
-    reporter.settings = settings;
-    reporter.save_settings()?;
+    let reporter = joined?;
     writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;
     writeln!(stdout(), "Bureaus: {}", reporter.bureaus().join(", "))?;
-    match place {
-        Some(place) => set_position(&reporter, place, asked.fixed)?,
-        None => {
-            writeln!(stdout(), "Next, say where you are: alibi position CITY")?;
-            return Ok(ExitCode::SUCCESS);
-        }
+    if was_in_use {
+        writeln!(stdout(), "This home keeps its key, and any receipts that wait in it go with the next command.")?;
+    }
+    if place.is_none() && reporter.position().is_err() {
+        writeln!(stdout(), "Next, say where you are: alibi position CITY")?;
+        return Ok(ExitCode::SUCCESS);
     }
     show_position(&reporter)
 }

@@ -26,9 +26,11 @@ impl WayIn {
             Some(NoReply::Refused(refusal)) => Some(refusal),
             _ => error.downcast_ref(),
         };
+        // No client is running, and the question and the search both block.
+        let is_stopped = crate::signals::stop_listening;
         match refusal {
-            Some(Refusal::NoRelayAnswers) => self.via_landmark || agrees(ALL_SILENT),
-            Some(Refusal::NoVolunteerKnown) => self.via_landmark || agrees(NONE_KNOWN),
+            Some(Refusal::NoRelayAnswers) if !is_stopped() => self.via_landmark || agrees(ALL_SILENT),
+            Some(Refusal::NoVolunteerKnown) if !is_stopped() => self.via_landmark || agrees(NONE_KNOWN),
             _ => false,
         }
     }
@@ -36,7 +38,7 @@ impl WayIn {
     /// Runs `attempt`, and once more if it sent nothing for want of a volunteer and she has found new ones.
     pub async fn enter<T>(
         &self,
-        mut reporter: Reporter,
+        reporter: Reporter,
         profile: Profile,
         attempt: impl AsyncFn(&Reporter, Profile) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
@@ -45,7 +47,7 @@ impl WayIn {
             return outcome;
         }
         reporter.find_volunteers()?;
-        attempt(&reporter, Profile { contacts: reporter.contacts.clone(), ..profile }).await
+        attempt(&reporter, profile).await
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a client owes to her home: its other commands, its disk, and the plans that it keeps.
 
-use alibi_base::codec;
+use alibi_base::{Peer, PublicKey, codec};
+use alibi_protocol::Contacts;
 
 use super::*;
 use crate::Slot;
@@ -54,6 +55,45 @@ fn a_relay_that_was_dropped_since_her_plan_was_kept_is_not_used_again() {
         sim.restart();
         let trip = sim.try_one();
         assert!(trip.is_proved() && !trip.sent.unwrap().relays.contains(&banned), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_relay_that_only_her_invitation_names_is_dialled_only_once_the_others_are_gone() {
+    for seed in 0..10 {
+        let mut sim = Sim::new(seed, |_| {});
+        let later = Contacts::sample(sim.bureau.listed[6..].iter(), seed);
+        sim.disk.insert(Slot::Contacts, codec::encode(&later));
+        // With no planner, only bootstrap circuits are built.
+        (sim.bureau.planner_down, sim.dead) = (true, (6..RELAYS - 1).collect());
+        sim.restart();
+        sim.run_s(5);
+        assert!(sim.core.leases.current().is_some() && sim.shown_to.first() >= Some(&6), "seed {seed}");
+        sim.dead.insert(RELAYS - 1);
+        sim.restart();
+        sim.run_s(5);
+        assert!(sim.core.leases.current().is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_dead_bureau_of_many_instances_does_not_keep_her_from_another() {
+    for dead in 3..7 {
+        let mut sim = Sim::new(dead.into(), |profile| {
+            let mut contacts = (*profile.contacts).clone();
+            let near = |number| alibi_protocol::Bureau {
+                name: "berlin".into(),
+                peer: Peer { key: PublicKey([number; 32]), address: ([10, 0, 0, 11], 9000).into() },
+                place: Disc::coarse(place("52.52,13.40")),
+            };
+            contacts.volunteers.retain(|(relay, _)| relay.address != near(0).peer.address);
+            contacts.bureaus.extend((0..dead).map(near));
+            (profile.contacts, profile.bureaus) = (contacts.into(), crate::Bureaus::Any);
+            profile.policy = Policy::new(["GB".parse().unwrap()], false);
+        });
+        sim.dead.insert(11);
+        sim.run_s(1);
+        assert!(sim.core.leases.current().is_some(), "{dead} instances");
     }
 }
 
