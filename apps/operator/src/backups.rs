@@ -41,7 +41,7 @@ impl Session {
         let operator = self.folder.home().identity()?.public();
         files::write_toml(&out.join(CONTENTS), &Contents { format: FORMAT, operator, groups: groups.clone() })?;
         // The folder thus learns of holds that an older release placed.
-        self.retained().await.map(|_| groups)
+        self.retention().await?.look().await.map(|_| groups)
     }
 
     /// Fills the homes of groups' present replicas, and returns those homes. Each group will carry out the operator's

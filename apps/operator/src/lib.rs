@@ -22,5 +22,6 @@ mod unfinished;
 pub use folder::Folder;
 pub use layout::{Layout, resolve};
 pub use nodes::init;
+pub use retention::Retention;
 pub use session::Session;
 pub use status::Status;

@@ -14,7 +14,7 @@ use crate::Folder;
 use crate::lock::take_turn;
 
 const FILE: &str = "orders";
-/// Format 1 has no checksum, and ends with `log`.
+/// Format 1 has no checksum, ids or versions, and ends with `log`.
 const FORMAT: u8 = 2;
 /// More snapshots than the directory can publish in a month.
 const LEAP: u64 = 1 << 24;
@@ -50,9 +50,10 @@ impl Orders {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         if let [1, orders @ ..] = bytes {
-            let ((position, snapshot, members, unlisted), leapt_to, log) = codec::decode(orders).ok()?;
+            let ((position, snapshot, members, unlisted), leapt_to, log): (_, _, alibi_log::FirstOrders) =
+                codec::decode(orders).ok()?;
             let directory = Seen { position, snapshot, members, unlisted, orders: BTreeSet::new() };
-            return Some(Self { directory, leapt_to, log, ..Self::default() });
+            return Some(Self { directory, leapt_to, log: log.into(), ..Self::default() });
         }
         let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| Hash::of_parts(&[bytes]).0 == **sum)?;
         codec::decode(bytes.strip_prefix(&[FORMAT])?).ok()
@@ -106,7 +107,7 @@ mod tests {
     #[test]
     fn a_record_with_any_bit_changed_or_cut_short_is_refused() {
         let mut orders = Orders { leapt_to: 7, ..Orders::default() };
-        orders.log.holds.insert("case-17".into(), Some(Default::default()));
+        orders.log.holds.insert("case-17".into(), alibi_log::Hold { version: 1, filter: None });
         let bytes = orders.encode();
         assert_eq!(Orders::decode(&bytes).unwrap().log.holds, orders.log.holds);
         for bit in 0..8 * bytes.len() {

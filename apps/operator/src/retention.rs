@@ -1,60 +1,153 @@
-//! Holds and pruning. Each order is recorded in the operator's folder once the shards have carried it out.
+//! Holds and pruning.
+//!
+//! Shard 0 decides between changes of one hold. From there a change spreads, by its version, to the other shards and
+//! the operator's folder, so any command carries on what another has left, and none can take a hold back in time.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_log::calls::{Retain, Retained};
-use alibi_log::{Filter, Pruned, Shards};
+use alibi_log::calls::{FindPrunable, Refusal, Reply, Retain, Retained};
+use alibi_log::{Filter, Hold, Pruned};
 use alibi_records::receipts::Day;
-use anyhow::ensure;
+use alibi_replica::Group;
+use alibi_rpc::Call;
+use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
 
 use crate::Session;
 
+const CALL_TIME: Duration = Duration::from_secs(120);
+/// After this, the folder's own list of shards will do.
+const DIRECTORY_TIME: Duration = Duration::from_secs(3);
+const MOST_HOLDS: usize = 200;
+
+type Holds = BTreeMap<String, Hold>;
+
+/// The log, as one command of the operator's sees it.
+pub struct Retention<'a> {
+    session: &'a Session,
+    shards: Vec<Group>,
+}
+
 impl Session {
-    async fn shards(&self) -> anyhow::Result<Shards> {
-        Shards::find(&self.folder.network, &self.folder.home().identity()?).await
+    pub async fn retention(&self) -> anyhow::Result<Retention<'_>> {
+        let known = Vec::from_iter(self.folder.groups()?.into_iter().skip(1).map(|group| group.members));
+        let listed = tokio::select! {
+            listed = alibi_directory::log_shards(&self.node, &self.folder.network) => listed.context("cannot find the log")?,
+            () = tokio::time::sleep(DIRECTORY_TIME), if !known.is_empty() => known,
+        };
+        ensure!(!listed.is_empty(), "the directory lists no log");
+        Ok(Retention { session: self, shards: listed.iter().map(|members| Group::new(&self.node, members)).collect() })
+    }
+}
+
+impl Retention<'_> {
+    async fn call<T, C: Call<Reply = Reply<T>>>(&self, shard: usize, call: &C) -> anyhow::Result<T> {
+        let reply = self.shards[shard].call(call, CALL_TIME).await;
+        Ok(reply.with_context(|| format!("log shard {shard} did not take the order"))??)
     }
 
-    /// Each shard's state, and the holds that any shard or the folder has.
-    pub async fn retained(&self) -> anyhow::Result<(Vec<Retained>, BTreeMap<String, Filter>)> {
-        let states = self.shards().await?.retain(&Retain::Look).await?;
-        let holds = self.folder.record(|orders| {
-            let holds = &mut orders.log.holds;
-            for (name, filter) in states.iter().flat_map(|state| &state.holds) {
-                holds.entry(name.clone()).or_default().get_or_insert_with(|| filter.clone());
-            }
-            holds.iter().filter_map(|(name, filter)| Some((name.clone(), filter.clone()?))).collect()
+    /// Each shard's state, and the newest version of each hold. The folder keeps all that the shards have done.
+    pub async fn look(&self) -> anyhow::Result<(Vec<Retained>, Holds)> {
+        let states = try_join_all((0..self.shards.len()).map(|shard| self.call(shard, &Retain::Look))).await?;
+        let holds = self.session.folder.record(|orders| {
+            orders.log.learn(&states);
+            orders.log.holds.clone()
         })?;
         Ok((states, holds))
     }
 
-    pub async fn hold(&self, name: String, filter: Filter) -> anyhow::Result<()> {
-        if let Some(held) = self.retained().await?.1.get(&name).filter(|held| **held != filter) {
-            return Err(BadInput(format!("the hold {name:?} is already on {held}; choose another name")).into());
-        }
-        self.shards().await?.retain(&Retain::Hold { name: name.clone(), filter: filter.clone() }).await?;
-        self.folder.record(|orders| drop(orders.log.holds.insert(name, Some(filter))))
-    }
-
-    pub async fn release_hold(&self, name: String) -> anyhow::Result<()> {
-        ensure!(self.retained().await?.1.contains_key(&name), BadInput(format!("there is no hold called {name:?}")));
-        self.shards().await?.retain(&Retain::Release { name: name.clone() }).await?;
-        self.folder.record(|orders| drop(orders.log.holds.insert(name, None)))
-    }
-
-    /// Deletes every segment from before that day which no hold covers.
-    pub async fn prune(&self, before: Day, mut done: impl FnMut(&Pruned)) -> anyhow::Result<()> {
-        let shards = self.shards().await?;
-        // A shard that is newer than a hold has not heard of it, nor has one whose every disk is older.
-        for (name, filter) in self.retained().await?.1 {
-            shards.retain(&Retain::Hold { name, filter }).await?;
-        }
-        for shard in shards.numbers() {
-            while let Some(record) = shards.order(shard, &Retain::PruneOne { before }).await?.pruned {
-                self.folder.record(|orders| orders.log.pruned.push(record.pruned.clone()))?;
-                done(&record.pruned);
+    /// The same, and every shard then has those holds or newer. The states are from before that.
+    async fn spread(&self) -> anyhow::Result<(Vec<Retained>, Holds)> {
+        let (states, holds) = self.look().await?;
+        for (shard, state) in states.iter().enumerate() {
+            for (name, hold) in holds.iter().filter(|(name, hold)| state.holds.get(*name) != Some(hold)) {
+                self.call(shard, &Retain::Hold { name: name.clone(), hold: hold.clone() }).await?;
             }
         }
+        Ok((states, holds))
+    }
+
+    /// Changes a hold, if `check` allows that of the log as it finds it.
+    async fn change(
+        &self,
+        name: &str,
+        filter: Option<Filter>,
+        check: impl Fn(&[Retained], &Holds) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        loop {
+            let (states, holds) = self.spread().await?;
+            check(&states, &holds)?;
+            let hold = Hold { version: holds.get(name).map_or(0, |old| old.version) + 1, filter: filter.clone() };
+            let decided = self.call(0, &Retain::Hold { name: name.into(), hold: hold.clone() }).await?.holds;
+            if decided.get(name) == Some(&hold) {
+                return self.spread().await.map(drop);
+            }
+            // Otherwise this order may have been carried out before the other, and must not be again after it.
+            let lost = decided.get(name).is_some_and(|other| other.version == hold.version);
+            ensure!(lost, "another command changed the hold {name:?} at the same time: see `alibi retention show`");
+        }
+    }
+
+    pub async fn hold(&self, name: &str, filter: Filter) -> anyhow::Result<()> {
+        let check = |_: &[Retained], holds: &Holds| match holds.get(name).and_then(|hold| hold.filter.as_ref()) {
+            Some(held) if *held != filter => {
+                Err(BadInput(format!("the hold {name:?} is already on {held}; choose another name")).into())
+            }
+            None if holds.values().filter(|hold| hold.filter.is_some()).count() >= MOST_HOLDS => {
+                Err(Refusal::TooManyHolds.into())
+            }
+            _ => Ok(()),
+        };
+        self.change(name, Some(filter.clone()), check).await
+    }
+
+    pub async fn release(&self, name: &str) -> anyhow::Result<()> {
+        let check = |states: &[Retained], holds: &Holds| {
+            // A release that was cut short has reached only some shards.
+            let mut everywhere = states.iter().map(|state| &state.holds).chain([holds]);
+            let is_held = everywhere.any(|holds| holds.get(name).is_some_and(|hold| hold.filter.is_some()));
+            is_held.then_some(()).ok_or(BadInput(format!("there is no hold called {name:?}")).into())
+        };
+        self.change(name, None, check).await
+    }
+
+    /// Deletes every segment from before that day which no hold needs. With `keep_days`, it must also be that much
+    /// older than today by the clocks of most of its shard's replicas.
+    pub async fn prune(
+        &self,
+        before: Day,
+        keep_days: Option<u16>,
+        mut done: impl FnMut(&Pruned),
+    ) -> anyhow::Result<()> {
+        for shard in 0..self.shards.len() {
+            while !self.prune_shard(shard, &FindPrunable { before, keep_days }, &mut done).await? {}
+        }
         Ok(())
+    }
+
+    /// Returns false if it stopped because a hold has changed.
+    async fn prune_shard(
+        &self,
+        shard: usize,
+        age: &FindPrunable,
+        done: &mut impl FnMut(&Pruned),
+    ) -> anyhow::Result<bool> {
+        let (_, holds) = self.spread().await?;
+        for doomed in self.call(shard, age).await? {
+            // A hold that was placed without the directory may not have reached a new shard.
+            if shard > 0 && self.call(0, &Retain::Look).await?.holds != holds {
+                return Ok(false);
+            }
+            let start = doomed.leaves.start;
+            let state = match self.call(shard, &Retain::Prune(doomed)).await {
+                Err(why) if why.downcast_ref() == Some(&Refusal::Changed) => return Ok(false),
+                other => other?,
+            };
+            self.session.folder.record(|orders| orders.log.learn(std::slice::from_ref(&state)))?;
+            state.pruned.iter().filter(|pruned| pruned.leaves.start == start).for_each(&mut *done);
+        }
+        Ok(true)
     }
 }

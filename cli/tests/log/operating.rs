@@ -23,8 +23,11 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     room.alibi("retention hold case-7 --home operator --story other", 2);
     assert!(!room.alibi("retention prune --home operator --keep-days 30", 0).contains("pruned"));
     let operator = alibi_operator::Session::open(Folder::open(&room.rig.path().join("operator")).unwrap()).unwrap();
-    let mut pruned = Vec::new();
-    operator.prune(tomorrow, |gone| pruned.push((gone.shard, gone.receipts))).await.unwrap();
+    let (operator, mut pruned) = (operator.retention().await.unwrap(), Vec::new());
+    // By a date that is 31 days ahead of the replicas', `--keep-days 30` would come to this.
+    operator.prune(tomorrow, Some(30), |gone| panic!("{gone}")).await.unwrap();
+    assert!(operator.prune(Day(tomorrow.0 + 2), None, |gone| panic!("{gone}")).await.is_err());
+    operator.prune(tomorrow, None, |gone| pruned.push((gone.shard, gone.receipts))).await.unwrap();
     assert_eq!(pruned, [(0, 2)]);
 
     room.save_session(room.session(reporter.identity, 0, "new", never(&["RU"])), 1).await;
@@ -40,7 +43,7 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
 
     assert!(!room.alibi("retention release case-7 --home operator", 0).contains("case-7"));
     room.alibi("retention release case-7 --home operator", 2);
-    operator.prune(tomorrow, |_| ()).await.unwrap();
+    operator.prune(tomorrow, None, |_| ()).await.unwrap();
     assert_says(&room.alibi("retention show --home operator", 0), "shard 1: 0.0 MB, no receipts");
 }
 

@@ -12,7 +12,7 @@ use std::process::Command;
 use std::time::SystemTime;
 
 use alibi_log::Shards;
-use alibi_log::calls::Retain;
+use alibi_log::calls::{FindPrunable, Retain};
 use alibi_operator::{Folder, Session};
 use alibi_records::receipts::Day;
 use common::{FAR, Network, PLACE, Ran};
@@ -132,14 +132,15 @@ async fn a_restored_shard_keeps_holds_and_deletes_again_what_was_pruned() {
     network.stop("log");
     network.restore(&["backup", "--group", "log-0"]);
     // This passes the folder by, so the shard itself must know.
-    let state = shards.order(0, &Retain::PruneOne { before: tomorrow }).await.unwrap();
-    assert_eq!((Vec::from_iter(state.holds.keys().map(String::as_str)), state.pruned), (vec!["case-17"], None));
+    let holds = shards.read(0, &Retain::Look).await.unwrap().holds;
+    assert_eq!(Vec::from_iter(holds.iter().filter_map(|(name, it)| it.filter.as_ref().map(|_| name))), ["case-17"]);
+    assert!(shards.read(0, &FindPrunable { before: tomorrow, keep_days: None }).await.unwrap().is_empty());
 
     network.run(&["retention", "release", "case-17"]).ok();
-    Session::open(folder).unwrap().prune(tomorrow, |_| ()).await.unwrap();
+    Session::open(folder).unwrap().retention().await.unwrap().prune(tomorrow, None, |_| ()).await.unwrap();
     network.stop("log");
     network.restore(&["backup", "--group", "log-0"]);
-    assert_eq!(shards.order(0, &Retain::Look).await.unwrap().oldest, None);
+    assert_eq!(shards.read(0, &Retain::Look).await.unwrap().oldest, None);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The calls that a log replica serves.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_base::{Hash, Signature};
@@ -10,7 +11,7 @@ use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::{Filter, Loss, SignedPruned, Snapshots, Status};
+use crate::{Filter, Hold, Loss, Pruned, SignedPruned, Snapshots, Status};
 
 const MIB: usize = 1 << 20;
 
@@ -58,6 +59,8 @@ pub enum Refusal {
     InTheFuture { today: Day },
     #[error("that part of the log was pruned")]
     Pruned(Box<SignedPruned>),
+    #[error("that segment, or a hold, has changed since it was found prunable")]
+    Changed,
 }
 
 /// The outer error says to try again or elsewhere. The inner one is final.
@@ -182,31 +185,47 @@ impl Call for GetStatus {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Retain {
     Look,
-    /// Nothing that this filter takes may be pruned.
+    /// Does nothing unless it is newer than the shard's hold of that name.
     Hold {
         name: String,
-        filter: Filter,
+        hold: Hold,
     },
-    Release {
-        name: String,
-    },
-    /// Deletes the oldest segment from before this day that no hold covers, if there is one.
-    PruneOne {
-        before: Day,
-    },
+    Prune(Doomed),
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retained {
-    pub holds: BTreeMap<String, Filter>,
-    /// What this call deleted.
-    pub pruned: Option<SignedPruned>,
+    pub holds: BTreeMap<String, Hold>,
+    /// Every segment that was ever deleted.
+    pub pruned: Vec<Pruned>,
     pub oldest: Option<Day>,
     pub bytes: u64,
 }
 
 impl Call for Retain {
-    const NAME: &'static str = "log.retain";
-    const MAX_REPLY: usize = 16 * MIB;
+    const NAME: &'static str = "log.keep";
+    const MAX_REPLY: usize = 64 * MIB;
     type Reply = Reply<Retained>;
+}
+
+/// From the operator to the leader: which segments from before this day does no hold need?
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FindPrunable {
+    pub before: Day,
+    /// They must also be more than this many days old by the shard's own date.
+    pub keep_days: Option<u16>,
+}
+
+/// A segment that may be deleted for as long as it and the holds are as they were.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Doomed {
+    pub leaves: Range<u64>,
+    pub day: Day,
+    pub holds: Hash,
+}
+
+impl Call for FindPrunable {
+    const NAME: &'static str = "log.prunable";
+    const MAX_REPLY: usize = 16 * MIB;
+    type Reply = Reply<Vec<Doomed>>;
 }

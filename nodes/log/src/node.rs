@@ -14,14 +14,13 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use crate::calendar::Calendar;
-use crate::calls::{AskScope, Consistency, GetStatus, Latest, Losses, Read, Reply, Retain, Retained, Submit, Trial};
+use crate::calls::{AskScope, Consistency, FindPrunable, GetStatus, Latest, Losses, Read, Retain, Submit, Trial};
 use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
-use crate::machine::{Command, Log, Outcome};
 use crate::reading::Reading;
 use crate::store::Limits;
-use crate::{Status, upkeep};
+use crate::{Status, keeping, upkeep};
 
 /// How long `--create` waits to find itself in the roster.
 const CREATE_TIME: Duration = Duration::from_secs(30);
@@ -154,7 +153,9 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     serve_readers(node, &log, |log, _, _, Losses| async move { log.replica.local(|it| Ok(it.losses().into())) });
     serve_readers::<Read, _>(node, &log, Reading::read);
     let it = log.clone();
-    node.serve(operator.clone(), move |caller, order: Retain| retain(it.clone(), caller, order));
+    node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, call: FindPrunable| keeping::find_prunable(it.clone(), call));
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
 }
 
@@ -190,20 +191,4 @@ async fn publish_metrics(log: Arc<Reading>, intake: Intake) {
         tokio::time::sleep(METRICS_INTERVAL).await;
         status(&log, &intake).iter().for_each(Status::publish);
     }
-}
-
-async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
-    let mut pruned = None;
-    if !matches!(order, Retain::Look) {
-        let today = log.calendar.today().await?;
-        let segment = match log.replica.propose_to_free(&Command::Retain { order, operator, today }).await? {
-            Outcome::Retained(segment) => segment,
-            Outcome::Refused(why) => return Ok(Err(why)),
-            Outcome::Appended(_) | Outcome::Done => unreachable!("an order has an outcome of its own"),
-        };
-        pruned = segment.and_then(|segment| segment.pruning(log.shard)).map(|record| record.sign(&log.signing_key));
-    }
-    let retained =
-        |log: &Log| Retained { holds: log.holds().clone(), pruned, oldest: log.oldest(), bytes: log.stored_bytes() };
-    log.replica.read(retained).await.map(Ok)
 }

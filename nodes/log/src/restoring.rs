@@ -1,6 +1,5 @@
 //! Making a replica that goes on from an old copy of its shard, without going back on the operator's orders.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fmt, io};
 
@@ -9,15 +8,7 @@ use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::Command;
-use crate::{Filter, Pruned};
-
-/// What the operator has had the log keep and delete.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Orders {
-    /// `None` for one that was released.
-    pub holds: BTreeMap<String, Option<Filter>>,
-    pub pruned: Vec<Pruned>,
-}
+use crate::{Filter, FirstOrders, Orders};
 
 /// A shard was restored, so it may lack receipts that it had saved on these days.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +50,7 @@ pub async fn restore(
     start: u64,
 ) -> io::Result<()> {
     let pruned = orders.pruned.iter().filter(|pruned| pruned.shard == shard).cloned().collect();
-    let orders = Orders { holds: orders.holds.clone(), pruned };
-    alibi_replica::restore(source, data, replicas, start, &[Command::Restored { orders, today: Loss::UNDATED }]).await
+    let restored = Command::Restored { orders: FirstOrders { pruned, ..FirstOrders::default() }, today: Loss::UNDATED };
+    let holds = orders.holds.clone().into_iter().map(|(name, hold)| Command::Hold { name, hold });
+    alibi_replica::restore(source, data, replicas, start, &Vec::from_iter(holds.chain([restored]))).await
 }

@@ -1,4 +1,4 @@
-//! A reader's or the operator's line to every shard.
+//! A reader's line to every shard.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use alibi_rpc::{Call, Node};
 use anyhow::Context;
 
 use crate::Status;
-use crate::calls::{GetStatus, Reply, Retain, Retained};
+use crate::calls::{GetStatus, Reply};
 
 /// Long enough for a page of receipts over a slow line.
 const CALL_TIME: Duration = Duration::from_secs(120);
@@ -55,21 +55,6 @@ impl Shards {
             statuses.push((peer, answer.await.unwrap_or(Err(alibi_rpc::Error::TimedOut.into()))));
         }
         statuses
-    }
-
-    /// For the operator: gives every shard an order, and returns each one's state after it.
-    pub async fn retain(&self, order: &Retain) -> anyhow::Result<Vec<Retained>> {
-        let mut states = Vec::new();
-        for shard in self.numbers() {
-            states.push(self.order(shard, order).await?);
-        }
-        Ok(states)
-    }
-
-    /// For the operator: gives one shard an order.
-    pub async fn order(&self, shard: u16, order: &Retain) -> anyhow::Result<Retained> {
-        let reply = self.shards[usize::from(shard)].1.call(order, CALL_TIME).await;
-        Ok(reply.with_context(|| format!("log shard {shard} did not take the order"))??)
     }
 }
 

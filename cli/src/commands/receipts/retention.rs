@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use alibi_base::BadInput;
-use alibi_operator::{Folder, Session};
+use alibi_operator::{Folder, Retention, Session};
 use alibi_records::receipts::Day;
 
 use super::Scope;
@@ -55,26 +55,31 @@ pub struct Operator {
 }
 
 impl Operator {
-    fn connect(self) -> anyhow::Result<Session> {
+    fn connect(&self) -> anyhow::Result<Session> {
         Session::open(Folder::open(&self.home)?)
     }
 }
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
-        let session = match self {
-            Self::Show { operator } => operator.connect()?,
-            Self::Hold { name, operator, scope } => {
-                let (filter, session) = (scope.filter()?, operator.connect()?);
-                session.hold(name, filter).await?;
-                session
+        let (Self::Show { operator }
+        | Self::Hold { operator, .. }
+        | Self::Release { operator, .. }
+        | Self::Prune { operator, .. }) = &self;
+        let session = operator.connect()?;
+        let log = match self {
+            Self::Show { .. } => session.retention().await?,
+            Self::Hold { name, scope, .. } => {
+                let (filter, log) = (scope.filter()?, session.retention().await?);
+                log.hold(&name, filter).await?;
+                log
             }
-            Self::Release { name, operator } => {
-                let session = operator.connect()?;
-                session.release_hold(name).await?;
-                session
+            Self::Release { name, .. } => {
+                let log = session.retention().await?;
+                log.release(&name).await?;
+                log
             }
-            Self::Prune { before, keep_days, operator } => {
+            Self::Prune { before, keep_days, .. } => {
                 let today = Day::of(SystemTime::now());
                 let before =
                     before.or(keep_days.map(|days| Day(today.0.saturating_sub(days)))).expect("clap needs one");
@@ -82,21 +87,22 @@ impl Command {
                 if before > today {
                     return Err(BadInput(format!("--before {before} is in the future; today is {today}")).into());
                 }
-                let session = operator.connect()?;
-                session.prune(before, |pruned| drop(writeln!(io::stdout(), "{pruned}"))).await?;
-                session
+                let log = session.retention().await?;
+                log.prune(before, keep_days, |pruned| drop(writeln!(io::stdout(), "{pruned}"))).await?;
+                log
             }
         };
-        show(&session).await
+        show(&log).await
     }
 }
 
-async fn show(session: &Session) -> anyhow::Result<()> {
-    let (states, holds) = session.retained().await?;
+async fn show(log: &Retention<'_>) -> anyhow::Result<()> {
+    let (states, holds) = log.look().await?;
+    let mut holds = holds.iter().filter_map(|(name, hold)| Some((name, hold.filter.as_ref()?)));
     let out = &mut io::stdout().lock();
     for (shard, state) in states.iter().enumerate() {
         let oldest = state.oldest.map_or("no receipts".into(), |day| format!("receipts since {day}"));
         writeln!(out, "shard {shard}: {:.1} MB, {oldest}", state.bytes as f64 / 1e6)?;
     }
-    Ok(holds.iter().try_for_each(|(name, filter)| writeln!(out, "hold {name:?}: {filter}"))?)
+    Ok(holds.try_for_each(|(name, filter)| writeln!(out, "hold {name:?}: {filter}"))?)
 }

@@ -4,7 +4,6 @@ mod appending;
 mod retaining;
 mod state;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -13,20 +12,22 @@ use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
 pub use appending::Append;
+use retaining::FirstRetain;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use state::State;
 
-use crate::calls::{Refusal, Retain};
+use crate::calls::{Doomed, Refusal};
 use crate::store::{Dictionaries, Limits, Naming, Recent, Rows, Segment, Snapshots, View, Writer};
-use crate::{Filter, Loss, Orders, Totals};
+use crate::{FirstOrders, Hold, Loss, Totals};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Command {
     /// Only in what a release before 0.4 left in a replica's write-ahead log.
     FirstAppend(Append),
-    Retain {
-        order: Retain,
+    /// The same, before 0.6.
+    FirstRetain {
+        order: FirstRetain,
         operator: PublicKey,
         today: Day,
     },
@@ -46,20 +47,27 @@ pub enum Command {
     },
     /// Written by a restore.
     Restored {
-        orders: Orders,
+        orders: FirstOrders,
         /// [`Loss::UNDATED`], unless a release before 0.6 wrote it.
         today: Day,
     },
     /// The day on which the shard first worked after a restore.
     DateLosses(Day),
+    Hold {
+        name: String,
+        hold: Hold,
+    },
+    Prune {
+        doomed: Doomed,
+        operator: PublicKey,
+        today: Day,
+    },
 }
 
 #[derive(Debug)]
 pub enum Outcome {
     /// One answer for each run.
     Appended(Vec<Result<Saved, NotSaved>>),
-    /// With the segment that was deleted, if one was.
-    Retained(Option<Segment>),
     Refused(Refusal),
     Done,
 }
@@ -89,7 +97,14 @@ impl Machine for Log {
         match command {
             Command::FirstAppend(append) => self.append(append, None).map(Outcome::Appended),
             Command::Append(append, snapshots) => self.append(append, Some(snapshots)).map(Outcome::Appended),
-            Command::Retain { order, operator, today } => self.retain(order, operator, today),
+            Command::FirstRetain { order, operator, today } => {
+                self.first_retain(order, operator, today).map(|()| Outcome::Done)
+            }
+            Command::Hold { name, hold } => {
+                self.hold(name, hold);
+                Ok(Outcome::Done)
+            }
+            Command::Prune { doomed, operator, today } => self.prune(&doomed, operator, today),
             Command::AddSnapshots { segment, snapshots, last } => {
                 self.add_snapshots(segment, &snapshots, last).map(|()| Outcome::Done)
             }
@@ -175,8 +190,8 @@ impl Log {
         &self.state.losses
     }
 
-    pub fn holds(&self) -> &BTreeMap<String, Filter> {
-        &self.state.holds
+    pub fn segments(&self) -> &[Segment] {
+        &self.state.segments
     }
 
     pub fn oldest(&self) -> Option<Day> {

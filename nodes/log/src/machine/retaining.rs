@@ -1,43 +1,92 @@
 //! The operator's orders: holds, and pruning.
 
+use std::collections::BTreeMap;
 use std::io;
 
-use alibi_base::PublicKey;
+use alibi_base::{Hash, PublicKey};
 use alibi_records::receipts::Day;
+use serde::{Deserialize, Serialize};
 
 use super::{Log, Outcome};
-use crate::Orders;
-use crate::calls::{Refusal, Retain};
+use crate::calls::{Doomed, Refusal};
+use crate::keeping::older;
 use crate::store::{Dictionaries, Recent, Segment};
+use crate::{Filter, FirstOrders, Hold};
 
-const MOST_HOLDS: usize = 200;
+const MOST_FIRST_HOLDS: usize = 200;
+
+/// An order in the write-ahead log of a release before 0.6. It must do here just what it did there.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum FirstRetain {
+    Look,
+    Hold { name: String, filter: Filter },
+    Release { name: String },
+    PruneOne { before: Day },
+}
 
 impl Log {
-    pub(super) fn retain(&mut self, order: Retain, operator: PublicKey, today: Day) -> io::Result<Outcome> {
-        let holds = &mut self.state.holds;
-        match order {
-            Retain::Look => {}
-            Retain::Hold { name, .. } if holds.len() >= MOST_HOLDS && !holds.contains_key(&name) => {
-                return Ok(Outcome::Refused(Refusal::TooManyHolds));
-            }
-            Retain::Hold { name, filter } => drop(holds.insert(name, filter)),
-            Retain::Release { name } => drop(holds.remove(&name)),
-            Retain::PruneOne { before } if before.0.saturating_sub(1) > today.0 => {
-                return Ok(Outcome::Refused(Refusal::InTheFuture { today }));
-            }
-            Retain::PruneOne { before } => return self.prune_one(before, operator, today).map(Outcome::Retained),
+    /// With those that were released.
+    pub fn holds(&self) -> BTreeMap<String, Hold> {
+        let (filters, versions) = (&self.state.holds, &self.state.hold_versions);
+        let hold =
+            |name| Hold { version: versions.get(name).copied().unwrap_or(0), filter: filters.get(name).cloned() };
+        filters.keys().chain(versions.keys()).map(|name| (name.clone(), hold(name))).collect()
+    }
+
+    /// Changes whenever a hold does.
+    pub fn holds_mark(&self) -> Hash {
+        Hash::of("alibi holds", &(&self.state.holds, &self.state.hold_versions))
+    }
+
+    /// A hold with no version gives way to any, since the operator's word on it is the later.
+    pub(super) fn hold(&mut self, name: String, Hold { version, filter }: Hold) {
+        let own = self.state.hold_versions.entry(name.clone()).or_default();
+        if version > *own || *own == 0 {
+            *own = version;
+            self.set_filter(name, filter);
         }
-        Ok(Outcome::Retained(None))
+    }
+
+    fn set_filter(&mut self, name: String, filter: Option<Filter>) {
+        match filter {
+            Some(filter) => self.state.holds.insert(name, filter),
+            None => self.state.holds.remove(&name),
+        };
+    }
+
+    pub(super) fn prune(&mut self, doomed: &Doomed, operator: PublicKey, today: Day) -> io::Result<Outcome> {
+        let same = |segment: &Segment| (&segment.leaves, segment.day) == (&doomed.leaves, doomed.day);
+        match self.state.segments.iter().position(same) {
+            Some(number) if self.state.segments[number].pruned.is_some() => {}
+            Some(number) if self.holds_mark() == doomed.holds => self.delete(number, operator, today)?,
+            _ => return Ok(Outcome::Refused(Refusal::Changed)),
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn first_retain(&mut self, order: FirstRetain, operator: PublicKey, today: Day) -> io::Result<()> {
+        let holds = &self.state.holds;
+        match order {
+            FirstRetain::Hold { name, filter } if holds.len() < MOST_FIRST_HOLDS || holds.contains_key(&name) => {
+                self.set_filter(name, Some(filter))
+            }
+            FirstRetain::Release { name } => self.set_filter(name, None),
+            FirstRetain::PruneOne { before } if before.0.saturating_sub(1) <= today.0 => {
+                let segments = self.state.segments.clone();
+                for segment in older(&segments, before, today) {
+                    if let (Some(number), false) = (self.kept_segment(segment.leaves.start), self.is_held(segment)?) {
+                        return self.delete(number, operator, today);
+                    }
+                }
+            }
+            FirstRetain::Look | FirstRetain::Hold { .. } | FirstRetain::PruneOne { .. } => {}
+        }
+        Ok(())
     }
 
     /// Carries out again what was ordered after this copy of the shard was made.
-    pub(super) fn repeat(&mut self, Orders { holds, pruned }: Orders) -> io::Result<()> {
-        for (name, filter) in holds {
-            match filter {
-                Some(filter) => self.state.holds.insert(name, filter),
-                None => self.state.holds.remove(&name),
-            };
-        }
+    pub(super) fn repeat(&mut self, FirstOrders { holds, pruned }: FirstOrders) -> io::Result<()> {
+        holds.into_iter().for_each(|(name, filter)| self.set_filter(name, filter));
         for gone in pruned {
             // After an earlier restore, later days' records may have taken those leaves.
             let same = |&number: &usize| self.state.segments[number].day == gone.day;
@@ -50,32 +99,18 @@ impl Log {
         Ok(())
     }
 
-    fn prune_one(&mut self, before: Day, operator: PublicKey, today: Day) -> io::Result<Option<Segment>> {
-        // A leader whose clock was set back gave new receipts an old day. No segment is older than one before it,
-        // unless that one's day has not even come.
-        let mut newest = Day(0);
-        for (number, segment) in self.state.segments.iter().enumerate() {
-            newest = if segment.day <= today { newest.max(segment.day) } else { newest };
-            if segment.pruned.is_none() && segment.day.max(newest) < before && !self.is_held(segment)? {
-                return self.delete(number, operator, today).map(Some);
-            }
-        }
-        Ok(None)
-    }
-
-    fn delete(&mut self, number: usize, operator: PublicKey, today: Day) -> io::Result<Segment> {
+    fn delete(&mut self, number: usize, operator: PublicKey, today: Day) -> io::Result<()> {
         if number + 1 == self.state.segments.len() {
             self.seal();
         }
         let segment = &mut self.state.segments[number];
         segment.pruned = Some(Box::new((operator, today)));
-        let segment = segment.clone();
         segment.files().iter().for_each(|name| self.files.remove(name));
         // A replica that restarts cannot read these runs back, so none may remember them.
         if segment.leaves.end > self.recent.start() {
             self.recent = Recent::read(&self.files, &self.state.segments, self.limits.recent_leaves)?;
         }
-        Ok(segment)
+        Ok(())
     }
 
     fn is_held(&self, segment: &Segment) -> io::Result<bool> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::store::{Naming, Segment, StoredTree};
 use crate::{Filter, Loss, Totals};
 
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -22,6 +22,8 @@ pub struct State {
     pub totals: Totals,
     pub holds: BTreeMap<String, Filter>,
     pub losses: Vec<Loss>,
+    /// Of the holds, and of those that were released. One that a release before 0.6 placed has none.
+    pub hold_versions: BTreeMap<String, u64>,
 }
 
 /// A segment in format 1.
@@ -49,11 +51,15 @@ impl State {
     pub fn decode(saved: &[u8]) -> io::Result<Self> {
         match codec::decode_prefix(saved).map_err(io::Error::other)? {
             (FORMAT, state) => codec::decode(state).map_err(io::Error::other),
+            (2, state) => {
+                let (tree, segments, open, totals, holds, losses) = codec::decode(state).map_err(io::Error::other)?;
+                Ok(Self { tree, segments, open, totals, holds, losses, ..Self::default() })
+            }
             (1, state) => {
                 let (tree, segments, open, totals, holds): (_, Vec<FirstSegment>, _, _, _) =
                     codec::decode(state).map_err(io::Error::other)?;
                 let segments = segments.into_iter().map(Segment::from).collect();
-                Ok(Self { tree, segments, open, totals, holds, losses: Vec::new() })
+                Ok(Self { tree, segments, open, totals, holds, ..Self::default() })
             }
             (other, _) => {
                 Err(io::Error::other(format!("the log is stored in format {other}; this program reads {FORMAT}")))

@@ -1,6 +1,6 @@
 //! The state machine on seeded commands, with segments and generations small enough to turn over often.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 
 use alibi_base::{Hash, Identity, Signature, codec};
@@ -15,9 +15,10 @@ use rand::{Rng, SeedableRng};
 
 use super::state::FORMAT;
 use super::*;
-use crate::TILE_LEAVES;
 use crate::calls::{Cursor, Page, Read, Submit};
+use crate::keeping::{older, unheld};
 use crate::store::{ReadError, Snapshot};
+use crate::{Filter, TILE_LEAVES};
 
 const SMALL: Limits = Limits { runs_bytes: 30_000, parts_bytes: 4_000, recent_leaves: 150 };
 
@@ -133,7 +134,6 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
         let (mut steady, mut restarting) = (new_log(SMALL).await, new_log(SMALL).await);
         let (mut rng, mut day) = (StdRng::seed_from_u64(seed), Day(100));
         let (mut sent, mut heads) = (Vec::<(Context, Run)>::new(), Vec::new());
-        let retain = |order| Command::Retain { order, operator: PublicKey([7; 32]), today: Day(200) };
         let (mut saved, mut pruned_days) = (BTreeMap::new(), BTreeSet::new());
         for _ in 0..120 {
             day.0 += u16::from(rng.random_bool(0.08));
@@ -143,8 +143,9 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
                 let retry = sent[sent.len().saturating_sub(400)..].choose(&mut rng).filter(|_| rng.random_bool(0.2));
                 batch.push(retry.cloned().unwrap_or_else(|| (context.clone(), run(&context, &mut rng))));
             }
-            let prune = rng.random_bool(0.05).then(|| retain(Retain::PruneOne { before: Day(day.0 + 1) }));
-            let command = prune.unwrap_or_else(|| append(&steady, day, &batch));
+            let prune = rng.random_bool(0.05).then(|| prunable(&steady, Day(day.0 + 1)).into_iter().next());
+            let pruned_day = prune.iter().flatten().map(|doomed| doomed.day).next();
+            let command = prune.flatten().map(order_to_prune).unwrap_or_else(|| append(&steady, day, &batch));
             restarting.apply(command.clone()).unwrap();
             match steady.apply(command).unwrap() {
                 Outcome::Appended(answers) => {
@@ -152,7 +153,7 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
                     batch.iter().for_each(|(_, run)| _ = saved.entry(run.id()).or_insert(day));
                     sent.extend(batch);
                 }
-                Outcome::Retained(segment) => pruned_days.extend(segment.map(|segment| segment.day)),
+                Outcome::Done => pruned_days.extend(pruned_day),
                 other => panic!("{other:?}"),
             }
             if rng.random_bool(0.3) {
@@ -292,21 +293,79 @@ async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
     assert!(log.state.segments[0].indexed && scanned.len() == 101 && read(&log, &story(1), log.head()) == scanned);
 }
 
-#[tokio::test]
-async fn pruning_takes_only_segments_that_are_old_enough_and_not_held() {
+fn prunable(log: &Log, before: Day) -> Vec<Doomed> {
+    let (segments, holds) = (log.segments(), Vec::from_iter(log.state.holds.values().cloned()));
+    let found = unheld(&log.files, segments, &holds, older(segments, before, Day(200))).unwrap();
+    found.iter().map(|it| Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() }).collect()
+}
+
+fn order_to_prune(doomed: Doomed) -> Command {
+    Command::Prune { doomed, operator: PublicKey([7; 32]), today: Day(200) }
+}
+
+/// A log with one segment for each of these clients and days. Each client has one session.
+async fn log_of_days(days: &[(u8, u16)]) -> Log {
     let (mut log, mut rng) = (new_log(SMALL).await, StdRng::seed_from_u64(0));
-    // The first and the last were saved under a wrong clock.
-    for (client, day) in [(0, 5000), (1, 1), (2, 2), (3, 3), (4, 4), (5, 0)] {
+    for &(client, day) in days {
         let context = context(client, 0);
         log.apply(append(&log, Day(day), &[(context.clone(), run(&context, &mut rng))])).unwrap();
     }
-    let mut order = |order| log.apply(Command::Retain { order, operator: PublicKey([7; 32]), today: Day(9) }).unwrap();
-    order(Retain::Hold { name: "case".into(), filter: story(2) });
-    order(Retain::Hold { name: "later".into(), filter: Filter { from: Some(Day(2)), ..story(1) } });
-    assert!(matches!(order(Retain::PruneOne { before: Day(11) }), Outcome::Refused(_)));
-    while let Outcome::Retained(Some(_)) = order(Retain::PruneOne { before: Day(4) }) {}
-    let kept = read(&log, &Filter::default(), log.head());
-    assert_eq!(kept.iter().map(|(.., record)| record.day.0).collect::<Vec<_>>(), [5000, 2, 4, 0]);
+    log
+}
+
+fn hold(log: &mut Log, name: &str, version: u64, filter: Option<Filter>) {
+    log.apply(Command::Hold { name: name.into(), hold: Hold { version, filter } }).unwrap();
+}
+
+fn days_left(log: &Log) -> Vec<u16> {
+    read(log, &Filter::default(), log.head()).iter().map(|(.., record)| record.day.0).collect()
+}
+
+#[tokio::test]
+async fn pruning_takes_only_segments_that_are_old_enough_and_not_held() {
+    // The first and the last were saved under a wrong clock.
+    let mut log = log_of_days(&[(0, 5000), (1, 1), (2, 2), (3, 3), (4, 4), (5, 0)]).await;
+    hold(&mut log, "case", 1, Some(story(2)));
+    hold(&mut log, "later", 1, Some(Filter { from: Some(Day(3)), ..story(1) }));
+    prunable(&log, Day(4)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
+    assert_eq!(days_left(&log), [5000, 2, 4, 0]);
+}
+
+#[tokio::test]
+async fn an_old_releases_orders_do_what_they_did() {
+    let mut log = log_of_days(&[(0, 5000), (1, 1), (2, 2), (3, 3), (4, 4), (5, 0)]).await;
+    let holds = [("case", story(2)), ("later", Filter { from: Some(Day(2)), ..story(1) })];
+    let holds = holds.map(|(name, filter)| FirstRetain::Hold { name: name.into(), filter });
+    for order in holds.into_iter().chain([11, 4, 4, 4].map(|day| FirstRetain::PruneOne { before: Day(day) })) {
+        log.apply(Command::FirstRetain { order, operator: PublicKey([7; 32]), today: Day(9) }).unwrap();
+    }
+    assert_eq!(days_left(&log), [5000, 2, 4, 0]);
+}
+
+#[tokio::test]
+async fn a_dated_hold_keeps_all_that_an_audit_of_its_dates_reads() {
+    // Client 1's session runs from day 2 to day 9. Client 6 has the same story.
+    let mut log = log_of_days(&[(6, 1), (1, 2), (2, 3), (3, 4), (1, 5), (4, 6), (6, 7), (2, 8), (1, 9)]).await;
+    hold(&mut log, "case", 1, Some(Filter { from: Some(Day(5)), to: Some(Day(6)), ..story(1) }));
+    assert_eq!(Vec::from_iter(prunable(&log, Day(20)).iter().map(|doomed| doomed.day.0)), [1, 3, 7, 8]);
+}
+
+#[tokio::test]
+async fn a_late_order_neither_takes_a_hold_back_nor_prunes_what_is_held_since() {
+    let mut log = log_of_days(&[(1, 1), (2, 2)]).await;
+    let late = prunable(&log, Day(9));
+    for (version, filter) in [(1, Some(story(1))), (2, None), (3, Some(story(2))), (1, Some(story(1))), (2, None)] {
+        hold(&mut log, "case", version, filter);
+    }
+    assert_eq!(log.holds()["case"], Hold { version: 3, filter: Some(story(2)) });
+    for doomed in late {
+        assert!(matches!(log.apply(order_to_prune(doomed)).unwrap(), Outcome::Refused(Refusal::Changed)));
+    }
+    let first = prunable(&log, Day(9)).remove(0);
+    for _ in 0..2 {
+        assert!(matches!(log.apply(order_to_prune(first.clone())).unwrap(), Outcome::Done));
+    }
+    assert_eq!(days_left(&log), [2]);
 }
 
 #[tokio::test]

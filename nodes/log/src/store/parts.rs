@@ -89,6 +89,10 @@ impl Dictionary {
         }
     }
 
+    pub fn sessions(&self) -> impl Iterator<Item = &Session> {
+        self.parts().filter_map(|(part, _)| if let Part::Session(session) = part { Some(&**session) } else { None })
+    }
+
     /// For each part, whether it is a session that the filter takes, or a context of one.
     pub fn taken(&self, filter: &Filter) -> Vec<bool> {
         let mut taken = Vec::new();

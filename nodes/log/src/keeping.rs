@@ -1,0 +1,106 @@
+//! The leader's side of the operator's orders about what is kept.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use alibi_base::PublicKey;
+use alibi_records::receipts::Day;
+use alibi_replica::{Files, Unavailable};
+
+use crate::Filter;
+use crate::calls::{Doomed, FindPrunable, Refusal, Reply, Retain, Retained};
+use crate::machine::{Command, Log, Outcome};
+use crate::reading::Reading;
+use crate::store::{Dictionaries, Segment};
+
+pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
+    let command = match order {
+        Retain::Look => None,
+        Retain::Hold { name, hold } => Some(Command::Hold { name, hold }),
+        Retain::Prune(doomed) => Some(Command::Prune { doomed, operator, today: log.calendar.today().await? }),
+    };
+    if let Some(command) = command
+        && let Outcome::Refused(why) = log.replica.propose_to_free(&command).await?
+    {
+        return Ok(Err(why));
+    }
+    let retained = |state: &Log| Retained {
+        holds: state.holds(),
+        pruned: state.segments().iter().filter_map(|segment| segment.pruning(log.shard)).collect(),
+        oldest: state.oldest(),
+        bytes: state.stored_bytes(),
+    };
+    log.replica.read(retained).await.map(Ok)
+}
+
+/// This reads files, so it is no part of a command: a damaged one stops the pruning, and not the replica.
+pub async fn find_prunable(log: Arc<Reading>, FindPrunable { before, keep_days }: FindPrunable) -> Reply<Vec<Doomed>> {
+    let today = log.calendar.today().await?;
+    let before = keep_days.map_or(before, |days| before.min(Day(today.0.saturating_sub(days))));
+    if before.0.saturating_sub(1) > today.0 {
+        return Ok(Err(Refusal::InTheFuture { today }));
+    }
+    let now = |state: &Log| (state.files().clone(), state.segments().to_vec(), state.holds(), state.holds_mark());
+    let (files, segments, holds, mark) = log.replica.read(now).await?;
+    let found = tokio::task::spawn_blocking(move || {
+        let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));
+        let doom = |segment: &Segment| Doomed { leaves: segment.leaves.clone(), day: segment.day, holds: mark };
+        Ok(unheld(&files, &segments, &holds, older(&segments, before, today))?.into_iter().map(doom).collect())
+    });
+    match found.await.map_err(io::Error::other).flatten() {
+        Ok(doomed) => Ok(Ok(doomed)),
+        Err(why) => {
+            tracing::warn!(%why, "cannot tell which segments are held, so none is pruned");
+            Err(Unavailable::CatchingUp)
+        }
+    }
+}
+
+/// The segments that are left from before that day.
+pub fn older(segments: &[Segment], before: Day, today: Day) -> impl Iterator<Item = &Segment> {
+    // A leader whose clock was set back gave new receipts an old day. No segment is older than one before it,
+    // unless that one's day has not even come.
+    let mut newest = Day(0);
+    segments.iter().filter(move |segment| {
+        newest = if segment.day <= today { newest.max(segment.day) } else { newest };
+        segment.pruned.is_none() && segment.day.max(newest) < before
+    })
+}
+
+/// Those of the `candidates` that have no held receipt, and nothing that an audit of a hold's dates needs.
+///
+/// That audit starts a day early, fails if any segment of those days is gone, and follows its sessions beyond them.
+pub fn unheld<'a>(
+    files: &Files,
+    segments: &[Segment],
+    holds: &[Filter],
+    candidates: impl Iterator<Item = &'a Segment>,
+) -> io::Result<Vec<&'a Segment>> {
+    let with_eve = |hold: &Filter| Filter { from: hold.from.map(|day| Day(day.0.saturating_sub(1))), ..hold.clone() };
+    let holds = Vec::from_iter(holds.iter().map(with_eve));
+    let on = |day| holds.iter().filter(move |hold| hold.takes_day(day));
+    let read = |segment| Dictionaries::default().get(files, segment);
+    let candidates = Vec::from_iter(candidates.filter(|it| !on(it.day).any(|hold| hold.to.is_some())));
+    if holds.is_empty() || candidates.is_empty() {
+        return Ok(candidates);
+    }
+    let mut followed = BTreeSet::new();
+    for segment in segments.iter().filter(|segment| segment.pruned.is_none()) {
+        let dated = Vec::from_iter(on(segment.day).filter(|hold| hold.from.or(hold.to).is_some()));
+        if !dated.is_empty() {
+            let dictionary = read(segment)?;
+            let held = dictionary.sessions().filter(|session| dated.iter().any(|hold| hold.takes_session(session)));
+            followed.extend(held.map(|session| session.id()));
+        }
+    }
+    let mut unheld = Vec::new();
+    for segment in candidates {
+        let is_held = |session| on(segment.day).any(|hold| hold.takes_session(session));
+        let dictionary = read(segment)?;
+        if !dictionary.sessions().any(|session| is_held(session) || followed.contains(&session.id())) {
+            unheld.push(segment);
+        }
+    }
+    Ok(unheld)
+}

@@ -1,0 +1,80 @@
+//! What the operator has had the log keep and delete, as she pieces it together from the shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::calls::Retained;
+use crate::{Filter, Pruned};
+
+/// One state of a named hold.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Each change has the next. It is 0 for what a release before 0.6 left.
+    pub version: u64,
+    /// `None` once it is released.
+    pub filter: Option<Filter>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Orders {
+    pub holds: BTreeMap<String, Hold>,
+    pub pruned: Vec<Pruned>,
+}
+
+/// The same without versions, as a restored shard's write-ahead log and the operator's folder of 0.4 and 0.5 have it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct FirstOrders {
+    pub(crate) holds: BTreeMap<String, Option<Filter>>,
+    pub(crate) pruned: Vec<Pruned>,
+}
+
+impl From<FirstOrders> for Orders {
+    fn from(FirstOrders { holds, pruned }: FirstOrders) -> Self {
+        Self { holds: holds.into_iter().map(|(name, filter)| (name, Hold { version: 0, filter })).collect(), pruned }
+    }
+}
+
+impl Orders {
+    /// Takes the newest version of each hold, and every pruning.
+    pub fn learn(&mut self, shards: &[Retained]) {
+        let names = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.holds.keys()));
+        for name in names {
+            let all =
+                || self.holds.get(name).into_iter().chain(shards.iter().filter_map(|shard| shard.holds.get(name)));
+            let version = all().map(|hold| hold.version).max().unwrap_or_default();
+            let newest = || all().filter(|hold| hold.version == version);
+            // Old disks or an old release can leave two states under one version. A hold then outranks a release.
+            let filter = newest().find_map(|hold| hold.filter.clone());
+            let version = version + u64::from(newest().any(|hold| hold.filter != filter));
+            self.holds.insert(name.clone(), Hold { version, filter });
+        }
+        let which = |pruned: &Pruned| (pruned.shard, pruned.leaves.start, pruned.day);
+        let mut known = BTreeSet::from_iter(self.pruned.iter().map(which));
+        self.pruned.extend(shards.iter().flat_map(|shard| &shard.pruned).filter(|it| known.insert(which(it))).cloned());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_version_of_a_hold_wins_and_a_tie_keeps_receipts() {
+        let hold = |(version, held): (u64, bool)| Hold { version, filter: held.then(Filter::default) };
+        let holds = |state| BTreeMap::from([("case".to_owned(), hold(state))]);
+        for (folder, shard, agreed) in [
+            ((2, false), (1, true), (2, false)),
+            ((1, true), (2, false), (2, false)),
+            ((1, true), (1, true), (1, true)),
+            ((0, false), (0, true), (1, true)),
+            ((3, true), (3, false), (4, true)),
+        ] {
+            let mut orders = Orders { holds: holds(folder), pruned: Vec::new() };
+            for _ in 0..2 {
+                orders.learn(&[Retained { holds: holds(shard), ..Retained::default() }]);
+                assert_eq!(orders.holds, holds(agreed));
+            }
+        }
+    }
+}
