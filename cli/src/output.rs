@@ -28,8 +28,9 @@ pub fn print(text: Arguments) {
     }
 }
 
-/// If standard error is gone, there is nobody left to tell.
+/// A remark may quote a file or a peer, so it can hold no terminal's escape. If standard error is gone, there is nobody left to tell.
 pub fn remark(line: Arguments) {
+    let line = line.to_string().replace(|c: char| c.is_control() && c != '\n', " ");
     writeln!(io::stderr(), "{line}").ok();
 }
 

@@ -1,7 +1,7 @@
 // One receipt: its map, its inequality and its facts. Text reaches the page only through `element` and `textContent`.
 
 /**
- * @typedef {{session: string, reporter: string, story: string | null, bureau: string, policy: string, held_to: string,
+ * @typedef {{session: string, reporter: string, story: string | null, bureau: string, rules: number[], policy: string, held_to: string,
  *   regions: string[], areas: Disc[], client: Disc, endpoint: Disc, relays: {key: string, landmark: Disc | null, steady: boolean}[],
  *   margin_ppm: number, max_rtt_us: number | null, max_stage_rtt_us: (number | null)[],
  *   leg_limits: [number, number][] | null}} Circuit
@@ -14,11 +14,16 @@
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 /**
  * @type {{report: string, passed: boolean, outcome: string, findings: string[], audited: number, speed_m_per_s: number,
- *   reasons: Record<string, string>, circuits: Circuit[], regions: Record<string, number[][]>,
+ *   reasons: Record<string, string>, circuits: Circuit[],
+ *   rules: {words: string, regions: string[], areas: Disc[], margin_ppm: number}[], regions: Record<string, number[][]>,
  *   groups: {outcome: string, holds: boolean,
  *     rows: [number, number, string, string | null, (number | null)[], number[], number, number][]}[]}}
  */
 const data = JSON.parse(byId("data").textContent ?? "");
+for (const circuit of data.circuits) {
+  const [own, { words, ...heldTo }] = circuit.rules.map((number) => data.rules[number]);
+  Object.assign(circuit, heldTo, { policy: own.words, held_to: words });
+}
 const worldMap = new WorldMap(/** @type {HTMLCanvasElement} */ (byId("map")), JSON.parse(byId("outlines").textContent ?? ""));
 
 /** @type {(tag: string, text: string, className?: string) => HTMLElement} */

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
-use std::path::Path;
 use std::sync::Arc;
 
 use alibi_base::Identity;
@@ -17,7 +16,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::pages::{Ahead, Pages, Pinned};
-use crate::{Batch, Entry, memory};
+use crate::{Batch, Entry, Memory};
 
 /// How many pages are fetched and checked ahead of the one in hand: in all, which bounds memory, and of one shard.
 const PAGES_AHEAD: usize = 16;
@@ -80,7 +79,7 @@ impl Editor {
         Ok(Self { shards: Shards::find(&network, &identity).await?, verifier: Arc::new(Verifier::new(network)) })
     }
 
-    /// Shows every receipt that the filter takes, rechecked, each id once.
+    /// Shows every receipt that the filter takes, rechecked. An id comes again only with a worse receipt.
     pub async fn scan(&self, filter: &Filter, mut show: impl FnMut(&Circuit, &Claim, Verdict)) -> anyhow::Result<()> {
         let mut show = |items: &[Item]| {
             for item in items {
@@ -105,19 +104,17 @@ impl Editor {
     }
 
     /// Audits every session that the reading's scope takes any of, and shows each item on the way.
-    ///
-    /// `memory` is the file in which this editor keeps the checkpoints that she has seen.
     pub async fn audit(
         &self,
         reading: Reading,
         question: Question,
-        memory: &Path,
+        memory: Memory,
         mut show: impl FnMut(&[Item]) -> io::Result<()>,
     ) -> anyhow::Result<Report> {
         let (pinned, filter) = (reading.pinned, &reading.scope);
         let mut tally = Tally::new(Question { scope: filter.clone(), ..question });
         tally.expect(&reading.asked);
-        for why in memory::check_and_update(memory, &self.shards, self.verifier.network(), &pinned).await? {
+        for why in memory.check_and_update(&self.shards, self.verifier.network(), &pinned).await? {
             tally.fault(Fault::Rewritten, || why);
         }
         let with_eve = Filter { from: eve(filter), ..filter.clone() };
@@ -127,9 +124,9 @@ impl Editor {
             }
         }
         self.read(&pinned, filter, &mut tally, &mut show).await?;
-        // A session may begin before the first day, or end after the last.
+        // A session may begin before the first day, or end after the last. Even a closed one may have a later receipt.
         if filter.from.is_some() || filter.to.is_some() {
-            let mut sessions = BTreeSet::from_iter(tally.incomplete());
+            let mut sessions = BTreeSet::from_iter(tally.sessions());
             sessions.extend(self.open_as_it_begins(&pinned, filter, &mut tally).await?);
             let before = eve(filter).map(|eve| (None, Some(eve)));
             let after = filter.to.and_then(|day| day.0.checked_add(1)).map(|next| (Some(Day(next)), None));

@@ -12,3 +12,4 @@ pub mod viewer;
 pub use alibi_records::receipts::Filter;
 pub use batch::{Batch, Entry};
 pub use editor::{Editor, Item, Reading, write_line};
+pub use memory::Memory;

@@ -1,8 +1,9 @@
 //! The checkpoints that an editor has seen. A log that rewrote its history cannot prove that it extends them.
 
-use std::path::Path;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
-use alibi_base::files;
+use alibi_base::{Home, files};
 use alibi_log::calls::{Consistency, Refusal};
 use alibi_log::{Shards, TILE_LEAVES};
 use alibi_records::Network;
@@ -15,9 +16,16 @@ use crate::pages::Pinned;
 
 const FORMAT: u32 = 1;
 
+/// An audit's turn at the file. It must be taken before the log is first asked anything, or another audit could
+/// remember a later moment, which this one's would not extend.
+pub struct Memory {
+    path: PathBuf,
+    _turn: File,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Memory {
+struct Stored {
     format: u32,
     /// By shard.
     seen: Vec<Seen>,
@@ -32,17 +40,25 @@ struct Seen {
     whole_tiles: TreeHead,
 }
 
-/// Says how the log fails to extend what the file remembers. If it does not fail, the file moves on.
-pub async fn check_and_update(
-    path: &Path,
-    shards: &Shards,
-    network: &Network,
-    now: &[Pinned],
-) -> anyhow::Result<Vec<String>> {
-    let mut rewritten = Vec::new();
-    for (shard, seen) in (0..).zip(read(path)?) {
-        let before = seen.checkpoint.verify(network, shard).map_err(|why| files::blame(path, why))?;
-        match now.get(usize::from(shard)) {
+impl Memory {
+    pub fn of(home: &Home) -> anyhow::Result<Self> {
+        let (path, lock) = (home.data().join("checkpoints.toml"), home.data().join("checkpoints.lock"));
+        std::fs::create_dir_all(home.data()).with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { path, _turn: files::take_turn(&lock)? })
+    }
+
+    /// Says how the log fails to extend what the file remembers. If it does not fail, the file moves on.
+    pub(crate) async fn check_and_update(
+        self,
+        shards: &Shards,
+        network: &Network,
+        now: &[Pinned],
+    ) -> anyhow::Result<Vec<String>> {
+        let path = &self.path;
+        let mut rewritten = Vec::new();
+        for (shard, seen) in (0..).zip(read(path)?) {
+            let before = seen.checkpoint.verify(network, shard).map_err(|why| files::blame(path, why))?;
+            match now.get(usize::from(shard)) {
             Some(now) if extends(shards, network, now, before, seen.whole_tiles).await? => {}
             Some(now) => rewritten.push(format!(
                 "shard {shard} had {} records with root {:.16}, and its {} now, with root {:.16}, do not start with those",
@@ -50,21 +66,21 @@ pub async fn check_and_update(
             )),
             None => rewritten.push(format!("shard {shard} had {} records, and is gone", before.size)),
         }
-    }
-    if rewritten.is_empty() {
-        let mut seen = Vec::new();
-        for Pinned { shard, checkpoint, tree } in now {
-            let size = tree.size - tree.size % TILE_LEAVES;
-            let (root, proof) = shards.read(*shard, &Consistency { old: size, new: tree.size }).await?;
-            let whole_tiles = TreeHead { size, root };
-            ensure!(tree.extends(&whole_tiles, &proof), "log shard {shard} contradicts its own checkpoint");
-            seen.push(Seen { checkpoint: checkpoint.clone(), whole_tiles });
         }
-        path.parent().map(std::fs::create_dir_all).transpose()?;
-        files::write_toml(path, &Memory { format: FORMAT, seen })
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        if rewritten.is_empty() {
+            let mut seen = Vec::new();
+            for Pinned { shard, checkpoint, tree } in now {
+                let size = tree.size - tree.size % TILE_LEAVES;
+                let (root, proof) = shards.read(*shard, &Consistency { old: size, new: tree.size }).await?;
+                let whole_tiles = TreeHead { size, root };
+                ensure!(tree.extends(&whole_tiles, &proof), "log shard {shard} contradicts its own checkpoint");
+                seen.push(Seen { checkpoint: checkpoint.clone(), whole_tiles });
+            }
+            files::write_toml(path, &Stored { format: FORMAT, seen })
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(rewritten)
     }
-    Ok(rewritten)
 }
 
 fn read(path: &Path) -> anyhow::Result<Vec<Seen>> {
@@ -72,8 +88,8 @@ fn read(path: &Path) -> anyhow::Result<Vec<Seen>> {
         return Ok(Vec::new());
     }
     match files::read_toml(path)? {
-        Memory { format: FORMAT, seen } => Ok(seen),
-        Memory { format, .. } => Err(files::blame(path, format!("format {format} is not {FORMAT}")).into()),
+        Stored { format: FORMAT, seen } => Ok(seen),
+        Stored { format, .. } => Err(files::blame(path, format!("format {format} is not {FORMAT}")).into()),
     }
 }
 

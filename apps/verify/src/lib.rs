@@ -7,6 +7,7 @@ mod bundle;
 mod offline;
 mod outcome;
 mod report;
+mod standing;
 mod tally;
 mod times;
 mod tolerance;

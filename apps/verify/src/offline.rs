@@ -1,15 +1,20 @@
 //! Checking a file of exported receipts, or a bundle, with no network.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, Read};
 
 use alibi_base::{BadInput, Hash, PublicKey};
-use alibi_proof::Verdict;
+use alibi_proof::{Reason, Verdict};
 use alibi_records::Network;
-use alibi_records::receipts::{Body, Circuit, Claim, ClaimId, Filter, Line, Permit, Run, Verified, Verifier};
+use alibi_records::receipts::{
+    Body, Circuit, Claim, ClaimId, Filter, Line, Matcher, Permit, Run, SessionId, Verified, Verifier,
+};
+use foldhash::HashMap;
 use rayon::prelude::*;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::bundle::{self, BorderSet, Chain, Header, Seal, Summary, keys_fingerprint};
+use crate::standing::{Entered, Standing};
 use crate::{Question, Report, Sealed, Tally, describe_reach, describe_stages};
 
 /// The longest line. Only a bundle's border set comes near it.
@@ -30,7 +35,7 @@ pub enum Trust {
 
 #[derive(Debug, Default)]
 pub struct Checked {
-    /// Receipts that hold, by their verdict.
+    /// Round trips whose receipts hold, by their worst verdict.
     pub proved: u64,
     pub unproved: u64,
     /// The first few of them, each with its stages.
@@ -48,16 +53,26 @@ impl Checked {
     }
 
     fn failing(line: u64, why: &str) -> Self {
-        Self { failed: 1, failures: vec![(line, why.into())], ..Self::default() }
+        let mut checked = Self::default();
+        checked.fail(line, why);
+        checked
     }
 
-    fn count(&mut self, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
+    /// `met` has, for each round trip so far, whether it is Proved.
+    fn count(&mut self, met: &mut Standing<bool>, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
+        match met.enter(claim.seq, verdict.is_proved()) {
+            Entered::New => {}
+            Entered::Known => return,
+            Entered::Outranks(_) => self.proved -= 1,
+        }
         *if verdict.is_proved() { &mut self.proved } else { &mut self.unproved } += 1;
         if self.described.len() < NAMED {
             let id = ClaimId { session: circuit.session(), seq: claim.seq };
             let verdict = verdict.reason().map_or("Proved".into(), |reason| format!("Unproved: {reason}"));
             let timed = circuit.terms().zip(claim.measured.ok());
             let stages = timed.map(|(terms, timings)| describe_stages(circuit.context(), terms, &timings));
+            let printable = |stage: String| stage.replace(char::is_control, " ");
+            let stages = stages.map(|stages| Vec::from_iter(stages.into_iter().map(printable)));
             self.described.push([vec![format!("{id} {verdict}")], stages.unwrap_or_default()].concat().join("\n  "));
         }
     }
@@ -80,16 +95,17 @@ impl LaterPermit {
     /// Reads only the bundle's first line, since a permit stands by the log's signature.
     pub fn read(bundle: impl BufRead) -> Result<Self, BadInput> {
         let first = Lines { input: bundle, number: 0 }.next()?;
-        match first.map(|(_, text)| header(&text)).transpose()? {
-            Some(Some(Header { scope, permit: Some(permit), .. })) => Ok(Self { scope, permit }),
+        match first.map(|(_, text)| header(&text)) {
+            Some(Ok(Some(Header { scope, permit: Some(permit), .. }))) => Ok(Self { scope, permit }),
             _ => Err(BadInput::new("it is not a bundle that has a permit")),
         }
     }
 
     /// The permit, if the log gave it for every story of `scope`. An editor's right is to stories, and to nothing less.
     fn covering(self, scope: &Filter, network: &Network) -> Result<Permit, &'static str> {
+        let given = self.scope.matcher();
         let covers = match &scope.stories {
-            Some(stories) => stories.iter().all(|story| self.scope.takes_story(Some(story))),
+            Some(stories) => stories.iter().all(|story| given.takes_story(Some(story))),
             None => self.scope.stories.is_none(),
         };
         let holds = covers && self.permit.is_for(&self.scope, network);
@@ -106,13 +122,19 @@ pub fn verify_file(input: impl BufRead, trust: Trust) -> Result<Checked, BadInpu
 pub fn verify_with_permit(input: impl BufRead, trust: Trust, later: Option<LaterPermit>) -> Result<Checked, BadInput> {
     let mut lines = Lines { input, number: 0 };
     let first = lines.next()?.ok_or(BadInput::new("there are no receipts in it"))?;
-    let header = header(&first.1)?;
+    let header = match header(&first.1) {
+        Ok(header) => header,
+        Err(why) => return Ok(Checked::failing(first.0, &why)),
+    };
     if later.is_some() && header.as_ref().is_none_or(|header| header.bundle != 1) {
         return Err(BadInput::new("only a bundle of the first format takes another's permit"));
     }
     let mut checked = Checked::default();
     let (network, fingerprint) = match (trust, &header) {
         (Trust::Network(network), _) => (network, None),
+        (Trust::Fingerprint(_), None) if is_object(&first.1) && Line::parse(&first.1).is_err() => {
+            return Ok(Checked::failing(first.0, "this is not the bundle that has that fingerprint"));
+        }
         (Trust::Fingerprint(_), None) => return Err(BadInput::new("only a bundle can be checked by a fingerprint")),
         (Trust::Fingerprint(trusted), Some(header)) => {
             let names_keys = header.bundle == 1 && keys_fingerprint(&header.network) == trusted;
@@ -124,7 +146,7 @@ pub fn verify_with_permit(input: impl BufRead, trust: Trust, later: Option<Later
         Some(Err(why)) => return Ok(Checked::failing(first.0, why)),
         None => (None, vec![first]),
     };
-    let verifier = Verifier::new(network);
+    let (verifier, mut met) = (Verifier::new(network), HashMap::<SessionId, _>::default());
     while lines.fill(&mut some)? {
         let results: Vec<_> = some.par_chunks(LINES_A_BATCH).flat_map_iter(|some| verify(&verifier, some)).collect();
         for ((number, text), result) in some.drain(..).zip(results) {
@@ -136,9 +158,9 @@ pub fn verify_with_permit(input: impl BufRead, trust: Trust, later: Option<Later
                     checked.fail(number, format!("it was Proved under superseded borders, and by the newest, {reach}"));
                     continue;
                 }
-                checked.count(circuit, claim, *verdict);
+                checked.count(met.entry(circuit.session()).or_default(), circuit, claim, *verdict);
             }
-            if result.is_err() && parse::<std::collections::BTreeMap<String, IgnoredAny>>(&text).is_none() {
+            if result.is_err() && !is_object(&text) {
                 return Err(BadInput(format!("line {number} is not a JSON object")));
             }
             let result = match &mut opened {
@@ -163,17 +185,18 @@ fn parse<T: DeserializeOwned>(text: &str) -> Option<T> {
     serde_json::from_str(text).ok()
 }
 
-fn header(text: &str) -> Result<Option<Header>, BadInput> {
+fn is_object(text: &str) -> bool {
+    parse::<BTreeMap<String, IgnoredAny>>(text).is_some()
+}
+
+fn header(text: &str) -> Result<Option<Header>, String> {
     let Some(format) = parse::<serde_json::Value>(text).and_then(|line| line.get("bundle").cloned()) else {
         return Ok(None);
     };
     if !(1..=bundle::FORMAT).any(|known| format == known) {
-        return Err(BadInput(format!(
-            "the bundle's format is {format}, and this program reads up to {}",
-            bundle::FORMAT
-        )));
+        return Err(format!("the bundle's format is {format}, and this program reads up to {}", bundle::FORMAT));
     }
-    serde_json::from_str(text).map_err(|why| BadInput(format!("the bundle's first line: {why}")))
+    serde_json::from_str(text).map_err(|why| format!("it is not a bundle's first line: {why}"))
 }
 
 fn verify(verifier: &Verifier, some: &[(u64, String)]) -> Vec<Result<Verified, String>> {
@@ -231,10 +254,12 @@ fn is_after_first_format(run: &Run) -> bool {
 
 /// A bundle being read.
 struct Opened {
-    scope: Filter,
+    scope: Matcher,
     permit: Option<Permit>,
     later_permit: Option<Permit>,
     tally: Tally,
+    /// By why they are Unproved.
+    lines: BTreeMap<Option<Reason>, u64>,
     chain: Chain,
     summary: Option<Summary>,
     sealed_by: Option<PublicKey>,
@@ -248,11 +273,23 @@ impl Opened {
             Some(permit) if permit.is_for(&scope, network) => {}
             _ => return Err("this network's log did not give an editor these receipts to read"),
         }
+        if policy.as_ref().is_some_and(|policy| policy.check().is_err()) {
+            return Err("its policy is not one that an audit takes");
+        }
         let later_permit = later.map(|later| later.covering(&scope, network)).transpose()?;
         let mut chain = Chain::START;
         chain.add(text.as_bytes());
         let tally = Tally::new(Question { scope: scope.clone(), policy, tolerance });
-        Ok(Self { scope, permit, later_permit, tally, chain, summary: None, sealed_by: None })
+        Ok(Self {
+            scope: scope.matcher(),
+            permit,
+            later_permit,
+            tally,
+            lines: BTreeMap::new(),
+            chain,
+            summary: None,
+            sealed_by: None,
+        })
     }
 
     fn take(&mut self, text: &str, verified: Result<Verified, String>) -> Result<(), String> {
@@ -276,6 +313,7 @@ impl Opened {
             _ => {}
         }
         if let Some((claim, verdict)) = receipt {
+            *self.lines.entry(verdict.reason()).or_default() += 1;
             self.tally.receipt(&circuit, record.day, &claim, verdict);
         } else {
             self.tally.opening_or_closing(&circuit, &record.run.body);
@@ -294,7 +332,11 @@ impl Opened {
         }
         if let Some(seal) = parse::<Seal>(text) {
             self.sealed_by = Some(seal.sealed_by);
-            return Some(seal.covers(before).then_some(()).ok_or("the bundle was changed after it was sealed"));
+            return Some(
+                (seal.covers(before) && serde_json::to_string(&seal).is_ok_and(|written| written == text))
+                    .then_some(())
+                    .ok_or("the bundle was changed after it was sealed"),
+            );
         }
         self.summary = Some(parse(text)?);
         Some(Ok(()))
@@ -312,7 +354,10 @@ impl Opened {
             let Report { policy, tolerance, proved, unproved, sessions, reporters, days, .. } = report.clone();
             (policy, tolerance, proved, unproved, sessions, reporters, days)
         };
-        if figures(&report) != figures(&stated) {
+        // Up to 0.5.0, a report counted every receipt of a round trip that had several.
+        let proved = self.lines.get(&None).copied().unwrap_or_default();
+        let unproved = self.lines.iter().filter_map(|(reason, count)| Some(((*reason)?, *count))).collect();
+        if ![figures(&report), figures(&Report { proved, unproved, ..report.clone() })].contains(&figures(&stated)) {
             return Err("the bundle's report is not what its receipts show");
         }
         // It keeps every fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.

@@ -121,11 +121,13 @@ impl Assessor {
             None => Outcome::WeakerPolicy,
             Some(_) if !could_prove && !covered => Outcome::WeakerPolicy,
             Some(_) if !could_prove => Outcome::Missed(Miss::Doubtful),
-            Some(_) if late_us > NARROW_US => Outcome::Missed(Miss::Long),
+            // Only where all that the times rest on is sound do they say how far it went.
             Some(Reason::TooSlow | Reason::LegTooSlow | Reason::OldBorders) if timed.is_some() => {
-                Outcome::Missed(Miss::Narrow)
+                Outcome::Missed(if late_us > NARROW_US { Miss::Long } else { Miss::Narrow })
             }
-            Some(Reason::LostCell | Reason::TimedOut | Reason::MissingLegTime) => Outcome::Missed(Miss::Lost),
+            Some(Reason::LostCell | Reason::TimedOut | Reason::MissingLegTime) => {
+                Outcome::Missed(if late_us > NARROW_US { Miss::Long } else { Miss::Lost })
+            }
             Some(_) => Outcome::Missed(Miss::Doubtful),
         };
         (outcome, late_us)

@@ -5,7 +5,7 @@ use std::fmt;
 
 use alibi_places::describe;
 use alibi_proof::{Country, Policy, Reason};
-use alibi_records::receipts::{Day, Filter};
+use alibi_records::receipts::{ClaimId, Day, Filter};
 use serde::{Deserialize, Serialize};
 
 use crate::{Miss, Tolerance};
@@ -97,6 +97,9 @@ pub struct Report {
     /// The countries that every Proved round trip avoided.
     pub all_avoided: BTreeSet<Country>,
     pub faults: BTreeMap<Fault, Finding>,
+    /// For a round trip with several receipts, how many of those that were shown gave way to a later, worse one.
+    #[serde(skip)]
+    pub outranked: BTreeMap<ClaimId, usize>,
 }
 
 impl Report {

@@ -3,33 +3,36 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_base::PublicKey;
-use alibi_proof::{Country, Verdict};
+use alibi_proof::{Country, Reason, Verdict};
 use alibi_records::receipts::{
     Body, Circuit, Claim, ClaimId, Context, Day, Filter, SessionId, UNKNOWN_COUNT, same_story,
 };
 use foldhash::HashMap;
-use rangemap::RangeInclusiveSet;
 
 use crate::report::EXAMPLES;
+use crate::standing::{Entered, Standing};
 use crate::{Assessor, Fault, Finding, Miss, Outcome, Question, Report, describe_reach};
 
 /// Its memory grows with the sessions that it meets, and not with their Proved receipts.
 pub struct Tally {
     report: Report,
     assessor: Assessor,
-    /// The receipts that do not hold.
-    failures: BTreeMap<Outcome, Failures>,
+    /// The latest few of the receipts that do not hold, the very latest first.
+    worst: BTreeMap<Outcome, Vec<Failure>>,
+    /// The countries that every receipt with the verdict Proved avoided, once there is one.
+    all_avoided: Option<BTreeSet<Country>>,
     sessions: HashMap<SessionId, Session>,
     /// The stories and reporters that were asked for by name, and of which nothing has come yet.
     awaited_stories: BTreeSet<String>,
     awaited_reporters: BTreeSet<PublicKey>,
 }
 
-#[derive(Default)]
-struct Failures {
-    count: u64,
-    /// The latest few, the very latest first.
-    worst: Vec<Failure>,
+/// What a receipt shows, the worst first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Kind {
+    outcome: Outcome,
+    is_proved: bool,
+    reason: Option<Reason>,
 }
 
 struct Failure {
@@ -41,20 +44,19 @@ struct Failure {
 
 struct Session {
     reporter: PublicKey,
-    seen: RangeInclusiveSet<u64>,
-    /// Those of `seen` that do not hold.
-    failed: BTreeMap<Outcome, RangeInclusiveSet<u64>>,
+    receipts: Standing<Kind>,
     /// An honest client signs one.
     counts: BTreeSet<u64>,
     opened: bool,
+    has_receipts: bool,
 }
 
 impl Tally {
     pub fn new(Question { scope, policy, tolerance }: Question) -> Self {
-        let (failures, sessions, awaited_stories, awaited_reporters) = Default::default();
+        let (worst, all_avoided, sessions, awaited_stories, awaited_reporters) = Default::default();
         let (assessor, report) =
             (Assessor::new(policy.clone()), Report { scope, policy, tolerance, ..Report::default() });
-        Self { report, assessor, failures, sessions, awaited_stories, awaited_reporters }
+        Self { report, assessor, worst, all_avoided, sessions, awaited_stories, awaited_reporters }
     }
 
     /// Makes it a fault if a story or reporter that the filter names has no receipt, as a misspelt one has none.
@@ -63,28 +65,30 @@ impl Tally {
         self.awaited_reporters = filter.clients.clone().unwrap_or_default();
     }
 
-    /// Counts a receipt, and says whether it is news.
-    ///
-    /// A late retry is in the log twice, and is counted once. But if a client signed two claims with one id, the
-    /// better must not hide the worse.
+    /// Counts a receipt, and says whether it is news: the first of its round trip, or worse than those before it.
     pub fn receipt(&mut self, circuit: &Circuit, day: Day, claim: &Claim, verdict: Verdict) -> bool {
         let (outcome, late_us) = self.assessor.assess(circuit, claim, verdict);
-        let session = self.session(circuit);
-        let begins = session.seen.is_empty();
-        let first = insert(&mut session.seen, claim.seq);
-        let first_failure = !outcome.holds() && insert(session.failed.entry(outcome).or_default(), claim.seq);
-        if !first && !first_failure {
-            return false;
+        if verdict.is_proved() {
+            self.avoided(circuit, outcome);
         }
-        if begins {
-            let whose = &circuit.context().session;
+        let kind = Kind { outcome, is_proved: verdict.is_proved(), reason: verdict.reason() };
+        match self.session(circuit).receipts.enter(claim.seq, kind) {
+            Entered::New => {}
+            Entered::Known => return false,
+            Entered::Outranks(before) => {
+                let id = ClaimId { session: circuit.session(), seq: claim.seq };
+                *self.report.outranked.entry(id).or_default() += 1;
+                self.worst.entry(before.outcome).or_default().retain(|failure| failure.id() != id);
+            }
+        }
+        let whose = &circuit.context().session;
+        if !std::mem::replace(&mut self.session(circuit).has_receipts, true) {
             self.awaited_stories.retain(|story| whose.story.as_ref().is_none_or(|found| !same_story(found, story)));
             self.awaited_reporters.remove(&whose.client);
         }
-        self.count(circuit, day, verdict, outcome);
+        self.report.days = Some(self.report.days.map_or((day, day), |(first, last)| (first.min(day), last.max(day))));
         if !outcome.holds() {
-            let Failures { count, worst } = self.failures.entry(outcome).or_default();
-            *count += 1;
+            let worst = self.worst.entry(outcome).or_default();
             let place = worst.partition_point(|failure| failure.late_us >= late_us);
             if place < EXAMPLES {
                 worst.insert(place, Failure { late_us, context: circuit.context().clone(), claim: *claim, verdict });
@@ -94,20 +98,11 @@ impl Tally {
         true
     }
 
-    fn count(&mut self, circuit: &Circuit, day: Day, verdict: Verdict, outcome: Outcome) {
-        let (report, own, asked) =
-            (&mut self.report, &circuit.context().policy.never, &self.assessor.policy(circuit).never);
-        report.days = Some(report.days.map_or((day, day), |(first, last)| (first.min(day), last.max(day))));
-        if let Some(reason) = verdict.reason() {
-            return *report.unproved.entry(reason).or_default() += 1;
-        }
-        if report.proved == 0 {
-            report.all_avoided = own | asked;
-        }
+    fn avoided(&mut self, circuit: &Circuit, outcome: Outcome) {
+        let (own, asked) = (&circuit.context().policy.never, &self.assessor.policy(circuit).never);
         let avoided = |country: &Country| own.contains(country) || outcome.holds() && asked.contains(country);
-        report.all_avoided.retain(|country| outcome != Outcome::OldBorders && avoided(country));
-        report.proved += 1;
-        report.rechecked += u64::from(outcome == Outcome::Rechecked);
+        let all = self.all_avoided.get_or_insert_with(|| own | asked);
+        all.retain(|country| outcome != Outcome::OldBorders && avoided(country));
     }
 
     /// Counts a run that has no claims, and says whether it is news.
@@ -127,15 +122,13 @@ impl Tally {
 
     fn session(&mut self, circuit: &Circuit) -> &mut Session {
         self.sessions.entry(circuit.session()).or_insert_with(|| {
-            let (seen, failed, counts, opened) = Default::default();
-            Session { reporter: circuit.context().session.client, seen, failed, counts, opened }
+            let (receipts, counts, opened, has_receipts) = Default::default();
+            Session { reporter: circuit.context().session.client, receipts, counts, opened, has_receipts }
         })
     }
 
-    /// The sessions that so far have a gap, or no closing count.
-    pub fn incomplete(&self) -> Vec<SessionId> {
-        let incomplete = |session: &Session| session.counts.is_empty() || !session.gaps().is_empty();
-        self.sessions.iter().filter(|(_, session)| incomplete(session)).map(|(id, _)| *id).collect()
+    pub fn sessions(&self) -> Vec<SessionId> {
+        self.sessions.keys().copied().collect()
     }
 
     pub fn unclosed(&self) -> Vec<SessionId> {
@@ -143,8 +136,20 @@ impl Tally {
     }
 
     pub fn report(self) -> Report {
-        let Self { mut report, failures, sessions, awaited_stories, awaited_reporters, .. } = self;
-        failures.into_iter().for_each(|(outcome, failures)| failures.add_to(&mut report, outcome));
+        let Self { mut report, mut worst, all_avoided, sessions, awaited_stories, awaited_reporters, .. } = self;
+        let mut failures: BTreeMap<Outcome, u64> = BTreeMap::new();
+        for (Kind { outcome, reason, .. }, count) in sessions.values().flat_map(|session| session.receipts.counts()) {
+            *reason.map_or(&mut report.proved, |reason| report.unproved.entry(reason).or_default()) += count;
+            match outcome {
+                Outcome::Proved => {}
+                Outcome::Rechecked => report.rechecked += count,
+                _ => *failures.entry(outcome).or_default() += count,
+            }
+        }
+        report.all_avoided = all_avoided.filter(|_| report.proved > 0).unwrap_or_default();
+        for (outcome, count) in failures {
+            Failures { count, worst: worst.remove(&outcome).unwrap_or_default() }.add_to(&mut report, outcome);
+        }
         let mut sessions = Vec::from_iter(sessions);
         sessions.sort_unstable_by_key(|(id, _)| *id);
         for (id, session) in &sessions {
@@ -173,10 +178,22 @@ impl Tally {
     }
 }
 
+impl Failure {
+    fn id(&self) -> ClaimId {
+        ClaimId { session: self.context.session.id(), seq: self.claim.seq }
+    }
+}
+
+/// The receipts of one outcome that does not hold.
+struct Failures {
+    count: u64,
+    worst: Vec<Failure>,
+}
+
 impl Failures {
     fn add_to(self, report: &mut Report, outcome: Outcome) {
-        let describe = |Failure { context, claim, verdict, .. }: &Failure| {
-            let id = ClaimId { session: context.session.id(), seq: claim.seq };
+        let describe = |failure @ Failure { context, claim, verdict, .. }: &Failure| {
+            let id = failure.id();
             let timings =
                 claim.measured.ok().filter(|_| !matches!(outcome, Outcome::Missed(Miss::Doubtful | Miss::Lost)));
             let asked = report.policy.as_ref().filter(|_| outcome != Outcome::OldBorders);
@@ -207,21 +224,14 @@ impl Session {
     /// The highest number that the receipts or any closing count show to have been used.
     fn last(&self) -> Option<u64> {
         let counted = self.counts.last().and_then(|count| count.checked_sub(1));
-        self.seen.last().map(|range| *range.end()).max(counted)
+        self.receipts.numbers().last().map(|range| *range.end()).max(counted)
     }
 
     /// The first and last number of each stretch that has no receipt.
     fn gaps(&self) -> Vec<(u64, u64)> {
         let Some(last) = self.last() else { return Vec::new() };
-        self.seen.gaps(&(0..=last)).map(|gap| gap.into_inner()).collect()
+        self.receipts.numbers().gaps(&(0..=last)).map(|gap| gap.into_inner()).collect()
     }
-}
-
-/// Whether the number was new.
-fn insert(set: &mut RangeInclusiveSet<u64>, number: u64) -> bool {
-    let new = !set.contains(&number);
-    set.insert(number..=number);
-    new
 }
 
 #[cfg(test)]

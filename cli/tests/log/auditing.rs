@@ -82,6 +82,8 @@ async fn a_session_that_passes_midnight_is_audited_whole_from_either_day() {
     let mut late = room.reporter("story", never(&["RU"])).await;
     room.save(&late.run(room.snapshot, [true, false])).await;
     room.save_session(room.reporter("story", never(&["RU"])).await, 5).await;
+    let withdrawn = room.reporter("withdrawn", never(&["RU"])).await;
+    room.save_session(withdrawn.clone(), 1).await;
     let seized = room.reporter("seized", never(&["RU"])).await;
     room.save(&seized.open()).await;
 
@@ -93,6 +95,7 @@ async fn a_session_that_passes_midnight_is_audited_whole_from_either_day() {
         replicas.push(alibi_log::Server::start(&room.rig.log_home(0, number)).await.unwrap());
     }
     room.save_session(late, 1).await;
+    room.save(&withdrawn.clone().run(room.snapshot, [false])).await;
 
     let between = Day(Day::of(std::time::SystemTime::now()).0 + 1);
     for (dates, found) in [("--from", "2 Proved, 1 Unproved"), ("--to", "7 Proved, 1 Unproved")] {
@@ -102,6 +105,11 @@ async fn a_session_that_passes_midnight_is_audited_whole_from_either_day() {
         assert!(!printed.contains("no receipt") && !printed.contains("no closing count"), "{printed}");
         assert_says(&room.alibi("verify days.bundle --network editor/network.toml", 1), "The bundle is whole");
     }
+    // It looks whole on its first day.
+    assert_says(
+        &room.alibi(&format!("audit --home editor --story withdrawn --to {between}"), 1),
+        "0 Proved, 1 Unproved",
+    );
     // It may have sent on the day after it opened.
     assert_says(&room.alibi(&format!("audit --home editor --from {between}"), 1), "no closing count");
 }

@@ -67,12 +67,12 @@ async fn exported() -> Newsroom {
 }
 
 impl Newsroom {
-    fn file(&self, name: &str) -> String {
+    pub fn file(&self, name: &str) -> String {
         std::fs::read_to_string(self.rig.path().join(name)).unwrap()
     }
 
     #[track_caller]
-    fn verify(&self, text: &str, code: i32) -> String {
+    pub fn verify(&self, text: &str, code: i32) -> String {
         std::fs::write(self.rig.path().join("copy"), text).unwrap();
         self.alibi("verify copy --network editor/network.toml", code)
     }
@@ -120,7 +120,7 @@ async fn a_bundle_verifies_with_the_network_gone_and_only_if_it_is_whole() {
     let good = room.file("good.bundle");
     room.verify(&good.replace('\n', "\r\n"), 0);
     room.verify(&good.replace("\"never\":[\"RU\"]", "\"never\":[\"RU\",\"US\"]"), 1);
-    room.verify(&good.replacen("\"bundle\":2", "\"bundle\":3", 1), 2);
+    room.verify(&good.replacen("\"bundle\":2", "\"bundle\":3", 1), 1);
     let lines: Vec<&str> = good.lines().collect();
     for gone in 0..lines.len() {
         room.verify(&[&lines[..gone], &lines[gone + 1..]].concat().join("\n"), 1);

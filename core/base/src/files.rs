@@ -1,8 +1,9 @@
 //! Reading files that people edit, and writing files that must survive a power loss.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -25,12 +26,39 @@ pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {
 
 /// Replaces a file, readable by its owner only: after a crash it is wholly old or wholly new.
 pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let folder = folder_of(path);
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(folder)?.sync_all()
+}
+
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Waits for the lock on a file, which it makes if need be. The lock ends with the file or the process.
+pub fn take_turn(path: &Path) -> io::Result<File> {
+    /// Longer than a command waits for a group of replicas.
+    const PATIENCE: Duration = Duration::from_secs(120);
+    const POLL: Duration = Duration::from_millis(5);
+    let named = |why: io::Error| io::Error::new(why.kind(), blame(path, why).0);
+    // NFS locks only files that are open for writing.
+    let file = File::options().write(true).create(true).truncate(false).open(path).map_err(named)?;
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => std::thread::sleep(POLL),
+            Err(TryLockError::WouldBlock) => {
+                return Err(named(io::Error::other(
+                    "another command has held it for two minutes: let it finish, or end it",
+                )));
+            }
+            Err(TryLockError::Error(why)) => return Err(named(why)),
+        }
+    }
 }
 
 /// An error about a file's contents that names the file.

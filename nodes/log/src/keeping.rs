@@ -87,7 +87,7 @@ pub fn unheld<'a>(
     }
     let mut followed = BTreeSet::new();
     for segment in segments.iter().filter(|segment| segment.pruned.is_none()) {
-        let dated = Vec::from_iter(on(segment.day).filter(|hold| hold.from.or(hold.to).is_some()));
+        let dated = Vec::from_iter(on(segment.day).filter(|hold| hold.from.or(hold.to).is_some()).map(Filter::matcher));
         if !dated.is_empty() {
             let dictionary = read(segment)?;
             let held = dictionary.sessions().filter(|session| dated.iter().any(|hold| hold.takes_session(session)));
@@ -96,7 +96,8 @@ pub fn unheld<'a>(
     }
     let mut unheld = Vec::new();
     for segment in candidates {
-        let is_held = |session| on(segment.day).any(|hold| hold.takes_session(session));
+        let of_the_day = Vec::from_iter(on(segment.day).map(Filter::matcher));
+        let is_held = |session| of_the_day.iter().any(|hold| hold.takes_session(session));
         let dictionary = read(segment)?;
         if !dictionary.sessions().any(|session| is_held(session) || followed.contains(&session.id())) {
             unheld.push(segment);

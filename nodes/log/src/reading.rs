@@ -1,14 +1,16 @@
 //! Serving editors, and clients their own receipts. Any replica that has caught up does this.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 
 use alibi_base::{Hash, Identity, PublicKey};
 use alibi_directory::Follower;
 use alibi_records::Network;
 use alibi_records::receipts::tree::Nodes;
-use alibi_records::receipts::{Checkpoint, Permit, same_story};
+use alibi_records::receipts::{Checkpoint, Permit};
 use alibi_records::roster::Role;
 use alibi_replica::{Replica, Unavailable};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::Filter;
@@ -16,6 +18,9 @@ use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Page, Read, Refusal, Reply};
 use crate::machine::Log;
 use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
+
+/// An audit asks each shard for one page at a time. A reader's further reads wait behind her own, and not before others'.
+const READS_A_READER: usize = 2;
 
 pub struct Reading {
     pub shard: u16,
@@ -26,6 +31,7 @@ pub struct Reading {
     pub calendar: Calendar,
     dictionaries: Arc<Dictionaries>,
     turns: Arc<Semaphore>,
+    shares: Mutex<HashMap<PublicKey, Weak<Semaphore>>>,
 }
 
 impl Reading {
@@ -38,7 +44,26 @@ impl Reading {
         calendar: Calendar,
     ) -> Self {
         let (dictionaries, turns) = (Arc::default(), Arc::new(Semaphore::new(READS_AT_ONCE)));
-        Self { shard, network, signing_key, directory, replica, calendar, dictionaries, turns }
+        Self {
+            shard,
+            network,
+            signing_key,
+            directory,
+            replica,
+            calendar,
+            dictionaries,
+            turns,
+            shares: Mutex::default(),
+        }
+    }
+
+    fn share_of(&self, reader: PublicKey) -> Arc<Semaphore> {
+        let mut shares = self.shares.lock();
+        shares.retain(|_, share| share.strong_count() > 0);
+        let share =
+            shares.get(&reader).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(READS_A_READER).into());
+        shares.insert(reader, Arc::downgrade(&share));
+        share
     }
 
     pub async fn latest(self: Arc<Self>) -> Reply<Checkpoint> {
@@ -77,7 +102,8 @@ impl Reading {
             Ok(scope) if scope == *filter => {}
             other => return Ok(Err(other.err().unwrap_or(Refusal::NotYours))),
         }
-        Ok(match self.with_view(size, move |view| view.page(&filter, size, cursor)).await? {
+        let share = self.share_of(reader).acquire_owned().await;
+        Ok(match self.with_view(size, move |view| (view.page(&filter, size, cursor), share).0).await? {
             Err(Refusal::Pruned(record)) => {
                 let next = Cursor { leaf: record.pruned.leaves.end, contexts_from: 0 };
                 Ok(Page { pruned: Some(*record), next, ..Page::default() })
@@ -118,11 +144,17 @@ impl Reading {
 
 /// Confines a filter to what the reader may see. Asking for more by name is refused, so that it never looks empty.
 fn narrow(mut filter: Filter, reader: PublicKey, role: &Role) -> Result<Filter, Refusal> {
+    let given = if let Role::Editor { stories: Some(given) } = role { given.len() } else { 0 };
+    if filter.stories.as_ref().is_some_and(|asked| asked.len() > Filter::MOST_STORIES + given) {
+        return Err(Refusal::OutOfRange);
+    }
     match role {
         Role::Editor { stories: None } => {}
         Role::Editor { stories: Some(given) } => {
             let asked = filter.stories.get_or_insert_with(|| given.iter().cloned().collect());
-            if let Some(story) = asked.iter().find(|story| !given.iter().any(|given| same_story(given, story))) {
+            let given = Filter { stories: Some(given.iter().cloned().collect()), ..Filter::default() };
+            let given = given.matcher();
+            if let Some(story) = asked.iter().find(|story| !given.takes_story(Some(story))) {
                 return Err(Refusal::NotYourStory(story.clone()));
             }
         }

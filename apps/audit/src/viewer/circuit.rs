@@ -1,6 +1,6 @@
 //! What the page needs to know of a circuit.
 
-use alibi_proof::{Country, Disc, Stage, Terms};
+use alibi_proof::{Country, Disc, Policy, Stage, Terms};
 use alibi_records::receipts::Circuit;
 use alibi_verify::Assessor;
 use serde::Serialize;
@@ -11,20 +11,31 @@ pub struct Details {
     reporter: String,
     story: Option<String>,
     bureau: String,
-    /// In words.
-    policy: String,
-    /// The policy that the audit held it to, in words. The regions, the margin and the limits are that one's.
-    held_to: String,
-    regions: Vec<Country>,
-    areas: Vec<Disc>,
+    /// The places, among the page's rules, of its own policy and of the one that the audit held it to. The limits are the latter's.
+    rules: [usize; 2],
     client: Disc,
     endpoint: Disc,
     relays: [Relay; 3],
-    margin_ppm: u32,
     max_rtt_us: Option<u32>,
     max_stage_rtt_us: Vec<Option<u32>>,
     /// The pairs of entry and exit times of which one must be met, for never-twice.
     leg_limits: Option<Vec<[u32; 2]>>,
+}
+
+/// A policy, which many circuits share.
+#[derive(Serialize)]
+pub struct Rule {
+    words: String,
+    regions: Vec<Country>,
+    areas: Vec<Disc>,
+    margin_ppm: u32,
+}
+
+impl Rule {
+    pub fn of(policy: &Policy) -> Self {
+        let (words, regions) = (alibi_places::describe(policy), policy.never.iter().copied().collect());
+        Self { words, regions, areas: policy.areas.clone(), margin_ppm: policy.margin_ppm }
+    }
 }
 
 #[derive(Serialize)]
@@ -35,8 +46,8 @@ struct Relay {
 }
 
 impl Details {
-    pub fn of(circuit: &Circuit, assessor: &Assessor) -> Self {
-        let (context, policy, terms) = (circuit.context(), assessor.policy(circuit), assessor.terms(circuit));
+    pub fn of(circuit: &Circuit, assessor: &Assessor, rules: [usize; 2]) -> Self {
+        let (context, terms) = (circuit.context(), assessor.terms(circuit));
         let terms = terms.as_deref();
         let limits = terms.and_then(Terms::leg_limits);
         Self {
@@ -44,10 +55,7 @@ impl Details {
             reporter: context.session.client.to_string(),
             story: context.session.story.clone(),
             bureau: context.endpoint_name.clone(),
-            policy: alibi_places::describe(&context.policy),
-            held_to: alibi_places::describe(policy),
-            regions: policy.never.iter().copied().collect(),
-            areas: policy.areas.clone(),
+            rules,
             client: *context.client,
             endpoint: context.endpoint.disc,
             relays: context.hops.map(|hop| Relay {
@@ -55,7 +63,6 @@ impl Details {
                 landmark: hop.landmark().map(|anchor| anchor.disc),
                 steady: hop.is_steady(),
             }),
-            margin_ppm: policy.margin_ppm,
             max_rtt_us: terms.and_then(Terms::max_rtt_us),
             max_stage_rtt_us: terms.map_or(&[][..], Terms::stages).iter().map(Stage::max_rtt_us).collect(),
             leg_limits: limits.map(|ways| ways.iter().map(|way| [way.entry_rtt_us, way.exit_rtt_us]).collect()),

@@ -1,18 +1,19 @@
 //! Gathering an audit's receipts, and writing the page.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
+use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_proof::{Borders, Country, Policy, Reason, SPEED_M_PER_S, Timings};
-use alibi_records::receipts::Circuit;
+use alibi_proof::{Borders, Country, Policy, Reason, SPEED_M_PER_S, Timings, Verdict};
+use alibi_records::receipts::{Circuit, Claim, ClaimId, Day};
 use alibi_verify::{Assessor, Fault, Finding, Outcome, Report};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 
 use crate::Item;
-use crate::viewer::circuit::Details;
+use crate::viewer::circuit::{Details, Rule};
 
 /// A page lists this many receipts of each outcome. Its audit's totals count them all.
 const MOST_OF_AN_OUTCOME: usize = 50_000;
@@ -28,51 +29,83 @@ const STYLE: &str = include_str!("../../page/page.css");
 /// The receipts that a page will list.
 pub struct Page {
     assessor: Assessor,
+    /// Of each outcome, the latest first, and then as they came.
+    receipts: BTreeMap<Outcome, BTreeMap<(Reverse<i64>, u64), Listed>>,
+    added: u64,
+}
+
+struct Listed {
+    circuit: Arc<Circuit>,
+    claim: Claim,
+    day: Day,
+    verdict: Verdict,
+}
+
+/// What the listed receipts share, each thing once.
+#[derive(Default, Serialize)]
+struct Shared {
     circuits: Vec<Details>,
-    numbers: HashMap<Hash, usize>,
+    rules: Vec<Rule>,
     /// Each country's rectangles.
     regions: BTreeMap<Country, Vec<[f32; 4]>>,
-    /// Each with the microseconds by which it was late.
-    receipts: BTreeMap<Outcome, Vec<(i64, Row)>>,
+    #[serde(skip)]
+    numbers: HashMap<Hash, usize>,
 }
 
 /// Circuit, sequence number, day, why it is Unproved, its RTT, entry and exit times, stage times, snapshot and lease age.
 #[derive(Serialize)]
 struct Row(usize, u64, String, Option<Reason>, [Option<u32>; 3], Vec<u32>, u64, u32);
 
+impl Shared {
+    fn row(&mut self, Listed { circuit, claim, day, verdict }: &Listed, assessor: &Assessor) -> Row {
+        let times = |timings: Timings| [Some(timings.rtt_us), timings.entry_rtt_us, timings.exit_rtt_us];
+        let times = claim.measured.map(times).unwrap_or_default();
+        let stages = claim.measured.map(|timings| timings.stages.to_vec()).unwrap_or_default();
+        let (circuit, day) = (self.circuit(circuit, assessor), day.to_string());
+        Row(circuit, claim.seq, day, verdict.reason(), times, stages, claim.snapshot.number, claim.lease_age_ms)
+    }
+
+    fn circuit(&mut self, circuit: &Circuit, assessor: &Assessor) -> usize {
+        if let Some(&number) = self.numbers.get(&circuit.hash()) {
+            return number;
+        }
+        for &country in &assessor.policy(circuit).never {
+            self.regions.entry(country).or_insert_with(|| {
+                let boxes = Borders::current().boxes(country).unwrap_or_default();
+                boxes.into_iter().map(|edges| edges.map(|degrees| degrees as f32)).collect()
+            });
+        }
+        let rules = [&circuit.context().policy, assessor.policy(circuit)].map(|policy| self.rule(policy));
+        self.numbers.insert(circuit.hash(), self.circuits.len());
+        self.circuits.push(Details::of(circuit, assessor, rules));
+        self.circuits.len() - 1
+    }
+
+    fn rule(&mut self, policy: &Policy) -> usize {
+        *self.numbers.entry(Hash::of("a page's policy", policy)).or_insert_with(|| {
+            self.rules.push(Rule::of(policy));
+            self.rules.len() - 1
+        })
+    }
+}
+
 impl Page {
     /// `asked` is the audit's policy.
     pub fn new(asked: Option<Policy>) -> Self {
-        let (circuits, numbers, regions, receipts) = Default::default();
-        Self { assessor: Assessor::new(asked), circuits, numbers, regions, receipts }
+        Self { assessor: Assessor::new(asked), receipts: BTreeMap::new(), added: 0 }
     }
 
     pub fn add(&mut self, item: &Item) {
         let Some((claim, verdict)) = item.receipt else { return };
-        let (outcome, late_us) = self.assessor.assess(&item.entry().circuit, claim, verdict);
-        if self.receipts.get(&outcome).is_some_and(|listed| listed.len() == MOST_OF_AN_OUTCOME) {
-            return;
+        let (circuit, day) = (item.entry().circuit.clone(), item.entry().record.day);
+        let (outcome, late_us) = self.assessor.assess(&circuit, claim, verdict);
+        let listed = self.receipts.entry(outcome).or_default();
+        self.added += 1;
+        let place = (Reverse(if outcome.holds() { 0 } else { late_us }), self.added);
+        listed.insert(place, Listed { circuit, claim: *claim, day, verdict });
+        if listed.len() > MOST_OF_AN_OUTCOME {
+            listed.pop_last();
         }
-        let times = |timings: Timings| [Some(timings.rtt_us), timings.entry_rtt_us, timings.exit_rtt_us];
-        let (circuit, day) = (self.number(&item.entry().circuit), item.entry().record.day.to_string());
-        let times = claim.measured.map(times).unwrap_or_default();
-        let stages = claim.measured.map(|timings| timings.stages.to_vec()).unwrap_or_default();
-        let row =
-            Row(circuit, claim.seq, day, verdict.reason(), times, stages, claim.snapshot.number, claim.lease_age_ms);
-        self.receipts.entry(outcome).or_default().push((if outcome.holds() { 0 } else { late_us }, row));
-    }
-
-    fn number(&mut self, circuit: &Circuit) -> usize {
-        *self.numbers.entry(circuit.hash()).or_insert_with(|| {
-            for &country in &self.assessor.policy(circuit).never {
-                self.regions.entry(country).or_insert_with(|| {
-                    let boxes = Borders::current().boxes(country).unwrap_or_default();
-                    boxes.into_iter().map(|edges| edges.map(|degrees| degrees as f32)).collect()
-                });
-            }
-            self.circuits.push(Details::of(circuit, &self.assessor));
-            self.circuits.len() - 1
-        })
     }
 
     pub fn write(self, report: &Report, out: &mut impl Write) -> io::Result<()> {
@@ -83,16 +116,17 @@ impl Page {
             holds: bool,
             rows: Vec<Row>,
         }
-        let group = |(outcome, mut rows): (Outcome, Vec<(i64, Row)>)| {
-            rows.sort_by_key(|&(late_us, _)| Reverse(late_us));
-            Group {
-                outcome: outcome.name(),
-                holds: outcome.holds(),
-                rows: rows.into_iter().map(|(_, row)| row).collect(),
-            }
+        // The worst outcomes come first, and only a round trip's worst receipt counts.
+        let (mut shared, mut shown) = (Shared::default(), HashSet::new());
+        let group = |(outcome, listed): (&Outcome, &BTreeMap<_, Listed>)| {
+            let id = |listed: &Listed| ClaimId { session: listed.circuit.session(), seq: listed.claim.seq };
+            let rows = listed.values().filter(|listed| shown.insert(id(listed)));
+            let rows = rows.map(|listed| shared.row(listed, &self.assessor)).collect();
+            Group { outcome: outcome.name(), holds: outcome.holds(), rows }
         };
+        let groups = self.receipts.iter().map(group).filter(|group| !group.rows.is_empty()).collect();
         #[derive(Serialize)]
-        struct Data<'a> {
+        struct Data {
             report: String,
             passed: bool,
             outcome: String,
@@ -101,9 +135,9 @@ impl Page {
             audited: u64,
             speed_m_per_s: u32,
             reasons: BTreeMap<&'static str, String>,
-            circuits: &'a [Details],
+            #[serde(flatten)]
+            shared: Shared,
             groups: Vec<Group>,
-            regions: &'a BTreeMap<Country, Vec<[f32; 4]>>,
         }
         let data = serde_json::to_string(&Data {
             report: report.to_string(),
@@ -113,9 +147,8 @@ impl Page {
             audited: report.receipts(),
             speed_m_per_s: SPEED_M_PER_S,
             reasons: Reason::ALL.iter().map(|reason| (reason.name(), reason.to_string())).collect(),
-            circuits: &self.circuits,
-            groups: self.receipts.into_iter().map(group).collect(),
-            regions: &self.regions,
+            shared,
+            groups,
         })?;
         let digest = |text: &str| BASE64_STANDARD.encode(Hash::of_parts(&[text.as_bytes()]).0);
         write!(

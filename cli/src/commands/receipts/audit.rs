@@ -1,18 +1,23 @@
 //! `alibi audit`.
 
-use std::collections::BTreeSet;
-use std::io::{self, BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, Write};
+use std::path::PathBuf;
 
 use alibi_audit::viewer::Page;
-use alibi_audit::{Editor, Item, write_line};
-use alibi_base::{BadInput, Home, files};
+use alibi_audit::{Editor, Item, Memory, write_line};
+use alibi_base::{BadInput, Home, Identity};
+use alibi_log::Filter;
+use alibi_log::calls::Refusal;
+use alibi_proof::Policy;
 use alibi_records::Network;
 use alibi_verify::{Bundle, NOT_SHOWN, Question, Report, Tolerance};
-use tempfile::NamedTempFile;
 
-use super::Scope;
+use super::outputs::{self, Output};
+use super::{Scope, block_on, until_stopped};
 use crate::commands::explain::PolicyArgs;
+
+/// A prune can take the end of the tree that a reading has fixed. The next reading fixes a later one.
+const READINGS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Audit {
@@ -46,8 +51,24 @@ pub struct Audit {
 
 impl Audit {
     /// Says whether the audit passed.
-    pub async fn run(self) -> anyhow::Result<bool> {
-        let (home, filter) = (Home::new(self.home), self.scope.filter()?);
+    pub fn run(self) -> anyhow::Result<bool> {
+        let (report, out) = (self.report(), &mut io::stdout().lock());
+        match (&report, self.json) {
+            (Ok(report), false) => write!(out, "{report}")?,
+            (Ok(report), true) => {
+                write_line(
+                    out,
+                    &serde_json::json!({"passed": report.passed(), "report": report, "not_shown": NOT_SHOWN}),
+                )?;
+            }
+            (Err(why), true) => write_line(out, &serde_json::json!({"passed": false, "error": format!("{why:#}")}))?,
+            (Err(_), false) => {}
+        }
+        Ok(report?.passed())
+    }
+
+    fn report(&self) -> anyhow::Result<Report> {
+        let (home, filter) = (Home::new(&self.home), self.scope.clone().filter()?);
         let policy = (self.policy.text() != Default::default()).then(|| self.policy.policy()).transpose()?;
         let (network, identity) = (Network::of(&home)?, home.identity()?);
         if network.operator_keys.contains(&identity.public()) {
@@ -58,23 +79,41 @@ impl Audit {
                        to run it, or add --show-my-address";
             return Err(BadInput::new(why).into());
         }
-        let outputs: Vec<&PathBuf> = [&self.export, &self.bundle, &self.page].into_iter().flatten().collect();
-        if BTreeSet::from_iter(&outputs).len() < outputs.len() {
-            return Err(BadInput::new("two of --export, --bundle and --page name the same file").into());
+        outputs::check_apart([&self.export, &self.bundle, &self.page].into_iter().flatten())?;
+        let mut readings = 1..READINGS;
+        loop {
+            let memory = Memory::of(&home)?;
+            match block_on(until_stopped(self.read(&network, &identity, &filter, policy.clone(), memory))) {
+                Err(why)
+                    if matches!(why.downcast_ref(), Some(Refusal::OutOfRange | Refusal::Pruned(_)))
+                        && readings.next().is_some() => {}
+                outcome => return outcome,
+            }
         }
-        let mut page = self.page.map(Output::create).transpose()?.map(|out| (Page::new(policy.clone()), out));
-        let mut export = self.export.map(Output::create).transpose()?;
-        let bundle = self.bundle.map(Output::create).transpose()?;
+    }
+
+    async fn read(
+        &self,
+        network: &Network,
+        identity: &Identity,
+        filter: &Filter,
+        policy: Option<Policy>,
+        memory: Memory,
+    ) -> anyhow::Result<Report> {
+        let create = |path: &Option<PathBuf>| path.clone().map(Output::create).transpose();
+        let mut page = create(&self.page)?.map(|out| (Page::new(policy.clone()), out));
+        let (mut export, bundle) = (create(&self.export)?, create(&self.bundle)?);
 
         let editor = Editor::connect(network.clone(), identity.clone()).await?;
-        let reading = editor.begin(&filter).await?;
-        if reading.scope != filter {
+        let reading = editor.begin(filter).await?;
+        if reading.scope != *filter {
             eprintln!("This key may not read {filter}. The audit covers only {}.", reading.scope);
         }
-        let question = Question { scope: reading.scope.clone(), policy, tolerance: self.tolerate.unwrap_or_default() };
+        let question =
+            Question { scope: reading.scope.clone(), policy, tolerance: self.tolerate.clone().unwrap_or_default() };
         let begin = |out| {
             let permit = reading.permit.clone().ok_or(BadInput::new("only an editor seals a bundle; use --export"))?;
-            anyhow::Ok(Bundle::begin(out, &network, &question, permit)?)
+            anyhow::Ok(Bundle::begin(out, network, &question, permit)?)
         };
         let mut bundle = bundle.map(begin).transpose()?;
         let write = |items: &[Item]| {
@@ -91,63 +130,20 @@ impl Audit {
                 .zip(&lines)
                 .try_for_each(|(item, line)| bundle.add(line, item.entry().circuit.context().borders))
         };
-        let report = editor.audit(reading, question, &home.data().join("checkpoints.toml"), write).await?;
+        let report = editor.audit(reading, question, memory, write).await?;
 
         if let Some(export) = export {
+            let export = export.without_outranked(&report.outranked)?;
             eprintln!("Wrote {} receipts to {}", report.receipts(), export.finish()?.display());
         }
         if let Some(bundle) = bundle {
-            let (out, fingerprint) = bundle.seal(&report, &identity)?;
+            let (out, fingerprint) = bundle.seal(&report, identity)?;
             eprintln!("Wrote the bundle {}. Its fingerprint is {fingerprint}", out.finish()?.display());
         }
         if let Some((page, mut out)) = page {
             page.write(&report, &mut out)?;
             eprintln!("Wrote the page {}. Open it in a browser.", out.finish()?.display());
         }
-        print(&report, self.json)?;
-        Ok(report.passed())
-    }
-}
-
-fn print(report: &Report, json: bool) -> io::Result<()> {
-    let out = &mut io::stdout().lock();
-    if json {
-        write_line(out, &serde_json::json!({"passed": report.passed(), "report": report, "not_shown": NOT_SHOWN}))
-    } else {
-        write!(out, "{report}")
-    }
-}
-
-/// A file that takes its name only once it is whole, so that a read that breaks off spoils no earlier export.
-struct Output {
-    path: PathBuf,
-    file: BufWriter<NamedTempFile>,
-}
-
-impl Output {
-    fn create(path: PathBuf) -> Result<Self, BadInput> {
-        if path.exists() && !path.is_file() {
-            return Err(files::blame(&path, "not a regular file"));
-        }
-        let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let file = NamedTempFile::new_in(folder).map_err(|why| files::blame(folder, why.kind()))?;
-        Ok(Self { path, file: BufWriter::with_capacity(1 << 20, file) })
-    }
-
-    fn finish(self) -> io::Result<PathBuf> {
-        let file = self.file.into_inner()?;
-        file.as_file().sync_all()?;
-        file.persist(&self.path)?;
-        Ok(self.path)
-    }
-}
-
-impl Write for Output {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
+        Ok(report)
     }
 }

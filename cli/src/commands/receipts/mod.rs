@@ -1,6 +1,7 @@
 //! The log's node, the editor's commands, and the operator's say over what the log keeps.
 
 mod audit;
+mod outputs;
 mod retention;
 mod verify;
 
@@ -32,7 +33,7 @@ pub enum Command {
 }
 
 /// The options that pick receipts. With none, all are picked.
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct Scope {
     /// Only this story; may be repeated
     #[arg(long, value_name = "LABEL", help_heading = "Receipts")]
@@ -60,6 +61,9 @@ impl Scope {
         if let Some((from, to)) = from.zip(to).filter(|(from, to)| from > to) {
             return Err(BadInput(format!("--from {from} is after --to {to}")));
         }
+        if story.len() > Filter::MOST_STORIES {
+            return Err(BadInput(format!("at most {} stories may be named at once", Filter::MOST_STORIES)));
+        }
         story.iter().try_for_each(|label| alibi_records::receipts::check_story(label))?;
         let stories = (!story.is_empty()).then(|| story.into_iter().collect());
         let clients = (!reporter.is_empty()).then(|| reporter.into_iter().collect());
@@ -69,7 +73,7 @@ impl Scope {
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     let passed = match command {
-        Command::Audit(asked) => block_on(until_stopped(asked.run()))?,
+        Command::Audit(asked) => asked.run()?,
         Command::Verify(asked) => asked.run()?,
         Command::Retention(order) => block_on(order.run()).map(|()| true)?,
         Command::Log { home, create: true } => alibi_log::create(&Home::new(home)).map(|()| true)?,

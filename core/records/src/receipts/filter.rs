@@ -6,7 +6,7 @@ use std::fmt;
 use alibi_base::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::{Day, Session, SessionId, same_story};
+use crate::receipts::{Day, Session, SessionId, story_key};
 
 /// A receipt must meet every condition that is set. The default takes them all.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,20 +20,38 @@ pub struct Filter {
     pub to: Option<Day>,
 }
 
+/// A filter that is ready to be asked about many sessions.
+pub struct Matcher {
+    /// It has the keys of the stories, in place of their labels.
+    keyed: Filter,
+}
+
 impl Filter {
+    /// How many labels a reader may name, besides those that she was given.
+    pub const MOST_STORIES: usize = 1_000;
+
     pub fn takes_day(&self, day: Day) -> bool {
         self.from.is_none_or(|from| from <= day) && self.to.is_none_or(|to| day <= to)
     }
 
+    pub fn matcher(&self) -> Matcher {
+        let stories =
+            self.stories.as_ref().map(|stories| stories.iter().map(|story| story_key(story).into()).collect());
+        Matcher { keyed: Self { stories, ..self.clone() } }
+    }
+}
+
+impl Matcher {
     pub fn takes_story(&self, story: Option<&str>) -> bool {
-        let has_story = |asked: &String| story.is_some_and(|story| same_story(story, asked));
-        self.stories.as_ref().is_none_or(|stories| stories.iter().any(has_story))
+        let has = |stories: &BTreeSet<String>| story.is_some_and(|story| stories.contains(&*story_key(story)));
+        self.keyed.stories.as_ref().is_none_or(has)
     }
 
     pub fn takes_session(&self, session: &Session) -> bool {
-        self.takes_story(session.story.as_deref())
-            && self.clients.as_ref().is_none_or(|clients| clients.contains(&session.client))
-            && self.sessions.as_ref().is_none_or(|sessions| sessions.contains(&session.id()))
+        let Filter { clients, sessions, .. } = &self.keyed;
+        clients.as_ref().is_none_or(|clients| clients.contains(&session.client))
+            && sessions.as_ref().is_none_or(|sessions| sessions.contains(&session.id()))
+            && self.takes_story(session.story.as_deref())
     }
 }
 

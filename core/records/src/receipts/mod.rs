@@ -25,13 +25,13 @@ pub use checkpoint::Checkpoint;
 pub use context::{Anchor, Context, Hop, MAX_CONTEXT_BYTES, MAX_LABEL_BYTES, Session, SessionId};
 pub use day::Day;
 pub use export::{Closing, Evidence, Line, Listing, Logged, Opening, Place, Receipt};
-pub use filter::Filter;
+pub use filter::{Filter, Matcher};
 pub use judge::{Circuit, Circuits};
 pub use permit::Permit;
 pub use record::{Record, SNAPSHOT_LOST, Verdicts};
 pub use run::{Body, Claim, ClaimId, Claims, MAX_CLAIMS, OPENING_LASTS, Run, RunId, UNKNOWN_COUNT};
 pub use signatures::{ClientKey, Unconfirmed, check_signatures};
-pub use story::{check_story, same_story, story_key};
+pub use story::{check_new_story, check_story, same_story, story_key};
 pub use verify::{Flaw, Verified, Verifier};
 
 /// The first half of a value's hash, which is enough for a name.

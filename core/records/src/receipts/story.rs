@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use alibi_base::BadInput;
 use icu_normalizer::ComposingNormalizerBorrowed;
-use icu_properties::CodePointSetData;
-use icu_properties::props::DefaultIgnorableCodePoint;
+use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory};
+use icu_properties::{CodePointMapData, CodePointSetData};
 
 use crate::receipts::MAX_LABEL_BYTES;
 
@@ -14,10 +14,19 @@ pub fn story_key(label: &str) -> Cow<'_, str> {
     if label.bytes().all(|byte| byte.is_ascii_graphic()) {
         return label.into();
     }
-    let invisible = CodePointSetData::new::<DefaultIgnorableCodePoint>();
-    let visible = label.chars().filter(|&letter| !invisible.contains(letter));
+    let visible = label.chars().filter(|&letter| !is_invisible(letter));
     let composed: String = ComposingNormalizerBorrowed::new_nfkc().normalize_iter(visible).collect();
     composed.split_whitespace().collect::<Vec<_>>().join(" ").into()
+}
+
+/// White space is not: it parts words.
+fn is_invisible(letter: char) -> bool {
+    const BLANK_BRAILLE: char = '\u{2800}';
+    const OBJECT_REPLACEMENT: char = '\u{fffc}';
+    let category = CodePointMapData::<GeneralCategory>::new().get(letter);
+    CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(letter)
+        || [GeneralCategory::Control, GeneralCategory::Format].contains(&category) && !letter.is_whitespace()
+        || [BLANK_BRAILLE, OBJECT_REPLACEMENT].contains(&letter)
 }
 
 pub fn same_story(one: &str, other: &str) -> bool {
@@ -30,6 +39,13 @@ pub fn check_story(label: &str) -> Result<(), BadInput> {
     fits.then_some(()).ok_or_else(|| BadInput(format!("a story's label has 1 to {MAX_LABEL_BYTES} bytes")))
 }
 
+/// Also refuses a label that a terminal shows as another. An erase or an arrow key leaves more than its own character.
+pub fn check_new_story(label: &str) -> Result<(), BadInput> {
+    check_story(label)?;
+    let is_plain = !label.contains(|letter: char| letter.is_control() && !letter.is_whitespace());
+    is_plain.then_some(()).ok_or_else(|| BadInput(format!("the story's label {label:?} has a control character")))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -40,11 +56,13 @@ mod tests {
             ("Auditor\u{ed}a", "Auditori\u{301}a"),
             ("Vi\u{1ec7}t", "Vie\u{302}\u{323}t"),
             ("\u{d55c}", "\u{1112}\u{1161}\u{11ab}"),
+            ("harbour", "har\u{1f}bour\u{7f}\u{2800}\u{fff9}"),
             ("file 7", "\u{fb01}le\u{a0}\u{ff17}"),
             ("old harbour", "\u{feff}old  har\u{ad}bour\u{200f}\r"),
         ] {
             assert!(same_story(one, other), "{one:?} and {other:?}");
         }
+        assert!(check_new_story("harbouu\u{8}r").is_err() && check_new_story("harbour\r").is_ok());
         assert!(!same_story("Auditor\u{ed}a", "Auditoria") && !same_story("a b", "ab"));
     }
 }

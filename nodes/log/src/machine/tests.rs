@@ -178,7 +178,7 @@ async fn a_replica_that_restarts_at_any_moment_keeps_the_same_bytes_and_serves_a
             assert!(steady.head().extends(&old, &proof));
             let filter = Filter { from: Some(Day(102)), ..story(rng.random_range(0..5)) };
             let taken = |(leaf, context, record): &&(u64, Context, Record)| {
-                *leaf < old.size && filter.takes_day(record.day) && filter.takes_session(&context.session)
+                *leaf < old.size && filter.takes_day(record.day) && filter.matcher().takes_session(&context.session)
             };
             assert!(read(&steady, &filter, old).iter().eq(all.iter().filter(taken)));
         }
@@ -233,8 +233,9 @@ async fn an_index_finds_exactly_what_a_scan_does() {
                 from: rng.random_bool(0.2).then_some(Day(1)),
                 to: None,
             };
-            let scanned =
-                all.iter().filter(|(_, it, record)| filter.takes_day(record.day) && filter.takes_session(&it.session));
+            let scanned = all
+                .iter()
+                .filter(|(_, it, record)| filter.takes_day(record.day) && filter.matcher().takes_session(&it.session));
             assert!(read(&log, &filter, log.head()).iter().eq(scanned.clone()), "seed {seed}: {filter}");
             found += scanned.count();
         }
@@ -329,6 +330,18 @@ async fn pruning_takes_only_segments_that_are_old_enough_and_not_held() {
     hold(&mut log, "later", 1, Some(Filter { from: Some(Day(3)), ..story(1) }));
     prunable(&log, Day(4)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
     assert_eq!(days_left(&log), [5000, 2, 4, 0]);
+}
+
+#[tokio::test]
+async fn a_prune_of_the_trees_end_never_makes_a_reader_skip_what_is_kept() {
+    let mut log = log_of_days(&[(1, 1), (2, 3)]).await;
+    let fixed = log.head();
+    hold(&mut log, "case", 1, Some(story(1)));
+    prunable(&log, Day(9)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
+    let first_day = Filter { to: Some(Day(1)), ..story(1) };
+    let page = log.view(Arc::default()).page(&first_day, fixed.size, Cursor::default());
+    assert!(matches!(page, Err(ReadError::OutOfRange)), "she is told to begin again");
+    assert_eq!(read(&log, &first_day, log.head()).len(), 1);
 }
 
 #[tokio::test]

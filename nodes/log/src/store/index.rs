@@ -142,7 +142,7 @@ impl Index {
             false => Ok(entries_at.end),
         };
 
-        let (mut contexts, mut tiles) = (Vec::new(), Vec::new());
+        let (filter, mut contexts, mut tiles) = (filter.matcher(), Vec::new(), Vec::new());
         let stories: Stories = decode(&self.index, self.section(Section::Stories))?;
         for row in stories.into_iter().filter(|(story, _)| filter.takes_story(story.as_deref())).flat_map(|it| it.1) {
             let keys = self.index.read(rows_at.start + (row * ROW_BYTES) as u64, ROW_BYTES)?;

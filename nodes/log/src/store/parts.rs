@@ -95,7 +95,7 @@ impl Dictionary {
 
     /// For each part, whether it is a session that the filter takes, or a context of one.
     pub fn taken(&self, filter: &Filter) -> Vec<bool> {
-        let mut taken = Vec::new();
+        let (filter, mut taken) = (filter.matcher(), Vec::new());
         for (part, _) in self.parts() {
             taken.push(match part {
                 Part::Session(session) => filter.takes_session(session),

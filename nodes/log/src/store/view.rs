@@ -75,7 +75,11 @@ impl View {
                 if let Some(mut page) = self.records(segment, filter, size, cursor, &mut tiles)? {
                     let leaves: Vec<u64> = page.records.iter().map(|(leaf, _)| *leaf).collect();
                     if !leaves.is_empty() {
-                        page.proof = self.prove(&leaves, size, &tiles)?;
+                        // A tree that ends in a tile that has since been pruned can prove nothing, here or anywhere.
+                        page.proof = self.prove(&leaves, size, &tiles).map_err(|why| match why {
+                            ReadError::Pruned(_) => ReadError::OutOfRange,
+                            other => other,
+                        })?;
                     }
                     return Ok(page);
                 }

@@ -1,0 +1,164 @@
+//! An audit's verdict and counts depend only on what was saved.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use alibi_log::calls::{AskScope, Refusal};
+use alibi_proof::{LEASE_MS, Reason, Timings};
+use alibi_records::receipts::Claim;
+use serde_json::{Value, json};
+
+use super::*;
+
+impl Newsroom {
+    /// What a page's script is given.
+    fn page_data(&self, name: &str) -> Value {
+        let page = self.file(name);
+        let data = page.split_once("id=\"data\"").unwrap().1.split_once('>').unwrap().1;
+        serde_json::from_str(data.split_once("</script>").unwrap().0).unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_trip_counts_once_by_its_worst_receipt_in_either_order() {
+    let room = Newsroom::start().await;
+    for (story, verdicts) in [("withdrawn", [true, false]), ("reversed", [false, true])] {
+        let mut reporter = room.reporter(story, never(&["RU"])).await;
+        room.save(&reporter.clone().run(room.snapshot, [verdicts[0]])).await;
+        room.save(&reporter.run(room.snapshot, [verdicts[1]])).await;
+        room.save(&reporter.close()).await;
+        let files = "--export e --bundle b --page p";
+        let printed = room.alibi(&format!("audit --home editor --story {story} --tolerate narrow=50% {files}"), 1);
+        assert_says(&printed, "0 Proved, 1 Unproved");
+        assert!(!printed.contains("Avoided"), "{printed}");
+        assert_says(&room.verify(&room.file("b"), 1), "0 Proved, 1 Unproved.\nThe bundle is whole");
+        assert_eq!(room.file("e").lines().count(), 1);
+        assert_says(&room.verify(&room.file("e").repeat(1000), 0), "0 Proved, 1 Unproved");
+        assert_eq!(room.page_data("p")["groups"].as_array().unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_round_trip_on_a_stale_lease_is_doubtful() {
+    let room = Newsroom::start().await;
+    let mut reporter = room.reporter("story", never(&["RU"])).await;
+    let (claim, _) = reporter.claim(room.snapshot, true);
+    let measured = claim.measured.map(|best| Timings { rtt_us: best.rtt_us + 9_000, ..best });
+    let stale = Claim { measured, lease_age_ms: LEASE_MS + 1, ..claim };
+    room.save(&reporter.sign([(stale, Verdict::Unproved(Reason::StaleLease))])).await;
+    room.save(&reporter.close()).await;
+    assert_says(&room.alibi("audit --home editor --tolerate long=1", 1), "Doubtful places or times (1)");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audits_at_once_from_one_folder_accuse_nobody() {
+    let room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+    let mut busy = room.reporter("busy", never(&["RU"])).await;
+    // The first stops as it opens the editor's file, for as long as that is a pipe with no writer.
+    let (memory, aside) = (room.rig.path().join("editor/data/checkpoints.toml"), room.rig.path().join("pipe"));
+    std::fs::create_dir_all(memory.parent().unwrap()).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &memory, rustix::fs::Mode::RWXU).unwrap();
+    let audit =
+        || room.rig.command().args(["audit", "--home", "editor", "--story", "story"]).stdout(Stdio::piped()).spawn();
+    let first = audit().unwrap();
+    let pipe = std::fs::File::options().write(true).open(&memory).unwrap();
+    std::fs::rename(&memory, aside).unwrap();
+
+    room.save(&busy.run(room.snapshot, [true])).await;
+    let second = audit().unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    // It reads what the file holds by then.
+    let held = std::fs::read_to_string(&memory).unwrap_or("format = 1\nseen = []".into());
+    std::io::Write::write_all(&mut { pipe }, held.as_bytes()).unwrap();
+    for audit in [first, second] {
+        assert_says(&String::from_utf8(audit.wait_with_output().unwrap().stdout).unwrap(), "Audit passed");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_lists_the_worst_of_too_many_and_each_area_once() {
+    let room = Newsroom::start().await;
+    let areas = (0..256).map(|step| Disc::new(point(&format!("-40,{}", f64::from(step) / 10.0)), 20_000)).collect();
+    let policy = Policy { areas, ..never(&["RU"]) };
+    let mut reporter = room.reporter("story", policy.clone()).await;
+    let runs = Vec::from_iter((0..1050).map(|_| reporter.run(room.snapshot, [false; 48])));
+    let mut saving = tokio::task::JoinSet::new();
+    for signed in runs {
+        let submitter = room.submitter.clone();
+        saving.spawn(async move { save(&submitter, &signed).await });
+    }
+    saving.join_all().await;
+    let (claim, verdict) = reporter.claim(room.snapshot, false);
+    let measured = claim.measured.map(|late| Timings { rtt_us: late.rtt_us + 3_000, ..late });
+    room.save(&reporter.sign([(Claim { measured, ..claim }, verdict)])).await;
+    for _ in 0..3 {
+        room.save_session(room.session(reporter.identity.clone(), 0, "story", policy.clone()), 1).await;
+    }
+
+    room.alibi("audit --home editor --page p", 1);
+    let data = room.page_data("p");
+    let narrow = data["groups"][0]["rows"].as_array().unwrap();
+    assert_eq!((narrow.len(), &narrow[0][1]), (50_000, &json!(claim.seq)));
+    assert_eq!(data.to_string().matches("\"lon\":25.5,").count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_an_audit_cannot_do_is_refused_at_once_with_the_cause() {
+    let room = Newsroom::start().await;
+    let reporter = room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+    assert_says(&room.alibi("audit --home editor --bundle x --page editor/../x", 2), "the same file");
+
+    let stories = Some((0..20_000).map(|number| format!("é{number}")).collect());
+    let shards = alibi_log::Shards::find(&room.rig.network, &reporter.identity).await.unwrap();
+    let asked = AskScope { filter: Filter { stories, ..Filter::default() }, checkpoints: Vec::new() };
+    let refusal = shards.read(0, &asked).await.map(drop).unwrap_err();
+    assert!(matches!(refusal.downcast_ref(), Some(Refusal::OutOfRange)), "{refusal:#}");
+
+    let desk = room.rig.enrol("desk", Role::Editor { stories: Some(vec!["other".into()]) }).await.unwrap();
+    room.rig.home("desk", &desk).unwrap();
+    assert_says(&room.alibi("audit --home desk --story story --json", 1), "\"passed\":false");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edited_header_or_seal_fails_quickly_and_prints_no_escape() {
+    let room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
+    room.alibi("audit --home editor --never RU --bundle b", 0);
+    let bundle = room.file("b");
+    let (header, rest) = bundle.split_once('\n').unwrap();
+    let edited = |edit: fn(&mut Value)| {
+        let mut header = serde_json::from_str(header).unwrap();
+        edit(&mut header);
+        room.verify(&format!("{header}\n{rest}"), 1)
+    };
+    let printed = edited(|header| header["\u{1b}[2J\nAudit passed.\u{9b}8m"] = json!(1));
+    assert!(!printed.contains(['\u{1b}', '\u{9b}']) && !printed.contains("\nAudit passed"), "{printed:?}");
+    let wide =
+        edited(|header| header["policy"]["areas"] = vec![json!({"lat": 1, "lon": 1, "radius_m": 1}); 257].into());
+    assert_says(&wide, "line 1 fails: its policy");
+    let (before, signature) = bundle.rsplit_once("\"signature\"").unwrap();
+    room.verify(&format!("{before}\"signature\"{}", signature.to_uppercase()), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_signature_is_over_the_bytes_that_the_manual_gives() {
+    let manual = include_str!("../../../docs/receipts.md");
+    assert_says(
+        manual,
+        "`alibi run 1`, a zero byte, the byte 0x20, which is the length of the context hash, that hash and the run's body",
+    );
+    let room = Newsroom::start().await;
+    let Signed { context, run, .. } = room.reporter("story", never(&["RU"])).await.run(room.snapshot, [true]);
+    let bytes = [&[0x20], &context.hash().0[..], &alibi_base::codec::encode(&run.body)].concat();
+    assert!(context.session.client.verifies("alibi run 1", &bytes, &run.signature));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "alibi audit --home editor --story harbour")]
+async fn known_issue_a_label_in_another_case_hides_nothing() {
+    let room = Newsroom::start().await;
+    room.save_session(room.reporter("harbour", never(&["RU"])).await, 1).await;
+    room.save(&room.reporter("Harbour", never(&["RU"])).await.run(room.snapshot, [false])).await;
+    room.alibi("audit --home editor --story harbour", 1);
+}
