@@ -25,7 +25,8 @@ fn edit_position(network: &Network, from: &str, to: &str) {
     let path = files.find(|file| file.file_name().to_string_lossy().starts_with("position")).unwrap().path();
     let text = fs::read_to_string(&path).unwrap();
     assert!(text.contains(from), "{text}");
-    fs::write(path, text.replace(from, to)).unwrap();
+    // A running client must not find it half written.
+    alibi_base::files::write_durably(&path, text.replace(from, to).as_bytes()).unwrap();
 }
 
 #[test]

@@ -57,7 +57,7 @@ pub enum Refusal {
     Rewound { used: u64, offered: u64 },
     #[error("the directory signs with a key that your network.toml lacks; ask the operator for the current file")]
     UnknownSigner,
-    #[error("the client cannot write to its home folder; free some disk space")]
+    #[error("the client cannot write to its home folder; free some disk space, or make the folder writable")]
     Storage,
     #[error("too many receipts are waiting to be saved, because {0}; try again later")]
     OutboxFull(NotSaved),
