@@ -74,7 +74,7 @@ impl Session {
     }
 
     async fn newer_replica(&self, group: &Group, copy: &Path) -> anyhow::Result<Option<SocketAddr>> {
-        let (_, entries) = alibi_replica::examine(copy)?;
+        let entries = alibi_replica::examine(copy)?.entries;
         let answers = Admin::new(&self.node, &group.members).status().await;
         let newer = answers.into_iter().find(|(_, status)| status.as_ref().is_ok_and(|it| it.logged > entries));
         Ok(newer.map(|(peer, _)| peer.address))
@@ -122,7 +122,7 @@ impl Folder {
             return groups.iter().map(|old| Ok((self.group(old.shard)?, source.join(old.to_string())))).collect();
         }
         let data = Some(Home::new(source).data()).filter(|data| data.exists()).unwrap_or(source.into());
-        let (members, _) = alibi_replica::examine(&data).map_err(|why| BadInput(why.to_string()))?;
+        let members = alibi_replica::examine(&data).map_err(|why| BadInput(why.to_string()))?.members;
         let theirs = |group: &Group| group.members.iter().any(|peer| members.contains(peer));
         let group = self.groups()?.into_iter().find(theirs);
         Ok(vec![(group.ok_or_else(|| files::blame(source, "is of no group of this network"))?, data)])

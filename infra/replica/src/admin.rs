@@ -9,23 +9,20 @@ use std::time::Duration;
 use alibi_base::{Peer, PublicKey};
 use alibi_rpc::{Call, Node};
 use futures_util::future::join_all;
-use openraft::async_runtime::watch::WatchReceiver;
-use openraft::{ChangeMembers, LogIdOptionExt};
+use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::changing::{Change, Changed, Edit};
 use crate::member::Member;
-use crate::raft;
 use crate::store::disk::Disk;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::transfer::Copy;
-use crate::{Group, GroupError, Status, Unavailable, blocking};
+use crate::{Examined, Group, GroupError, Status, Unavailable, blocking};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
-const FILLING_POLL: Duration = Duration::from_millis(200);
-/// How long the leader watches a joining node before it says that the node is not full yet.
-const FILLING_WAIT: Duration = Duration::from_secs(2);
+const WRITING_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -41,27 +38,8 @@ pub enum AdminError {
 struct GetStatus;
 
 impl Call for GetStatus {
-    const NAME: &'static str = "replica.state";
+    const NAME: &'static str = "replica.state.2";
     type Reply = Status;
-}
-
-/// Each is idempotent.
-#[derive(Serialize, Deserialize)]
-enum Change {
-    Add(Peer),
-    Remove(PublicKey),
-}
-
-#[derive(Serialize, Deserialize)]
-enum Changed {
-    Done,
-    StillFilling,
-    Refused(String),
-}
-
-impl Call for Change {
-    const NAME: &'static str = "replica.change";
-    type Reply = Result<Changed, Unavailable>;
 }
 
 /// Stops a replica waiting for a peer's report, until its next start.
@@ -78,7 +56,7 @@ impl Call for Excuse {
 struct SaveNow;
 
 impl Call for SaveNow {
-    const NAME: &'static str = "replica.save";
+    const NAME: &'static str = "replica.save.2";
     const MAX_REPLY: usize = MAX_MANIFEST;
     type Reply = Result<(Peer, Arc<Manifest>), Unavailable>;
 }
@@ -86,6 +64,11 @@ impl Call for SaveNow {
 /// Asks one replica. The node must have the operator's key.
 pub async fn status(node: &Node, replica: Peer, timeout: Duration) -> Result<Status, alibi_rpc::Error> {
     node.call(replica, &GetStatus, timeout).await
+}
+
+/// Tells the operator what a disk holds, until its replica starts on this node.
+pub fn answer_while_waiting(node: &Node, disk: Examined, operator: PublicKey) {
+    node.serve(move |key| *key == operator, move |_, GetStatus| std::future::ready(Status::waiting(&disk)));
 }
 
 /// The operator's handle on one group. The node must have the operator's key.
@@ -114,7 +97,7 @@ impl Admin {
     /// Fills a node that runs on an empty folder, then gives it a vote. It can be called again after a timeout.
     pub async fn add(&self, new: Peer, timeout: Duration) -> Result<(), AdminError> {
         let deadline = Instant::now() + timeout;
-        while !self.change(Change::Add(new)).await? {
+        while !self.change(Edit::Add(new)).await? {
             if Instant::now() > deadline {
                 let why = "has not caught up yet, and has no vote: is it running?";
                 return Err(AdminError::Refused(format!("{} {why}", new.address)));
@@ -125,7 +108,7 @@ impl Admin {
 
     /// Takes a replica out of the group. It gets no entries or files from then on.
     pub async fn remove(&self, old: PublicKey) -> Result<(), AdminError> {
-        self.change(Change::Remove(old)).await.map(drop)
+        self.change(Edit::Remove(old)).await.map(drop)
     }
 
     pub async fn replace(&self, dead: PublicKey, new: Peer, timeout: Duration) -> Result<(), AdminError> {
@@ -154,30 +137,49 @@ impl Admin {
 
     /// Copies all that was confirmed before this call into a folder, and returns how many entries that covers.
     ///
-    /// If the folder holds an earlier backup, its blocks are checked, and only what is new or damaged is fetched.
+    /// If the folder holds an earlier backup, its blocks are checked, and only what is new or damaged is fetched. Nobody
+    /// else may use the folder meanwhile.
     pub async fn backup(&self, folder: &Path) -> Result<u64, AdminError> {
         let disk = Arc::new(Disk::open(folder)?);
         if disk.wal().read_dir()?.next().is_some() {
             return Err(AdminError::Refused(format!("{} is a replica's own folder", folder.display())));
         }
-        let (from, save) = self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await?;
-        let copy = Copy { node: &self.node, from, disk: &disk };
-        if !copy.extends(&Manifest::read(&disk.manifest())?.unwrap_or_default(), &save).await? {
-            let why = "holds what the group does not, and may be its only copy: back up into a new folder";
-            return Err(AdminError::Refused(format!("{} {why}", folder.display())));
+        let refused = |why| Err(AdminError::Refused(format!("{} {why}: back up into a new folder", folder.display())));
+        let held = Manifest::read(&disk.manifest())?;
+        if held.is_none() && disk.manifest().exists() {
+            return refused("has a damaged manifest, so it may hold what the group does not");
         }
-        copy.files(&Manifest::default(), &save).await?;
+        let (held, mut tries) = (held.unwrap_or_default(), self.first.len());
+        let save = loop {
+            let (from, save) = self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await?;
+            let copy = Copy { node: &self.node, from, disk: &disk, save: &save };
+            let copied = match copy.extends(&held).await {
+                Ok(false) => return refused("holds what the group does not, and may be its only copy"),
+                Ok(true) => copy.files(&Manifest::default()).await,
+                Err(error) => Err(error),
+            };
+            match copied {
+                Ok(()) => break save,
+                // A replica that has died, or whose disk fails, gives no save again.
+                Err(_) if tries > 1 => tries -= 1,
+                Err(error) => return Err(AdminError::Refused(format!("copying from {}: {error}", from.address))),
+            }
+        };
         let entries = save.applied.next_index();
         blocking(move || save.write(&disk).and_then(|()| save.sweep(&disk))).await?;
         Ok(entries)
     }
 
     /// Returns whether the change is complete.
-    async fn change(&self, change: Change) -> Result<bool, AdminError> {
-        match self.group.call(&change, CHANGE_TIMEOUT).await? {
-            Changed::Done => Ok(true),
-            Changed::StillFilling => Ok(false),
-            Changed::Refused(why) => Err(AdminError::Refused(why)),
+    async fn change(&self, edit: Edit) -> Result<bool, AdminError> {
+        let mut expected = None;
+        loop {
+            match self.group.call(&Change { edit, expected }, CHANGE_TIMEOUT).await? {
+                Changed::Done => return Ok(true),
+                Changed::StillFilling => return Ok(false),
+                Changed::Refused(why) => return Err(AdminError::Refused(why)),
+                Changed::Unexpected(members) => expected = members,
+            }
         }
     }
 }
@@ -191,72 +193,25 @@ impl Member {
         self.serve(operator, async |member, _, change| member.change(change).await);
     }
 
+    /// A failed write is repeated without end, so the caller is sent on to another replica as soon as one fails.
     async fn save_now(&self) -> <SaveNow as Call>::Reply {
+        self.disk.is_reading().then_some(()).ok_or(Unavailable::DiskFull)?;
         self.barrier().await?;
         let (state, needed) = (self.state.clone(), *self.state.applied().borrow());
-        let save = blocking(move || state.save()).await.map_err(|_| Unavailable::DiskFull)?;
+        let stops_writing = async {
+            while self.disk.is_writing() {
+                tokio::time::sleep(WRITING_POLL).await;
+            }
+        };
+        let mut save = self.state.saved();
+        if save.applied.next_index() < needed {
+            save = tokio::select! {
+                biased;
+                () = stops_writing => return Err(Unavailable::DiskFull),
+                save = blocking(move || state.save()) => save.map_err(|_| Unavailable::DiskFull)?,
+            };
+        }
         let own = self.roll.member(&self.node.peer().key).filter(|_| save.applied.next_index() >= needed);
         Ok((own.ok_or(Unavailable::CatchingUp)?, save))
-    }
-
-    async fn change(&self, change: Change) -> Result<Changed, Unavailable> {
-        let raft = self.raft()?;
-        let confirmed = self.read_index().await?;
-        let members = raft.metrics().borrow_watched().membership_config.clone();
-        let voters: Vec<_> = raft::voters(&members).collect();
-        let edit = match change {
-            Change::Remove(old) if voters.iter().all(|voter| voter.key == old) => {
-                return Ok(Changed::Refused("a group's last replica cannot be removed".into()));
-            }
-            Change::Remove(old) if voters.iter().any(|voter| voter.key == old) => {
-                if !self.is_majority_up(voters.iter().filter(|voter| voter.key != old)).await {
-                    return Ok(Changed::Refused(
-                        "too few of the remaining replicas are up: remove a dead one first".into(),
-                    ));
-                }
-                ChangeMembers::RemoveVoters([old].into())
-            }
-            Change::Remove(old) => ChangeMembers::RemoveNodes([old].into()),
-            Change::Add(new) => {
-                if let Some(other) =
-                    raft::nodes(&members).find(|peer| (peer.key == new.key) != (peer.address == new.address))
-                {
-                    let why =
-                        format!("the member at {} has that key or address already: remove it first", other.address);
-                    return Ok(Changed::Refused(why));
-                }
-                if members.get_node(&new.key).is_none() {
-                    raft.add_learner(new.key, new.address, false).await.map_err(|_| self.redirect())?;
-                }
-                if !self.is_filled(new.key, confirmed).await {
-                    return Ok(Changed::StillFilling);
-                }
-                ChangeMembers::AddVoterIds([new.key].into())
-            }
-        };
-        raft.change_membership(edit, false).await.map_err(|_| self.redirect())?;
-        Ok(Changed::Done)
-    }
-
-    /// A change to a group that has no live majority could be neither finished nor undone.
-    async fn is_majority_up(&self, voters: impl Iterator<Item = &Peer>) -> bool {
-        let is_up = async |peer: &Peer| {
-            peer.key == self.node.peer().key
-                || self.node.call(*peer, &crate::recovery::Ask, ANSWER_TIMEOUT).await.is_ok()
-        };
-        let answers = join_all(voters.map(is_up)).await;
-        2 * answers.iter().filter(|&&up| up).count() > answers.len()
-    }
-
-    async fn is_filled(&self, key: PublicKey, entries: u64) -> bool {
-        let deadline = Instant::now() + FILLING_WAIT;
-        while let (Ok(raft), true) = (self.raft(), Instant::now() < deadline) {
-            let matched = raft.metrics().borrow_watched().replication.as_ref().and_then(|all| *all.get(&key)?);
-            if matched.next_index() >= entries {
-                return true;
-            }
-            tokio::time::sleep(FILLING_POLL).await;
-        }
-        false
     }
 }

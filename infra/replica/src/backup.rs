@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use alibi_base::{Peer, codec};
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
@@ -16,7 +17,7 @@ use crate::store::manifest::Manifest;
 use crate::store::segments::Segments;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
-use crate::{Files, blocking};
+use crate::{Files, History, blocking};
 
 /// A restored group's term and entries start at least this far on, which is more than a group's elections ever add.
 pub(crate) const LEAP: u64 = 1 << 20;
@@ -30,8 +31,9 @@ pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
 
 /// Formats one replica of a group that goes on from a backup, or from the folder of a stopped replica.
 ///
-/// Its terms and entries count on from `start`, which must be above any that the group has used. So a replica that comes
-/// back on a disk from before is merely behind. The group applies the commands `then` before it answers anyone.
+/// Its terms and entries count on from `start`, which should be above any that the group has used, and which no other
+/// restore may share: it names the new [`History`]. That takes effect only once a majority of the group starts on it.
+/// The group applies the commands `then` before it answers anyone.
 ///
 /// Every member must be restored with the same arguments. What the source lacks is lost.
 pub async fn restore(
@@ -56,7 +58,7 @@ pub async fn restore(
         disk::sync(&disk.files())?;
 
         let start = start.max(tail.term().max(tail.last().next_index()) + LEAP);
-        save.applied = Some(raft::log_id(start, start));
+        (save.applied, save.history) = (Some(raft::log_id(start, start)), History::restored_at(start));
         save.members = founders(save.applied, &members)?;
         // Commands past the save may have been confirmed, so they stay.
         let kept = tail.range(..).map(|entry| entry.payload.clone()).filter(|it| matches!(it, EntryPayload::Normal(_)));
@@ -65,7 +67,7 @@ pub async fn restore(
         let records = entries.chain([Record::Vote(raft::spent_vote(start))]).collect();
         // If this folder is copied over an old one, the old log's files stay, and must be read first.
         Segments::number_from(&disk, start)?;
-        let wal = Wal::open(disk.clone(), save.applied)?;
+        let wal = Wal::open(disk.clone(), save.applied, Err)?;
         Ok((disk, save, wal, records))
     })
     .await?;
@@ -73,16 +75,38 @@ pub async fn restore(
     blocking(move || save.write(&disk)).await
 }
 
-/// The members of the group that a backup, or a stopped replica's folder, is of, and how many of its entries it covers.
-pub fn examine(source: &Path) -> io::Result<(Vec<Peer>, u64)> {
-    let save = last_save(source)?;
-    let tail = Wal::peek(Arc::new(Disk::open(source)?), save.applied)?;
-    Ok((raft::nodes(&save.members).collect(), tail.last().next_index()))
+/// What a backup, or a stopped replica's folder, holds.
+#[derive(Debug, Clone)]
+pub struct Examined {
+    pub members: Vec<Peer>,
+    pub history: History,
+    pub term: u64,
+    pub entries: u64,
+    /// When it was last saved, by the date of the machine that wrote or copied it.
+    pub written: SystemTime,
+    pub(crate) saved: u64,
+    pub(crate) stored_bytes: u64,
+    pub(crate) free_bytes: u64,
+}
+
+pub fn examine(source: &Path) -> io::Result<Examined> {
+    let (save, disk) = (last_save(source)?, Arc::new(Disk::open(source)?));
+    let tail = Wal::peek(disk.clone(), save.applied)?;
+    Ok(Examined {
+        members: raft::nodes(&save.members).collect(),
+        history: save.history,
+        term: tail.term(),
+        entries: tail.last().next_index(),
+        written: disk.manifest().metadata()?.modified()?,
+        saved: save.applied.next_index(),
+        stored_bytes: save.files.values().map(|extent| blocks::stored_len(extent.len)).sum(),
+        free_bytes: disk.free_bytes(),
+    })
 }
 
 fn last_save(source: &Path) -> io::Result<Manifest> {
     let unsound = || io::Error::other(format!("{} holds no sound backup or replica", source.display()));
-    Manifest::read(&Disk::manifest_in(source))?.ok_or_else(unsound)
+    Manifest::read(&Disk::manifest_in(source))?.filter(|save| save.applied.is_some()).ok_or_else(unsound)
 }
 
 /// Every member starts from this one copy, so none could repair another.

@@ -13,7 +13,8 @@ use tokio::time::sleep;
 
 use crate::member::Member;
 use crate::raft::Raft;
-use crate::recovery::Ask;
+use crate::recovery::{Ask, Report};
+use crate::state::State;
 use crate::store::disk::Disk;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -22,13 +23,24 @@ const HAND_OVER_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Fitness {
     pub disk: Arc<Disk>,
+    pub state: State,
     /// Whether the service says that it cannot reach something that a leader needs.
     pub cut_off: AtomicBool,
 }
 
 impl Fitness {
     pub fn is_fit(&self) -> bool {
-        self.disk.takes_commands() && !self.cut_off.load(Relaxed)
+        self.flaw().is_none()
+    }
+
+    fn flaw(&self) -> Option<&'static str> {
+        let flaws = [
+            (!self.disk.takes_commands(), "its disk is full, failing or hung"),
+            (!self.disk.is_reading(), "its disk fails or hangs on reads"),
+            (self.state.is_stuck(), "it cannot apply a command"),
+            (self.cut_off.load(Relaxed), "it is cut off"),
+        ];
+        flaws.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }
 }
 
@@ -37,10 +49,9 @@ impl Member {
         loop {
             sleep(LOOK_EVERY).await;
             if raft.is_leader()
-                && !self.fitness.is_fit()
+                && let Some(why) = self.fitness.flaw()
                 && let Some(heir) = self.heir().await
             {
-                let why = if self.disk.takes_commands() { "it is cut off" } else { "its disk is full or failing" };
                 tracing::warn!(to = %heir.address, "this replica hands over the lead, since {why}");
                 let _ = raft.trigger().transfer_leader(heir.key).await;
                 sleep(HAND_OVER_TIME).await;
@@ -48,14 +59,20 @@ impl Member {
         }
     }
 
-    /// The fit voter with the longest log, if a majority's disks take commands.
-    async fn heir(&self) -> Option<Peer> {
+    /// How many voters there are, and the reports of those others that answer.
+    pub async fn ask_voters(&self) -> (usize, Vec<(Report, Peer)>) {
         let voters = self.leadership.borrow().members.clone();
         let ask = async |peer: &Peer| Some((self.node.call(*peer, &Ask, ASK_TIMEOUT).await.ok()?, *peer));
         let others = voters.iter().filter(|peer| peer.key != self.node.peer().key);
-        let reports: Vec<_> = join_all(others.map(ask)).await.into_iter().flatten().collect();
+        (voters.len(), join_all(others.map(ask)).await.into_iter().flatten().collect())
+    }
+
+    /// The fit voter with the longest log, if a majority's disks take commands.
+    async fn heir(&self) -> Option<Peer> {
+        let (voters, reports) = self.ask_voters().await;
+        let reports: Vec<_> = reports.into_iter().filter(|(report, _)| report.history == self.roll.history()).collect();
         let writing = reports.iter().filter(|(report, _)| report.takes_commands).count();
-        let has_majority = 2 * (writing + usize::from(self.disk.takes_commands())) > voters.len();
+        let has_majority = 2 * (writing + usize::from(self.disk.takes_commands())) > voters;
         let fit = reports.iter().filter(|(report, _)| report.is_fit).map(|(report, peer)| (report.last, *peer));
         fit.max().map(|(_, peer)| peer).filter(|_| has_majority)
     }

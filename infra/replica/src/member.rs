@@ -1,20 +1,21 @@
 //! One replica's parts, whatever its machine, and its way from a folder to a place in the group.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Peer, PublicKey};
 use alibi_rpc::Node;
 use openraft::ReadPolicy;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::backing::Backing;
 use crate::fitness::Fitness;
+use crate::history::{History, Within};
 use crate::leadership::Leadership;
 use crate::peers::{Network, ReadIndex};
 use crate::raft::{self, LogId, Raft};
@@ -22,12 +23,14 @@ use crate::recovery::{Report, Roll, Survey};
 use crate::state::{Opener, State};
 use crate::store::disk::Disk;
 use crate::store::manifest::Manifest;
+use crate::store::record;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
 use crate::{Files, Options, Tuning, Unavailable, blocking, transfer};
 
 /// How long a read waits for the leader's word, and then for this replica to apply that far.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
+const CATCH_UP_POLL: Duration = Duration::from_millis(100);
 /// A leader that loses its majority keeps its proposers waiting no longer than this.
 pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -45,8 +48,10 @@ pub(crate) struct Member {
     pub fitness: Arc<Fitness>,
     /// When a leader last reached this replica.
     pub heard: Mutex<Instant>,
+    /// Held while the members are changed.
+    pub changing: tokio::sync::Mutex<()>,
     /// Unset until the recovery rule has been followed.
-    raft: OnceLock<Raft>,
+    raft: RwLock<Option<Raft>>,
     /// No log behind this gets a vote. It is dropped once this replica's own log has reached it.
     floor: Mutex<Option<LogId>>,
     caught_up: AtomicBool,
@@ -59,7 +64,10 @@ impl Member {
         let alone = members.iter().all(|peer| peer.key == node.peer().key);
         let (disk, saved, wal) = blocking(move || {
             let disk = Arc::new(Disk::open(&data)?);
-            let saved = Manifest::read(&disk.manifest())?;
+            disk.finish_setting_aside()?;
+            // What cannot be read is lost only if there are others to get it from.
+            let forgive = |error| if alone { Err(error) } else { record::forgive(error) };
+            let saved = Manifest::read(&disk.manifest()).or_else(|error| forgive(error).map(|()| None))?;
             if saved.is_none() && alone {
                 let why =
                     "holds no sound replica, and there is no other to copy: create the group, or restore a backup";
@@ -67,16 +75,17 @@ impl Member {
             }
             let saved = saved.unwrap_or_default();
             disk.set_patient(true);
-            let wal = Wal::open(disk.clone(), saved.applied)?;
+            let wal = Wal::open(disk.clone(), saved.applied, forgive)?;
             Ok((disk, saved, wal))
         })
         .await?;
-        let roll = Arc::new(Roll::new(node.peer().key, members));
+        let roll = Arc::new(Roll::new(node.peer().key, saved.history(), members));
         let files = Files::new(disk.clone(), transfer::donor(node.clone(), roll.clone()));
+        let state = State::new(disk.clone(), wal.clone(), files.clone(), opener, saved);
         let member = Self {
             node: node.clone(),
-            state: State::new(disk.clone(), wal.clone(), files.clone(), opener, saved),
-            fitness: Arc::new(Fitness { disk: disk.clone(), cut_off: false.into() }),
+            fitness: Arc::new(Fitness { disk: disk.clone(), state: state.clone(), cut_off: false.into() }),
+            state,
             operator,
             tuning,
             disk,
@@ -86,12 +95,12 @@ impl Member {
             leadership: watch::Sender::default(),
             backing: Arc::default(),
             heard: Instant::now().into(),
-            raft: OnceLock::new(),
+            changing: ().into(),
+            raft: None.into(),
             floor: None.into(),
             caught_up: false.into(),
         };
-        let own = member.report();
-        member.roll.learn(&own.committed, &own.newest);
+        member.roll.hear(&member.report());
         Ok(member)
     }
 
@@ -99,8 +108,8 @@ impl Member {
     ///
     /// The disk then counts as an empty one, but only once a majority is known to be sound: it may be the best copy left.
     pub async fn open_machine(&self) -> io::Result<()> {
-        let mut may_start_empty = false;
-        loop {
+        let mut sound = None;
+        let history = loop {
             let (state, failed_before) = (self.state.clone(), self.files.damaged_reads().1);
             match blocking(move || state.open()).await {
                 Err(error) if self.files.damaged_reads().1 > failed_before && !self.roll.others().is_empty() => {
@@ -108,49 +117,86 @@ impl Member {
                 }
                 other => return other,
             }
-            if may_start_empty {
-                break;
+            if let Some(history) = sound {
+                break history;
             }
             tokio::time::sleep(READ_TIMEOUT).await;
-            let sound = self.roll.survey(&self.node).await.sound;
-            may_start_empty = 2 * sound > self.roll.others().len() + 1;
-        }
+            let survey = self.roll.survey(&self.node).await;
+            sound = (2 * survey.sound > self.roll.others().len() + 1).then_some(survey.history);
+        };
         tracing::warn!("no replica can repair the files; starting empty, and copying the group's state");
-        let state = self.state.clone();
-        self.wal.rebase(None);
-        blocking(move || state.adopt(Arc::default()).and_then(|()| state.open())).await
+        self.start_empty(history).await
     }
 
-    /// Rejoins through the leader or asks all the others, whichever ends first, and only then starts Raft.
-    pub async fn recover(&self) -> io::Result<&Raft> {
-        let (term, floor) = if planted(Fault::EmptyVote) {
+    /// A disk of another history than the group's is set aside, since it may hold the only copy of what a restore lost.
+    async fn start_empty(&self, history: History) -> io::Result<()> {
+        let (state, wal, _receiving) = (self.state.clone(), self.wal.clone(), self.state.receiving().await);
+        let set_aside = state.saved().history().is_some_and(|own| own != history);
+        self.wal.write(Vec::new()).await?;
+        self.roll.set_history(None);
+        blocking(move || {
+            if set_aside {
+                let folder = state.set_aside()?;
+                tracing::warn!(?folder, "most of the group is on another restore than this disk, which is set aside");
+            }
+            wal.clear();
+            state.adopt(Arc::default()).and_then(|()| state.open())
+        })
+        .await
+    }
+
+    /// Rejoins through the leader or asks all the others, whichever ends first. Only then may Raft start.
+    pub async fn recover(&self) -> io::Result<History> {
+        self.caught_up.store(false, Relaxed);
+        let (history, mut term, floor) = if planted(Fault::EmptyVote) {
             // Even this replica must know whom to listen to.
             let _ = timeout(READ_TIMEOUT, self.roll.survey(&self.node)).await;
-            (0, None)
+            (History::default(), 0, None)
         } else {
             tokio::select! {
                 survey = self.roll.survey(&self.node) => {
                     tracing::info!(term = survey.term, "all the other replicas have answered");
-                    (survey.term, survey.last)
+                    (survey.history, survey.term, survey.last)
                 }
-                entry = self.rejoin() => {
+                (history, entry) = self.rejoin() => {
                     tracing::info!(%entry, "a majority has committed a new entry without this replica");
-                    (raft::term_of(entry), Some(entry))
+                    (history, raft::term_of(entry), Some(entry))
                 }
             }
         };
-        let term = term.max(self.wal.suffix().term());
+        match self.roll.history() {
+            Some(own) if own == history => term = term.max(self.wal.suffix().term()),
+            Some(_) => self.start_empty(history).await?,
+            None => {}
+        }
         self.wal.write(vec![Record::Vote(raft::spent_vote(term))]).await?;
         *self.floor.lock() = floor;
-        let (own, config) = (self.node.peer().key, Arc::new(raft::config()));
-        let network = Network { node: self.node.clone(), backing: self.backing.clone(), fitness: self.fitness.clone() };
-        let raft = Raft::new(own, config, network, self.wal.clone(), self.state.clone()).await;
-        let raft = raft.map_err(io::Error::other)?;
-        Ok(self.raft.get_or_init(|| raft))
+        self.roll.set_history(Some(history));
+        Ok(history)
     }
 
-    pub fn raft(&self) -> Result<&Raft, Unavailable> {
-        self.raft.get().ok_or(Unavailable::CatchingUp)
+    pub async fn start_raft(&self, history: History) -> io::Result<Raft> {
+        let (own, config) = (self.node.peer().key, Arc::new(raft::config()));
+        let (node, backing, fitness) = (self.node.clone(), self.backing.clone(), self.fitness.clone());
+        let network = Network { node, history, backing, fitness };
+        let raft = Raft::new(own, config, network, self.wal.clone(), self.state.for_raft()).await;
+        let raft = raft.map_err(io::Error::other)?;
+        Ok(self.raft.write().insert(raft).clone())
+    }
+
+    /// Returns once nothing more will be logged or applied.
+    pub async fn stop_raft(&self) -> io::Result<()> {
+        let (raft, state) = (self.raft.write().take(), self.state.clone());
+        self.leadership.send_modify(|now| now.leader = None);
+        tokio::task::spawn_blocking(move || state.halt()).await?;
+        if let Some(raft) = raft {
+            let _ = raft.shutdown().await;
+        }
+        self.wal.write(Vec::new()).await
+    }
+
+    pub fn raft(&self) -> Result<Raft, Unavailable> {
+        self.raft.read().clone().ok_or(Unavailable::CatchingUp)
     }
 
     pub fn report(&self) -> Report {
@@ -158,6 +204,7 @@ impl Member {
         let suffix = self.wal.suffix();
         let newest = suffix.range(..).rev().find_map(raft::members_of).unwrap_or_else(|| committed.clone());
         Report {
+            history: self.roll.history(),
             term: suffix.term(),
             last: suffix.last(),
             committed,
@@ -219,18 +266,31 @@ impl Member {
     /// Returns once the machine holds every command that was confirmed before this call.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
         self.raft()?;
+        let history = self.roll.history().ok_or(Unavailable::CatchingUp)?;
         let needed = match self.leader().ok_or(Unavailable::NoQuorum)? {
             leader if leader.key == self.node.peer().key => self.read_index().await?,
-            leader => self.node.call(leader, &ReadIndex, READ_TIMEOUT).await.map_err(|_| Unavailable::NoQuorum)??,
+            leader => {
+                let asked = self.node.call(leader, &Within(history, ReadIndex), READ_TIMEOUT).await;
+                asked.map_err(|_| Unavailable::NoQuorum)??
+            }
         };
         let mut applied = self.state.applied();
-        timeout(READ_TIMEOUT, applied.wait_for(|&applied| applied >= needed))
-            .await
-            .map_err(|_| Unavailable::CatchingUp)?
-            .ok();
-        if !self.caught_up.swap(true, Relaxed) {
-            tracing::info!(entries = needed, "caught up");
+        let waited = timeout(READ_TIMEOUT, applied.wait_for(|&applied| applied >= needed)).await;
+        waited.map(drop).map_err(|_| Unavailable::CatchingUp)
+    }
+
+    /// Returns once the disk holds whatever this replica may have acknowledged before its start.
+    ///
+    /// The machine applies entries before they are synced. And a leader may yet commit, on a forgotten acknowledgement,
+    /// an entry that no read needs so far, which the floor covers.
+    pub async fn catch_up(&self) {
+        let mut leadership = self.leadership.subscribe();
+        while self.barrier().await.is_err() || !self.may_stand() {
+            let _ = timeout(CATCH_UP_POLL, leadership.changed()).await;
         }
-        Ok(())
+        let entries = *self.state.applied().borrow();
+        if self.wal.write(Vec::new()).await.is_ok() && !self.caught_up.swap(true, Relaxed) {
+            tracing::info!(entries, "caught up");
+        }
     }
 }

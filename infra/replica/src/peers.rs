@@ -19,11 +19,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::backing::Backing;
 use crate::fitness::Fitness;
+use crate::history::{History, Within};
 use crate::leadership::Watch;
 use crate::member::Member;
 use crate::raft::{self, Types, Vote};
 use crate::recovery::Ask;
 use crate::rejoining::Rejoin;
+use crate::skipping::LastSave;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::store::wal::BATCH_BYTES;
 use crate::transfer::{Copy, Fetch};
@@ -41,7 +43,7 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 struct Append(AppendEntriesRequest<Types>);
 
 impl Call for Append {
-    const NAME: &'static str = "replica.append";
+    const NAME: &'static str = "replica.append.2";
     const MAX_REQUEST: usize = MAX_COMMAND + 2 * BATCH_BYTES as usize;
     type Reply = Result<StreamAppendResult<Types>, Unavailable>;
 }
@@ -55,7 +57,7 @@ struct Canvass {
 }
 
 impl Call for Canvass {
-    const NAME: &'static str = "replica.canvass";
+    const NAME: &'static str = "replica.canvass.2";
     type Reply = Result<VoteResponse<Types>, Unavailable>;
 }
 
@@ -64,7 +66,7 @@ impl Call for Canvass {
 struct Install(Vote, Arc<Manifest>);
 
 impl Call for Install {
-    const NAME: &'static str = "replica.install";
+    const NAME: &'static str = "replica.install.2";
     const MAX_REQUEST: usize = MAX_MANIFEST;
     type Reply = Result<SnapshotResponse<Types>, Unavailable>;
 }
@@ -73,7 +75,7 @@ impl Call for Install {
 struct HandOver(TransferLeaderRequest<Types>);
 
 impl Call for HandOver {
-    const NAME: &'static str = "replica.hand-over";
+    const NAME: &'static str = "replica.hand-over.2";
     type Reply = Result<TransferLeaderResponse<Types>, Unavailable>;
 }
 
@@ -82,7 +84,7 @@ impl Call for HandOver {
 pub(crate) struct ReadIndex;
 
 impl Call for ReadIndex {
-    const NAME: &'static str = "replica.read-index";
+    const NAME: &'static str = "replica.read-index.2";
     type Reply = Result<u64, Unavailable>;
 }
 
@@ -100,15 +102,19 @@ impl Member {
     pub fn serve_peers(self: &Arc<Self>) {
         let members = |member: &Self, key: &PublicKey| member.roll.member(key).is_some();
         self.serve(|member, key| member.roll.may_ask(key), async |member, _, Ask| member.report());
-        self.serve(members, async |member, _, Append(request)| member.append(request).await);
-        self.serve(members, async |member, _, canvass| member.vote(canvass).await);
-        self.serve(members, async |member, caller, install| member.install(caller, install).await);
-        self.serve(members, async |member, _, HandOver(request)| member.take_over(request).await);
+        self.serve_within(members, async |member, _, Append(request)| member.append(request).await);
+        self.serve_within(members, async |member, _, canvass| member.vote(canvass).await);
+        self.serve_within(members, async |member, caller, install| member.install(caller, install).await);
+        self.serve_within(members, async |member, _, HandOver(request)| member.take_over(request).await);
         self.serve(members, async |member, _, Rejoin| member.let_rejoin().await);
-        self.serve(members, async |member, _, ReadIndex| member.read_index().await);
-        self.serve(
+        self.serve_within(members, async |member, _, ReadIndex| member.read_index().await);
+        self.serve_within(members, async |member, _, LastSave| member.state.saved());
+        self.serve_within(
             |member, key| member.roll.member(key).is_some() || *key == member.operator,
-            |member, _, fetch: Fetch| fetch.answer(member.files.clone()),
+            async |member, _, fetch: Fetch| {
+                let answer = member.disk.unless_reads_hang(fetch.answer(member.files.clone())).await;
+                answer.map_err(|why| why.to_string())?
+            },
         );
         let (roll, leadership) = (self.roll.clone(), self.leadership.subscribe());
         self.node.pass_on_among(move |key| roll.member(key));
@@ -147,13 +153,13 @@ impl Member {
 
     /// A save holds only committed state, so its files are right even if the sender has been deposed.
     async fn install(self: Arc<Self>, caller: PublicKey, Install(vote, save): Install) -> <Install as Call>::Reply {
-        let raft = self.raft()?.clone();
-        let from = self.roll.member(&caller).ok_or(Unavailable::CatchingUp)?;
-        let receiving = self.state.receiving().await;
+        let (receiving, raft) = (self.state.receiving().await, self.raft()?);
+        let from = self.roll.member(&caller).filter(|_| self.roll.history() == save.history());
+        let from = from.ok_or(Unavailable::CatchingUp)?;
         if save.applied.next_index() > *self.state.applied().borrow() {
             tracing::info!(entries = save.applied.next_index(), "copying the leader's save");
-            let copy = Copy { node: &self.node, from, disk: &self.disk };
-            if let Err(error) = copy.files(&self.state.saved(), &save).await {
+            let copy = Copy { node: &self.node, from, disk: &self.disk, save: &save };
+            if let Err(error) = copy.files(&self.state.saved()).await {
                 tracing::warn!(%error, "the copy failed, and will be resumed");
                 return Err(Unavailable::CatchingUp);
             }
@@ -175,6 +181,7 @@ fn stopping<E>(_: E) -> Unavailable {
 #[derive(Clone)]
 pub(crate) struct Network {
     pub node: Node,
+    pub history: History,
     pub backing: Arc<Backing>,
     pub fitness: Arc<Fitness>,
 }
@@ -198,6 +205,7 @@ impl Link {
         call: impl Call<Reply = Result<T, Unavailable>>,
         timeout: Duration,
     ) -> Result<T, Unreachable<Types>> {
+        let call = Within(self.network.history, call);
         let reply = self.network.node.call(self.peer, &call, timeout).await.map_err(|why| Unreachable::new(&why))?;
         reply.map_err(|why| Unreachable::new(&why))
     }

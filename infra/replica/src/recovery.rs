@@ -12,6 +12,8 @@
 //! Nor are answers from any moments enough. That peer could pass what it knows to those that have answered, and then
 //! lose its own disk. So all the answers must follow one moment, and come from processes that already ran then. At that
 //! moment a majority of disks was sound, and a running process forgets no term and no committed entry.
+//!
+//! Terms and logs compare only within one [history](crate::history), and the survey ends only once most voters are on one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -24,6 +26,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::raft::{self, LogId, Members};
+use crate::{History, Phase};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_millis(100);
@@ -33,13 +36,15 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 pub(crate) struct Ask;
 
 impl Call for Ask {
-    const NAME: &'static str = "replica.report";
+    const NAME: &'static str = "replica.report.2";
     type Reply = Report;
 }
 
 /// What a replica holds, durable or not: it may have been acted on either way.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Report {
+    /// `None` for an empty disk, until the replica has recovered.
+    pub history: Option<History>,
     pub term: u64,
     pub last: Option<LogId>,
     pub committed: Members,
@@ -60,8 +65,10 @@ struct Answer {
     running_since: Instant,
 }
 
-/// What all the others reported: the highest term and log, and how many are sound.
+/// The history that a majority is on, and what all the others reported of it: the highest term and log, and how many
+/// are sound.
 pub(crate) struct Survey {
+    pub history: History,
     pub term: u64,
     pub last: Option<LogId>,
     pub sound: usize,
@@ -76,21 +83,62 @@ pub(crate) struct Roll {
 
 #[derive(Default)]
 struct Known {
-    committed: Members,
-    newest: Members,
+    /// That of this replica's disk, or the one that it is being filled with.
+    history: Option<History>,
+    lists: BTreeMap<History, Lists>,
     /// Peers that the operator has declared dead.
     excused: BTreeSet<PublicKey>,
     waiting_for: Vec<Peer>,
+    /// Whether all have answered, and no history has a majority.
+    is_divided: bool,
+}
+
+/// One history's members.
+#[derive(Default)]
+struct Lists {
+    committed: Members,
+    newest: Members,
+}
+
+impl Lists {
+    fn nodes(&self) -> impl Iterator<Item = Peer> {
+        raft::nodes(&self.newest).chain(raft::nodes(&self.committed))
+    }
+
+    fn has(&self, key: &PublicKey) -> bool {
+        self.nodes().any(|peer| peer.key == *key)
+    }
+}
+
+impl Known {
+    /// The members in this replica's history, or in any if it has none.
+    fn nodes(&self) -> impl Iterator<Item = Peer> {
+        let lists = self.lists.iter().filter(|(history, _)| self.history.is_none_or(|own| own == **history));
+        lists.flat_map(|(_, lists)| lists.nodes())
+    }
 }
 
 impl Roll {
-    pub fn new(own: PublicKey, hints: Vec<Peer>) -> Self {
-        Self { own, hints, known: RwLock::default() }
+    pub fn new(own: PublicKey, history: Option<History>, hints: Vec<Peer>) -> Self {
+        Self { own, hints, known: Known { history, ..Known::default() }.into() }
     }
 
-    pub fn learn(&self, committed: &Members, newest: &Members) {
-        let known = &mut *self.known.write();
-        for (held, heard) in [(&mut known.committed, committed), (&mut known.newest, newest)] {
+    pub fn history(&self) -> Option<History> {
+        self.known.read().history
+    }
+
+    pub fn set_history(&self, history: Option<History>) {
+        self.known.write().history = history;
+    }
+
+    pub fn hear(&self, report: &Report) {
+        report.history.inspect(|&history| self.learn(history, &report.committed, &report.newest));
+    }
+
+    pub fn learn(&self, history: History, committed: &Members, newest: &Members) {
+        let mut known = self.known.write();
+        let lists = known.lists.entry(history).or_default();
+        for (held, heard) in [(&mut lists.committed, committed), (&mut lists.newest, newest)] {
             if heard.log_id() > held.log_id() {
                 *held = heard.clone();
             }
@@ -99,34 +147,39 @@ impl Roll {
 
     /// The address of a member, or of a node that is joining.
     pub fn member(&self, key: &PublicKey) -> Option<Peer> {
-        let known = self.known.read();
-        let address = known.newest.get_node(key).or(known.committed.get_node(key))?;
-        Some(Peer { key: *key, address: *address })
+        self.known.read().nodes().find(|peer| peer.key == *key)
     }
 
-    /// Whether a key may ask for a report: a member, or one named in the settings that this disk may be too old to know.
+    /// Whether a key may ask for a report.
     pub fn may_ask(&self, key: &PublicKey) -> bool {
-        self.member(key).is_some() || self.hints.iter().any(|hint| hint.key == *key)
+        self.everyone().iter().any(|peer| peer.key == *key)
     }
 
     /// The other members, as far as they are known.
     pub fn others(&self) -> Vec<Peer> {
+        let others: BTreeSet<_> = self.known.read().nodes().filter(|peer| peer.key != self.own).collect();
+        others.into_iter().collect()
+    }
+
+    /// The others in any history, and those named in the settings, which this disk may be too old to know.
+    pub fn everyone(&self) -> BTreeSet<Peer> {
         let known = self.known.read();
-        let all: BTreeSet<_> = raft::nodes(&known.committed).chain(raft::nodes(&known.newest)).collect();
-        all.into_iter().filter(|peer| peer.key != self.own).collect()
+        let all = known.lists.values().flat_map(Lists::nodes).chain(self.hints.iter().copied());
+        all.filter(|peer| peer.key != self.own).collect()
     }
 
     pub fn excuse(&self, dead: PublicKey) {
         self.known.write().excused.insert(dead);
     }
 
-    /// The peers that the survey under way has not heard from.
-    pub fn waiting_for(&self) -> Vec<Peer> {
-        self.known.read().waiting_for.clone()
+    /// What the survey under way is waiting for.
+    pub fn phase(&self) -> Phase {
+        let known = self.known.read();
+        if known.is_divided { Phase::Divided } else { Phase::Recovering { waiting_for: known.waiting_for.clone() } }
     }
 
-    /// Asks until every other voter has answered. It keeps asking those that have, since their answers may prove too
-    /// early, and they may drop a dead peer.
+    /// Asks until every other voter has answered, and a majority is on one history. It keeps asking those that have
+    /// answered, since their answers may prove too early, and they may drop a dead peer.
     pub async fn survey(&self, node: &Node) -> Survey {
         let mut answers = BTreeMap::<PublicKey, Answer>::new();
         // The line that each peer last answered by, and when it first did.
@@ -136,41 +189,83 @@ impl Roll {
             tokio::time::sleep(pause).await;
             (peer, Instant::now(), node.call_with_line(peer, &Ask, ASK_TIMEOUT).await)
         };
-        while !self.is_answered(&answers) {
-            let new = self.others().into_iter().chain(self.hints.iter().copied());
-            calls.extend(
-                new.filter(|peer| peer.key != self.own && asking.insert(*peer)).map(|peer| ask(peer, Duration::ZERO)),
-            );
+        let history = loop {
+            if let Some(history) = self.decide(&answers) {
+                break history;
+            }
+            let new = self.everyone().into_iter().filter(|peer| asking.insert(*peer));
+            calls.extend(new.map(|peer| ask(peer, Duration::ZERO)));
             let Some((peer, asked, reply)) = calls.next().await else { return std::future::pending().await };
             if let Ok((report, line)) = reply {
-                self.learn(&report.committed, &report.newest);
+                self.hear(&report);
                 let same_run = lines.get(&peer).filter(|(known, _)| *known == line);
                 let running_since = same_run.map_or_else(Instant::now, |(_, since)| *since);
                 lines.insert(peer, (line, running_since));
                 answers.insert(peer.key, Answer { report, asked, running_since });
             }
             calls.push(ask(peer, ASK_AGAIN));
-        }
-        let of_members = answers.iter().filter(|(key, _)| self.member(key).is_some());
-        let reports: Vec<_> = of_members.map(|(_, answer)| &answer.report).collect();
+        };
+        let known = self.known.read();
+        let of_members = answers.iter().filter(|(key, _)| known.lists[&history].has(key));
+        let reports = of_members.map(|(_, answer)| &answer.report).filter(|report| report.history == Some(history));
+        let reports: Vec<_> = reports.collect();
         Survey {
+            history,
             term: reports.iter().map(|report| report.term).max().unwrap_or(0),
             last: reports.iter().filter_map(|report| report.last).max(),
             sound: reports.iter().filter(|report| report.is_sound).count(),
         }
     }
 
-    /// Whether the group is known, and every other voter of it, or of a change to it, has answered since they all ran.
-    fn is_answered(&self, answers: &BTreeMap<PublicKey, Answer>) -> bool {
+    /// The history whose voters have all answered, and of which most are on it.
+    fn decide(&self, answers: &BTreeMap<PublicKey, Answer>) -> Option<History> {
         let known = &mut *self.known.write();
-        let changes = answers.values().map(|answer| &answer.report.newest).chain([&known.newest]);
-        let groups = changes.filter(|change| change.log_id() > known.committed.log_id()).chain([&known.committed]);
-        let is_needed = |peer: &Peer| peer.key != self.own && !known.excused.contains(&peer.key);
-        let needed: BTreeSet<_> = groups.flat_map(raft::voters).filter(is_needed).collect();
+        let is_own = |history: History| known.history == Some(history);
+        let mut open: Vec<_> = known.lists.iter().filter(|(it, lists)| is_own(**it) || lists.has(&self.own)).collect();
+        open.retain(|(_, lists)| lists.committed.log_id().is_some());
+        if open.len() > 1 {
+            // One disk is no majority against others that count it as a member.
+            open.retain(|(_, lists)| lists.nodes().any(|peer| peer.key != self.own));
+        }
+        let (mut won, mut waiting_for) = (Vec::new(), BTreeSet::new());
+        for &(&history, lists) in &open {
+            let missing = self.missing(history, lists, &known.excused, answers);
+            let on = |peer: Peer| answers.get(&peer.key).map_or(known.history, |answer| answer.report.history);
+            let voters = raft::voters(&lists.committed).filter(|peer| !known.excused.contains(&peer.key));
+            let disks: Vec<_> = voters.map(on).collect();
+            let holders = disks.iter().filter(|disk| **disk == Some(history)).count();
+            // Half of a group has all that any majority of it confirmed.
+            let unopposed = holders == disks.iter().flatten().count();
+            if missing.is_empty() && 2 * holders + usize::from(unopposed) > disks.len() {
+                won.push((holders, is_own(history), history));
+            }
+            waiting_for.extend(missing);
+        }
+        known.is_divided = !open.is_empty() && won.is_empty() && waiting_for.is_empty();
+        known.waiting_for = waiting_for.into_iter().collect();
+        won.into_iter().max().map(|(.., history)| history)
+    }
+
+    /// The other voters of a history, or of a change to it, that have not answered since they all ran.
+    fn missing(
+        &self,
+        history: History,
+        lists: &Lists,
+        excused: &BTreeSet<PublicKey>,
+        answers: &BTreeMap<PublicKey, Answer>,
+    ) -> Vec<Peer> {
+        let reports = answers.values().map(|answer| &answer.report).filter(|report| report.history == Some(history));
+        let changes = reports.map(|report| &report.newest).chain([&lists.newest]);
+        let groups = changes.filter(|change| change.log_id() > lists.committed.log_id()).chain([&lists.committed]);
+        let mut needed: BTreeSet<_> = groups.flat_map(raft::voters).filter(|peer| peer.key != self.own).collect();
+        if needed.is_empty() {
+            // The disk may be from when the group had one replica, and then only the settings name the others.
+            needed.extend(self.hints.iter().filter(|peer| peer.key != self.own));
+        }
+        needed.retain(|peer| !excused.contains(&peer.key));
         let all_ran = needed.iter().filter_map(|peer| answers.get(&peer.key)).map(|answer| answer.running_since).max();
         let is_missing = |peer: &Peer| answers.get(&peer.key).is_none_or(|answer| Some(answer.asked) <= all_ran);
-        known.waiting_for = needed.into_iter().filter(is_missing).collect();
-        known.waiting_for.is_empty() && known.committed.log_id().is_some()
+        needed.into_iter().filter(is_missing).collect()
     }
 }
 
@@ -208,7 +303,8 @@ mod tests {
             let term = script.subscribe().wait_for(|it| it.answered < it.may_answer).await.unwrap().term;
             script.send_modify(|it| it.answered += 1);
             let (committed, newest) = Default::default();
-            Report { term, last: None, committed, newest, is_sound: true, takes_commands: true, is_fit: true }
+            let history = Some(History::default());
+            Report { history, term, last: None, committed, newest, is_sound: true, takes_commands: true, is_fit: true }
         };
         node.serve(|_| true, move |_, Ask| answer(shared.clone()));
         script
@@ -223,8 +319,8 @@ mod tests {
         let voters = BTreeMap::from(voters);
         let membership = openraft::Membership::new(vec![voters.keys().copied().collect()], voters).unwrap();
         let members = Members::new(Some(raft::log_id(0, 0)), membership);
-        let roll = Roll::new(own.peer().key, Vec::new());
-        roll.learn(&members, &members);
+        let roll = Roll::new(own.peer().key, Some(History::default()), Vec::new());
+        roll.learn(History::default(), &members, &members);
 
         let (steady, before) = (play(&steady, 1, usize::MAX), play(&restarting, 1, 1));
         let events = async {

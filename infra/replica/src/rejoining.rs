@@ -17,33 +17,38 @@ use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::Unavailable;
 use crate::member::{COMMIT_TIMEOUT, Member};
 use crate::raft::{self, LogId};
+use crate::recovery::Report;
+use crate::{History, Unavailable};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
-/// Asks a leader for the id of an entry that it made after this call arrived, and committed in the same term.
+/// Asks a leader for the id of an entry that it made after this call arrived, and committed in the same term. The
+/// caller may be of any history: the entry shows that a majority is of the leader's.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Rejoin;
 
 impl Call for Rejoin {
-    const NAME: &'static str = "replica.rejoin";
-    type Reply = Result<LogId, Unavailable>;
+    const NAME: &'static str = "replica.rejoin.2";
+    type Reply = Result<(LogId, Report), Unavailable>;
 }
 
 impl Member {
     /// Asks each member that is known by then, since any may lead. Raft must not have started here.
-    pub async fn rejoin(&self) -> LogId {
+    pub async fn rejoin(&self) -> (History, LogId) {
         let ask = async |peer| loop {
-            if let Ok(Ok(entry)) = self.node.call(peer, &Rejoin, COMMIT_TIMEOUT).await {
-                return entry;
+            if let Ok(Ok((entry, report))) = self.node.call(peer, &Rejoin, COMMIT_TIMEOUT).await
+                && let Some(history) = report.history
+            {
+                self.roll.hear(&report);
+                return (history, entry);
             }
             sleep(ASK_AGAIN).await;
         };
         let (mut asking, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
-            calls.extend(self.roll.others().into_iter().filter(|peer| asking.insert(*peer)).map(ask));
+            calls.extend(self.roll.everyone().into_iter().filter(|peer| asking.insert(*peer)).map(ask));
             tokio::select! {
                 Some(entry) = calls.next() => return entry,
                 () = sleep(ASK_AGAIN) => {}
@@ -56,6 +61,6 @@ impl Member {
         let term = self.wal.suffix().term();
         let entry = self.commit_blank().await?;
         let is_one_term = raft::term_of(entry) == term && self.wal.suffix().term() == term;
-        is_one_term.then_some(entry).ok_or(Unavailable::NoQuorum)
+        is_one_term.then(|| (entry, self.report())).ok_or(Unavailable::NoQuorum)
     }
 }

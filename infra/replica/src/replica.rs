@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use crate::member::{COMMIT_TIMEOUT, Member};
 use crate::raft::Command;
 use crate::state::Opener;
-use crate::{MAX_COMMAND, Machine, Options, Status, Tuning, Unavailable};
+use crate::{History, MAX_COMMAND, Machine, Options, Status, Tuning, Unavailable};
 
 /// One replica of a group. Clones share it, and it runs until [`Replica::stop`] or the end of its runtime.
 pub struct Replica<M> {
@@ -99,6 +99,11 @@ impl<M: Machine> Replica<M> {
         self.member.is_caught_up().then(|| self.member.state.view(view)).flatten().ok_or(Unavailable::CatchingUp)
     }
 
+    /// For work that reads the files: it is given up if the disk hangs, so that the caller tries another replica.
+    pub async fn unless_reads_hang<T>(&self, work: impl Future<Output = T>) -> Result<T, Unavailable> {
+        self.member.disk.unless_reads_hang(work).await
+    }
+
     /// Changes whenever commands were applied. For long polls.
     pub fn applied(&self) -> watch::Receiver<u64> {
         self.member.state.applied()
@@ -118,6 +123,11 @@ impl<M: Machine> Replica<M> {
         self.member.fitness.cut_off.store(cut_off, Relaxed);
     }
 
+    /// What a service has kept of the files holds only while this stays the same.
+    pub fn history(&self) -> Option<History> {
+        self.member.roll.history()
+    }
+
     pub fn status(&self) -> Status {
         self.member.status()
     }
@@ -127,10 +137,7 @@ impl<M: Machine> Replica<M> {
         self.member.node.close();
         self.upkeep.abort();
         self.member.disk.set_patient(false);
-        if let Ok(raft) = self.member.raft() {
-            let _ = raft.shutdown().await;
-        }
-        let _ = self.member.wal.write(Vec::new()).await;
+        let _ = self.member.stop_raft().await;
     }
 
     fn may_propose(&self) -> Result<u64, Unavailable> {

@@ -2,8 +2,9 @@
 
 use std::any::Any;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use alibi_base::codec;
 use futures_util::{Stream, TryStreamExt};
@@ -42,9 +43,9 @@ pub(crate) type Opener = Box<dyn Fn(Option<&[u8]>, Files) -> io::Result<Box<dyn 
 /// Shows that no one else is writing files that no save lists.
 pub(crate) type Receiving = tokio::sync::OwnedMutexGuard<()>;
 
-/// Clones share one machine.
+/// Clones share one machine. The number is that of the run of Raft that this one serves.
 #[derive(Clone)]
-pub(crate) struct State(Arc<Kept>);
+pub(crate) struct State(Arc<Kept>, u64);
 
 struct Kept {
     disk: Arc<Disk>,
@@ -61,13 +62,18 @@ struct Kept {
     receiving: Arc<tokio::sync::Mutex<()>>,
     unsaved_bytes: AtomicU64,
     applied: watch::Sender<u64>,
+    /// The run of Raft that may change the machine, and a lock that it holds while it does.
+    run: AtomicU64,
+    driving: Mutex<()>,
+    /// Whether the machine has failed to apply or open, and has yet to get further.
+    stuck: AtomicBool,
 }
 
 impl State {
     /// The files can be read at once, and the machine after [`State::open`].
     pub fn new(disk: Arc<Disk>, wal: Wal, files: Files, opener: Opener, saved: Manifest) -> Self {
         files.reset(&saved);
-        Self(Arc::new(Kept {
+        let kept = Kept {
             position: (saved.applied, saved.members.clone()).into(),
             saved: Arc::new(saved).into(),
             disk,
@@ -79,7 +85,30 @@ impl State {
             receiving: Arc::default(),
             unsaved_bytes: 0.into(),
             applied: watch::Sender::new(0),
-        }))
+            run: 0.into(),
+            driving: ().into(),
+            stuck: false.into(),
+        };
+        Self(Arc::new(kept), 0)
+    }
+
+    pub fn for_raft(&self) -> Self {
+        Self(self.0.clone(), self.0.run.load(Relaxed))
+    }
+
+    /// Ends what the present run of Raft is doing to the machine, and waits for that.
+    pub fn halt(&self) {
+        self.0.run.fetch_add(1, Relaxed);
+        drop(self.0.driving.lock());
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.0.stuck.load(Relaxed)
+    }
+
+    /// The last entry that was applied.
+    pub fn position(&self) -> Option<LogId> {
+        self.0.position.lock().0
     }
 
     pub fn view<M: Machine, T>(&self, view: impl FnOnce(&M) -> T) -> Option<T> {
@@ -135,7 +164,17 @@ impl State {
         *self.0.position.lock() = (save.applied, save.members.clone());
         *self.0.saved.lock() = save;
         self.0.unsaved_bytes.store(0, Relaxed);
+        self.0.stuck.store(false, Relaxed);
         Ok(())
+    }
+
+    /// Moves all that is stored into a folder, and returns that. The machine must then adopt a save.
+    pub fn set_aside(&self) -> io::Result<PathBuf> {
+        let _saving = self.0.saving.lock();
+        *self.0.machine.write() = None;
+        self.0.files.reset(&Manifest::default());
+        *self.0.saved.lock() = Arc::default();
+        self.0.disk.set_aside()
     }
 
     /// Makes what has been applied durable without the log.
@@ -148,7 +187,8 @@ impl State {
         self.0.unsaved_bytes.store(0, Relaxed);
         drop(guard);
 
-        let save = Arc::new(Manifest { applied, members, blob, files: self.0.files.flush(capture)? });
+        let ((files, removed), history) = (self.0.files.flush(capture)?, self.saved().history);
+        let save = Arc::new(Manifest { applied, members, blob, files, history, removed });
         save.write(&self.0.disk)?;
         *self.0.saved.lock() = save.clone();
         self.0.wal.saved(applied);
@@ -180,10 +220,19 @@ impl State {
         Ok(damaged)
     }
 
+    fn check_run(&self) -> io::Result<()> {
+        if self.0.run.load(Relaxed) == self.1 { Ok(()) } else { Err(io::Error::other("Raft was stopped")) }
+    }
+
+    fn pause_after(&self, error: io::Error) -> io::Result<()> {
+        self.0.stuck.store(true, Relaxed);
+        self.0.disk.pause_after(error).and_then(|()| self.check_run())
+    }
+
     fn open_patiently(&self) -> io::Result<()> {
         while let Err(error) = self.open() {
             tracing::error!(%error, "cannot open the machine");
-            self.0.disk.pause_after(error)?;
+            self.pause_after(error)?;
         }
         Ok(())
     }
@@ -194,7 +243,7 @@ impl State {
                 Ok(outcome) => return Ok(outcome),
                 Err(error) => {
                     tracing::error!(%error, index = entry.log_id.index, "cannot apply a command");
-                    self.0.disk.pause_after(error)?;
+                    self.pause_after(error)?;
                     self.open_patiently()?;
                 }
             }
@@ -212,6 +261,7 @@ impl State {
         if let Some(members) = raft::members_of(entry) {
             position.1 = members;
         }
+        self.0.stuck.store(false, Relaxed);
         self.0.unsaved_bytes.fetch_add(raft::weight(entry), Relaxed);
         Ok(outcome)
     }
@@ -251,7 +301,9 @@ impl RaftStateMachine<Types> for State {
     ) -> io::Result<()> {
         let (state, entries): (_, Vec<_>) = (self.clone(), entries.try_collect().await?);
         blocking(move || {
+            let _driving = state.0.driving.lock();
             for (entry, proposer) in entries {
+                state.check_run()?;
                 let outcome = state.apply_patiently(&entry)?;
                 state.0.applied.send_replace(entry.log_id.index + 1);
                 if let Some(proposer) = proposer {
@@ -269,7 +321,13 @@ impl RaftStateMachine<Types> for State {
 
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, save: Arc<Manifest>) -> io::Result<()> {
         let state = self.clone();
-        blocking(move || state.adopt(save).and_then(|()| state.open_patiently())).await
+        blocking(move || {
+            let _driving = state.0.driving.lock();
+            state.check_run()?;
+            state.adopt(save)?;
+            state.open_patiently().map(|()| state.0.stuck.store(false, Relaxed))
+        })
+        .await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Arc<Manifest>>>> {

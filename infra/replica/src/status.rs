@@ -9,7 +9,7 @@ use openraft::{Instant, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
 use crate::member::Member;
-use crate::raft;
+use crate::{Examined, History, raft};
 
 /// A group counts as having its majority if it showed one this recently.
 const RECENTLY: Duration = Duration::from_secs(1);
@@ -31,14 +31,20 @@ pub struct Status {
     /// The size of the machine's files.
     pub stored_bytes: u64,
     pub free_bytes: u64,
-    /// False while the disk is nearly full, or a write is failing.
+    /// False while the disk is nearly full, or a write is failing or hung.
     pub takes_commands: bool,
+    /// False while reads fail or hang, or the machine cannot apply a command.
+    pub reads: bool,
     /// Whether its service cannot reach something that it needs to lead.
     pub cut_off: bool,
     /// Reads since the start that met damage which another replica then repaired.
     pub repaired_reads: u64,
     /// Reads since the start that met damage which no replica could repair.
     pub failed_reads: u64,
+    /// Terms and positions compare only within one. `None` for an empty disk.
+    pub history: Option<History>,
+    /// Its wall clock.
+    pub clock: Duration,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +58,35 @@ pub enum Phase {
     CatchingUp,
     Following,
     Leading,
+    /// All have answered, but no majority of them holds one history: too many disks are empty, or of other restores.
+    Divided,
+    /// Its service has yet to start it.
+    Waiting,
+}
+
+impl Status {
+    pub(crate) fn waiting(disk: &Examined) -> Self {
+        Self {
+            phase: Phase::Waiting,
+            term: disk.term,
+            leader: None,
+            has_quorum: false,
+            voters: Vec::new(),
+            joining: Vec::new(),
+            logged: disk.entries,
+            applied: disk.saved,
+            saved: disk.saved,
+            stored_bytes: disk.stored_bytes,
+            free_bytes: disk.free_bytes,
+            takes_commands: true,
+            reads: true,
+            cut_off: false,
+            repaired_reads: 0,
+            failed_reads: 0,
+            history: Some(disk.history),
+            clock: alibi_net::clock::wall(),
+        }
+    }
 }
 
 impl Member {
@@ -69,6 +104,7 @@ impl Member {
                 ("alibi_replica_disk_bytes", status.stored_bytes),
                 ("alibi_replica_disk_free_bytes", status.free_bytes),
                 ("alibi_replica_takes_commands", flag(status.takes_commands)),
+                ("alibi_replica_reads", flag(status.reads)),
                 ("alibi_replica_cut_off", flag(status.cut_off)),
                 ("alibi_replica_repaired_reads", status.repaired_reads),
                 ("alibi_replica_failed_reads", status.failed_reads),
@@ -82,7 +118,7 @@ impl Member {
     pub fn status(&self) -> Status {
         let report = self.report();
         let (phase, has_quorum) = match self.raft() {
-            Err(_) => (Phase::Recovering { waiting_for: self.roll.waiting_for() }, false),
+            Err(_) => (self.roll.phase(), false),
             Ok(_) if !self.is_caught_up() => (Phase::CatchingUp, false),
             Ok(raft) if raft.is_leader() => {
                 let acknowledged = raft.metrics().borrow_watched().last_quorum_acked;
@@ -106,9 +142,12 @@ impl Member {
             stored_bytes: self.files.stored_bytes(),
             free_bytes: self.disk.free_bytes(),
             takes_commands: report.takes_commands,
+            reads: self.disk.is_reading() && !self.state.is_stuck(),
             cut_off: self.fitness.cut_off.load(Relaxed),
             repaired_reads,
             failed_reads,
+            history: report.history,
+            clock: alibi_net::clock::wall(),
         }
     }
 }

@@ -14,6 +14,7 @@ use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
+use crate::history::Within;
 use crate::recovery::Roll;
 use crate::store::blocks::{self, CHUNK, Extent, Piece};
 use crate::store::disk::{self, Disk};
@@ -39,7 +40,7 @@ pub(crate) struct Fetch {
 }
 
 impl Call for Fetch {
-    const NAME: &'static str = "replica.fetch";
+    const NAME: &'static str = "replica.fetch.2";
     const MAX_REPLY: usize = 2 * CHUNK as usize;
     type Reply = Result<Piece, String>;
 }
@@ -62,7 +63,8 @@ impl Fetch {
 pub(crate) fn donor(node: Node, roll: Arc<Roll>) -> Donor {
     let runtime = tokio::runtime::Handle::current();
     Box::new(move |name, blocks| {
-        let (node, others, fetch) = (node.clone(), roll.others(), Fetch { name: name.into(), blocks, repair: false });
+        let fetch = Within(roll.history()?, Fetch { name: name.into(), blocks, repair: false });
+        let (node, others) = (node.clone(), roll.others());
         let (found, piece) = mpsc::channel();
         runtime.spawn(async move {
             let ask = async |peer| node.call(peer, &fetch, REPAIR_TIMEOUT).await.ok()?.ok();
@@ -77,23 +79,22 @@ pub(crate) fn donor(node: Node, roll: Arc<Roll>) -> Donor {
     })
 }
 
-/// A copy of one peer's files onto a disk.
+/// A copy of one peer's save onto a disk.
 pub(crate) struct Copy<'a> {
     pub node: &'a Node,
     pub from: Peer,
     pub disk: &'a Arc<Disk>,
+    pub save: &'a Manifest,
 }
 
 impl Copy<'_> {
-    /// Makes the files of `wanted` durable here. Those of `held`, an earlier save, are not looked at again.
-    pub async fn files(&self, held: &Manifest, wanted: &Manifest) -> io::Result<()> {
-        let term = |save: &Manifest| save.applied.map_or(0, |id| id.leader_id.term);
-        // A disk from before a restore may hold what the group has since written differently.
-        let same_history = term(wanted) < term(held) + crate::backup::LEAP;
+    /// Makes the save's files durable here. Those of `held`, an earlier save of its history, are not looked at again.
+    pub async fn files(&self, held: &Manifest) -> io::Result<()> {
+        let wanted = self.save;
         if let Some(name) = wanted.files.keys().find(|name| !blocks::is_name(name)) {
             return Err(io::Error::other(format!("{name:?} cannot name a file")));
         }
-        let start = |name| held.files.get(name).filter(|_| same_history).map_or(0, |held| held.len);
+        let start = |name| held.files.get(name).map_or(0, |held| held.len);
         let ends = wanted.files.iter().map(|(name, &extent)| End { name, extent, start: start(name) });
         let ends: Vec<_> = ends.filter(|end| end.start < end.extent.len).collect();
         // The disk may hold sound blocks of some other history.
@@ -107,10 +108,21 @@ impl Copy<'_> {
         blocking(move || paths.try_for_each(|path| disk::sync(&path))).await
     }
 
-    /// Whether each file that both saves have has only grown since `held`.
-    pub async fn extends(&self, held: &Manifest, wanted: &Manifest) -> io::Result<bool> {
-        for (name, old) in &held.files {
-            let Some(new) = wanted.files.get(name).filter(|new| *new != old && old.len > 0) else { continue };
+    /// Whether each file of `held` has only grown since, or is known to have been removed by the machine.
+    pub async fn extends(&self, held: &Manifest) -> io::Result<bool> {
+        let wanted = self.save;
+        for (name, old) in held.files.iter().filter(|(_, old)| old.len > 0) {
+            let Some(new) = wanted.files.get(name) else {
+                // After a restore, a file of that name may have held something else.
+                let is_it = |last: &Extent| last == old || last.len > old.len && held.history == wanted.history;
+                if wanted.removed.get(name).is_some_and(is_it) {
+                    continue;
+                }
+                return Ok(false);
+            };
+            if new == old {
+                continue;
+            }
             if new.len <= old.len {
                 return Ok(false);
             }
@@ -125,7 +137,7 @@ impl Copy<'_> {
     }
 
     async fn fetch(&self, name: &str, blocks: Range<u64>) -> io::Result<Piece> {
-        let fetch = Fetch { name: name.into(), blocks, repair: true };
+        let fetch = Within(self.save.history, Fetch { name: name.into(), blocks, repair: true });
         self.node.call(self.from, &fetch, COPY_TIMEOUT).await.map_err(io::Error::other)?.map_err(io::Error::other)
     }
 

@@ -1,17 +1,19 @@
 //! What a replica does unasked: recover, catch up, save, purge and scrub.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
 use std::time::{Duration, Instant};
 
 use openraft::async_runtime::watch::WatchReceiver;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
-use crate::blocking;
 use crate::leadership::Leadership;
 use crate::member::Member;
 use crate::raft::{self, Raft};
 use crate::store::blocks;
+use crate::{History, blocking};
 
 const TICK: Duration = Duration::from_millis(100);
 /// After this long with no leader, a replica asks around: the group may have changed without it.
@@ -24,33 +26,54 @@ const KEEP_MOST_SAVES: usize = 16;
 const PURGE_EVERY: Duration = Duration::from_millis(500);
 /// The scrubber reads a chunk of about 1 MiB this often.
 const SCRUB_STEP: Duration = Duration::from_millis(50);
+/// The longest rest on a disk that fails reads, which goes on counting as failing only while they are tried.
+const SCRUB_AGAIN: Duration = Duration::from_secs(10);
 
 impl Member {
     /// Runs until it is dropped.
     pub async fn run(&self) {
-        tokio::join!(self.take_part(), self.publish_metrics());
-    }
-
-    async fn take_part(&self) {
-        let raft = match self.recover().await {
-            Ok(raft) => raft,
-            Err(error) => return tracing::error!(%error, "the replica cannot start"),
+        let take_part = async {
+            let Err(error) = self.take_part().await;
+            tracing::error!(%error, "the replica cannot go on");
         };
-        tokio::join!(
-            self.publish_leadership(raft),
-            self.tick(raft),
-            self.catch_up(),
-            self.ask_when_lonely(raft),
-            self.hand_over_when_unfit(raft),
-            self.scrub(),
-        );
+        tokio::join!(take_part, self.publish_metrics());
     }
 
-    async fn publish_leadership(&self, raft: &Raft) {
+    async fn take_part(&self) -> io::Result<Infallible> {
+        let mut history = self.recover().await?;
+        loop {
+            let raft = &self.start_raft(history).await?;
+            let work = async {
+                tokio::join!(
+                    self.publish_leadership(raft, history),
+                    self.tick(raft),
+                    self.catch_up(),
+                    self.hand_over_when_unfit(raft),
+                    self.scrub(),
+                )
+            };
+            let later_save = tokio::select! {
+                _ = work => None,
+                () = self.ask_when_lonely(history) => None,
+                found = self.way_past(history) => Some(found),
+            };
+            self.stop_raft().await?;
+            match later_save {
+                Some((from, save)) => {
+                    if let Err(error) = self.skip_to(from, save).await {
+                        tracing::warn!(%error, "the copy failed, and will be tried again");
+                    }
+                }
+                None => history = self.recover().await?,
+            }
+        }
+    }
+
+    async fn publish_leadership(&self, raft: &Raft, history: History) {
         let mut metrics = raft.server_metrics();
         loop {
             let now = metrics.borrow_watched().clone();
-            self.roll.learn(&now.committed_membership_config, &now.membership_config);
+            self.roll.learn(history, &now.committed_membership_config, &now.membership_config);
             let current = Leadership {
                 term: now.vote.leader_id.term,
                 leader: now.current_leader.and_then(|key| self.roll.member(&key)),
@@ -116,18 +139,23 @@ impl Member {
         newest.filter(|&index| Some(index) > suffix.base().map(|id| id.index))
     }
 
-    async fn catch_up(&self) {
-        let mut leadership = self.leadership.subscribe();
-        while self.barrier().await.is_err() {
-            let _ = timeout(TICK, leadership.changed()).await;
-        }
-    }
-
-    async fn ask_when_lonely(&self, raft: &Raft) {
+    /// Returns once most of the group is found to be on another history.
+    async fn ask_when_lonely(&self, history: History) {
         loop {
             sleep(LONELY / 2).await;
-            let is_lonely = !raft.is_leader() && self.heard.lock().elapsed() > LONELY;
-            if is_lonely && let Ok(survey) = timeout(LONELY, self.roll.survey(&self.node)).await {
+            let leads = self.raft().is_ok_and(|raft| raft.is_leader());
+            if self.heard.lock().elapsed() <= LONELY || leads && self.status().has_quorum {
+                continue;
+            }
+            let (voters, reports) = self.ask_voters().await;
+            let elsewhere = reports.iter().filter(|(report, _)| report.history.is_some_and(|other| other != history));
+            if 2 * elsewhere.count() > voters {
+                return;
+            }
+            if !leads
+                && let Ok(survey) = timeout(LONELY, self.roll.survey(&self.node)).await
+                && survey.history == history
+            {
                 self.lower_floor(&survey);
             }
         }
@@ -147,7 +175,8 @@ impl Member {
             for (name, extent) in files {
                 self.scrub_file(name, extent.len).await;
             }
-            sleep(self.tuning.scrub_pause).await;
+            let longest = if self.disk.is_reading() { Duration::MAX } else { SCRUB_AGAIN };
+            sleep(self.tuning.scrub_pause.min(longest)).await;
         }
     }
 
@@ -156,7 +185,7 @@ impl Member {
             let pause = SCRUB_STEP.mul_f64((chunk.end - chunk.start) as f64 / blocks::CHUNK as f64);
             let (files, name) = (self.files.clone(), name.to_owned());
             match blocking(move || files.piece(&name, chunk, true)).await {
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => return,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return,
                 Err(error) => tracing::error!(%error, "the scrubber cannot repair a file"),
                 Ok(_) => {}
             }

@@ -283,7 +283,8 @@ impl Server {
             self.reads.confirm(&self.replica, Instant::now()).await?;
         }
         let history = self.replica.local(|state| state.history.clone())?;
-        let read = tokio::task::spawn_blocking(move || read(&history)).await.map_err(io::Error::other).flatten();
+        let read = self.replica.unless_reads_hang(tokio::task::spawn_blocking(move || read(&history))).await?;
+        let read = read.map_err(io::Error::other).flatten();
         read.inspect_err(|error| tracing::warn!(%error, "cannot read old snapshots")).or(Err(Unavailable::CatchingUp))
     }
 }

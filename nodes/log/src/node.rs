@@ -12,6 +12,7 @@ use alibi_rpc::{Call, Node};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, FindPrunable, GetStatus, Latest, Losses, Read, Retain, Submit, Trial};
@@ -24,6 +25,8 @@ use crate::{Status, keeping, upkeep};
 
 /// How long `--create` waits to find itself in the roster.
 const CREATE_TIME: Duration = Duration::from_secs(30);
+/// How long a replica waits for the directory before it answers the operator without it.
+const SILENT_FOR: Duration = Duration::from_millis(300);
 const ROSTER_POLL: Duration = Duration::from_millis(20);
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for a usual batch at full speed.
@@ -99,7 +102,7 @@ impl Enrolment {
 
 impl Server {
     pub async fn create(home: &Home) -> anyhow::Result<()> {
-        let enrolment = tokio::time::timeout(CREATE_TIME, Enrolment::wait(home)).await;
+        let enrolment = timeout(CREATE_TIME, Enrolment::wait(home)).await;
         let enrolment = enrolment.context("the directory is down, or has not enrolled this key as a log replica")??;
         Ok(alibi_replica::create(&home.data(), &enrolment.members)?)
     }
@@ -109,10 +112,17 @@ impl Server {
         if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
             return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
         }
-        let Enrolment { network, directory, shard, own, members } = Enrolment::wait(home).await?;
-        let node = Node::bind(&home.identity()?, own.address)?;
-        node.ready_when(|| false);
-        let operator = *network.operator_keys.last().ok_or(BadInput::new("network.toml lists no operator key"))?;
+        let operator =
+            Network::of(home)?.operator_keys.pop().ok_or(BadInput::new("network.toml lists no operator key"))?;
+        let (mut enrolment, mut early) = (std::pin::pin!(Enrolment::wait(home)), None);
+        let Enrolment { network, directory, shard, own, members } = match timeout(SILENT_FOR, &mut enrolment).await {
+            Ok(enrolment) => enrolment?,
+            Err(_) => {
+                early = answer_early(home, operator);
+                enrolment.await?
+            }
+        };
+        let node = early.filter(|node| node.peer() == own).map_or_else(|| bind(home, own), Ok)?;
         let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
@@ -136,6 +146,20 @@ impl Drop for Server {
     fn drop(&mut self) {
         self.node.close();
     }
+}
+
+fn bind(home: &Home, own: Peer) -> anyhow::Result<Node> {
+    let node = Node::bind(&home.identity()?, own.address)?;
+    node.ready_when(|| false);
+    Ok(node)
+}
+
+/// A restore is run just when the directory is down, and must hear of a sound disk. That has this replica's address.
+fn answer_early(home: &Home, operator: PublicKey) -> Option<Node> {
+    let (disk, key) = (alibi_replica::examine(&home.data()).ok()?, home.identity().ok()?.public());
+    let node = bind(home, *disk.members.iter().find(|peer| peer.key == key)?).ok()?;
+    alibi_replica::answer_while_waiting(&node, disk, operator);
+    Some(node)
 }
 
 fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {

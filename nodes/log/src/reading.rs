@@ -9,7 +9,7 @@ use alibi_records::Network;
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{Checkpoint, Permit};
 use alibi_records::roster::Role;
-use alibi_replica::{Replica, Unavailable};
+use alibi_replica::{History, Replica, Unavailable};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -29,7 +29,8 @@ pub struct Reading {
     pub directory: Follower,
     pub replica: Replica<Log>,
     pub calendar: Calendar,
-    dictionaries: Arc<Dictionaries>,
+    /// With the history that they were read from.
+    dictionaries: Mutex<(Option<History>, Arc<Dictionaries>)>,
     turns: Arc<Semaphore>,
     shares: Mutex<HashMap<PublicKey, Weak<Semaphore>>>,
 }
@@ -43,7 +44,7 @@ impl Reading {
         replica: Replica<Log>,
         calendar: Calendar,
     ) -> Self {
-        let (dictionaries, turns) = (Arc::default(), Arc::new(Semaphore::new(READS_AT_ONCE)));
+        let (dictionaries, turns) = (Mutex::default(), Arc::new(Semaphore::new(READS_AT_ONCE)));
         Self {
             shard,
             network,
@@ -112,21 +113,34 @@ impl Reading {
         })
     }
 
+    fn dictionaries(&self) -> Arc<Dictionaries> {
+        let (history, mut cached) = (self.replica.history(), self.dictionaries.lock());
+        if cached.0 != history {
+            *cached = (history, Arc::default());
+        }
+        cached.1.clone()
+    }
+
     /// Works, off the async threads, on a view that has at least `size` leaves.
     async fn with_view<T: Send + 'static>(
         &self,
         size: u64,
         work: impl FnOnce(&mut View) -> Result<T, ReadError> + Send + 'static,
     ) -> Reply<T> {
-        let turn = self.turns.clone().acquire_owned().await;
-        let view = |log: &Log| (log.head().size >= size).then(|| log.view(self.dictionaries.clone()));
+        let turn = self.replica.unless_reads_hang(self.turns.clone().acquire_owned()).await?;
+        let view = |log: &Log| (log.head().size >= size).then(|| log.view(self.dictionaries()));
         let view = match self.replica.local(view)? {
             Some(view) => Some(view),
             None => self.replica.read(view).await?,
         };
         let Some(mut view) = view else { return Ok(Err(Refusal::OutOfRange)) };
         let work = move || (work(&mut view), turn).0;
-        match tokio::task::spawn_blocking(work).await.map_err(|_| Unavailable::CatchingUp)? {
+        match self
+            .replica
+            .unless_reads_hang(tokio::task::spawn_blocking(work))
+            .await?
+            .map_err(|_| Unavailable::CatchingUp)?
+        {
             Ok(done) => Ok(Ok(done)),
             Err(ReadError::OutOfRange) => Ok(Err(Refusal::OutOfRange)),
             Err(ReadError::Pruned(segment)) => {

@@ -64,7 +64,9 @@ impl Session {
         answers.sort_by_key(|(peer, _)| peer.address);
         let up = || answers.iter().filter_map(|(peer, answer)| Some((*peer, answer.as_ref().ok()?)));
         let leader = up().find(|(_, own)| own.phase == Phase::Leading && own.has_quorum).map(|(peer, _)| peer);
-        let newest = up().map(|(_, own)| own.applied).max().unwrap_or(0);
+        let led = up().find(|(peer, _)| Some(*peer) == leader).and_then(|(_, own)| own.history);
+        let newest =
+            up().filter(|(_, own)| led.is_none() || own.history == led).map(|(_, own)| own.applied).max().unwrap_or(0);
         let replicas = join_all(answers.iter().map(|(peer, answer)| self.replica_state(*peer, answer, newest))).await;
         let receipts = match leader.filter(|_| group.shard.is_some()) {
             Some(leader) => self.receipts(leader).await,
@@ -101,7 +103,9 @@ impl Session {
             let full = (Cause::DiskFull, "DISK FULL OR FAILING".to_owned());
             let cut_off =
                 (Cause::CutOffFromDirectory, "cut off from the directory, so it leaves the lead to others".to_owned());
-            faults.extend((!own.takes_commands).then_some(full).into_iter().chain(own.cut_off.then_some(cut_off)));
+            faults.extend(
+                (!own.takes_commands || !own.reads).then_some(full).into_iter().chain(own.cut_off.then_some(cut_off)),
+            );
         }
         let figures = answer.as_ref().ok().map(|own| Figures {
             term: own.term,
@@ -139,6 +143,11 @@ fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) 
         Phase::Following if own.voters.contains(&peer) => ("following", None),
         Phase::Following => ("following, with no vote yet", Some(Cause::ReplicaStarting)),
         Phase::CatchingUp => ("catching up", Some(Cause::ReplicaStarting)),
+        Phase::Waiting => ("waiting for the directory", Some(Cause::ReplicaStarting)),
+        Phase::Divided => (
+            "waiting, since most of the group's disks are empty or of different restores: restore the group",
+            Some(Cause::ReplicaStarting),
+        ),
         Phase::Recovering { waiting_for } => {
             let peers: Vec<String> = waiting_for.iter().map(|peer| peer.address.to_string()).collect();
             return (

@@ -10,14 +10,22 @@ use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+
+use super::watchdog::Watchdog;
+use crate::Unavailable;
 
 /// Commands are refused with less room than this, which is kept for saves, elections and what is in flight.
 const RESERVE_BYTES: u64 = 256 << 20;
 const UNCACHE_STEP: u64 = 256 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a disk counts as failing after it has not given back what was just written.
+const UNREADABLE_FOR: Duration = Duration::from_secs(30);
+const HANG_POLL: Duration = Duration::from_millis(200);
+/// Where a replica's data gathers while it is being set aside.
+const GOING_ASIDE: &str = "aside";
 /// Names a file that holds the fault to act out, if any.
 const FAULTS_VARIABLE: &str = "ALIBI_DISK_FAULTS";
 
@@ -25,6 +33,9 @@ pub struct Disk {
     folder: PathBuf,
     patient: AtomicBool,
     failing_writes: AtomicUsize,
+    writes: Watchdog,
+    reads: Watchdog,
+    unreadable_at: Mutex<Option<Instant>>,
     free_bytes: AtomicU64,
     fault_file: Option<PathBuf>,
     fault: Mutex<Option<Fault>>,
@@ -47,17 +58,49 @@ impl Disk {
             folder: folder.into(),
             patient: false.into(),
             failing_writes: 0.into(),
+            writes: Watchdog::default(),
+            reads: Watchdog::default(),
+            unreadable_at: None.into(),
             free_bytes: 0.into(),
             fault_file: std::env::var_os(FAULTS_VARIABLE).map(PathBuf::from),
             fault: None.into(),
         };
-        for inner in [disk.files(), disk.wal()] {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(inner)?;
-        }
-        sync(folder)?;
+        disk.make_folders()?;
         sync(&folder.join(".."))?;
         disk.measure();
         Ok(disk)
+    }
+
+    fn make_folders(&self) -> io::Result<()> {
+        for inner in [self.files(), self.wal()] {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(inner)?;
+        }
+        sync(&self.folder)
+    }
+
+    /// Leaves the disk empty, with all that it held in a new folder, which a restore can take. Returns that.
+    pub fn set_aside(&self) -> io::Result<PathBuf> {
+        let free = (1..).map(|n| self.folder.join(format!("{GOING_ASIDE}-{n}"))).find(|path| !path.exists());
+        let (going, gone) = (self.folder.join(GOING_ASIDE), free.expect("there is no end to the names"));
+        self.persist(|| {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&going)?;
+            sync(&self.folder)?;
+            for part in [self.manifest(), self.wal(), self.files()] {
+                let moved = going.join(part.file_name().unwrap_or_default());
+                if part.exists() && !moved.exists() {
+                    fs::rename(part, moved)?;
+                }
+            }
+            sync(&going)?;
+            self.make_folders()
+        })?;
+        self.persist(|| if going.exists() { fs::rename(&going, &gone) } else { Ok(()) }.and(sync(&self.folder)))?;
+        Ok(gone)
+    }
+
+    /// For a start, since a crash may have cut that short.
+    pub fn finish_setting_aside(&self) -> io::Result<()> {
+        if self.folder.join(GOING_ASIDE).exists() { self.set_aside().map(drop) } else { Ok(()) }
     }
 
     pub fn manifest(&self) -> PathBuf {
@@ -103,7 +146,39 @@ impl Disk {
     }
 
     pub fn takes_commands(&self) -> bool {
-        self.free_bytes() >= RESERVE_BYTES && self.failing_writes.load(Relaxed) == 0
+        self.free_bytes() >= RESERVE_BYTES && self.is_writing()
+    }
+
+    /// Whether no write is failing or hung.
+    pub fn is_writing(&self) -> bool {
+        self.failing_writes.load(Relaxed) == 0 && !self.writes.is_hung()
+    }
+
+    /// Whether no read is hung, and no repair has lately failed to read back.
+    pub fn is_reading(&self) -> bool {
+        !self.reads.is_hung() && self.unreadable_at.lock().is_none_or(|at| at.elapsed() >= UNREADABLE_FOR)
+    }
+
+    pub fn watch_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        self.reads.watch(read)
+    }
+
+    pub fn note_unreadable(&self) {
+        *self.unreadable_at.lock() = Some(Instant::now());
+    }
+
+    /// Gives up on work that reads the disk, once a read hangs.
+    pub async fn unless_reads_hang<T>(&self, work: impl Future<Output = T>) -> Result<T, Unavailable> {
+        let hang = async {
+            while !self.reads.is_hung() {
+                tokio::time::sleep(HANG_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = hang => Err(Unavailable::DiskFull),
+            done = work => Ok(done),
+        }
     }
 
     /// Durably puts bytes at an offset of a file, making it if need be.
@@ -145,7 +220,7 @@ impl Disk {
 
     fn attempt(&self, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let fault = *self.fault.lock();
-        match fault {
+        self.writes.watch(|| match fault {
             None => write(),
             Some(Fault::Full) => Err(rustix::io::Errno::NOSPC.into()),
             Some(Fault::FailBefore) => Err(rustix::io::Errno::IO.into()),
@@ -154,7 +229,7 @@ impl Disk {
                 std::thread::sleep(delay);
                 write()
             }
-        }
+        })
     }
 }
 

@@ -16,6 +16,9 @@ use super::blocks::{self, Extent, Piece};
 use super::disk::Disk;
 use super::manifest::Manifest;
 
+/// By the names of their files.
+pub(crate) type Extents = BTreeMap<String, Extent>;
+
 /// Gets some blocks of a file from another replica.
 pub(crate) type Donor = Box<dyn Fn(&str, Range<u64>) -> Option<Piece> + Send + Sync>;
 
@@ -29,6 +32,7 @@ struct Folder {
     disk: Arc<Disk>,
     donor: Donor,
     table: RwLock<BTreeMap<String, OpenFile>>,
+    removed: RwLock<Extents>,
     repaired_reads: AtomicU64,
     failed_reads: AtomicU64,
 }
@@ -43,7 +47,8 @@ struct OpenFile {
 
 /// The files at one moment, with what must be written to make that moment durable.
 pub(crate) struct Capture {
-    extents: BTreeMap<String, Extent>,
+    extents: Extents,
+    removed: Extents,
     unwritten: Vec<(String, u64, Vec<Bytes>)>,
 }
 
@@ -105,18 +110,20 @@ impl Files {
 
     /// Removes a file at once for readers, and from the disk by a save that follows at once.
     pub fn remove(&self, name: &str) {
-        self.0.table.write().remove(name);
+        let file = self.0.table.write().remove_entry(name);
+        self.0.removed.write().extend(file.map(|(name, file)| (name, file.extent)));
     }
 
     pub(crate) fn new(disk: Arc<Disk>, donor: Donor) -> Self {
-        let (table, repaired_reads, failed_reads) = Default::default();
-        Self(Arc::new(Folder { disk, donor, table, repaired_reads, failed_reads }))
+        let (table, removed, repaired_reads, failed_reads) = Default::default();
+        Self(Arc::new(Folder { disk, donor, table, removed, repaired_reads, failed_reads }))
     }
 
     /// Shows the files as they were at a save.
     pub(crate) fn reset(&self, save: &Manifest) {
         *self.0.table.write() =
             save.files.iter().map(|(name, &extent)| (name.clone(), OpenFile::saved(extent))).collect();
+        *self.0.removed.write() = save.removed.clone();
     }
 
     /// Whether the next save would free a file.
@@ -131,12 +138,14 @@ impl Files {
         let parts = |file: &OpenFile| file.unwritten.values().cloned().collect();
         Capture {
             extents: table.iter().map(|(name, file)| (name.clone(), file.extent)).collect(),
+            removed: self.0.removed.read().clone(),
             unwritten: grown.map(|(name, file)| (name.clone(), file.on_disk, parts(file))).collect(),
         }
     }
 
-    /// Makes a capture durable, and returns its extents. No reset or other flush may come between the two.
-    pub(crate) fn flush(&self, capture: Capture) -> io::Result<BTreeMap<String, Extent>> {
+    /// Makes a capture durable, and returns the extents of its files and of those removed. No reset or other flush may
+    /// come between the two.
+    pub(crate) fn flush(&self, capture: Capture) -> io::Result<(Extents, Extents)> {
         for (name, offset, parts) in capture.unwritten {
             self.0.disk.write_parts_at(&self.0.disk.files().join(&name), offset, &parts)?;
             if let Some(file) = self.0.table.write().get_mut(&name) {
@@ -144,15 +153,18 @@ impl Files {
                 file.unwritten = file.unwritten.split_off(&(file.on_disk + 1));
             }
         }
-        Ok(capture.extents)
+        Ok((capture.extents, capture.removed))
     }
 
     /// The whole blocks that cover a range that is not empty, and their offset.
     pub(crate) fn piece(&self, name: &str, range: Range<u64>, repair: bool) -> io::Result<(u64, Piece)> {
         let (mut extent, mut blocks, mut piece) = self.check(name, range.clone())?;
         if piece.is_none() && repair {
-            self.repair(name, extent, blocks);
+            let repaired = self.repair(name, extent, blocks);
             (extent, blocks, piece) = self.check(name, range)?;
+            if repaired.is_some() && piece.is_none() {
+                self.0.disk.note_unreadable();
+            }
             if piece.is_some() { &self.0.repaired_reads } else { &self.0.failed_reads }.fetch_add(1, Relaxed);
         }
         let damaged = || format!("bytes {blocks:?} of the {} in file {name} are damaged", extent.len);
@@ -183,7 +195,8 @@ impl Files {
         stored.resize(on_disk, 0);
         file.copy_unwritten(place.start + on_disk as u64..place.end, &mut stored);
         drop(table);
-        let read = blocks::read_stored(&self.0.disk.files().join(name), place.start, &mut stored[..on_disk]);
+        let path = self.0.disk.files().join(name);
+        let read = self.0.disk.watch_read(|| blocks::read_stored(&path, place.start, &mut stored[..on_disk]));
         Ok((extent, blocks, read.and_then(|()| extent.decode(&stored))))
     }
 

@@ -1,17 +1,20 @@
 //! A save: the machine's blob, and how far its files went, at one point of the log. It is also Raft's snapshot.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
+use alibi_base::codec;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::Extent;
 use super::disk::Disk;
+use super::files::Extents;
 use super::record;
-use crate::raft::{LogId, Members};
+use crate::History;
+use crate::raft::{self, LogId, Members};
 
+/// Version 1 lacks the history and the removed files.
+const VERSION: u32 = 2;
 /// The most bytes that a manifest may take on the wire.
 pub const MAX_MANIFEST: usize = 512 << 20;
 
@@ -21,22 +24,38 @@ pub struct Manifest {
     pub applied: Option<LogId>,
     pub members: Members,
     pub blob: Option<Bytes>,
-    pub files: BTreeMap<String, Extent>,
+    pub files: Extents,
+    pub history: History,
+    /// How the files that the machine has removed ended. A backup drops no others.
+    pub removed: Extents,
 }
 
 impl Manifest {
     /// `None` if the file is missing or damaged.
     pub fn read(path: &Path) -> io::Result<Option<Self>> {
-        match record::read(path) {
+        let decode = |version, bytes: &[u8]| match version {
+            1 => codec::decode(bytes).map(|(applied, members, blob, files): (Option<LogId>, _, _, _)| {
+                let history = History::of_term(applied.map_or(0, raft::term_of));
+                Self { applied, members, blob, files, history, removed: Extents::new() }
+            }),
+            _ => codec::decode(bytes),
+        };
+        match record::read_up_to(VERSION, path, decode) {
             Ok((mut records, _)) => Ok(records.pop()),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
     }
 
+    /// `None` for an empty disk.
+    pub fn history(&self) -> Option<History> {
+        self.applied.map(|_| self.history)
+    }
+
     /// Replaces the last save. The files' bytes must be durable already.
     pub fn write(&self, disk: &Disk) -> io::Result<()> {
-        let mut bytes = record::header();
+        let mut bytes = Vec::new();
+        record::put(&mut bytes, &VERSION);
         record::put(&mut bytes, self);
         disk.persist(|| alibi_base::files::write_durably(&disk.manifest(), &bytes))
     }

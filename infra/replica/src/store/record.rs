@@ -3,9 +3,10 @@
 //! A file's first record is its format version, so that damage to it is not mistaken for another version.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use alibi_base::codec;
+use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -30,16 +31,51 @@ pub fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
 
 /// A file's records up to the first torn or damaged one, and whether that was all of the file.
 pub fn read<T: DeserializeOwned>(path: &Path) -> io::Result<(Vec<T>, bool)> {
+    read_up_to(VERSION, path, |_, bytes| codec::decode(bytes))
+}
+
+/// The same for a file that may be of any version up to `newest`, which `decode` is told.
+pub fn read_up_to<T>(
+    newest: u32,
+    path: &Path,
+    decode: impl Fn(u32, &[u8]) -> Result<T, codec::Malformed>,
+) -> io::Result<(Vec<T>, bool)> {
     let unreadable = |why: String| io::Error::new(io::ErrorKind::InvalidData, format!("{}: {why}", path.display()));
-    let bytes = std::fs::read(path)?;
+    let bytes = std::fs::read(path).map_err(|cause| Unreadable::at(path, cause))?;
     let mut rest = &bytes[..];
     let Some(version) = take(&mut rest) else { return Ok((Vec::new(), false)) };
-    match codec::decode::<u32>(version).map_err(|why| unreadable(why.to_string()))? {
-        VERSION => {}
-        other => return Err(unreadable(format!("format version {other}, but this program reads version {VERSION}"))),
+    let version: u32 = codec::decode(version).map_err(|why| unreadable(why.to_string()))?;
+    if !(1..=newest).contains(&version) {
+        return Err(unreadable(format!("format version {version}, but this program reads up to version {newest}")));
     }
-    let records: Result<_, _> = std::iter::from_fn(|| take(&mut rest)).map(codec::decode).collect();
+    let records: Result<_, _> = std::iter::from_fn(|| take(&mut rest)).map(|it| decode(version, it)).collect();
     Ok((records.map_err(|why| unreadable(why.to_string()))?, rest.is_empty()))
+}
+
+/// The system's error, with the file that it is about.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct Unreadable {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+impl Unreadable {
+    pub fn at(path: &Path, cause: io::Error) -> io::Error {
+        io::Error::new(cause.kind(), Self { path: path.into(), cause })
+    }
+}
+
+/// Passes over a bad sector, or a file system's own failed checksum, as over any other damage.
+pub fn forgive(error: io::Error) -> io::Result<()> {
+    let cause = error.get_ref().and_then(|it| it.downcast_ref::<Unreadable>()).map(|it| &it.cause);
+    match cause.and_then(Errno::from_io_error) {
+        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => {
+            tracing::warn!(%error, "a file cannot be read, so what it held is refilled from the other replicas");
+            Ok(())
+        }
+        _ => Err(error),
+    }
 }
 
 fn take<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {

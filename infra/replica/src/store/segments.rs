@@ -31,7 +31,8 @@ pub struct Segments {
 
 impl Segments {
     /// Replays every file. A torn or damaged record costs the rest of its file, which makes the disk an old one.
-    pub fn read(disk: Arc<Disk>) -> io::Result<(Self, Suffix)> {
+    /// So does a file that cannot be read, if `forgive` lets its error pass.
+    pub fn read(disk: Arc<Disk>, forgive: impl Fn(io::Error) -> io::Result<()>) -> io::Result<(Self, Suffix)> {
         let names = std::fs::read_dir(disk.wal())?.map(|file| Ok(file?.file_name())).collect::<io::Result<Vec<_>>>()?;
         let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect();
         numbers.sort_unstable();
@@ -39,8 +40,10 @@ impl Segments {
         let mut suffix = Suffix::default();
         for number in numbers {
             // A killed process leaves writes that were never synced, and from here on they count as durable.
-            disk::sync(&segments.path(number))?;
-            let (records, whole) = record::read(&segments.path(number))?;
+            let path = segments.path(number);
+            let synced = disk::sync(&path).map_err(|cause| record::Unreadable::at(&path, cause));
+            let read = record::read(&path).and_then(|read| synced.map(|()| read));
+            let (records, whole) = read.or_else(|error| forgive(error).map(|()| (Vec::new(), false)))?;
             if !whole {
                 tracing::warn!(segment = number, "the write-ahead log has a torn or damaged record");
             }

@@ -35,9 +35,13 @@ pub struct Wal {
 }
 
 impl Wal {
-    /// Opens the log that follows a save.
-    pub fn open(disk: Arc<Disk>, saved: Option<LogId>) -> io::Result<Self> {
-        let (segments, mut suffix) = Segments::read(disk)?;
+    /// Opens the log that follows a save. `forgive` says whether it may do without a file that cannot be read.
+    pub fn open(
+        disk: Arc<Disk>,
+        saved: Option<LogId>,
+        forgive: impl Fn(io::Error) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let (segments, mut suffix) = Segments::read(disk, forgive)?;
         suffix.purge(saved);
         let election_ends = Arc::new(Some(Instant::now()).into());
         let wal = Self { suffix: Arc::new(suffix.into()), jobs: segments.spawn()?, election_ends };
@@ -47,7 +51,7 @@ impl Wal {
 
     /// What [`Wal::open`] would hold, without writing anything.
     pub fn peek(disk: Arc<Disk>, saved: Option<LogId>) -> io::Result<Suffix> {
-        let (_, mut suffix) = Segments::read(disk)?;
+        let (_, mut suffix) = Segments::read(disk, Err)?;
         suffix.purge(saved);
         Ok(suffix)
     }
@@ -67,7 +71,14 @@ impl Wal {
         let _ = self.jobs.send(Job::Discard(saved.next_index()));
     }
 
-    /// Makes the log follow a snapshot, or nothing at all.
+    /// Forgets the vote and every entry.
+    pub fn clear(&self) {
+        let mut suffix = self.suffix();
+        *suffix = Suffix::default();
+        self.start_segment(&suffix);
+    }
+
+    /// Makes the log follow a snapshot.
     pub fn rebase(&self, base: Option<LogId>) {
         let mut suffix = self.suffix();
         let last = suffix.last();

@@ -2,6 +2,8 @@
 
 mod cluster;
 mod disks;
+mod failing;
+mod histories;
 mod history;
 mod measure;
 mod network;

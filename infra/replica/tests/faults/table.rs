@@ -39,6 +39,8 @@ pub struct Setup {
 pub enum Write {
     Append(Bytes),
     DropFile(u64),
+    /// Leaves a gap, and adds one row at this place.
+    SkipTo(u64),
 }
 
 impl Call for Write {
@@ -100,6 +102,10 @@ impl Machine for Table {
         let first = self.rows;
         match command {
             Write::DropFile(file) => self.files.remove(&file_name(file)),
+            Write::SkipTo(place) => {
+                self.files.append(&file_name(place / ROWS_PER_FILE), &row(0));
+                self.rows = place + 1;
+            }
             Write::Append(rows) => {
                 for row in rows.chunks(ROW_BYTES) {
                     self.files.append(&file_name(self.rows / ROWS_PER_FILE), row);

@@ -1,0 +1,108 @@
+//! Changing a group's members, as its leader.
+
+use std::time::Duration;
+
+use alibi_base::{Peer, PublicKey};
+use alibi_rpc::Call;
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::{ChangeMembers, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::Unavailable;
+use crate::member::Member;
+use crate::raft::{self, LogId};
+
+const FILLING_POLL: Duration = Duration::from_millis(50);
+/// How long the leader watches a joining node before it says that the node is not full yet.
+const FILLING_WAIT: Duration = Duration::from_secs(2);
+/// How long the replicas that are to carry the group have to show that they can write.
+const WRITING_WAIT: Duration = Duration::from_secs(5);
+
+/// Each is idempotent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Edit {
+    Add(Peer),
+    Remove(PublicKey),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub edit: Edit,
+    /// The entry that set the members. A late copy of this call names an old one, and so undoes no later change.
+    pub expected: Option<LogId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Changed {
+    Done,
+    StillFilling,
+    Refused(String),
+    /// Nothing was done, since this entry set the members.
+    Unexpected(Option<LogId>),
+}
+
+impl Call for Change {
+    const NAME: &'static str = "replica.change.2";
+    type Reply = Result<Changed, Unavailable>;
+}
+
+impl Member {
+    pub async fn change(&self, Change { edit, expected }: Change) -> Result<Changed, Unavailable> {
+        let (raft, _turn) = (self.raft()?, self.changing.lock().await);
+        let confirmed = self.read_index().await?;
+        let members = raft.metrics().borrow_watched().membership_config.clone();
+        if *members.log_id() != expected {
+            return Ok(Changed::Unexpected(*members.log_id()));
+        }
+        let voters: Vec<_> = raft::voters(&members).map(|voter| voter.key).collect();
+        let change = match edit {
+            Edit::Remove(old) if voters == [old] => {
+                return Ok(Changed::Refused("a group's last replica cannot be removed".into()));
+            }
+            Edit::Remove(old) if voters.contains(&old) => {
+                // A change to a group in which no majority can write could be neither finished nor undone.
+                let remaining: Vec<_> = voters.into_iter().filter(|voter| *voter != old).collect();
+                let entries = self.commit_blank().await?.index + 1;
+                if !self.is_held_by_most(&remaining, entries, WRITING_WAIT).await {
+                    let why = "too few of the remaining replicas are up and can write: mend or remove those first";
+                    return Ok(Changed::Refused(why.into()));
+                }
+                ChangeMembers::RemoveVoters([old].into())
+            }
+            Edit::Remove(old) => ChangeMembers::RemoveNodes([old].into()),
+            Edit::Add(new) => {
+                if let Some(other) =
+                    raft::nodes(&members).find(|peer| (peer.key == new.key) != (peer.address == new.address))
+                {
+                    let why =
+                        format!("the member at {} has that key or address already: remove it first", other.address);
+                    return Ok(Changed::Refused(why));
+                }
+                if members.get_node(&new.key).is_none() {
+                    raft.add_learner(new.key, new.address, false).await.map_err(|_| self.redirect())?;
+                }
+                if !self.is_held_by_most(&[new.key], confirmed, FILLING_WAIT).await {
+                    return Ok(Changed::StillFilling);
+                }
+                ChangeMembers::AddVoterIds([new.key].into())
+            }
+        };
+        raft.change_membership(change, false).await.map_err(|_| self.redirect())?;
+        Ok(Changed::Done)
+    }
+
+    /// Whether most of these nodes soon have so many entries on disk.
+    async fn is_held_by_most(&self, nodes: &[PublicKey], entries: u64, patience: Duration) -> bool {
+        let deadline = Instant::now() + patience;
+        while let (Ok(raft), true) = (self.raft(), Instant::now() < deadline) {
+            let matched = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+            let holds = |key: &&PublicKey| matched.get(key).is_some_and(|id| id.next_index() >= entries);
+            if 2 * nodes.iter().filter(holds).count() > nodes.len() {
+                return true;
+            }
+            tokio::time::sleep(FILLING_POLL).await;
+        }
+        false
+    }
+}

@@ -1,0 +1,70 @@
+//! Getting past a command that this replica cannot apply.
+//!
+//! The command may need a damaged block of a file that the others dropped when they applied it. No repair can come
+//! then, so the replica takes another's save from after the command. It keeps its vote and its log, and forgets nothing.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::Peer;
+use alibi_rpc::Call;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::blocking;
+use crate::history::{History, Within};
+use crate::member::Member;
+use crate::store::manifest::{MAX_MANIFEST, Manifest};
+use crate::transfer::Copy;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks for a replica's last save.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastSave;
+
+impl Call for LastSave {
+    const NAME: &'static str = "replica.last-save";
+    const MAX_REPLY: usize = MAX_MANIFEST;
+    type Reply = Arc<Manifest>;
+}
+
+impl Member {
+    /// Waits until the machine is stuck, and another replica has saved a later state.
+    pub async fn way_past(&self, history: History) -> (Peer, Arc<Manifest>) {
+        let ask = async |peer| Some((peer, self.node.call(peer, &Within(history, LastSave), ASK_TIMEOUT).await.ok()?));
+        loop {
+            sleep(LOOK_EVERY).await;
+            if self.state.is_stuck() {
+                let saves = join_all(self.roll.others().into_iter().map(ask)).await.into_iter().flatten();
+                let is_past = |(_, save): &(_, Arc<Manifest>)| save.applied > self.state.position();
+                if let Some(found) = saves.filter(is_past).max_by_key(|(_, save)| save.applied)
+                    && self.state.is_stuck()
+                {
+                    return found;
+                }
+            }
+        }
+    }
+
+    /// Raft must have stopped.
+    pub async fn skip_to(&self, from: Peer, save: Arc<Manifest>) -> io::Result<()> {
+        let receiving = self.state.receiving().await;
+        if save.applied <= self.state.position() {
+            return Ok(());
+        }
+        tracing::warn!(from = %from.address, "this replica cannot apply a command, so it copies a later save");
+        Copy { node: &self.node, from, disk: &self.disk, save: &save }.files(&self.state.saved()).await?;
+        let (state, wal) = (self.state.clone(), self.wal.clone());
+        blocking(move || {
+            state.adopt(save.clone())?;
+            wal.rebase(save.applied);
+            state.sweep(&receiving);
+            state.open()
+        })
+        .await
+    }
+}

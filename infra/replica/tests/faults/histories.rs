@@ -1,0 +1,106 @@
+//! No one disk replaces its group's history, and a backup drops nothing that the group has only lost.
+
+use std::fs;
+use std::path::Path;
+
+use alibi_replica::{AdminError, Phase, create, examine, restore};
+
+use crate::cluster::{Cluster, PATIENCE};
+use crate::disks::filled;
+use crate::history::History;
+use crate::table::{Count, Write};
+
+/// Far above any term that a test's group reaches.
+const HIGH: u64 = 1 << 40;
+
+impl Cluster {
+    /// Stops these replicas, and then starts each on a restored disk.
+    async fn put_on(&mut self, source: &Path, start: u64, hosts: &[usize]) {
+        hosts.iter().for_each(|&host| self.kill(host));
+        for &host in hosts {
+            fs::remove_dir_all(self.data(host)).unwrap();
+            restore(source, &self.data(host), &self.hints, start, &[(); 0]).await.unwrap();
+            self.start(host);
+        }
+    }
+
+    async fn rows(&self, host: usize) -> u64 {
+        self.settle([0, 1, 2]).await;
+        self.node.call(self.peers[host], &Count { confirmed: true }, PATIENCE).await.unwrap().unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_takes_effect_only_on_a_majority_whatever_its_term() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::default());
+    let backup = cluster.path("backup");
+    history.fill(&cluster.group(), 2, 1).await;
+    cluster.admin().backup(&backup).await.unwrap();
+    let load = history.load(&cluster);
+    history.fill(&cluster.group(), 3, 1).await;
+
+    // One restored disk meets a running group, and then one that starts with it.
+    cluster.put_on(&backup, HIGH, &[0]).await;
+    cluster.settle(0..3).await;
+    (1..3).for_each(|host| cluster.kill(host));
+    cluster.put_on(&backup, 2 * HIGH, &[0]).await;
+    (1..3).for_each(|host| cluster.start(host));
+    cluster.settle(0..3).await;
+    drop(load);
+    history.check(&cluster, 0..3).await;
+
+    // A majority takes the third along although it runs, even to a lower term. What that held is kept.
+    for (start, aside) in [(4 * HIGH, "aside-1"), (3 * HIGH, "aside-2")] {
+        let held = cluster.status(2).await.unwrap();
+        cluster.put_on(&backup, start, &[0, 1]).await;
+        cluster.wait_for(2, "taken along", |status| status.history != held.history).await;
+        assert!(cluster.rows(2).await < history.seen());
+        assert!(examine(&cluster.data(2).join(aside)).unwrap().entries >= held.applied);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_disk_among_empty_ones_is_no_group() {
+    let mut cluster = Cluster::new(3).await;
+    (0..3).for_each(|host| cluster.kill(host));
+    (0..2).for_each(|host| fs::remove_dir_all(cluster.data(host)).unwrap());
+    (0..3).for_each(|host| cluster.start(host));
+    for host in 0..3 {
+        cluster.wait_for(host, "waiting for a restore", |status| status.phase == Phase::Divided).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_from_when_the_group_had_one_replica_leads_no_group_of_its_own() {
+    let (mut cluster, history) = (Cluster::new(1).await, History::default());
+    cluster.hints = cluster.peers[..3].into();
+    for host in 1..3 {
+        cluster.start(host);
+        cluster.admin().add(cluster.peers[host], PATIENCE).await.unwrap();
+    }
+    history.fill(&cluster.group(), 3, 1).await;
+    (0..3).for_each(|host| cluster.kill(host));
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    create(&cluster.data(0), &cluster.peers[..1]).unwrap();
+    cluster.start(0);
+    let waits = |phase: &Phase| matches!(phase, Phase::Recovering { waiting_for } if waiting_for.len() == 2);
+    cluster.wait_for(0, "waiting for the others", |status| waits(&status.phase)).await;
+    (1..3).for_each(|host| cluster.start(host));
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_drops_a_file_that_the_machine_removed_and_none_that_a_restore_lost() {
+    let (mut cluster, _) = filled().await;
+    let (nightly, empty) = (cluster.path("nightly"), cluster.path("empty"));
+    cluster.admin().backup(&nightly).await.unwrap();
+    cluster.group().call(&Write::DropFile(0), PATIENCE).await.unwrap();
+    cluster.admin().backup(&nightly).await.unwrap();
+    assert!(!nightly.join("files/rows-0").exists());
+
+    create(&empty, &cluster.hints).unwrap();
+    cluster.put_on(&empty, HIGH, &[0, 1, 2]).await;
+    let refused = cluster.admin().backup(&nightly).await;
+    assert!(matches!(&refused, Err(AdminError::Refused(why)) if why.contains("only copy")), "{refused:?}");
+    assert!(nightly.join("files/rows-1").exists());
+}
