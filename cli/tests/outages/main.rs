@@ -1,5 +1,6 @@
 //! Links are cut and nodes die. Receipts must still be saved, and `alibi status` must name each cause.
 
+mod anchors;
 #[path = "../common/mod.rs"]
 mod common;
 mod switch;

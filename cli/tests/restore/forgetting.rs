@@ -12,18 +12,36 @@ const MAST: u16 = 7301;
 const WARSAW: &str = "52.2,21.0";
 /// Long enough for the way from Warsaw and back.
 const FROM_WARSAW_MS: u64 = 20;
+const SPIRE: u16 = 7302;
+const RENNES: &str = "48.1,-1.7";
+const FROM_RENNES_MS: u64 = 4;
 
 /// A network with a second landmark, in Warsaw, which is enrolled and not yet started.
 fn with_mast() -> (Network, Switch) {
     let (network, switch) = switch::start();
-    let more = format!("[[landmark]]\nname = \"mast\"\naddress = \"{}\"\nplace = \"{WARSAW}\"", network.address(MAST));
-    fs::write(network.path("more.toml"), more).unwrap();
-    network.run(&["admin", "add", "more.toml"]).ok();
+    network.add_landmark("mast", MAST, WARSAW);
     switch.delay(MAST, FROM_WARSAW_MS);
     (network, switch)
 }
 
+/// The same with a third in Rennes, so that two sites contradict the mast when it moves, and with all of them running.
+fn with_mast_and_spire() -> (Network, Switch) {
+    let (mut network, switch) = with_mast();
+    network.add_landmark("spire", SPIRE, RENNES);
+    switch.delay(SPIRE, FROM_RENNES_MS);
+    ["relay-7301", "relay-7302"].iter().for_each(|name| network.start_node(name));
+    network.await_status("3 landmarks");
+    (network, switch)
+}
+
 impl Network {
+    fn add_landmark(&self, name: &str, port: u16, place: &str) {
+        let more =
+            format!("[[landmark]]\nname = \"{name}\"\naddress = \"{}\"\nplace = \"{place}\"", self.address(port));
+        fs::write(self.path("more.toml"), more).unwrap();
+        self.run(&["admin", "add", "more.toml"]).ok();
+    }
+
     fn restart(&mut self, name: &str) {
         self.kill(name);
         self.start_node(name);
@@ -36,8 +54,11 @@ impl Network {
     /// The mast comes too near to Paris, and is suspended. Delay then hides where it is. The operator is away.
     fn move_the_mast(&mut self, switch: &Switch) {
         switch.delay(MAST, 0);
-        self.await_log("relay-7301", "too fast to be at its stated place");
+        self.await_log("relay-7301", "contradicted=3");
         switch.delay(MAST, FROM_WARSAW_MS);
+        // Its first witness was suspended with it until the second spoke. The anchors note a return within half a second.
+        eventually("a send", || Some(self.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
+        std::thread::sleep(Duration::from_secs(1));
     }
 
     #[track_caller]
@@ -66,9 +87,7 @@ impl Network {
 
 #[test]
 fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_disks_are_lost() {
-    let (mut network, switch) = with_mast();
-    network.start_node("relay-7301");
-    network.await_status("2 landmarks");
+    let (mut network, switch) = with_mast_and_spire();
     network.run(&["admin", "backup", "backup"]).ok();
     network.move_the_mast(&switch);
 
@@ -77,7 +96,7 @@ fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_dis
     network.await_return_without_the_mast();
 
     network.stop("directory");
-    ["relay-7300", "relay-7301", "endpoint-7400"].iter().for_each(|name| network.restart(name));
+    ["relay-7300", "relay-7301", "relay-7302", "endpoint-7400"].iter().for_each(|name| network.restart(name));
     network.restore(&["backup", "--group", "directory"]);
     network.await_return_without_the_mast();
 
@@ -90,7 +109,7 @@ fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_dis
     network.run(&["admin", "resurvey", "tower", PLACE]).ok();
     network.await_suspended(&["mast"]);
     network.run(&["admin", "resurvey", "mast", WARSAW]).ok();
-    network.await_status("2 landmarks");
+    network.await_status("3 landmarks");
 }
 
 #[test]
@@ -112,18 +131,17 @@ fn times_that_the_copy_lacks_still_show_a_later_move() {
 
 #[test]
 fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() {
-    let (mut network, switch) = with_mast();
-    network.start_node("relay-7301");
-    network.await_status("2 landmarks");
+    let (mut network, switch) = with_mast_and_spire();
     let replicas = network.keep_directory_disks();
     network.move_the_mast(&switch);
 
-    let others = ["relay-7300", "relay-7301", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
+    let others =
+        ["relay-7300", "relay-7301", "relay-7302", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
     others.iter().for_each(|name| network.kill(name));
     fs::remove_dir_all(network.home_of("relay-7301").join("data")).ok();
     network.roll_back(&replicas);
     others.iter().for_each(|name| network.start_node(name));
-    network.await_suspended(&["mast", "tower", "paris"]);
+    network.await_suspended(&["mast", "spire", "tower", "paris"]);
 }
 
 #[test]

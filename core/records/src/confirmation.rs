@@ -1,9 +1,11 @@
 //! Whether a landmark or endpoint is known, right now, to be where it was surveyed.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use alibi_base::Stamp;
+
+use crate::registration::Standing;
 
 /// Set by an anchor's survey, and obeyed by the threads that register it and carry its cells. Clones share it.
 ///
@@ -15,6 +17,9 @@ pub struct Confirmation(Arc<State>);
 struct State {
     until_raw_ns: AtomicU64,
     until_boot_ns: AtomicU64,
+    /// The flag spares each cell the lock.
+    doubted: AtomicBool,
+    doubt: Mutex<Option<Standing>>,
     listed: AtomicBool,
     rise_us: AtomicU32,
 }
@@ -27,8 +32,19 @@ impl Confirmation {
 
     /// It ends when either clock says so, since one can be slewed and the other stops in a suspend.
     pub fn is_confirmed(&self, now: Stamp) -> bool {
-        now.raw_ns < self.0.until_raw_ns.load(Ordering::Relaxed)
+        !self.0.doubted.load(Ordering::Relaxed)
+            && now.raw_ns < self.0.until_raw_ns.load(Ordering::Relaxed)
             && now.boot_ns < self.0.until_boot_ns.load(Ordering::Relaxed)
+    }
+
+    /// Evidence against the place outweighs any confirmation of it.
+    pub fn set_doubt(&self, doubt: Option<Standing>) {
+        self.0.doubted.store(doubt.is_some(), Ordering::Relaxed);
+        *self.0.doubt.lock().expect("nothing panics with this lock") = doubt;
+    }
+
+    pub(crate) fn doubt(&self) -> Option<Standing> {
+        *self.0.doubt.lock().expect("nothing panics with this lock")
     }
 
     pub fn set_rise_us(&self, rise_us: u32) {

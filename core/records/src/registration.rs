@@ -19,6 +19,7 @@ use crate::{Confirmation, Network, stored};
 /// The length of every request.
 pub const REQUEST_BYTES: usize = 400;
 const REGISTER_PURPOSE: &str = "alibi registration 1";
+const REGISTER_ANCHOR_PURPOSE: &str = "alibi anchor registration 1";
 const ENDORSE_PURPOSE: &str = "alibi relay endorsement 1";
 
 const FIRST_RETRY: Duration = Duration::from_millis(300);
@@ -71,20 +72,33 @@ pub struct Registration {
     pub descriptor: Descriptor,
     pub ticket: Ticket,
     signature: Signature,
+    /// Whether this run of the node checks its own place. Bare padding reads as false.
+    pub checks_place: bool,
 }
 
 impl Registration {
     pub fn new(identity: &Identity, descriptor: Descriptor, ticket: Ticket) -> Self {
-        let signature = identity.sign(REGISTER_PURPOSE, &codec::encode(&(&descriptor, ticket)));
-        Self { key: identity.public(), descriptor, ticket, signature }
+        Self::signed(identity, descriptor, ticket, false)
+    }
+
+    fn signed(identity: &Identity, descriptor: Descriptor, ticket: Ticket, checks_place: bool) -> Self {
+        let signature = identity.sign(Self::purpose(checks_place), &codec::encode(&(&descriptor, ticket)));
+        Self { key: identity.public(), descriptor, ticket, signature, checks_place }
+    }
+
+    fn purpose(checks_place: bool) -> &'static str {
+        if checks_place { REGISTER_ANCHOR_PURPOSE } else { REGISTER_PURPOSE }
     }
 
     /// Whether both the node and its operator signed.
     #[must_use]
     pub fn is_signed(&self) -> bool {
         let Endorsement { operator, signature } = &self.descriptor.endorsement;
-        self.key.verifies(REGISTER_PURPOSE, &codec::encode(&(&self.descriptor, self.ticket)), &self.signature)
-            && operator.verifies(ENDORSE_PURPOSE, &self.key.0, signature)
+        self.key.verifies(
+            Self::purpose(self.checks_place),
+            &codec::encode(&(&self.descriptor, self.ticket)),
+            &self.signature,
+        ) && operator.verifies(ENDORSE_PURPOSE, &self.key.0, signature)
     }
 }
 
@@ -156,6 +170,12 @@ pub enum Standing {
     Forgotten,
     /// A volunteer that is listed as a restored directory had it, and has not registered since.
     Unheard,
+    /// A landmark or endpoint that may have moved, though no answer came too soon.
+    Strayed,
+    /// A landmark whose run does not check its place. It starts to, and registers again.
+    Unchecked,
+    /// It was a landmark or endpoint, and its host is the cooperative's.
+    Revoked,
 }
 
 impl Standing {
@@ -182,6 +202,12 @@ impl std::fmt::Display for Standing {
                  its place and run `alibi admin resurvey`"
             }
             Self::Unheard => "listed as a volunteer relay, but not heard from since the directory was restored",
+            Self::Strayed => {
+                "suspended: it has started on another machine, or an anchor that found it farther away is gone; check \
+                 its place and run `alibi admin resurvey`"
+            }
+            Self::Unchecked => "not listed: it is enrolled as a landmark, and has yet to check its place",
+            Self::Revoked => "not listed: the network's operator revoked it, so stop it",
             Self::Banned => "not listed: the network's operator banned it",
             Self::Full => "not listed: too many relays are registered, in all or at this address",
             Self::Version(mismatch) => return write!(f, "not listed: the directory {mismatch}"),
@@ -214,6 +240,7 @@ pub struct Registrar {
 pub struct Hold {
     pub claimed: Point,
     pub run: CircuitKey,
+    pub port: u16,
     pub confirmation: Confirmation,
 }
 
@@ -241,7 +268,9 @@ impl Registrar {
     /// From now on it registers only while the returned confirmation is confirmed.
     pub fn hold(&mut self) -> Hold {
         let confirmation = self.confirmation.get_or_insert_default().clone();
-        Hold { claimed: self.descriptor.claimed, run: self.descriptor.circuit_key, confirmation }
+        self.due = Stamp::default();
+        let Descriptor { claimed, circuit_key: run, port, .. } = self.descriptor;
+        Hold { claimed, run, port, confirmation }
     }
 
     /// Sets the second address of its next registration.
@@ -265,7 +294,7 @@ impl Registrar {
     }
 
     pub fn standing(&self) -> Option<Standing> {
-        self.standing
+        self.confirmation.as_ref().and_then(Confirmation::doubt).or(self.standing)
     }
 
     /// The datagrams that are due. The first replica to answer gets the registration. If no standing comes of it, that
@@ -303,7 +332,8 @@ impl Registrar {
             Answer::Ticket { nonce, ticket } if nonce == self.nonce && self.asking && !self.tried.contains(&from) => {
                 self.asking = false;
                 self.tried.push(from);
-                let registration = Registration::new(&self.identity, self.descriptor.clone(), ticket);
+                let registration =
+                    Registration::signed(&self.identity, self.descriptor.clone(), ticket, self.confirmation.is_some());
                 Some(Request { nonce, registration: Some(registration) }.encode())
             }
             Answer::Standing { nonce, standing } if nonce == self.nonce => {

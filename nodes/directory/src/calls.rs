@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
 use crate::view::Event;
+use crate::{Case, Sighting, Word};
 use crate::{FOLLOW_WAIT, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
 
 macro_rules! call {
@@ -79,8 +80,25 @@ call!(Report, "directory.report", (), 4 << 20);
 
 /// From an anchor: adds to what is remembered of its timings, and returns it all.
 #[derive(Serialize, Deserialize)]
-pub struct Remember(pub Learned);
-call!(Remember, "directory.remember", Recalled, 1 << 20);
+pub struct Remember {
+    pub learned: Learned,
+    pub word: Word,
+}
+call!(Remember, "directory.recall", Recalled, 1 << 20);
+
+/// From an anchor: the answers that came too soon for it, if any. The reply is what then stands against it.
+#[derive(Serialize, Deserialize)]
+pub struct Accuse {
+    /// Where it answers challenges.
+    pub port: u16,
+    pub sightings: Vec<Sighting>,
+}
+call!(Accuse, "directory.accuse", Case, 1 << 20);
+
+/// From another replica: shows that a command would be recorded.
+#[derive(Serialize, Deserialize)]
+pub struct WriteNothing;
+call!(WriteNothing, "directory.write-nothing", (), 0);
 
 /// From an anchor. The reply says whether the directory has gone back without a restore.
 #[derive(Serialize, Deserialize)]

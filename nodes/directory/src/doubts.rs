@@ -1,7 +1,7 @@
 //! What a directory that has lost its latest history cannot vouch for, and how it finds out again.
 //!
-//! It may have forgotten any anchor's suspension, or the times that would show its move. The anchors know better. One
-//! that outlasted the loss speaks for itself. A disk may be as old as the directory's, so it needs most anchors' word.
+//! It may have forgotten any anchor's suspension, or the times that would show its move. The anchors know better. Each
+//! speaks for itself, but its disk may be old, or it may have been cut off before its suspension, so it needs most anchors' word.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -58,9 +58,9 @@ impl Doubts {
     }
 
     pub fn suspends(&self, anchor: &PublicKey) -> bool {
-        self.anchors.get(anchor).is_some_and(|evidence| {
-            evidence.listed_in <= evidence.missing_from || evidence.from_disk && self.heard <= self.unheard.len()
-        })
+        self.anchors
+            .get(anchor)
+            .is_some_and(|evidence| evidence.listed_in <= evidence.missing_from || self.heard <= self.unheard.len())
     }
 
     pub fn surveyed(&mut self, anchor: &PublicKey) {
@@ -130,6 +130,15 @@ mod tests {
             doubts.hear(&b, Testimony { from_disk: true, ..saw(7, newest, true) });
             assert_eq!(KEYS.map(|key| doubts.suspends(&key)), [suspended, false, true]);
         }
+    }
+
+    #[test]
+    fn a_running_anchor_that_may_have_missed_its_suspension_waits_for_the_others_too() {
+        let ([a, b, _], mut doubts) = (KEYS, Doubts::restored(KEYS.into_iter(), BTreeSet::new()));
+        doubts.hear(&a, saw(5, &KEYS, true));
+        assert!(doubts.suspends(&a));
+        doubts.hear(&b, saw(5, &KEYS, true));
+        assert!(!doubts.suspends(&a));
     }
 
     #[test]

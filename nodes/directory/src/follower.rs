@@ -14,9 +14,9 @@ use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{broadcast, watch};
 
-use crate::calls::{Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
+use crate::calls::{Accuse, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
 use crate::view::Event;
-use crate::{Error, Finding, Learned, Recalled, View};
+use crate::{Case, Error, Finding, Recalled, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
@@ -139,11 +139,16 @@ impl Follower {
         self.0.group.call(&Report(findings), TIMEOUT).await
     }
 
+    /// For anchors: reports answers that came too soon, if any, and returns what stands against this one.
+    pub async fn accuse(&self, call: &Accuse) -> Result<Case, Error> {
+        self.0.group.call(call, TIMEOUT).await
+    }
+
     /// For anchors: adds to the timings that confirm this one's place, and returns them all.
     ///
     /// If they are from a directory that has lost its latest history, [`Self::take_view_before_gap`] shows it by then.
-    pub async fn remember(&self, learned: Learned) -> Result<Recalled, Error> {
-        let recalled = self.0.group.call(&Remember(learned), TIMEOUT).await?;
+    pub async fn remember(&self, call: Remember) -> Result<Recalled, Error> {
+        let recalled = self.0.group.call(&call, TIMEOUT).await?;
         self.refresh().await.map(|()| recalled)
     }
 

@@ -5,6 +5,7 @@
 
 mod admin;
 pub mod calls;
+mod charges;
 mod checkup;
 mod doubts;
 mod follower;
@@ -16,17 +17,20 @@ mod node;
 mod reads;
 mod registry;
 mod restoring;
+mod sites;
 mod state;
 mod view;
 
 pub use admin::{Admin, log_shards};
 pub use alibi_replica::GroupError as Error;
+pub use charges::{Case, Charges, Dispute, Sighting};
 pub use checkup::{Checkup, Examine};
 pub use doubts::Testimony;
 pub use follower::{Follower, Read, Update};
 pub use ledger::{Ledger, Order};
-pub use listing::{Application, Fault, Finding, Listing};
-pub use memory::{Learned, Recalled};
+pub use listing::{Application, Fault, Finding, Listing, holds};
+pub use memory::{Learned, Recalled, Word};
 pub use node::{Config, FOLLOW_WAIT, PUBLISH_INTERVAL, VOLUNTEERS_INTERVAL, create, run};
 pub use restoring::{Seen, restore};
+pub use sites::{same_site, sites_of};
 pub use view::{Event, View};

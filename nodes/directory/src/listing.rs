@@ -1,9 +1,10 @@
 //! Who has registered, and which of them the next snapshot lists.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
 use alibi_base::{Hash, Identity, PublicKey};
+use alibi_proof::{Disc, Point};
 use alibi_records::registration::{Descriptor, Standing};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::{CircuitKey, Delta, Entry, Head, Kind};
@@ -11,6 +12,7 @@ use alibi_records::{Scope, merkle};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
+use crate::charges::{Case, Charges, Sighting};
 use crate::doubts::Doubts;
 
 /// Anyone may register, so the table is bounded, and one machine cannot fill it.
@@ -57,11 +59,26 @@ pub struct Listing {
     /// Counts changes. Tickets carry it.
     position: u64,
     records: BTreeMap<PublicKey, Record>,
-    /// Records that are not absent, by address.
+    /// Records with no fault, by address.
     crowding: BTreeMap<IpAddr, u32>,
     /// Saved apart, since older formats lack it.
     #[serde(skip)]
     doubts: Doubts,
+    #[serde(skip)]
+    bars: Bars,
+}
+
+/// What keeps keys unlisted, however they register.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Bars {
+    charges: Charges,
+    /// Nodes that were revoked. As volunteers they would show reporters' addresses to the cooperative's hosts.
+    revoked: BTreeSet<PublicKey>,
+}
+
+/// Whether an anchor that says that it is at `claimed` may be listed.
+pub fn holds(surveyed: Disc, claimed: Point) -> bool {
+    surveyed.centre.distance(claimed).metres() <= surveyed.radius_m.into()
 }
 
 pub(crate) fn anchors_of(roster: &Roster) -> impl Iterator<Item = PublicKey> {
@@ -69,8 +86,31 @@ pub(crate) fn anchors_of(roster: &Roster) -> impl Iterator<Item = PublicKey> {
 }
 
 impl Listing {
-    pub(crate) fn with_doubts(self, doubts: Doubts) -> Self {
-        Self { doubts, ..self }
+    /// Completes one that was read from a disk.
+    pub(crate) fn with(self, doubts: Doubts, bars: Bars) -> Self {
+        let mut crowding = BTreeMap::new();
+        for record in self.records.values().filter(|record| record.fault.is_none()) {
+            *crowding.entry(record.ip).or_default() += 1;
+        }
+        Self { crowding, doubts, bars, ..self }
+    }
+
+    pub(crate) fn bars(&self) -> &Bars {
+        &self.bars
+    }
+
+    pub(crate) fn change_charges(&mut self) -> &mut Charges {
+        self.position += 1;
+        &mut self.bars.charges
+    }
+
+    /// Records the answers that came too soon for an anchor, which is at that address. Returns whether any was news.
+    pub fn accuse(&mut self, by: PublicKey, at: Option<SocketAddr>, sightings: &[Sighting], roster: &Roster) -> bool {
+        self.change_charges().hear(by, at, sightings, roster)
+    }
+
+    pub fn case(&self, anchor: &PublicKey) -> Case {
+        self.bars.charges.case(anchor, |key| Some(self.last_run(key)?.0))
     }
 
     pub(crate) fn doubts(&self) -> &Doubts {
@@ -84,6 +124,11 @@ impl Listing {
 
     pub(crate) fn surveyed(&mut self, key: &PublicKey) {
         self.doubts.surveyed(key);
+    }
+
+    /// Clears the charges against an anchor that was surveyed or removed, which brought the view to this position.
+    pub(crate) fn acquit(&mut self, anchor: &PublicKey, position: u64) {
+        self.bars.charges.surveyed(anchor, position);
     }
 
     pub(crate) fn restored(&mut self, roster: &Roster) {
@@ -104,6 +149,9 @@ impl Listing {
 
     /// The standing of a node whose application would change nothing.
     pub fn settled(&self, application: &Application, roster: &Roster) -> Option<Standing> {
+        if self.bars.revoked.contains(&application.key) {
+            return Some(Standing::Revoked);
+        }
         let record = self.records.get(&application.key)?;
         let same = (record.ip, &record.descriptor) == (application.ip, &application.descriptor);
         let heard = !record.is_absent() && !self.doubts.volunteers.contains(&application.key);
@@ -120,12 +168,12 @@ impl Listing {
         if old.is_some_and(|old| ticket_position < old.changed_at) {
             return None;
         }
-        // A volunteer answers a contradiction by naming another place; an anchor, only by a new survey.
+        // Only a survey clears an anchor. A volunteer is timed afresh once it restarts or moves, as a new key would be.
         let contradicted = old.is_some_and(|old| {
-            old.fault == Some(Fault::Contradicted)
-                && (roster.is_node(&key) || old.descriptor.claimed == descriptor.claimed)
+            let same_run = (old.ip, old.descriptor.circuit_key) == (ip, descriptor.circuit_key);
+            old.fault == Some(Fault::Contradicted) && (roster.is_node(&key) || same_run)
         });
-        let counted = old.is_some_and(|old| old.ip == ip && !old.is_absent());
+        let counted = old.is_some_and(|old| old.ip == ip && old.fault.is_none());
         if !counted && !roster.is_node(&key) && !self.make_room(ip, roster) {
             return Some(Standing::Full);
         }
@@ -137,7 +185,7 @@ impl Listing {
 
     fn make_room(&mut self, ip: IpAddr, roster: &Roster) -> bool {
         if self.records.len() >= MAX_VOLUNTEERS {
-            self.records.retain(|key, record| !record.is_absent() || roster.is_node(key));
+            self.records.retain(|key, record| record.fault.is_none() || roster.is_node(key));
         }
         self.records.len() < MAX_VOLUNTEERS && self.crowding.get(&ip).is_none_or(|n| *n < MAX_VOLUNTEERS_AT_AN_ADDRESS)
     }
@@ -158,27 +206,38 @@ impl Listing {
     /// Enrolling an anchor is the operator's word that it was surveyed, which lifts a suspension.
     pub fn enrolled(&mut self, member: &Member) {
         self.position += 1;
+        if member.role.is_node() {
+            self.bars.revoked.remove(&member.key);
+        }
         if let Some(record) = self.records.get_mut(&member.key).filter(|_| member.role.is_node()) {
             record.fault.take_if(|fault| *fault == Fault::Contradicted);
         }
     }
 
-    /// A removed endpoint must not live on as a volunteer relay.
-    pub fn forget(&mut self, key: PublicKey) {
+    /// A node that is removed is never listed again, unless it is enrolled again.
+    pub fn revoke(&mut self, key: PublicKey) {
+        self.bars.revoked.insert(key);
         self.replace(key, None);
+    }
+
+    /// What registered before it became a node did so as a volunteer, with no check of its place.
+    pub(crate) fn forget(&mut self, key: PublicKey) {
+        if self.records.contains_key(&key) {
+            self.replace(key, None);
+        }
     }
 
     fn replace(&mut self, key: PublicKey, new: Option<Record>) {
         self.position += 1;
         self.doubts.volunteers.remove(&key);
-        if let Some(old) = self.records.remove(&key).filter(|old| !old.is_absent()) {
+        if let Some(old) = self.records.remove(&key).filter(|old| old.fault.is_none()) {
             match self.crowding.get_mut(&old.ip) {
                 Some(count) if *count > 1 => *count -= 1,
                 _ => drop(self.crowding.remove(&old.ip)),
             }
         }
         if let Some(new) = new {
-            if !new.is_absent() {
+            if new.fault.is_none() {
                 *self.crowding.entry(new.ip).or_default() += 1;
             }
             self.records.insert(key, Record { changed_at: self.position, ..new });
@@ -197,10 +256,12 @@ impl Listing {
     }
 
     pub fn standings<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = (PublicKey, Standing)> + 'a {
-        self.records.iter().map(|(key, record)| match self.standing(key, record, roster) {
+        let registered = self.records.iter().map(|(key, record)| match self.standing(key, record, roster) {
             Standing::Volunteer if self.doubts.volunteers.contains(key) => (*key, Standing::Unheard),
             standing => (*key, standing),
-        })
+        });
+        let unregistered = anchors_of(roster).filter(|key| !self.records.contains_key(key));
+        registered.chain(unregistered.filter_map(|key| Some((key, self.bars.charges.suspension(&key)?))))
     }
 
     /// Whether the next snapshot's anchors would differ from the view's.
@@ -247,6 +308,7 @@ impl Listing {
 
     /// A node's entry, or why it has none.
     fn entry(&self, key: &PublicKey, record: &Record, roster: &Roster) -> Result<Entry, Standing> {
+        self.bars.charges.suspension(key).map_or(Ok(()), Err)?;
         let entry = record.entry(key, roster)?;
         if self.doubts.suspends(key) { Err(Standing::Forgotten) } else { Ok(entry) }
     }
@@ -282,7 +344,7 @@ impl Record {
         let address = SocketAddr::new(self.ip, port);
         let entry = Entry { key: *key, address, circuit_key, operator: endorsement.operator, capacity, kind };
         match entry.surveyed() {
-            Some(disc) if disc.centre.distance(claimed).metres() > disc.radius_m.into() => Err(Standing::NeedsSurvey),
+            Some(disc) if !holds(disc, claimed) => Err(Standing::NeedsSurvey),
             _ => Ok(entry),
         }
     }

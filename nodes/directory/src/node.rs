@@ -1,19 +1,20 @@
 //! A directory replica's process: who may ask what, and the leader's publishing.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Home, Identity, PublicKey};
 use alibi_records::Network;
 use alibi_records::roster::{Member, Role, Roster};
-use alibi_replica::{Options, Replica, Unavailable};
+use alibi_replica::{Group, Options, Replica, Unavailable};
 use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{
-    Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember, Report,
-    SetFull, Testify,
+    Accuse, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember,
+    Report, SetFull, Testify, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::history::History;
@@ -21,6 +22,7 @@ use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
+use crate::{Case, Recalled};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -64,9 +66,10 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         node.ready_when(|| false);
         let options = Options { data: home.data(), members: network.directory_peers(), operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;
-        let reminder = registry::start(own.registry, &signing_key, &node, &network, replica.clone())?;
+        let group = Group::new(&node, &network.directory_peers());
+        let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
         let (network, reads) = (Arc::new(network), Arc::default());
-        Server { node: node.clone(), replica: replica.clone(), network, reads, reminder }.serve_all();
+        Server { node: node.clone(), replica: replica.clone(), group, network, reads, reminder }.serve_all();
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
         let own = replica.clone();
@@ -111,6 +114,7 @@ async fn publish(replica: &Replica<State>, signing_key: &Identity) -> ! {
 struct Server {
     node: Node,
     replica: Replica<State>,
+    group: Group,
     network: Arc<Network>,
     reads: Arc<Reads>,
     reminder: Reminder,
@@ -202,12 +206,9 @@ impl Server {
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
             server.replica.propose(&Command::Report(findings)).await.map(drop)
         });
-        self.serve(Callers::Surveyors, |server, anchor, Remember(learned)| async move {
-            if !learned.rtts_us.is_empty() {
-                server.replica.propose(&Command::Remember { anchor, learned }).await?;
-            }
-            server.replica.local(|state| state.recall(&anchor))
-        });
+        self.serve(Callers::Replicas, |server, _, WriteNothing| async move { server.replica.commit_nothing().await });
+        self.serve(Callers::Surveyors, Self::remember);
+        self.serve(Callers::Surveyors, Self::accuse);
         self.serve(Callers::Surveyors, Self::hear);
         self.serve(Callers::Gatekeepers, |server, replica, SetFull(full)| async move {
             server.replica.propose(&Command::SetFull { replica, full }).await.map(drop)
@@ -239,11 +240,34 @@ impl Server {
             };
             drop(tokio::time::timeout(FOLLOW_WAIT, news).await);
         }
+        // An endpoint gives leases on what it reads.
+        if matches!(self.role(&caller), Some(Role::Endpoint { .. })) {
+            self.reads.confirm_writes(&self.group).await?;
+        }
         self.reads.confirm(&self.replica, arrived).await?;
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
         let feed = self.replica.local(|state| (!state.is_stale()).then(|| state.feed(after, with_people)))?;
         feed.ok_or(Unavailable::CatchingUp)
+    }
+
+    async fn remember(self, anchor: PublicKey, Remember { learned, word }: Remember) -> Result<Recalled, Unavailable> {
+        let epoch = learned.epoch;
+        if self.replica.local(|state| state.is_news(&anchor, epoch, &word))? {
+            self.replica.propose(&Command::Word { anchor, epoch, word }).await?;
+        }
+        if !learned.rtts_us.is_empty() {
+            self.replica.propose(&Command::Remember { anchor, learned }).await?;
+        }
+        self.replica.local(|state| state.recall(&anchor))
+    }
+
+    async fn accuse(self, anchor: PublicKey, Accuse { port, sightings }: Accuse) -> Result<Case, Unavailable> {
+        if !sightings.is_empty() {
+            let address = self.node.connected(anchor).map(|caller| SocketAddr::new(caller.address.ip(), port));
+            self.replica.propose(&Command::Accuse { anchor, address, sightings }).await?;
+        }
+        self.replica.local(|state| state.listing.case(&anchor))
     }
 
     async fn hear(self, anchor: PublicKey, Testify { testimony, lost }: Testify) -> Result<bool, Unavailable> {

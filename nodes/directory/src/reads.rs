@@ -1,19 +1,31 @@
-//! Quorum-confirmed reads, shared among the followers who are waiting.
+//! What a follower's news rests on: a quorum-confirmed read, and for a lease a recent write too.
 //!
 //! A follower counts its lease from when it asked, so any confirmation that began after its call arrived will do. A
 //! replica thus asks the quorum about once a second, however many nodes follow it.
 
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use alibi_replica::{Replica, Unavailable};
+use alibi_replica::{Group, GroupError, Replica, Unavailable};
 use tokio::sync::Mutex;
 
+use crate::calls::WriteNothing;
 use crate::state::State;
 
-/// When the latest confirmation that succeeded began, and the turn to make another.
+/// A write is tried again once the last is this old, and callers wait for it once the last is that old.
+const WRITE_EVERY: Duration = Duration::from_secs(2);
+const WRITE_GOOD_FOR: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub struct Reads {
-    confirmed: parking_lot::Mutex<Option<Instant>>,
+    reads: Shared,
+    writes: Shared,
+}
+
+/// When the latest try that succeeded began, and the turn to make another.
+#[derive(Default)]
+struct Shared {
+    succeeded: parking_lot::Mutex<Option<Instant>>,
     /// Holds when the latest failure began, so that those who waited behind it do not each wait for their own.
     turn: Mutex<Option<(Instant, Unavailable)>>,
 }
@@ -21,20 +33,51 @@ pub struct Reads {
 impl Reads {
     /// Returns once the replica holds everything that was committed before `arrived`.
     pub async fn confirm(&self, replica: &Replica<State>, arrived: Instant) -> Result<(), Unavailable> {
-        let covered = || *self.confirmed.lock() > Some(arrived);
-        if covered() {
+        self.reads.ensure(|begun| begun > arrived, replica.read(|_| ())).await
+    }
+
+    /// Returns once the group has lately recorded something. One that cannot would keep listing what it should drop,
+    /// so its newest snapshot is not fresh.
+    pub async fn confirm_writes(self: &Arc<Self>, group: &Group) -> Result<(), Unavailable> {
+        let within = |age| move |begun: Instant| begun.elapsed() < age;
+        if self.writes.holds(within(WRITE_EVERY)) {
+            return Ok(());
+        }
+        let (this, group) = (self.clone(), group.clone());
+        let write = async move {
+            group.call(&WriteNothing, WRITE_EVERY).await.map_err(|error| match error {
+                GroupError::Unavailable(why) => why,
+                GroupError::Rpc(_) => Unavailable::NoQuorum,
+            })
+        };
+        let renewal = tokio::spawn(async move { this.writes.ensure(within(WRITE_EVERY), write).await });
+        if self.writes.holds(within(WRITE_GOOD_FOR)) { Ok(()) } else { renewal.await.or(Err(Unavailable::NoQuorum))? }
+    }
+}
+
+impl Shared {
+    fn holds(&self, is_recent: impl Fn(Instant) -> bool) -> bool {
+        self.succeeded.lock().is_some_and(is_recent)
+    }
+
+    async fn ensure(
+        &self,
+        is_recent: impl Fn(Instant) -> bool + Copy,
+        attempt: impl Future<Output = Result<(), Unavailable>>,
+    ) -> Result<(), Unavailable> {
+        if self.holds(is_recent) {
             return Ok(());
         }
         let queued = Instant::now();
         let mut failure = self.turn.lock().await;
         match &*failure {
-            _ if covered() => return Ok(()),
+            _ if self.holds(is_recent) => return Ok(()),
             Some((begun, why)) if *begun > queued => return Err(why.clone()),
             _ => {}
         }
         let begun = Instant::now();
-        replica.read(|_| ()).await.inspect_err(|why| *failure = Some((begun, why.clone())))?;
-        *self.confirmed.lock() = Some(begun);
+        attempt.await.inspect_err(|why| *failure = Some((begun, why.clone())))?;
+        *self.succeeded.lock() = Some(begun);
         Ok(())
     }
 }

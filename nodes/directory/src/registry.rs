@@ -12,10 +12,8 @@ use std::time::Duration;
 
 use alibi_base::{Hash, Identity, codec};
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
-use alibi_records::Network;
 use alibi_records::registration::{Answer, Request, Standing, Ticket};
 use alibi_replica::{Group, Replica};
-use alibi_rpc::Node;
 use aws_lc_rs::{constant_time, hmac};
 use tokio::sync::mpsc;
 
@@ -71,15 +69,14 @@ impl Reminder {
 pub fn start(
     address: SocketAddr,
     signing_key: &Identity,
-    node: &Node,
-    network: &Network,
+    group: Group,
     replica: Replica<State>,
 ) -> io::Result<Reminder> {
     let socket = Arc::new(Socket::bind(address)?);
     let reminder = Reminder(socket.clone());
     tokio::spawn(reminder.clone().remind_unheard(replica.clone()));
     let (waiting, queue) = mpsc::channel(MAX_WAITING);
-    tokio::spawn(commit(queue, replica.clone(), Group::new(node, &network.directory_peers()), socket.clone()));
+    tokio::spawn(commit(queue, replica.clone(), group, socket.clone()));
     let seal_key = hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0);
     let registry = Registry { seal_key, replica, waiting };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
@@ -116,6 +113,10 @@ impl Registry {
         };
         let Ticket { position, seal } = registration.ticket;
         constant_time::verify_slices_are_equal(&seal, &self.ticket(from.ip(), position).seal).ok()?;
+        let is_anchor = self.replica.local(|state| state.view.roster.surveyed(&registration.key).is_some()).ok()?;
+        if is_anchor && !registration.checks_place {
+            return registration.is_signed().then_some(Answer::Standing { nonce, standing: Standing::Unchecked });
+        }
         let descriptor = registration.descriptor.clone();
         let application = Application { key: registration.key, ip: from.ip(), descriptor, ticket_position: position };
         let place = self.waiting.try_reserve().ok()?;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use alibi_base::{Peer, PublicKey, codec};
@@ -15,12 +16,13 @@ use crate::calls::Feed;
 use crate::doubts::Doubts;
 use crate::history::History;
 use crate::listing::{Application, Listing, anchors_of};
-use crate::memory::Memory;
+use crate::memory::{Marks, Memory};
 use crate::restoring::RosterPart;
 use crate::view::Event;
 use crate::{Fault, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
+use crate::{Sighting, Word, same_site};
 
-/// Format 4 lacks the ledger, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
+/// Format 4 lacks the ledger, bars and marks, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
 const FORMAT: u8 = 5;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
@@ -84,6 +86,16 @@ pub enum Command {
     Order(Order),
     /// Written by a restore, before [`Command::Recall`]: the ids of orders that were carried out.
     RecallOrders(Vec<u64>),
+    Accuse {
+        anchor: PublicKey,
+        address: Option<SocketAddr>,
+        sightings: Vec<Sighting>,
+    },
+    Word {
+        anchor: PublicKey,
+        epoch: u64,
+        word: Word,
+    },
 }
 
 impl Machine for State {
@@ -94,10 +106,11 @@ impl Machine for State {
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
         let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
+        let (mut bars, mut marks) = Default::default();
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                (doubts, ledger) = saved;
+                (doubts, ledger, bars, marks) = saved;
                 older
             }),
             Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
@@ -109,8 +122,9 @@ impl Machine for State {
             Some([1, state @ ..]) => codec::decode(state).map(|first| (first, Memory::default(), Default::default())),
             Some(_) => return Err(io::Error::other(format!("the directory's state is not in format {FORMAT}"))),
         };
-        let ((view, listing, founded), memory, (leapt_to, doubted)) = decoded.map_err(io::Error::other)?;
-        let listing = Listing::with_doubts(listing, doubts);
+        let ((view, listing, founded), mut memory, (leapt_to, doubted)) = decoded.map_err(io::Error::other)?;
+        let listing = Listing::with(listing, doubts, bars);
+        memory.marks = marks;
         let (history, recent) = (History(files), VecDeque::new());
         Ok(Self { view, listing, memory, founded, leapt_to, ledger, doubted, history, recent })
     }
@@ -119,6 +133,7 @@ impl Machine for State {
         match command {
             Command::Found(enrolled) if !self.founded => {
                 self.founded = true;
+                enrolled.iter().for_each(|member| self.listing.forget(member.key));
                 self.record(Event::Roster { enrolled, removed: Vec::new() });
             }
             Command::Found(_) => {}
@@ -143,10 +158,15 @@ impl Machine for State {
             Command::Publish(delta) => self.publish(Arc::from(delta))?,
             // One that is unlisted may not be at its surveyed place.
             Command::Remember { anchor, learned } if self.listing.lists(&anchor, &self.view.roster) => {
-                let steady = self.view.roster.role(&anchor).is_some_and(|role| role.is_steady());
-                self.memory.learn(anchor, steady, learned);
+                self.memory.learn(anchor, false, learned);
             }
             Command::Remember { .. } => {}
+            Command::Accuse { anchor, address, sightings } => {
+                if self.listing.accuse(anchor, address, &sightings, &self.view.roster) {
+                    self.have_anchors_ask();
+                }
+            }
+            Command::Word { anchor, epoch, word } => self.take_word(anchor, epoch, &word),
             Command::SetFull { replica, full } => self.set_full(&replica, full),
             Command::Recall(part) => self.recall_roster(part),
             Command::Leap { start } => {
@@ -170,7 +190,8 @@ impl Machine for State {
 
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, memory, leapt_to, doubted, .. } = self;
-        codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts(), &self.ledger))
+        let newest = (&self.ledger, listing.bars(), &memory.marks);
+        codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts(), newest))
     }
 }
 
@@ -202,8 +223,10 @@ impl State {
     }
 
     fn change_roster(&mut self, enrolled: Vec<Member>, removed: Vec<PublicKey>) {
-        self.forget_timings(&enrolled, &removed);
-        removed.iter().filter(|key| self.view.roster.is_node(key)).for_each(|key| self.listing.forget(*key));
+        self.survey(&enrolled, &removed);
+        removed.iter().filter(|key| self.view.roster.is_node(key)).for_each(|key| self.listing.revoke(*key));
+        let new_nodes = enrolled.iter().filter(|it| it.role.is_node() && !self.view.roster.is_node(&it.key));
+        new_nodes.for_each(|member| self.listing.forget(member.key));
         enrolled.iter().for_each(|member| self.listing.enrolled(member));
         self.record(Event::Roster { enrolled, removed });
     }
@@ -241,21 +264,52 @@ impl State {
         (self.view.position, self.founded) = (position, true);
     }
 
-    /// A survey starts an anchor's timings afresh. If it only confirms the old place, anchors that are unlisted keep
-    /// their times to it, which may be all that shows that they have moved.
-    fn forget_timings(&mut self, enrolled: &[Member], removed: &[PublicKey]) {
-        let roster = &self.view.roster;
-        let surveys = enrolled.iter().map(|member| (&member.key, member.role.surveyed()));
-        for (key, place) in surveys.chain(removed.iter().map(|key| (key, None))) {
-            if let Some(before) = roster.surveyed(key) {
-                self.memory.forget(key, |other| place == Some(before) && !self.listing.lists(other, roster));
+    /// Clears the anchors that are surveyed or removed, and no other.
+    fn survey(&mut self, enrolled: &[Member], removed: &[PublicKey]) {
+        let places = enrolled.iter().map(|member| (&member.key, member.role.surveyed()));
+        let places = places.chain(removed.iter().map(|key| (key, None)));
+        let surveys = Vec::from_iter(places.filter_map(|(key, new)| Some((key, self.view.roster.surveyed(key)?, new))));
+        for &(anchor, old, new) in &surveys {
+            let stayed = new.is_some_and(|new| same_site(old.centre, new.centre));
+            self.memory
+                .surveyed(anchor, stayed)
+                .into_iter()
+                .for_each(|other| _ = self.listing.change_charges().stray(other));
+        }
+        surveys.into_iter().for_each(|(anchor, ..)| self.listing.acquit(anchor, self.view.position + 1));
+    }
+
+    fn marks_after(&self, anchor: &PublicKey, epoch: u64, word: &Word) -> Option<Marks> {
+        self.memory.marks_after(anchor, self.listing.lists(anchor, &self.view.roster), epoch, word)
+    }
+
+    /// Whether an anchor's word could change anything.
+    pub fn is_news(&self, anchor: &PublicKey, epoch: u64, word: &Word) -> bool {
+        self.marks_after(anchor, epoch, word) != Some(self.memory.marks_of(anchor))
+    }
+
+    fn take_word(&mut self, anchor: PublicKey, epoch: u64, word: &Word) {
+        match self.marks_after(&anchor, epoch, word) {
+            Some(marks) => drop(self.memory.marks.insert(anchor, marks)),
+            None => {
+                if self.listing.change_charges().stray(anchor) {
+                    self.have_anchors_ask();
+                }
             }
         }
     }
 
+    /// Every anchor asks what stands against it after a change of the roster, even an empty one.
+    fn have_anchors_ask(&mut self) {
+        self.record(Event::Roster { enrolled: Vec::new(), removed: Vec::new() });
+    }
+
     pub fn recall(&self, anchor: &PublicKey) -> Recalled {
         let witness = |(&key, &rtt_us)| Some((Peer { key, address: self.listing.last_run(&key)?.0 }, rtt_us));
+        let Marks { outdated, objectors, .. } = self.memory.marks_of(anchor);
         Recalled {
+            outdated,
+            objectors,
             epoch: self.memory.epoch(),
             rtts_us: self.memory.of(anchor).filter_map(witness).collect(),
             last_run: self.listing.last_run(anchor).map(|(_, run)| run),

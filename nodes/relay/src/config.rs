@@ -29,7 +29,7 @@ pub struct Config {
     /// Names its operator, so that no circuit has two of one person's relays. Without one, it is its own.
     #[serde(default)]
     pub endorsement: Option<Endorsement>,
-    /// Whether it also times the other relays. The directory must have enrolled its key as a landmark.
+    /// Whether it times the other relays from its start. A landmark without this begins when the directory says so.
     #[serde(default)]
     pub landmark: bool,
     /// A key that releases up to 0.3.0 wrote.

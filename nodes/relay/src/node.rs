@@ -9,7 +9,7 @@ use alibi_net::udp::{Datagram, Inbox, Socket};
 use alibi_onion::Incoming;
 use alibi_onion::relay::Host;
 use alibi_records::Network;
-use alibi_records::registration::Hold;
+use alibi_records::registration::Standing;
 use anyhow::Context;
 
 use crate::carrier::{Carrier, Heard};
@@ -28,6 +28,9 @@ pub struct Node<H> {
     socket: Socket,
     carrier: Carrier<H>,
     month: Option<Month>,
+    home: Home,
+    /// Until it is started.
+    survey: Option<Survey>,
     key: PublicKey,
     status_query: Vec<u8>,
     started: Stamp,
@@ -48,16 +51,14 @@ impl<H: Hook> Node<H> {
         };
         let socket = socket.with_context(|| format!("cannot listen on UDP {}", config.listen))?;
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
-        let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
-        if config.landmark {
-            let survey = survey.context("a relay with a hook cannot be a landmark")?;
-            start_survey(survey, home.clone(), carrier.registrar.hold())?;
-        }
+        let carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
-        Ok(Self {
+        let mut node = Self {
             socket,
             carrier,
             month,
+            home: home.clone(),
+            survey,
             key: identity.public(),
             status_query: status::query(&identity).to_vec(),
             started: clock::now(),
@@ -65,7 +66,25 @@ impl<H: Hook> Node<H> {
             registering: None,
             next_report: Stamp::default(),
             reported: None,
-        })
+        };
+        if config.landmark {
+            node.start_survey()?;
+        }
+        Ok(node)
+    }
+
+    /// A landmark that cannot survey stops altogether, so that whatever supervises it starts it again.
+    fn start_survey(&mut self) -> anyhow::Result<()> {
+        let survey = self.survey.take().context("a relay with a hook cannot be a landmark")?;
+        let (home, hold) = (self.home.clone(), self.carrier.registrar.hold());
+        let survey = move || {
+            if let Err(error) = survey(&home, hold) {
+                tracing::error!("the survey failed: {error:#}");
+                std::process::exit(1);
+            }
+        };
+        std::thread::Builder::new().name("survey".into()).spawn(survey)?;
+        Ok(())
     }
 
     /// Most relays sleep between packets and wake with cold caches, so each page of code or data that this loop
@@ -84,6 +103,10 @@ impl<H: Hook> Node<H> {
             self.socket.send(&mut self.carrier.uplink.outbox);
             if now >= self.next_report || self.is_resting() {
                 self.report(now);
+                // The roster says what is a landmark, whatever its own options do.
+                if self.survey.is_some() && self.carrier.registrar.standing() == Some(Standing::Unchecked) {
+                    self.start_survey()?;
+                }
             }
         }
     }
@@ -189,15 +212,4 @@ impl<H: Hook> Node<H> {
             self.reported = Some(obstacle);
         }
     }
-}
-
-/// A landmark that cannot survey stops altogether, so that whatever supervises it starts it again.
-fn start_survey(survey: Survey, home: Home, hold: Hold) -> std::io::Result<()> {
-    let survey = move || {
-        if let Err(error) = survey(&home, hold) {
-            tracing::error!("the survey failed: {error:#}");
-            std::process::exit(1);
-        }
-    };
-    std::thread::Builder::new().name("survey".into()).spawn(survey).map(drop)
 }

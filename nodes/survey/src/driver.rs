@@ -1,5 +1,6 @@
 //! The thread that gives a surveyor its socket and clock, and carries its reports.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::task::JoinHandle;
 
+use crate::informer::Informer;
 use crate::keeper::Keeper;
 use crate::surveyor::Surveyor;
 use crate::testifier::Testifier;
@@ -58,7 +60,8 @@ pub fn run(home: &Home, hold: Hold) -> anyhow::Result<()> {
 
 /// Surveys on a new thread, so that no other work delays its stamps. Call this inside a tokio runtime.
 ///
-/// It first checks this node's own place, and only then lets it register.
+/// It first checks this node's own place, and only then lets it register. If the survey fails, the process ends, so
+/// that whatever supervises it starts it again.
 pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold) -> io::Result<()> {
     let (home, key) = (home.clone(), node.peer().key);
     let driver = Driver {
@@ -70,23 +73,27 @@ pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold) -> io::Re
         planner_started: Arc::default(),
         reporting: None,
     };
-    let survey =
-        move || driver.run(&home, key, hold).unwrap_or_else(|error| tracing::error!(%error, "the survey has stopped"));
+    let survey = move || {
+        let Err(error) = driver.run(&home, key, hold);
+        tracing::error!(%error, "the survey has stopped");
+        std::process::exit(1);
+    };
     std::thread::Builder::new().name("survey".into()).spawn(survey).map(drop)
 }
 
 impl Driver {
-    fn run(mut self, home: &Home, key: PublicKey, hold: Hold) -> io::Result<()> {
+    fn run(mut self, home: &Home, key: PublicKey, hold: Hold) -> io::Result<Infallible> {
         let testifier = Testifier::start(key, home, self.directory.clone(), self.runtime.clone());
-        vet(key, hold.claimed, &self.socket, &self.directory, &self.runtime)?;
+        let mut informer = Informer::new(key, home, &hold, self.directory.clone(), self.runtime.clone());
+        vet(key, &hold, &self.socket, &self.directory, &self.runtime, &mut informer)?;
         let (mut inbox, mut outbox, mut arrivals) = (Inbox::default(), Outbox::default(), Arrivals::new()?);
         let mut updates = self.directory.subscribe();
         let mut keeper = Keeper::start(key, hold, self.directory.clone(), self.runtime.clone(), testifier);
-        self.follow(Update::Reset, &mut keeper);
+        self.follow(Update::Reset, &mut keeper, &mut informer);
         let (mut polled, mut reported) = (Stamp::default(), Stamp::default());
         loop {
             let report_due = reported + REPORT_EVERY;
-            let due = [self.surveyor.deadline(), Some(keeper.check.deadline())]
+            let due = [self.surveyor.deadline(), informer.lookout.deadline(), Some(keeper.check.deadline())]
                 .into_iter()
                 .flatten()
                 .fold(report_due, Stamp::min);
@@ -96,26 +103,31 @@ impl Driver {
             let reading = arrivals.read();
             for datagram in inbox.datagrams() {
                 if let (arrived, Some(answer)) = (reading.arrival(&datagram), Answer::decode(datagram.bytes)) {
-                    self.surveyor.answered(arrived, &answer);
-                    keeper.check.answered(arrived, &answer);
+                    informer.lookout.answered(arrived, &answer);
+                    let timed = [self.surveyor.answered(arrived, &answer), keeper.check.answered(arrived, &answer)];
+                    timed.into_iter().flatten().for_each(|timed| informer.lookout.timed(timed));
                 }
             }
+            informer.enforce();
             let now = reading.now;
             if now < due {
                 continue;
             }
             loop {
                 match updates.try_recv() {
-                    Ok(update) => self.follow(update, &mut keeper),
-                    Err(TryRecvError::Lagged(_)) => self.follow(Update::Reset, &mut keeper),
+                    Ok(update) => self.follow(update, &mut keeper, &mut informer),
+                    Err(TryRecvError::Lagged(_)) => self.follow(Update::Reset, &mut keeper, &mut informer),
                     Err(_) => break,
                 }
             }
+            self.surveyor.stand(keeper.check.confirmed(now).filter(|_| !informer.lookout.is_in_doubt()));
             if now >= report_due {
                 self.report(now);
                 reported = now;
             }
+            informer.confer(now);
             keeper.confer(now);
+            self.send(informer.lookout.poll(clock::now()), &mut outbox);
             self.send(keeper.poll(clock::now()), &mut outbox);
             polled = clock::now();
             let challenges = self.surveyor.poll(polled);
@@ -128,8 +140,12 @@ impl Driver {
         self.socket.send(outbox);
     }
 
-    fn follow(&mut self, update: Update, keeper: &mut Keeper) {
-        keeper.follow(!matches!(update, Update::Snapshot(_)));
+    fn follow(&mut self, update: Update, keeper: &mut Keeper, informer: &mut Informer) {
+        let roster_changed = !matches!(update, Update::Snapshot(_));
+        informer.outdated |= roster_changed;
+        if keeper.follow(roster_changed) {
+            informer.lookout.follow(clock::now(), &self.directory.view());
+        }
         match update {
             Update::Roster => {}
             Update::Snapshot(delta) => self.surveyor.update(clock::now(), &delta.dropped, delta.listed.iter()),
@@ -141,7 +157,7 @@ impl Driver {
         if self.planner_started.swap(false, Ordering::Relaxed) {
             self.surveyor.start_over(now);
         }
-        let (timings, findings) = (self.surveyor.take_timings(), self.surveyor.findings(now));
+        let (timings, findings) = (self.surveyor.take_timings(), self.surveyor.findings());
         if !timings.is_empty() {
             let (planners, started) = (self.planners.clone(), self.planner_started.clone());
             self.runtime.spawn(async move { started.fetch_or(planners.survey(timings).await, Ordering::Relaxed) });

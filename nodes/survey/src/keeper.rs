@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey, Stamp};
-use alibi_directory::{Fault, Finding, Follower, Learned, Recalled};
+use alibi_directory::calls::Remember;
+use alibi_directory::{Fault, Finding, Follower, Learned, Recalled, Word};
 use alibi_net::clock;
 use alibi_onion::survey::Challenge;
 use alibi_records::registration::Hold;
@@ -22,10 +23,14 @@ const DROP_AFTER: Duration = Duration::from_secs(5);
 /// A directory that was unread for this long may be back on disks that lack only times, which leaves no gap.
 const AWAY: Duration = Duration::from_secs(3);
 
+/// Where Linux keeps the id that a machine was given when its system was installed.
+const MACHINE_ID: &str = "/etc/machine-id";
+
 pub(crate) struct Keeper {
     pub check: PlaceCheck,
     key: PublicKey,
     hold: Hold,
+    machine: Option<Hash>,
     directory: Follower,
     runtime: Handle,
     testifier: Testifier,
@@ -45,11 +50,14 @@ pub(crate) struct Keeper {
 impl Keeper {
     /// Waits until the directory has said what it remembers.
     pub fn start(key: PublicKey, hold: Hold, directory: Follower, runtime: Handle, testifier: Testifier) -> Self {
+        let id = std::fs::read_to_string(MACHINE_ID).unwrap_or_default();
+        let machine = (!id.trim().is_empty()).then(|| Hash::of("alibi machine 1", &(key, id.trim())));
         let recalled = loop {
             if directory.view().roster.surveyed(&key).is_none() {
                 break Recalled::default();
             }
-            match runtime.block_on(directory.remember(Learned::default())) {
+            let call = Remember { learned: Learned::default(), word: Word { machine, objectors: None } };
+            match runtime.block_on(directory.remember(call)) {
                 Ok(recalled) => break recalled,
                 Err(error) => tracing::warn!(%error, "cannot recall the timings that would confirm this node's place"),
             }
@@ -62,6 +70,7 @@ impl Keeper {
             check,
             key,
             hold,
+            machine,
             directory,
             runtime,
             testifier,
@@ -76,13 +85,15 @@ impl Keeper {
         }
     }
 
-    /// Call this after each change in the directory.
-    pub fn follow(&mut self, roster_changed: bool) {
+    /// Call this after each change in the directory. Returns whether it concerns the anchors.
+    pub fn follow(&mut self, roster_changed: bool) -> bool {
         let view = self.directory.view();
         self.outdated |= roster_changed;
-        if std::mem::replace(&mut self.anchors, view.anchors.root()) != self.anchors || roster_changed {
+        let changed = std::mem::replace(&mut self.anchors, view.anchors.root()) != self.anchors || roster_changed;
+        if changed {
             self.check.follow(&view);
         }
+        changed
     }
 
     /// The challenges that are due. They must leave no earlier than `now`.
@@ -91,7 +102,9 @@ impl Keeper {
             return Vec::new();
         }
         let challenges = self.check.poll(now);
-        self.hold.confirmation.confirm_until(self.check.confirmed_until());
+        // One that is revoked has no place, and must not register as a volunteer.
+        let enrolled = self.directory.view().roster.surveyed(&self.key).is_some();
+        self.hold.confirmation.confirm_until(if enrolled { self.check.confirmed_until() } else { Stamp::default() });
         self.hold.confirmation.set_rise_us(self.check.rise_us(now));
         challenges
     }
@@ -122,6 +135,8 @@ impl Keeper {
         self.hold.confirmation.set_listed(listed);
         if !std::mem::replace(&mut self.listed, listed) && listed {
             self.testifier.listed();
+            // The directory notes its machine only now.
+            self.outdated = true;
         }
         self.note_lapse(now);
 
@@ -129,9 +144,12 @@ impl Keeper {
         if self.forgetful {
             learned.rtts_us.splice(..0, self.check.remembered_us());
         }
-        if enrolled && told && self.call.is_none() && (self.outdated || !learned.rtts_us.is_empty()) {
+        let word = Word { machine: self.machine, objectors: self.check.new_objectors(now) };
+        let has_news = !learned.rtts_us.is_empty() || word.objectors.is_some();
+        if enrolled && told && self.call.is_none() && (self.outdated || has_news) {
+            let news = Remember { learned, word };
             let ((answer, call), directory) = (oneshot::channel(), self.directory.clone());
-            self.runtime.spawn(async move { directory.remember(learned).await.map(|recalled| answer.send(recalled)) });
+            self.runtime.spawn(async move { directory.remember(news).await.map(|recalled| answer.send(recalled)) });
             (self.call, self.outdated, self.forgetful) = (Some(call), false, false);
         }
     }

@@ -5,24 +5,24 @@
 //! survey. Delay, loss and load can only withhold that confirmation.
 //!
 //! Routes change far more often than machines move. So a steady anchor that has confirmed its place once keeps it for as
-//! long as it runs. And any anchor can do without one site, which is silent or whose own routes have grown, but only while
+//! long as it runs, though its next start is held to the old times, since delay could have set any new ones. And any anchor can do without one site, which is silent or whose own routes have grown, but only while
 //! its times to all the others are unchanged.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::f64::consts::TAU;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_directory::{Learned, Recalled, View};
+use alibi_directory::{Learned, Recalled, View, same_site};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_proof::Point;
 use alibi_records::roster::Role;
 use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 
-use crate::places::{longest_too_soon_us, rtt_us};
-use crate::witness::{Certainty, Heard, SILENCE, Witness};
+use crate::places::{Timed, longest_too_soon_us};
+use crate::witness::{Heard, SILENCE, Witness};
 
 /// How long a confirmation lasts, and so how long an anchor that is moved while it runs can go on.
 const GOOD_FOR: Duration = Duration::from_secs(8);
@@ -43,8 +43,6 @@ const RISEN_SITES: usize = 4;
 const NEEDED: usize = 2;
 const JUDGES: usize = 3;
 const KNOWN: usize = 5;
-/// Anchors this close together have one voice, since they may be moved together.
-const SITE_M: f64 = 50_000.0;
 
 #[derive(Debug, Clone)]
 struct Site {
@@ -90,6 +88,8 @@ pub(crate) struct PlaceCheck {
     sites: Vec<Site>,
     /// The latest moment at which the anchor is known to have been in its place.
     confirmed: Option<Stamp>,
+    /// The same by its witnesses' answers alone. Only what it measured by then is worth remembering.
+    vouched: Option<Stamp>,
     due: Stamp,
     /// The oldest first: nonce, witness and when it left.
     waiting: VecDeque<(u64, PublicKey, Stamp)>,
@@ -111,6 +111,7 @@ impl PlaceCheck {
             witnesses,
             sites,
             confirmed,
+            vouched: None,
             due: now,
             waiting,
         }
@@ -135,9 +136,12 @@ impl PlaceCheck {
             let (listed, known) = (view.anchors.get(&member.key), remembered.get(&member.key));
             let peer = listed.map(|entry| entry.peer()).or(known.map(|known| known.0));
             let (Some(peer), Some(surveyed)) = (peer, member.role.surveyed()) else { continue };
-            let mut witness = before.remove(&peer.key).unwrap_or_else(|| Witness::new(peer));
+            let mut witness = before
+                .remove(&peer.key)
+                .unwrap_or_else(|| Witness::new(peer, self.recalled.objectors.contains(&peer.key)));
             (witness.peer, witness.listed) = (peer, listed.map(|entry| entry.circuit_key));
             witness.remembered_us = known.map(|known| known.1);
+            witness.outdated = self.recalled.outdated.contains(&peer.key);
             witness.too_soon_us =
                 view.roster.surveyed(&self.own).and_then(|own| longest_too_soon_us(own.distance(surveyed)));
             self.witnesses.insert(peer.key, witness);
@@ -147,7 +151,7 @@ impl PlaceCheck {
         places.sort_by(|a, b| a.0.total_cmp(&b.0));
         self.sites.clear();
         for (_, place, key) in places {
-            match self.sites.iter_mut().find(|site| site.place.approx_distance_m(place) < SITE_M) {
+            match self.sites.iter_mut().find(|site| same_site(site.place, place)) {
                 Some(site) => site.members.push(key),
                 None => self.sites.push(Site::new(self.claimed, place, key)),
             }
@@ -165,6 +169,7 @@ impl PlaceCheck {
         if self.confirmed.is_some_and(|confirmed| now.slept_since(confirmed)) {
             // It may have been carried anywhere meanwhile, so it starts again.
             (self.confirmed, self.first_confirmed, self.beyond_doubt, self.started) = (None, None, false, now);
+            self.vouched = None;
             self.witnesses.values_mut().for_each(|witness| witness.heard = Heard::default());
             self.waiting.clear();
         }
@@ -174,12 +179,15 @@ impl PlaceCheck {
         let renewed = vouched.zip(self.first_confirmed).is_some_and(|(vouched, first)| first + SILENCE <= vouched);
         let is_silent = |site: &Site| site.consulted && matches!(site.voice(now, true, &self.witnesses), Voice::Silent);
         self.beyond_doubt = self.beyond_doubt || renewed && !self.sites.iter().any(is_silent);
-        self.confirmed = if self.certainty().settled { Some(now) } else { self.confirmed.max(vouched) };
-        if now >= self.confirmed_until() {
+        self.vouched = self.vouched.max(vouched);
+        // A steady anchor that has run without a suspend since it confirmed its place cannot have moved.
+        self.confirmed = if self.beyond_doubt && self.steady { Some(now) } else { self.confirmed.max(vouched) };
+        let is_vouched_for = self.vouched.is_some_and(|vouched| now < vouched + GOOD_FOR);
+        if !is_vouched_for {
             // What it measures in doubt must not be remembered, even if it later comes home.
             self.witnesses.values_mut().for_each(Witness::unlearn);
         }
-        let (learns, mut challenges) = (self.learns && now < self.confirmed_until(), Vec::new());
+        let (learns, mut challenges) = (self.learns && is_vouched_for, Vec::new());
         for site in &self.sites {
             for key in site.due(now, self.started, learns, &self.witnesses) {
                 let Some(witness) = self.witnesses.get_mut(&key) else { continue };
@@ -196,18 +204,12 @@ impl PlaceCheck {
     }
 
     /// Takes an answer that arrived no later than `now`.
-    pub fn answered(&mut self, now: Stamp, answer: &Answer) {
-        let certainty = self.certainty();
-        let index = self.waiting.iter().rposition(|&(nonce, ..)| nonce == answer.nonce);
-        if let Some((_, key, sent)) = index.and_then(|index| self.waiting.remove(index))
-            && let Some(witness) = self.witnesses.get_mut(&key)
-        {
-            witness.answered(sent, rtt_us(sent, now), answer, certainty);
-        }
-    }
-
-    fn certainty(&self) -> Certainty {
-        Certainty { learns: self.learns, settled: self.beyond_doubt && self.steady }
+    pub fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<Timed> {
+        let index = self.waiting.iter().rposition(|&(nonce, ..)| nonce == answer.nonce)?;
+        let (_, key, sent) = self.waiting.remove(index)?;
+        let timed = Timed::new(key, sent, now, answer);
+        self.witnesses.get_mut(&key)?.answered(sent, timed.rtt_us(), answer, self.learns);
+        Some(timed)
     }
 
     /// The least that its times have risen to every site that it asks, which it tells those who time it.
@@ -226,6 +228,18 @@ impl PlaceCheck {
         self.confirmed.unwrap_or(self.started) + GOOD_FOR
     }
 
+    /// When the place was last confirmed, unless that has run out.
+    pub fn confirmed(&self, now: Stamp) -> Option<Stamp> {
+        self.confirmed.filter(|_| now < self.confirmed_until())
+    }
+
+    /// The witnesses that say that the anchor has moved, if the directory has others on record.
+    pub fn new_objectors(&self, now: Stamp) -> Option<BTreeSet<PublicKey>> {
+        let objects = |it: &&Witness| now >= self.confirmed_until() && it.remembered_us.is_some() && it.objects();
+        let objectors = self.witnesses.values().filter(objects).map(|witness| witness.peer.key).collect();
+        Some(objectors).filter(|objectors| *objectors != self.recalled.objectors)
+    }
+
     pub fn last_run(&self) -> Option<CircuitKey> {
         self.recalled.last_run
     }
@@ -236,7 +250,7 @@ impl PlaceCheck {
 
     /// The times that the directory should remember. None was measured after the place was last confirmed.
     pub fn learned(&self) -> Learned {
-        let learned = |witness: &Witness| Some((witness.peer.key, witness.learned_us(self.confirmed?)?));
+        let learned = |witness: &Witness| Some((witness.peer.key, witness.learned_us(self.vouched?)?));
         Learned { epoch: self.recalled.epoch, rtts_us: self.witnesses.values().filter_map(learned).collect() }
     }
 
@@ -309,7 +323,7 @@ impl Site {
         let ([x, y, z], [a, b, c]) = (own.unit_vector(), place.unit_vector());
         let (sin_lon, cos_lon) = y.atan2(x).sin_cos();
         let (east, north) = (b * cos_lon - a * sin_lon, c * x.hypot(y) - z * (a * cos_lon + b * sin_lon));
-        let (bearing, beside) = (east.atan2(north), own.approx_distance_m(place) < SITE_M);
+        let (bearing, beside) = (east.atan2(north), same_site(own, place));
         let cosines = std::array::from_fn(|direction| (TAU * direction as f64 / DIRECTIONS as f64 - bearing).cos());
         Self { place, cosines, beside, members: vec![first], word: None, consulted: false, wanted: false }
     }

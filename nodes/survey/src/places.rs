@@ -1,29 +1,45 @@
-//! Deciding whose place is wrong, when an answer comes sooner than light could bring it.
+//! Times that are shorter than light allows, and when they show that a volunteer is not where it says.
 //!
-//! Such a time shows only that the surveyor or its target is misplaced. A misplaced anchor is usually too near to
-//! several others, so it is the one that finds several conflicts, and it reports itself. A surveyor accuses a
-//! volunteer only while it has no conflict of its own.
+//! Such a time may as well come of the surveyor's own move, or of a stop of its clock. So it takes many, over some
+//! seconds in which the surveyor has confirmed its own place.
 
 use std::time::Duration;
 
 use alibi_base::planted::{self, planted};
 use alibi_base::{PublicKey, Stamp};
+use alibi_onion::survey::Answer;
 use alibi_proof::{AtLeast, AtMost, Margin};
+use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 
-use crate::targets::{Target, Targets};
+use crate::targets::Target;
 
 /// A volunteer need only name its city.
 const CLAIM_TOLERANCE_M: u32 = 100_000;
-/// Time for a misplaced anchor to find its conflicts and withdraw, before anyone else is blamed for them.
+/// Time for a misplaced anchor to find that out, before anyone else is blamed.
 const PATIENCE: Duration = Duration::from_secs(8);
+/// Each short time adds one to a conflict's weight, and each other takes this much off. It convicts at that weight.
+const REFUTING: u32 = 2;
+const CONVICTING: u32 = 5;
 
-/// An answer that takes this much longer than one that came too soon does not bear it out.
-const JITTER_US: u32 = 1_000;
+/// An answer to a challenge.
+#[derive(Debug, Clone, Copy)]
+pub struct Timed {
+    pub(crate) key: PublicKey,
+    pub(crate) run: CircuitKey,
+    pub(crate) sent: Stamp,
+    pub(crate) arrived: Stamp,
+}
 
-/// Rounded up.
-pub(crate) fn rtt_us(sent: Stamp, answered: Stamp) -> u32 {
-    u32::try_from(answered.at_most_since(sent).as_micros() + 1).unwrap_or(u32::MAX)
+impl Timed {
+    pub(crate) fn new(key: PublicKey, sent: Stamp, arrived: Stamp, answer: &Answer) -> Self {
+        Self { key, run: CircuitKey(answer.circuit_key), sent, arrived }
+    }
+
+    /// Rounded up.
+    pub(crate) fn rtt_us(&self) -> u32 {
+        u32::try_from(self.arrived.at_most_since(self.sent).as_micros() + 1).unwrap_or(u32::MAX)
+    }
 }
 
 /// Whether a signal could not go this far and back in this time.
@@ -35,35 +51,32 @@ pub(crate) fn longest_too_soon_us(apart: AtLeast) -> Option<u32> {
     Margin::LEAST.longest_short_of(apart + apart)
 }
 
-/// The nodes that answered too soon.
+/// The volunteers that have been answering too soon.
 #[derive(Debug, Default)]
 pub(crate) struct Conflicts(HashMap<PublicKey, Conflict>);
 
 #[derive(Debug)]
 struct Conflict {
     since: Stamp,
-    rtt_us: u32,
-    /// The later answers that put it down to a stop of this surveyor's clock, or `None` once any has borne it out.
-    excuses: Option<u32>,
+    weight: u32,
+    convicts: bool,
 }
 
 impl Conflicts {
-    /// Notes an answer. Returns whether it is a new conflict.
-    pub fn timed(&mut self, now: Stamp, own: &Target, target: &Target, rtt_us: u32) -> bool {
-        let tolerance = AtMost::new(if target.is_anchor { 0 } else { CLAIM_TOLERANCE_M });
-        let apart = own.place.distance(target.place) - tolerance;
-        let too_soon = beats_light(apart, rtt_us);
-        let believed = planted(planted::Fault::ClaimedPositions) && !target.is_anchor;
-        if let Some(conflict) = self.0.get_mut(&target.peer.key) {
-            let excuses = !own.is_steady && !too_soon && rtt_us > conflict.rtt_us + JITTER_US;
-            conflict.excuses = conflict.excuses.filter(|_| excuses).map(|count| count + 1);
-            return false;
+    /// Notes a volunteer's answer, when the surveyor's place was last `confirmed`. Returns whether it is in conflict.
+    pub fn timed(&mut self, timed: Timed, own: &Target, target: &Target, confirmed: Option<Stamp>) -> bool {
+        let apart = own.place.distance(target.place) - AtMost::new(CLAIM_TOLERANCE_M);
+        if beats_light(apart, timed.rtt_us()) && !planted(planted::Fault::ClaimedPositions) {
+            let it = self.0.entry(timed.key).or_insert(Conflict { since: timed.arrived, weight: 0, convicts: false });
+            it.weight += 1;
+            it.convicts =
+                it.weight >= CONVICTING && it.since + PATIENCE <= timed.arrived && Some(it.since) <= confirmed;
+        } else if let Some(conflict) = self.0.get_mut(&timed.key).filter(|conflict| conflict.weight > REFUTING) {
+            (conflict.weight, conflict.convicts) = (conflict.weight - REFUTING, false);
+        } else {
+            self.forget(&timed.key);
         }
-        let new = too_soon && !believed;
-        if new {
-            self.0.insert(target.peer.key, Conflict { since: now, rtt_us, excuses: Some(0) });
-        }
-        new
+        self.is_with(&timed.key)
     }
 
     pub fn is_with(&self, key: &PublicKey) -> bool {
@@ -74,22 +87,8 @@ impl Conflicts {
         self.0.remove(key);
     }
 
-    /// The nodes to drop. If two anchors conflict only with each other, both go: either could give false proofs.
-    /// But a clock that is not steady can make up one short time, and then this surveyor goes alone.
-    pub fn misplaced(&self, now: Stamp, own: PublicKey, targets: &Targets) -> Vec<PublicKey> {
-        let is_anchor = |key: &PublicKey| targets.surveyors.contains_key(key);
-        let with_anchors = self.0.keys().filter(|key| is_anchor(key)).count();
-        if with_anchors > 1 {
-            return vec![own];
-        }
-        let mut misplaced = Vec::new();
-        for (key, conflict) in self.0.iter().filter(|(_, conflict)| conflict.since + PATIENCE <= now) {
-            if is_anchor(key) {
-                misplaced.extend((conflict.excuses < Some(2)).then_some(*key).into_iter().chain([own]));
-            } else if with_anchors == 0 {
-                misplaced.push(*key);
-            }
-        }
-        misplaced
+    /// The volunteers to drop.
+    pub fn misplaced(&self) -> impl Iterator<Item = PublicKey> {
+        self.0.iter().filter(|(_, conflict)| conflict.convicts).map(|(key, _)| *key)
     }
 }

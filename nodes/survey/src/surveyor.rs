@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{CryptoRng, Rng, SeedableRng};
 
-use crate::places::{Conflicts, rtt_us};
+use crate::places::{Conflicts, Timed};
 use crate::schedule::{Schedule, Task};
 use crate::targets::{Target, Targets};
 
@@ -54,6 +54,8 @@ pub struct Surveyor {
     schedule: Schedule,
     random: StdRng,
     conflicts: Conflicts,
+    /// When its own place was last confirmed, unless that is in doubt.
+    confirmed: Option<Stamp>,
     /// By nonce.
     waiting: HashMap<u64, (PublicKey, Stamp)>,
     expiries: VecDeque<(Stamp, u64)>,
@@ -73,6 +75,7 @@ impl Surveyor {
             schedule: Schedule::new(StdRng::from_rng(random)),
             random: StdRng::from_rng(random),
             conflicts,
+            confirmed: None,
             waiting,
             expiries,
             last_answer,
@@ -149,17 +152,28 @@ impl Surveyor {
         challenges
     }
 
-    /// Takes an answer that arrived no later than `now`.
-    pub fn answered(&mut self, now: Stamp, answer: &Answer) {
-        let Some(&(key, sent)) = self.waiting.get(&answer.nonce) else { return };
-        let [Some(own), Some(target)] = self.targets.nodes.get_disjoint_mut([&self.own, &key]) else { return };
-        self.last_answer = now;
+    /// Says when its own place was last confirmed, or `None` if that is in doubt. It then accuses nobody.
+    pub fn stand(&mut self, confirmed: Option<Stamp>) {
+        self.confirmed = confirmed;
+        if confirmed.is_none() {
+            self.conflicts = Conflicts::default();
+        }
+    }
+
+    /// Takes an answer that arrived no later than `now`. An anchor's is returned, for the [`crate::Lookout`].
+    pub fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<Timed> {
+        let &(key, sent) = self.waiting.get(&answer.nonce)?;
+        if self.targets.is_outside(&self.own, &key) {
+            self.last_answer = now;
+        }
+        let [Some(own), Some(target)] = self.targets.nodes.get_disjoint_mut([&self.own, &key]) else { return None };
         // Another key means that the run that is listed has ended.
         if answer.circuit_key != target.circuit_key.0 {
-            return;
+            return None;
         }
         self.waiting.remove(&answer.nonce);
-        let rtt_us = rtt_us(sent, now);
+        let timed = Timed::new(key, sent, now, answer);
+        let rtt_us = timed.rtt_us();
         let load = answer.load.packets_per_s;
         (target.misses, target.least_rtt_us) = (0, target.least_rtt_us.min(rtt_us));
         let heard = if target.watched { Heard::Near { rtt_us, load } } else { Heard::Far { rtt_us } };
@@ -170,28 +184,22 @@ impl Surveyor {
             self.late_turn = self.late_turn.max(now) + LATE_GAP;
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
-        let is_new_conflict = self.conflicts.timed(now, own, target, rtt_us);
-        if target.is_anchor && self.conflicts.is_with(&key) {
+        if !target.is_anchor && self.conflicts.timed(timed, own, target, self.confirmed) {
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
-        if is_new_conflict {
-            // It may be this surveyor that is misplaced, and the other anchors can tell.
-            for &anchor in self.targets.surveyors.keys() {
-                self.schedule.once_within(now, EAGER_ANCHOR_PERIOD, Task::Node(anchor));
-            }
-        }
+        target.is_anchor.then_some(timed)
     }
 
     pub fn take_timings(&mut self) -> Vec<Timing> {
         std::mem::take(&mut self.timings)
     }
 
-    /// The nodes whose places are contradicted. They stay in the list until the directory drops them.
-    pub fn findings(&self, now: Stamp) -> Vec<Finding> {
+    /// The volunteers whose places are contradicted. They stay in the list until the directory drops them.
+    pub fn findings(&self) -> Vec<Finding> {
         let finding = |key| {
             Some(Finding { key, circuit_key: self.targets.nodes.get(&key)?.circuit_key, fault: Fault::Contradicted })
         };
-        self.conflicts.misplaced(now, self.own, &self.targets).into_iter().filter_map(finding).collect()
+        self.conflicts.misplaced().filter_map(finding).collect()
     }
 
     fn plan_first_visit(&mut self, now: Stamp, key: PublicKey) {
@@ -231,6 +239,8 @@ impl Surveyor {
         if target.watched {
             let period = (WATCH_PER_NODE * self.targets.nodes.len() as u32).min(LONGEST_WATCH);
             Some(if eager { period / 2 } else { period }.max(CLOSELY))
+        } else if self.conflicts.is_with(&target.peer.key) {
+            Some(CLOSELY)
         } else {
             let period = if eager { EAGER_ANCHOR_PERIOD } else { ANCHOR_PERIOD };
             let shared = || period * self.targets.sharers(&self.own) * self.targets.sharers(&target.peer.key);
@@ -244,7 +254,7 @@ impl Surveyor {
     }
 
     fn missed(&mut self, now: Stamp, key: PublicKey, sent: Stamp) {
-        // If nobody answered meanwhile, it is this surveyor that was cut off or paused.
+        // If nobody outside answered meanwhile, it is this surveyor or its site that was cut off or paused.
         let at_fault = self.last_answer > sent && now < sent + 3 * TIMEOUT;
         let Some(target) = self.targets.nodes.get_mut(&key).filter(|target| target.watched && at_fault) else { return };
         target.misses += 1;

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use alibi_base::{Peer, PublicKey};
+use alibi_directory::same_site;
 use alibi_planner::Area;
-use alibi_proof::Disc;
+use alibi_proof::{Disc, Point};
 use alibi_records::snapshot::{CircuitKey, Entry};
 use foldhash::HashMap;
 
-/// How many of its nearest surveyors watch a volunteer, and an anchor.
+/// How many of its nearest surveyors watch a volunteer, and an anchor. As many more watch an anchor from other sites.
 const WATCHERS: usize = 2;
 const ANCHOR_WATCHERS: usize = 3;
 
@@ -20,7 +21,6 @@ pub(crate) struct Target {
     pub place: Disc,
     pub is_anchor: bool,
     pub is_endpoint: bool,
-    pub is_steady: bool,
     pub capacity: u32,
     pub watched: bool,
     pub visits: u32,
@@ -50,8 +50,7 @@ impl Targets {
     pub fn list(&mut self, entry: &Entry) -> bool {
         let place = entry.surveyed().unwrap_or(entry.place().into());
         let same = |old: &Target| (old.peer, old.circuit_key, old.place) == (entry.peer(), entry.circuit_key, place);
-        let is_alike = |old: &Target| (old.is_anchor, old.is_steady) == (entry.is_anchor(), entry.is_steady());
-        if self.nodes.get(&entry.key).is_some_and(|old| same(old) && is_alike(old)) {
+        if self.nodes.get(&entry.key).is_some_and(|old| same(old) && old.is_anchor == entry.is_anchor()) {
             return false;
         }
         self.unlist(&entry.key);
@@ -66,7 +65,6 @@ impl Targets {
             place,
             is_anchor: entry.is_anchor(),
             is_endpoint: entry.endpoint_name().is_some(),
-            is_steady: entry.is_steady(),
             capacity: entry.capacity,
             watched: false,
             visits: 0,
@@ -101,19 +99,52 @@ impl Targets {
         endpoint.map_or(1, |target| self.instances[&target.place.centre.into()])
     }
 
+    /// Whether a node's answer shows that this surveyor's site is not cut off. An anchor beside it shows nothing, unless
+    /// the network has no other site.
+    pub fn is_outside(&self, own: &PublicKey, key: &PublicKey) -> bool {
+        let Some(own) = self.nodes.get(own) else { return false };
+        let is_beside = |key| self.surveyors.contains_key(key) && same_site(own.place.centre, self.centre(key));
+        !is_beside(key) || self.surveyors.keys().all(is_beside)
+    }
+
     /// Decides whether this surveyor watches a node. All surveyors rank themselves alike, and so need not confer.
     pub fn assign(&mut self, own: &PublicKey, key: &PublicKey) -> Option<&Target> {
-        let target = self.nodes.get_mut(key)?;
+        let target = self.nodes.get(key)?;
         let toward = target.place.centre.unit_vector();
         let rank = |(surveyor, direction): (&PublicKey, &[f64; 3])| {
             (direction.iter().zip(toward).map(|(a, b)| a * b).sum::<f64>(), *surveyor)
         };
         let own_rank = self.surveyors.get_key_value(own).filter(|_| own != key).map(rank);
         let watchers = if target.is_anchor { ANCHOR_WATCHERS } else { WATCHERS };
-        target.watched = own_rank.is_some_and(|own_rank| {
-            let others = self.surveyors.iter().filter(|&(surveyor, _)| surveyor != key);
-            others.filter(|&other| rank(other) > own_rank).nth(watchers - 1).is_none()
+        let others = || self.surveyors.iter().filter(|&(surveyor, _)| surveyor != key).map(rank);
+        let watched = own_rank.is_some_and(|own_rank| {
+            others().filter(|&other| other > own_rank).nth(watchers - 1).is_none()
+                || target.is_anchor && self.outside_watchers(key, others().collect()).contains(own)
         });
+        let target = self.nodes.get_mut(key)?;
+        target.watched = watched;
         Some(target)
+    }
+
+    /// Those that would outlive an anchor's whole site: the nearest of each other site, and then the rest of those sites.
+    fn outside_watchers(&self, anchor: &PublicKey, mut ranks: Vec<(f64, PublicKey)>) -> Vec<PublicKey> {
+        ranks.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
+        let together = |one: &PublicKey, other: &PublicKey| same_site(self.centre(one), self.centre(other));
+        let (mut watchers, mut spare) = (Vec::new(), Vec::new());
+        for (_, key) in ranks.into_iter().filter(|(_, key)| !together(key, anchor)) {
+            if watchers.iter().any(|watcher| together(watcher, &key)) {
+                spare.push(key)
+            } else {
+                watchers.push(key)
+            }
+            if watchers.len() == ANCHOR_WATCHERS {
+                break;
+            }
+        }
+        watchers.into_iter().chain(spare).take(ANCHOR_WATCHERS).collect()
+    }
+
+    fn centre(&self, key: &PublicKey) -> Point {
+        self.nodes[key].place.centre
     }
 }

@@ -1,16 +1,16 @@
 //! Tells the directory what this anchor last saw of it, in case it has been restored or has gone back to old disks.
 
-use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use alibi_base::{Hash, Home, PublicKey, codec, files};
+use alibi_base::{Hash, Home, PublicKey, codec};
 use alibi_directory::calls::Testify;
 use alibi_directory::{Follower, Testimony, View};
 use alibi_records::snapshot::CircuitKey;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
+
+use crate::note::Note;
 
 /// Holds a testimony, from when the anchors or this one's times last changed.
 const FILE: &str = "testimony-1";
@@ -22,10 +22,9 @@ pub(crate) struct Testifier {
     key: PublicKey,
     directory: Follower,
     runtime: Handle,
-    data: PathBuf,
+    note: Note,
     /// The root of the anchors in the file, and its times.
     written: (Hash, Times),
-    writing: Option<JoinHandle<()>>,
     /// What it has told, or is telling. It is kept for a restore while the directory admits to having gone back.
     testimony: Option<Testimony>,
     telling: Option<JoinHandle<bool>>,
@@ -35,20 +34,12 @@ impl Testifier {
     /// Waits until the directory has heard what an earlier run left on disk.
     pub fn start(key: PublicKey, home: &Home, directory: Follower, runtime: Handle) -> Self {
         runtime.block_on(directory.ready());
-        if let Some(testimony) = fs::read(home.data().join(FILE)).ok().and_then(|bytes| codec::decode(&bytes).ok()) {
+        let note = Note::new(home, FILE, runtime.clone());
+        if let Some(testimony) = read(&note) {
             runtime.block_on(tell(key, directory.clone(), testimony, Vec::new()));
         }
-        let (writing, testimony, telling) = Default::default();
-        Self {
-            key,
-            directory,
-            runtime,
-            data: home.data(),
-            written: (Hash::ZERO, Times::new()),
-            writing,
-            testimony,
-            telling,
-        }
+        let (testimony, telling) = Default::default();
+        Self { key, directory, runtime, note, written: (Hash::ZERO, Times::new()), testimony, telling }
     }
 
     /// Returns whether the directory has heard all that there is to tell. Until then its memory is not to be taken.
@@ -68,7 +59,7 @@ impl Testifier {
             let tell = |testimony| self.runtime.spawn(tell(self.key, self.directory.clone(), testimony, lost));
             self.telling = self.testimony.clone().map(tell);
         }
-        if self.telling.is_none() && self.writing.as_ref().is_none_or(JoinHandle::is_finished) {
+        if self.telling.is_none() && self.note.is_idle() {
             self.write(run, rtts_us);
         }
         self.telling.is_none()
@@ -87,14 +78,8 @@ impl Testifier {
             return;
         }
         let Some(testimony) = self.testimony_of(&view, run, &news.1) else { return };
-        let (data, bytes) = (self.data.clone(), codec::encode(&Testimony { from_disk: true, ..testimony }));
         self.written = news;
-        self.writing = Some(self.runtime.spawn_blocking(move || {
-            if let Err(error) = fs::create_dir_all(&data).and_then(|()| files::write_durably(&data.join(FILE), &bytes))
-            {
-                tracing::warn!(%error, "cannot keep what this node last saw of the directory");
-            }
-        }));
+        self.note.write(&Testimony { from_disk: true, ..testimony });
     }
 
     fn testimony_of(&self, view: &View, run: CircuitKey, rtts_us: &Times) -> Option<Testimony> {
@@ -103,6 +88,13 @@ impl Testifier {
             (view.anchors.entries().map(|entry| entry.key).collect(), listed.then(|| rtts_us.clone()));
         Some(Testimony { head: view.head?, position: view.position, anchors, rtts_us, from_disk: false })
     }
+}
+
+/// A position that is too high would suspend every anchor. So where 0.5.0 left one with no hash, the signed number of
+/// the snapshot stands for it, which is never higher.
+fn read(note: &Note) -> Option<Testimony> {
+    let unhashed = || codec::decode::<Testimony>(&note.bytes()?).ok();
+    note.read().or_else(|| unhashed().map(|it| Testimony { position: it.head.head.number, ..it }))
 }
 
 /// Returns whether the directory has gone back without a restore.
@@ -116,4 +108,37 @@ async fn tell(key: PublicKey, directory: Follower, testimony: Testimony, lost: V
         tokio::time::sleep(RETRY).await;
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::Identity;
+    use alibi_records::snapshot::Head;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_flipped_bit_raises_the_position_that_an_anchor_testifies_to() {
+        let (previous, anchors_root, relays_root) = (Hash::ZERO, Hash::ZERO, Hash::ZERO);
+        let head = Head { number: 3, previous, anchors_root, anchor_count: 0, relays_root };
+        let (head, anchors) = (head.sign(&Identity::from_seed([1; 32])), [PublicKey([2; 32])].into());
+        let testimony = Testimony { head, position: 5, anchors, rtts_us: None, from_disk: true };
+        let folder = tempfile::tempdir().unwrap();
+        let (home, path) = (Home::new(folder.path()), Home::new(folder.path()).data().join(FILE));
+        let mut note = Note::new(&home, FILE, Handle::current());
+        note.write(&testimony);
+        while !note.is_idle() {
+            tokio::task::yield_now().await;
+        }
+        for (bytes, position) in [(note.bytes().unwrap(), 5), (codec::encode(&testimony), 3)] {
+            std::fs::write(&path, &bytes).unwrap();
+            assert_eq!(read(&note).unwrap().position, position);
+            for bit in 0..8 * bytes.len() {
+                let mut damaged = bytes.clone();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                std::fs::write(&path, damaged).unwrap();
+                assert!(read(&note).is_none_or(|it| it.position <= 5 || it.head != head), "bit {bit}");
+            }
+        }
+    }
 }

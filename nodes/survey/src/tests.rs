@@ -1,15 +1,20 @@
-//! A few surveyors and relays on virtual time, with a planner's map and a directory that does as it is told.
+//! A few anchors and relays on virtual time, with a planner's map and the directory's own weighing of charges.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
+use alibi_directory::{Charges, View};
 use alibi_onion::survey::{Answer, Load};
 use alibi_planner::Map;
 use alibi_proof::{Disc, Point};
+use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
-use crate::surveyor::Surveyor;
+use crate::{Lookout, Surveyor};
 
 /// Nodes 0 to 4 are landmarks in these cities, and nodes 5 to 24 are volunteers in them.
 const CITIES: [(f64, f64); 5] = [(48.9, 2.4), (50.1, 8.7), (52.2, 21.0), (40.4, -3.7), (59.3, 18.1)];
@@ -17,12 +22,23 @@ const STEP: Duration = Duration::from_millis(10);
 
 struct World {
     now: Stamp,
+    entries: Vec<Entry>,
     truth: Vec<Point>,
-    surveyors: Vec<Surveyor>,
+    surveyors: Vec<(Surveyor, Lookout)>,
     map: Map,
+    charges: Charges,
     /// By arrival, with the surveyor that it is for.
     answers: BTreeMap<(Stamp, u64), (usize, Answer)>,
+    /// Those that are dropped for good, and those that are unlisted for any reason.
     dropped: BTreeSet<u8>,
+    unlisted: BTreeSet<u8>,
+    /// The most that a queue adds to a time.
+    jitter_us: u64,
+    /// The surveyor whose clock stops for the whole of some flights, and the share of them.
+    stutter: Option<(usize, f64)>,
+    /// The surveyor whose place is not confirmed from that moment on.
+    unconfirmed: Option<(usize, Stamp)>,
+    random: StdRng,
 }
 
 fn city(number: u8) -> Point {
@@ -30,59 +46,134 @@ fn city(number: u8) -> Point {
     Point::from_degrees(lat, lon).unwrap()
 }
 
-fn entry(number: u8) -> Entry {
+fn entry(number: u8, place: Point, is_anchor: bool) -> Entry {
     let (key, address) = (PublicKey([number; 32]), ([127, 0, 0, number], 9000).into());
-    let kind = match number {
-        ..5 => Kind::Landmark { surveyed: Disc::new(city(number), 1000), steady: false },
-        _ => Kind::Volunteer { claimed: city(number), ipv6: None },
+    let kind = match is_anchor {
+        true => Kind::Landmark { surveyed: Disc::new(place, 1000), steady: false },
+        false => Kind::Volunteer { claimed: place, ipv6: None },
     };
     Entry { key, address, circuit_key: CircuitKey(key.0), operator: key, capacity: 1000, kind }
 }
 
 impl World {
     fn new() -> Self {
-        let (entries, now): (Vec<Entry>, _) = ((0..25).map(entry).collect(), Stamp::default());
-        let mut surveyors: Vec<Surveyor> =
-            entries[..5].iter().map(|entry| Surveyor::new(entry.key, &mut rand::rng())).collect();
-        surveyors.iter_mut().for_each(|surveyor| surveyor.update(now, &[], entries.iter()));
-        let mut map = Map::default();
-        entries.iter().for_each(|entry| map.list(entry));
-        let (answers, dropped) = Default::default();
-        Self { now, truth: (0..25).map(city).collect(), surveyors, map, answers, dropped }
+        Self::with(&[0, 1, 2, 3, 4], 20, 1)
     }
 
-    /// Runs for a while, and returns who has been dropped. `reaches` says whether a surveyor gets a node's answers.
+    /// The first nodes are landmarks in these cities, and the rest volunteers.
+    fn with(anchors: &[u8], volunteers: u8, seed: u64) -> Self {
+        let (mut random, now, mut map) = (StdRng::seed_from_u64(seed), Stamp::default(), Map::default());
+        let truth: Vec<_> = anchors.iter().copied().chain(0..volunteers).map(city).collect();
+        let entries: Vec<_> = (0..).zip(&truth).map(|(n, &at)| entry(n, at, usize::from(n) < anchors.len())).collect();
+        let start =
+            |it: &Entry| (Surveyor::new(it.key, &mut random), Lookout::new(it.key, it.place(), &[], &mut random));
+        let surveyors = entries[..anchors.len()].iter().map(start).collect();
+        entries.iter().for_each(|entry| map.list(entry));
+        let (charges, answers, dropped, unlisted, jitter_us, stutter, unconfirmed) = Default::default();
+        let mut world = Self {
+            now,
+            entries,
+            truth,
+            surveyors,
+            map,
+            charges,
+            answers,
+            dropped,
+            unlisted,
+            jitter_us,
+            stutter,
+            unconfirmed,
+            random,
+        };
+        world.publish();
+        world
+    }
+
+    fn view(&self) -> View {
+        let mut view = View::default();
+        for Entry { key, kind, .. } in &self.entries {
+            if let &Kind::Landmark { surveyed, steady } = kind {
+                let member = Member { key: *key, name: String::new(), role: Role::Landmark { surveyed, steady } };
+                Arc::make_mut(&mut view.roster).insert(member);
+            }
+        }
+        let listed = self.entries.iter().filter(|entry| !self.unlisted.contains(&entry.key.0[0])).cloned();
+        view.anchors = Arc::new(Vec::from_iter(listed.clone().filter(Entry::is_anchor)).into());
+        View { entries: listed.map(|entry| (entry.key, entry)).collect(), ..view }
+    }
+
+    fn publish(&mut self) {
+        let view = self.view();
+        for entry in &self.entries {
+            if view.entries.contains_key(&entry.key) { self.map.list(entry) } else { self.map.unlist(&entry.key) }
+        }
+        for (surveyor, lookout) in &mut self.surveyors {
+            surveyor.reset(self.now, &view);
+            lookout.follow(self.now, &view);
+        }
+    }
+
+    /// Runs for a while, and returns who is unlisted. `reaches` says whether a surveyor gets a node's answers.
     fn run(&mut self, seconds: u32, paused: Option<usize>, reaches: impl Fn(usize, u8) -> bool) -> Vec<u8> {
         for step in 0..seconds * 100 {
             self.now = self.now + STEP;
             while let Some(first) = self.answers.first_entry().filter(|first| first.key().0 <= self.now) {
                 let ((arrival, _), (to, answer)) = first.remove_entry();
                 if paused != Some(to) {
-                    self.surveyors[to].answered(arrival, &answer);
+                    let (surveyor, lookout) = &mut self.surveyors[to];
+                    lookout.answered(arrival, &answer);
+                    surveyor.answered(arrival, &answer).into_iter().for_each(|timed| lookout.timed(timed));
                 }
             }
-            let mut doomed = Vec::new();
-            for (from, surveyor) in self.surveyors.iter_mut().enumerate().filter(|&(from, _)| paused != Some(from)) {
-                for (_, challenge) in surveyor.poll(self.now).into_iter().filter(|it| reaches(from, it.1.node.0[0])) {
-                    let way_m = self.truth[from].approx_distance_m(self.truth[usize::from(challenge.node.0[0])]);
-                    let arrival = self.now + Duration::from_micros(300 + (way_m / 100.0) as u64);
-                    let answer =
-                        Answer { nonce: challenge.nonce, circuit_key: challenge.node.0, load: Load::default() };
-                    self.answers.insert((arrival, answer.nonce), (from, answer));
+            for from in (0..self.surveyors.len()).filter(|&from| paused != Some(from)) {
+                self.challenge(from, &reaches);
+                if step % 25 == 0 {
+                    self.report(from);
                 }
-                self.map.surveyed(&entry(from as u8).key, &surveyor.take_timings());
-                doomed.extend(surveyor.findings(self.now).iter().map(|finding| finding.key));
             }
             if step % 100 == 0 {
-                doomed.extend(self.map.tick().iter().map(|entry| entry.key));
+                self.dropped.extend(self.map.tick().iter().map(|entry| entry.key.0[0]));
             }
-            for key in doomed {
-                self.dropped.insert(key.0[0]);
-                self.map.unlist(&key);
-                self.surveyors.iter_mut().for_each(|surveyor| surveyor.update(self.now, &[key], [].iter()));
+            if step % 25 == 0 {
+                let charged =
+                    (0..self.surveyors.len()).filter(|&n| self.charges.suspension(&self.entries[n].key).is_some());
+                let unlisted = charged.map(|number| number as u8).chain(self.dropped.iter().copied()).collect();
+                if std::mem::replace(&mut self.unlisted, unlisted) != self.unlisted {
+                    self.publish();
+                }
             }
         }
-        self.dropped.iter().copied().collect()
+        self.unlisted.iter().copied().collect()
+    }
+
+    fn challenge(&mut self, from: usize, reaches: impl Fn(usize, u8) -> bool) {
+        let (surveyor, lookout) = &mut self.surveyors[from];
+        let confirmed = self.unconfirmed.filter(|&(who, _)| who == from).map_or(self.now, |(_, since)| since);
+        surveyor.stand((!lookout.is_in_doubt()).then_some(confirmed));
+        let challenges = surveyor.poll(self.now).into_iter().chain(lookout.poll(self.now));
+        for (_, challenge) in challenges.filter(|it| reaches(from, it.1.node.0[0])) {
+            let way_m = self.truth[from].approx_distance_m(self.truth[usize::from(challenge.node.0[0])]);
+            let rtt_us = 300 + (way_m / 100.0) as u64 + self.random.random_range(0..=self.jitter_us);
+            let stopped = self.stutter.is_some_and(|(who, share)| who == from && self.random.random_bool(share));
+            let answer = Answer { nonce: challenge.nonce, circuit_key: challenge.node.0, load: Load::default() };
+            let arrival = self.now + Duration::from_micros(if stopped { 1 } else { rtt_us });
+            self.answers.insert((arrival, answer.nonce), (from, answer));
+        }
+    }
+
+    fn report(&mut self, from: usize) {
+        let (key, sightings) = (self.entries[from].key, self.surveyors[from].1.unreported());
+        if !sightings.is_empty() {
+            self.charges.hear(key, None, &sightings, &self.view().roster);
+        }
+        let (surveyor, lookout) = &mut self.surveyors[from];
+        lookout.hear(
+            self.now,
+            &sightings,
+            &self.charges.case(&key, |key| Some(self.entries[usize::from(key.0[0])].address)),
+        );
+        self.map.surveyed(&key, &surveyor.take_timings());
+        self.dropped.extend(surveyor.findings().iter().map(|finding| finding.key.0[0]));
     }
 }
 
@@ -117,20 +208,86 @@ fn a_landmark_that_moved_is_dropped_and_the_honest_nodes_near_it_are_not() {
 }
 
 #[test]
-fn one_short_time_costs_only_the_landmark_that_took_it_and_a_second_costs_both() {
-    for (short_times, dropped) in [(1, &[0][..]), (2, &[0, 1])] {
-        let mut world = World::new();
-        world.run(20, None, |_, _| true);
-        for _ in 0..short_times {
-            let (now, asked) = (0..)
-                .map(|step| world.now + STEP * step)
-                .find_map(|now| Some((now, world.surveyors[0].poll(now).into_iter().find(|it| it.1.node.0[0] == 1)?.1)))
-                .unwrap();
-            let answer = Answer { nonce: asked.nonce, circuit_key: asked.node.0, load: Load::default() };
-            world.surveyors[0].answered(now, &answer);
-        }
-        assert_eq!(world.run(30, None, |_, _| true), dropped);
+fn stops_of_a_landmark_s_clock_cost_only_that_landmark_however_many_they_are() {
+    for seed in 0..5 {
+        let mut world = World::with(&[0, 1, 2, 3, 4], 20, seed);
+        world.run(5, None, |_, _| true);
+        world.stutter = Some((0, 0.05));
+        assert_eq!(world.run(150, None, |_, _| true), [0], "seed {seed}");
     }
+}
+
+#[test]
+fn stops_of_a_landmark_s_clock_while_it_times_volunteers_cost_nobody() {
+    let mut world = World::new();
+    world.stutter = Some((0, 0.05));
+    assert_eq!(world.run(60, None, |from, node| from > 0 || node >= 5), [0; 0]);
+}
+
+#[test]
+fn a_landmark_that_cannot_confirm_its_place_accuses_no_volunteer() {
+    let mut world = World::new();
+    world.run(5, None, |_, _| true);
+    (world.truth[3], world.unconfirmed) = (city(0), Some((3, world.now)));
+    assert_eq!(world.run(30, None, |from, node| node >= 5 || from != 3 && node != 3), [0; 0]);
+}
+
+#[test]
+fn an_anchor_stops_on_its_first_short_time_before_the_directory_knows() {
+    let mut world = World::new();
+    world.truth[0] = city(1);
+    let is_in_doubt = |_| {
+        world.now = world.now + STEP;
+        world.challenge(0, |_, _| true);
+        let (surveyor, lookout) = &mut world.surveyors[0];
+        for ((arrival, _), (_, answer)) in std::mem::take(&mut world.answers) {
+            surveyor.answered(arrival, &answer).into_iter().for_each(|timed| lookout.timed(timed));
+        }
+        lookout.is_in_doubt()
+    };
+    assert!((0..150).any(is_in_doubt));
+}
+
+#[test]
+fn two_instances_that_moved_together_go_with_their_only_witness() {
+    let mut world = World::with(&[0, 0, 1], 0, 1);
+    world.run(5, None, |_, _| true);
+    world.truth[..2].fill(city(1));
+    assert_eq!(world.run(5, None, |_, _| true), [0, 1, 2]);
+}
+
+#[test]
+fn witnesses_that_are_not_listed_have_a_misplaced_anchor_suspended() {
+    let mut world = World::with(&[3, 0, 1, 2], 0, 1);
+    (world.truth[0], world.dropped, world.unlisted) = (city(1), [1, 2, 3].into(), [1, 2, 3].into());
+    world.publish();
+    assert_eq!(world.run(3, None, |_, _| true), [0, 1, 2, 3]);
+    world.dropped.clear();
+    assert_eq!(world.run(3, None, |_, _| true), [0]);
+}
+
+/// One answer in about twenty is too soon, so that a witness's own are never enough.
+#[test]
+fn an_error_that_jitter_mostly_hides_never_costs_the_witness_alone() {
+    for seed in 0..20 {
+        let mut world = World::with(&[0, 1], 0, seed);
+        (world.truth[0], world.jitter_us) = (Point::from_degrees(49.1, 3.4).unwrap(), 3_000);
+        assert_eq!(world.run(100, None, |_, _| true), [0, 1], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_site_that_is_cut_off_gets_nobody_dropped() {
+    let mut world = World::with(&[0, 0, 1, 2, 3], 5, 1);
+    world.run(5, None, |_, _| true);
+    assert_eq!(world.run(25, None, |from, node| (from < 2) == (node < 2)), [0; 0]);
+}
+
+#[test]
+fn a_dead_site_is_dropped_however_many_anchors_it_has_and_then_a_dead_volunteer_beside_it() {
+    let mut world = World::with(&[0, 0, 0, 0, 0, 1, 2, 3], 5, 1);
+    world.run(5, None, |_, _| true);
+    assert_eq!(world.run(70, None, |from, node| from >= 5 && node >= 5 && node != 8), [0, 1, 2, 3, 4, 8]);
 }
 
 #[test]

@@ -7,15 +7,17 @@ use std::io;
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey, Stamp};
-use alibi_directory::{Fault, Finding, Follower};
+use alibi_directory::{Follower, holds, sites_of};
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::survey::{Answer, Challenge};
-use alibi_proof::{Disc, Point};
+use alibi_proof::Disc;
+use alibi_records::registration::Hold;
 use foldhash::{HashMap, HashSet};
 use tokio::runtime::Handle;
 
-use crate::places::{beats_light, longest_too_soon_us, rtt_us};
+use crate::informer::Informer;
+use crate::places::{Timed, beats_light, longest_too_soon_us};
 
 /// A busy machine can only make an answer late, so each anchor is asked several times.
 const VOLLEYS: u32 = 3;
@@ -31,17 +33,21 @@ const RECHECK: Duration = Duration::from_secs(2);
 pub(crate) struct Vetting {
     own: Disc,
     others: Vec<(Peer, Disc)>,
+    /// The site of each of `others`. A dead site's many instances must not outnumber the living.
+    sites: Vec<usize>,
     volleys: u32,
     /// By nonce: which of `others` was asked, and when.
     waiting: HashMap<u64, (usize, Stamp)>,
+    /// By site.
     answered: HashSet<usize>,
-    too_soon: HashSet<usize>,
+    too_soon: Vec<Timed>,
 }
 
 impl Vetting {
     pub fn new(own: Disc, others: Vec<(Peer, Disc)>) -> Self {
         let (waiting, answered, too_soon) = Default::default();
-        Self { own, others, volleys: 0, waiting, answered, too_soon }
+        let sites = sites_of(others.iter().map(|(_, disc)| disc.centre));
+        Self { own, others, sites, volleys: 0, waiting, answered, too_soon }
     }
 
     /// The next challenges, which must leave after `now`, or `None` once enough has been heard.
@@ -59,16 +65,17 @@ impl Vetting {
     }
 
     /// Takes an answer that arrived no later than `now`.
-    pub fn answered(&mut self, now: Stamp, nonce: u64) {
-        if let Some((index, sent)) = self.waiting.remove(&nonce) {
-            let rtt_us = rtt_us(sent, now);
-            self.answered.insert(index);
-            self.too_soon.extend(beats_light(self.own.distance(self.others[index].1), rtt_us).then_some(index));
+    pub fn answered(&mut self, now: Stamp, answer: &Answer) {
+        if let Some((index, sent)) = self.waiting.remove(&answer.nonce) {
+            let (other, disc) = self.others[index];
+            let timed = Timed::new(other.key, sent, now, answer);
+            self.answered.insert(self.sites[index]);
+            self.too_soon.extend(beats_light(self.own.distance(disc), timed.rtt_us()).then_some(timed));
         }
     }
 
     fn heard_enough(&self) -> bool {
-        2 * self.answered.len() >= self.others.len()
+        self.sites.iter().all(|&site| site < 2 * self.answered.len())
     }
 
     /// When to stop waiting for a volley that left at `sent`. Once enough have answered, only an answer that could
@@ -79,12 +86,7 @@ impl Vetting {
         sent + if self.heard_enough() { Duration::from_micros(longest_us.into()).max(LEAST_WAIT) } else { VOLLEY_WAIT }
     }
 
-    /// `None` if it has found none, but too few answered for that to mean anything.
-    pub fn conflicts(&self) -> Option<usize> {
-        Some(self.too_soon.len()).filter(|&conflicts| conflicts > 0 || self.heard_enough())
-    }
-
-    fn run(mut self, socket: &Socket) -> io::Result<Option<usize>> {
+    fn run(&mut self, socket: &Socket) -> io::Result<()> {
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
         while let Some(challenges) = self.volley(clock::now()) {
             challenges.iter().for_each(|(peer, challenge)| outbox.push(peer.address, None, 0, &challenge.encode()));
@@ -94,20 +96,21 @@ impl Vetting {
                 socket.receive(&mut inbox, Some(clock::until(self.wait_until(sent))))?;
                 let now = clock::now();
                 let answers = inbox.datagrams().filter_map(|datagram| Answer::decode(datagram.bytes));
-                answers.for_each(|answer| self.answered(now, answer.nonce));
+                answers.for_each(|answer| self.answered(now, &answer));
             }
         }
-        Ok(self.conflicts())
+        Ok(())
     }
 }
 
-/// Returns once half of the listed anchors have answered, and none too soon for this one to be at `claimed`.
+/// Returns once half of the listed anchors' sites have answered. The informer then has any answer that came too soon.
 pub(crate) fn vet(
     key: PublicKey,
-    claimed: Point,
+    hold: &Hold,
     socket: &Socket,
     directory: &Follower,
     runtime: &Handle,
+    informer: &mut Informer,
 ) -> io::Result<()> {
     runtime.block_on(directory.ready());
     let mut warned = false;
@@ -117,30 +120,29 @@ pub(crate) fn vet(
         let Some(surveyed) = view.roster.surveyed(&key) else {
             return Ok(());
         };
-        // The directory lists it only if `claimed` is in the surveyed disc, all of which this disc then holds.
-        let own = Disc::new(claimed, surveyed.radius_m.saturating_mul(2));
+        // The directory lists it only if its claim is in the surveyed disc, all of which this disc then holds.
+        let own = Disc::new(hold.claimed, surveyed.radius_m.saturating_mul(2));
         let others = view.anchors.entries().filter(|entry| entry.key != key);
-        let vetting = Vetting::new(own, others.filter_map(|entry| Some((entry.peer(), entry.surveyed()?))).collect());
-        let last_run = view.anchors.get(&key).map(|entry| entry.circuit_key);
+        let mut vetting =
+            Vetting::new(own, others.filter_map(|entry| Some((entry.peer(), entry.surveyed()?))).collect());
+        informer.lookout.follow(clock::now(), &view);
         drop(view);
 
-        let Some(conflicts) = vetting.run(socket)? else {
+        vetting.run(socket)?;
+        vetting.too_soon.iter().for_each(|&timed| informer.lookout.weigh(timed));
+        informer.enforce();
+        informer.confer(clock::now());
+        if !vetting.heard_enough() {
             tracing::warn!("most listed anchors are silent, so this node's place cannot be checked; revoke any dead");
-            continue;
-        };
-        if conflicts == 0 {
+        } else if vetting.too_soon.is_empty() || holds(surveyed, hold.claimed) {
             return Ok(());
+        } else {
+            // No survey has it there yet, so this is no evidence against anyone.
+            if !std::mem::replace(&mut warned, true) {
+                tracing::error!("anchors answer too soon for this node to be at its position, so it stays unlisted");
+            }
+            std::thread::sleep(RECHECK);
         }
-        if !std::mem::replace(&mut warned, true) {
-            tracing::error!(
-                "{conflicts} anchors answer too soon for this node to be at its position, so it stays unlisted"
-            );
-        }
-        // One conflict may be the other's fault. Several suspend this node until the operator surveys it again.
-        if let Some(circuit_key) = last_run.filter(|_| conflicts > 1) {
-            runtime.block_on(directory.report(vec![Finding { key, circuit_key, fault: Fault::Contradicted }])).ok();
-        }
-        std::thread::sleep(RECHECK);
     }
 }
 
@@ -149,17 +151,26 @@ mod tests {
     use super::*;
 
     /// The volleys sent and conflicts found by an anchor that claims Paris, when the others answer after these times.
-    fn in_paris(rtts_ms: [Option<u64>; 3]) -> (u32, Option<usize>) {
+    /// Any after the third are in New York too. `None` if too few answered for that to mean anything.
+    fn in_paris<const N: usize>(rtts_ms: [Option<u64>; N]) -> (u32, Option<usize>) {
         let disc = |place: &str| Disc::new(place.parse().unwrap(), 1000);
-        let peer = Peer { key: PublicKey([1; 32]), address: ([127, 0, 0, 1], 1).into() };
-        let others = ["40.4,-3.7", "52.2,21.0", "40.7,-74.0"].map(|place| (peer, disc(place)));
-        let (mut vetting, now) = (Vetting::new(disc("48.9,2.4"), others.to_vec()), Stamp::default());
+        let peer = |number| Peer { key: PublicKey([number as u8; 32]), address: ([127, 0, 0, 1], 1).into() };
+        let others = (0..N).map(|number| (peer(number), disc(["40.4,-3.7", "52.2,21.0", "40.7,-74.0"][number.min(2)])));
+        let (mut vetting, now) = (Vetting::new(disc("48.9,2.4"), others.collect()), Stamp::default());
         while let Some(challenges) = vetting.volley(now) {
-            for ((_, challenge), rtt_ms) in challenges.into_iter().zip(rtts_ms) {
-                rtt_ms.into_iter().for_each(|ms| vetting.answered(now + Duration::from_millis(ms), challenge.nonce));
+            for ((_, Challenge { nonce, .. }), rtt_ms) in challenges.into_iter().zip(rtts_ms) {
+                let answer = Answer { nonce, circuit_key: [0; 32], load: Default::default() };
+                rtt_ms.into_iter().for_each(|ms| vetting.answered(now + Duration::from_millis(ms), &answer));
             }
         }
-        (vetting.volleys, vetting.conflicts())
+        let conflicts: HashSet<_> = vetting.too_soon.iter().map(|timed| timed.key).collect();
+        (vetting.volleys, vetting.heard_enough().then_some(conflicts.len()))
+    }
+
+    #[test]
+    fn a_site_counts_once_however_many_instances_it_has() {
+        assert_eq!(in_paris([Some(11), Some(14), None, None, None]), (VOLLEYS, Some(0)));
+        assert_eq!(in_paris([None, None, Some(59), Some(59), Some(59)]), (MOST_VOLLEYS, None));
     }
 
     #[test]

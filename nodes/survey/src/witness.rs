@@ -26,25 +26,16 @@ const FIRST_ANSWERS: u32 = 4;
 /// It then falls, by steps of at least this much, for this long. Later a passing short cut cannot become the standard.
 const STEP_US: u32 = 200;
 const SETTLING: Duration = Duration::from_secs(600);
-/// A steady anchor's time follows its route once the least answers of two such periods in a row agree that it changed.
-const FOLLOWING: Duration = Duration::from_secs(30);
 /// The most of a witness's lateness that is put down to its own routes.
 const MOST_RISE_US: u32 = 5_000;
-
-/// What this anchor may make of an answer.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Certainty {
-    /// It is listed at its surveyed place.
-    pub learns: bool,
-    /// It is steady, and has run without a suspend since it confirmed its place, so it cannot have moved.
-    pub settled: bool,
-}
 
 #[derive(Debug, Clone)]
 pub(crate) struct Witness {
     pub peer: Peer,
     pub listed: Option<CircuitKey>,
     pub remembered_us: Option<u32>,
+    /// Whether it was surveyed since, so that it is timed afresh.
+    pub outdated: bool,
     /// An answer within this time shows that one of the two is misplaced, and is no standard for later ones.
     pub too_soon_us: Option<u32>,
     pub asked: Option<Stamp>,
@@ -66,7 +57,7 @@ pub(crate) struct Heard {
     pub risen: Option<Stamp>,
     unchanged: Option<Stamp>,
     sooner: Option<Stamp>,
-    /// The most that it has said they added. A steady witness stops saying so once its new times are remembered.
+    /// The most that it has said they added. A witness stops saying so once it is surveyed again.
     owned_us: u32,
 }
 
@@ -77,25 +68,24 @@ struct Lesson {
     answers: u32,
     /// With when it was measured.
     least_us: Option<(u32, Stamp)>,
-    /// For a settled anchor: the least times of the last whole periods, and the start and least time of this one.
-    periods_us: [Option<u32>; 2],
-    period: Option<(Stamp, u32)>,
 }
 
 impl Witness {
-    pub fn new(peer: Peer) -> Self {
+    /// `objects` says whether it did so to an earlier run.
+    pub fn new(peer: Peer, objects: bool) -> Self {
         let (listed, remembered_us, too_soon_us, asked, heard) = Default::default();
-        let (run, unanswered_since, late_in_a_row, latest_us, lesson) = Default::default();
+        let (run, unanswered_since, outdated, latest_us, lesson) = Default::default();
         Self {
             peer,
             listed,
             remembered_us,
+            outdated,
             too_soon_us,
             asked,
             heard,
             run,
             unanswered_since,
-            late_in_a_row,
+            late_in_a_row: if objects { STEADILY } else { 0 },
             latest_us,
             lesson,
         }
@@ -106,13 +96,11 @@ impl Witness {
         self.unanswered_since.get_or_insert(now);
     }
 
-    pub fn answered(&mut self, sent: Stamp, rtt_us: u32, answer: &Answer, own: Certainty) {
+    /// This anchor `learns` while it is listed at its surveyed place.
+    pub fn answered(&mut self, sent: Stamp, rtt_us: u32, answer: &Answer, learns: bool) {
         let run = CircuitKey(answer.circuit_key);
-        if own.learns && self.listed == Some(run) && self.too_soon_us < Some(rtt_us) {
+        if learns && self.listed == Some(run) && self.too_soon_us < Some(rtt_us) {
             self.lesson.take(sent, rtt_us);
-            if own.settled {
-                self.lesson.follow(sent, rtt_us);
-            }
         }
         let usual_us = self.remembered_us.or(self.lesson.least_us.map(|(least_us, _)| least_us));
         let prompt = usual_us.is_some_and(|usual_us| rtt_us <= longest_prompt_us(usual_us));
@@ -151,17 +139,14 @@ impl Witness {
     }
 
     pub fn needs_timing(&self) -> bool {
-        self.remembered_us.is_none() && self.listed.is_some() && self.lesson.answers < FIRST_ANSWERS
+        (self.remembered_us.is_none() || self.outdated) && self.listed.is_some() && self.lesson.answers < FIRST_ANSWERS
     }
 
     /// A time worth remembering, measured no later than the anchor's place was `confirmed`.
     pub fn learned_us(&self, confirmed: Stamp) -> Option<u32> {
-        if let ([Some(one_us), Some(other_us)], Some(known_us)) = (self.lesson.periods_us, self.remembered_us) {
-            let followed_us = known_us.clamp(one_us.min(other_us), one_us.max(other_us));
-            return (followed_us.abs_diff(known_us) >= STEP_US).then_some(followed_us);
-        }
         let (least_us, measured) = self.lesson.least_us?;
-        let news = self.remembered_us.is_none_or(|known_us| least_us.saturating_add(STEP_US) <= known_us);
+        let news =
+            self.outdated || self.remembered_us.is_none_or(|known_us| least_us.saturating_add(STEP_US) <= known_us);
         (news && self.lesson.answers >= FIRST_ANSWERS && measured <= confirmed).then_some(least_us)
     }
 
@@ -194,14 +179,6 @@ impl Heard {
 }
 
 impl Lesson {
-    fn follow(&mut self, sent: Stamp, rtt_us: u32) {
-        if let Some((_, least_us)) = self.period.take_if(|(began, _)| *began + FOLLOWING <= sent) {
-            self.periods_us = [self.periods_us[1], Some(least_us)];
-        }
-        let (_, least_us) = self.period.get_or_insert((sent, rtt_us));
-        *least_us = rtt_us.min(*least_us);
-    }
-
     fn take(&mut self, sent: Stamp, rtt_us: u32) {
         if sent < *self.began.get_or_insert(sent) + SETTLING {
             self.answers += 1;

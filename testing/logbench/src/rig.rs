@@ -265,6 +265,7 @@ impl Rig {
         let descriptor = Descriptor { port, ipv6: None, circuit_key, claimed, capacity: 1000, endorsement };
         let (mut registrar, mut answer) =
             (Registrar::new(&self.network, identity.clone(), descriptor, &mut rand::rng()), [0; 512]);
+        registrar.hold().confirmation.confirm_until(Stamp::default() + Duration::MAX);
         let attempt = async || {
             let (registry, mut request) = registrar.poll(registrar.deadline()).pop()?;
             loop {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use alibi_base::{Identity, Stamp, codec};
-use alibi_directory::{Application, Event, FOLLOW_WAIT, Finding, Listing, VOLUNTEERS_INTERVAL, View};
+use alibi_base::{Identity, PublicKey, Stamp, codec};
+use alibi_directory::{Application, Case, Event, FOLLOW_WAIT, Finding, Listing, Sighting, VOLUNTEERS_INTERVAL, View};
 use alibi_earth::NodeId;
 use alibi_lab::parts::{SNAPSHOT_KEY, Scenery};
 use alibi_net::seam::Frame;
@@ -20,6 +20,8 @@ pub struct Directory {
     pub view: Arc<View>,
     delta: Option<Arc<Delta>>,
     listing: Listing,
+    /// Counts the changes in the evidence against anchors.
+    pub cases: u64,
     signing_key: Identity,
     /// Every snapshot, from number 1.
     snapshots: Vec<(SignedHead, Arc<Anchors>)>,
@@ -46,6 +48,7 @@ impl Directory {
             view: Arc::new(view),
             delta: None,
             listing: Listing::default(),
+            cases: 0,
             signing_key: scenery.cast.shared_key(SNAPSHOT_KEY),
             snapshots: Vec::new(),
             published_for: 0,
@@ -77,6 +80,19 @@ impl Directory {
         if !findings.is_empty() && self.group.call(reporter, network).is_some() {
             findings.into_iter().for_each(|finding| self.listing.note(finding));
         }
+    }
+
+    pub fn accuse(
+        &mut self,
+        (id, key): (NodeId, PublicKey),
+        sightings: &[Sighting],
+        network: &mut Network,
+    ) -> Option<Case> {
+        self.group.call(id, network)?;
+        if !sightings.is_empty() {
+            self.cases += u64::from(self.listing.accuse(key, None, sightings, &self.view.roster));
+        }
+        Some(self.listing.case(&key))
     }
 
     /// Signs a snapshot, if the list should change.

@@ -67,7 +67,7 @@ impl Endpoint {
             service_time: Duration::from_secs_f64(scenery.world.endpoints[index].service_ms / 1e3),
             reception: Reception::new(member.key, keys, random),
             registrar: Registrar::new(&scenery.network, identity, descriptor, random),
-            survey: Survey::new(member, planners.starts, random),
+            survey: Survey::new(member, point(member.place), planners.starts, random),
             summary: Summary::default(),
         }
     }

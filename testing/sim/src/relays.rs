@@ -35,7 +35,7 @@ impl Relay {
         Self {
             address: SocketAddrV4::new(member.addresses[0], NODE_PORT),
             carrier: Carrier::new(&config, &identity, &scenery.network, hook, random),
-            survey: config.landmark.then(|| Box::new(Survey::new(member, planners.starts, random))),
+            survey: config.landmark.then(|| Box::new(Survey::new(member, config.position, planners.starts, random))),
         }
     }
 

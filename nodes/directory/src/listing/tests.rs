@@ -74,7 +74,7 @@ fn an_old_registration_cannot_replace_a_newer_one() {
 }
 
 #[test]
-fn a_silent_relay_returns_by_registering_but_a_liar_must_name_another_place() {
+fn a_silent_relay_returns_by_registering_but_one_that_was_misplaced_must_restart_or_move() {
     let mut directory = Directory::default();
     for (number, fault) in [(1, Fault::Silent), (2, Fault::Contradicted)] {
         directory.register(number, 1, PARIS);
@@ -82,8 +82,11 @@ fn a_silent_relay_returns_by_registering_but_a_liar_must_name_another_place() {
     }
     assert_eq!(directory.publish(), (0, 0));
     assert_eq!(directory.register(1, 1, PARIS), Some(Standing::Volunteer));
-    assert_eq!(directory.register(2, 2, PARIS), Some(Standing::Contradicted));
-    assert_eq!(directory.register(2, 3, LYON), Some(Standing::Volunteer));
+    assert_eq!(directory.register(2, 1, PARIS), Some(Standing::Contradicted));
+    assert_eq!(directory.register(2, 2, PARIS), Some(Standing::Volunteer));
+    directory.find(2, 2, Fault::Contradicted);
+    let moved = Application { ip: [192, 0, 2, 2].into(), ..directory.application(2, 2, PARIS) };
+    assert_eq!(directory.listing.register(moved, &directory.view.roster), Some(Standing::Volunteer));
     assert_eq!(directory.publish(), (2, 0));
 }
 
@@ -104,6 +107,19 @@ fn a_moved_or_contradicted_landmark_is_no_anchor_until_it_is_surveyed_again() {
 }
 
 #[test]
+fn a_revoked_landmark_never_returns_as_a_volunteer() {
+    let (mut directory, key) = (Directory::default(), node(1).public());
+    directory.enrol(1, landmark(PARIS));
+    directory.register(1, 1, PARIS);
+    directory.listing.revoke(key);
+    Arc::make_mut(&mut directory.view.roster).remove(&key);
+    assert_eq!([1, 2].map(|start| directory.register(1, start, PARIS)), [Some(Standing::Revoked); 2]);
+    assert_eq!(directory.publish(), (0, 0));
+    directory.enrol(1, landmark(PARIS));
+    assert_eq!(directory.register(1, 2, PARIS), Some(Standing::Landmark));
+}
+
+#[test]
 fn one_address_holds_a_bounded_number_of_relays_and_a_ban_on_their_operator_drops_them() {
     let mut directory = Directory::default();
     let limit = MAX_VOLUNTEERS_AT_AN_ADDRESS as u8;
@@ -111,6 +127,8 @@ fn one_address_holds_a_bounded_number_of_relays_and_a_ban_on_their_operator_drop
     assert_eq!(directory.register(limit + 1, 1, PARIS), Some(Standing::Full));
     directory.find(1, 1, Fault::Silent);
     assert_eq!(directory.register(limit + 1, 1, PARIS), Some(Standing::Volunteer));
+    directory.find(2, 1, Fault::Contradicted);
+    assert_eq!(directory.register(limit + 2, 1, PARIS), Some(Standing::Volunteer));
     assert_eq!(directory.publish(), (limit.into(), 0));
     directory.enrol(0, Role::Banned);
     assert_eq!(directory.publish(), (0, 0));

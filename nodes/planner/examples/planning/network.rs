@@ -160,7 +160,8 @@ impl<'a> Network<'a> {
             if batch {
                 self.map.surveyed(&self.entries[*from].key, &surveyor.take_timings());
             }
-            dropped.extend(surveyor.findings(self.now).iter().map(|finding| finding.key));
+            surveyor.stand(Some(self.now));
+            dropped.extend(surveyor.findings().iter().map(|finding| finding.key));
         }
         if self.steps.is_multiple_of(STEPS_PER_SECOND) {
             dropped.extend(self.map.tick().iter().map(|entry| entry.key));

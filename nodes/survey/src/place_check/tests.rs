@@ -53,6 +53,8 @@ struct Scene {
     now: Stamp,
     anchors: Vec<Other>,
     memory: HashMap<PublicKey, u32>,
+    outdated: BTreeSet<PublicKey>,
+    objectors: BTreeSet<PublicKey>,
     check: PlaceCheck,
     links: Arc<Links>,
     steady: bool,
@@ -81,14 +83,15 @@ impl Scene {
         };
         let (anchors, now): (Vec<_>, _) = (places.iter().map(anchor).collect(), Stamp::default() + RETRY);
         let check = PlaceCheck::new(now, peer(0).key, CircuitKey([0; 32]), anchors[0].surveyed, Recalled::default());
-        let mut scene = Self { now, anchors, memory: HashMap::default(), check, links, steady: false };
+        let (memory, outdated, objectors) = Default::default();
+        let mut scene = Self { now, anchors, memory, outdated, objectors, check, links, steady: false };
         assert_eq!(scene.run(10, |_| 0), 100);
         scene
     }
 
     fn recalled(&self) -> Recalled {
         let rtts_us = self.memory.iter().map(|(key, rtt_us)| (peer(key.0[0]), *rtt_us)).collect();
-        Recalled { rtts_us, ..Recalled::default() }
+        Recalled { rtts_us, outdated: self.outdated.clone(), objectors: self.objectors.clone(), ..Recalled::default() }
     }
 
     fn restart(&mut self) {
@@ -139,6 +142,7 @@ impl Scene {
             }
             let learned = self.check.learned().rtts_us;
             if !learned.is_empty() {
+                learned.iter().for_each(|(witness, _)| _ = self.outdated.remove(witness));
                 self.memory.extend(learned);
                 self.check.recall(self.recalled());
                 self.check.follow(&view);
@@ -276,18 +280,48 @@ fn an_anchor_owns_only_to_a_rise_that_all_of_several_sites_show() {
 }
 
 #[test]
-fn a_steady_anchor_follows_its_routes_while_it_runs_and_restarts_on_the_new_times() {
-    let mut scene = Scene { steady: true, ..Scene::new(&WORLD) };
-    for added_us in [4_000, 0] {
+fn a_steady_anchor_outlasts_longer_routes_while_it_runs_but_they_leave_no_room_for_a_move() {
+    for added_us in [4_000, 50_000] {
+        let mut scene = Scene { steady: true, ..Scene::new(&WORLD) };
+        // Not even if its witnesses are surveyed meanwhile.
+        scene.outdated = scene.memory.keys().copied().collect();
+        scene.check.recall(Recalled { epoch: 1, ..scene.recalled() });
         assert_eq!(scene.run(100, |_| added_us), 1000);
+        for (place, confirmed) in [("45.8,4.8", 0..1), (MOROCCO, 0..1), (WORLD[0], 98..101)] {
+            scene.go(0, place);
+            scene.restart();
+            assert!(confirmed.contains(&scene.run(10, |_| 0)), "{place} after {added_us} µs");
+        }
+    }
+}
+
+#[test]
+fn a_witness_s_survey_frees_no_moved_anchor_and_one_in_its_place_learns_the_new_time() {
+    let mut scene = Scene::new(&WORLD);
+    let (memory, london) = (scene.memory.clone(), peer(1).key);
+    (scene.outdated, scene.anchors[1].added_us) = (memory.keys().copied().collect(), 9_000);
+    for (place, risen_us) in [(MOROCCO, 0), (WORLD[0], 9_000)] {
+        scene.go(0, place);
         scene.restart();
         scene.anchors[0].listed_run = Some(scene.anchors[0].run);
-        assert!(scene.run(10, |_| added_us) >= 98);
+        assert_eq!(scene.run(10, |_| 0) > 0, risen_us > 0);
+        assert_eq!(scene.memory[&london], memory[&london] + risen_us);
     }
-    // The times fell again, so the longer routes left no room for a move.
-    scene.go(0, "45.8,4.8");
+}
+
+#[test]
+fn an_objection_outlasts_both_the_objector_and_the_run_that_heard_it() {
+    let mut scene = Scene::new(&[WORLD[0], WORLD[3], WORLD[14]]);
+    scene.go(0, "48.4,-4.5");
     scene.restart();
-    assert_eq!(scene.run(10, |_| 0), 0);
+    assert_eq!(scene.run(3, |_| 0), 0);
+    scene.objectors = scene.check.new_objectors(scene.now).unwrap();
+    (scene.anchors[1].alive, scene.anchors[1].listed_run) = (false, None);
+    scene.restart();
+    assert_eq!(scene.run(20, |_| 0), 0);
+    scene.objectors.clear();
+    scene.restart();
+    assert!(scene.run(20, |_| 0) > 0, "nothing else keeps it out");
 }
 
 #[test]
@@ -308,4 +342,13 @@ fn a_restart_does_not_wait_for_a_dead_witness_that_another_can_replace() {
         scene.restart();
         assert!(scene.run(10, |_| 0) >= 80, "with {} dead", places[dead]);
     }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_small_move_of_the_same_machine_is_seen() {
+    let mut scene = Scene::new(&WORLD);
+    scene.go(0, "48.4,2.7");
+    scene.restart();
+    assert_eq!(scene.run(10, |_| 0), 0, "a known issue: routes differ by more than a move of 60 km does");
 }

@@ -1,0 +1,18 @@
+# After a restore, an anchor that was cut off before its suspension was listed again
+
+**Found by** the work on 0.5.0's restores, as [restores.md](restores.md) records.
+
+**It showed** by reading: a running anchor cleared itself by its own last view, until another spoke.
+
+**Cause.** Only an anchor that spoke from its disk had to wait for the others.
+
+**Fix.** Every anchor waits until most have spoken, and any newer snapshot that lacks it overrules it. One that timed a short answer itself, and could not report it, stays stopped and reports it afterwards.
+
+**Tests.** `a_running_anchor_that_may_have_missed_its_suspension_waits_for_the_others_too`.
+
+**Cost.** After a restore, a network with half of its anchors down needs a `resurvey` of the rest.
+
+**Still open**, for a directory that is put on old disks *without* a restore. It is believed until an anchor that saw more reaches it, which takes about a second if one is running and connected.
+
+- If every anchor's disk went back too, all of the cooperative's machines are in just the state of an honest restart at that earlier time. No rule of theirs can tell the two apart. Reporters and the operator who have seen more refuse it.
+- Having it wait for most anchors after every start would close the rest. But it cannot tell old disks from a power cut, so each power cut that took half the anchors too would stop the bureaus that were left.

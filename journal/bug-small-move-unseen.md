@@ -1,0 +1,16 @@
+# A restart a few hundred kilometres away often went unseen
+
+**Found by** the measurements in [moved-anchors.md](moved-anchors.md).
+
+**It showed** in 92%, 50%, 22% and 4% of restarts 100, 200, 300 and 500 km away.
+
+**Cause.** Routes differ by more than such a move does, so no timing can show it.
+
+**Fix.** In part. A survey holds only for the machine on which the anchor was first listed after it, going by a hash of `/etc/machine-id`. A home that is started on another machine is suspended at any distance, before it registers.
+
+**Tests.** `a_survey_holds_for_the_machine_on_which_the_anchor_was_first_listed`. What is left is shown by `a_small_move_of_the_same_machine_is_seen`, which is expected to fail.
+
+**Cost.** New hardware or a new system at the same place needs a `resurvey`, as does each start of a container that makes a new id.
+
+**Still open**: the same machine on a lorry, a virtual machine's image with its id, a system with no id, and a first start. Making an anchor wait for the operator after any absence would
+catch the lorry, but 100 km takes an hour, so every longer power cut would stop a bureau until someone came. It would not catch an image, which travels in seconds.

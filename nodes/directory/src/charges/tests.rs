@@ -1,0 +1,78 @@
+use alibi_proof::Disc;
+use alibi_records::roster::{Member, Role};
+
+use super::*;
+
+const LONDON: [u8; 2] = [0, 1];
+const ROME: u8 = 2;
+const ATHENS: u8 = 3;
+const ALGIERS: u8 = 4;
+const PLACES: [&str; 5] = ["51.5,-0.1", "51.5,-0.2", "41.9,12.5", "38.0,23.7", "36.8,3.1"];
+
+fn key(number: u8) -> PublicKey {
+    PublicKey([number; 32])
+}
+
+impl Charges {
+    fn sight(&mut self, timer: u8, target: u8, firm: bool, position: u64) -> Vec<u8> {
+        let mut roster = Roster::default();
+        for (number, place) in (0..).zip(PLACES) {
+            let role = Role::Landmark { surveyed: Disc::new(place.parse().unwrap(), 1000), steady: false };
+            roster.insert(Member { key: key(number), name: String::new(), role });
+        }
+        let address = Some(([127, 0, 0, timer], 1).into());
+        self.hear(key(timer), address, &[Sighting { target: key(target), firm, position }], &roster);
+        self.suspended()
+    }
+
+    fn survey(&mut self, anchor: u8, position: u64) -> Vec<u8> {
+        self.surveyed(&key(anchor), position);
+        self.suspended()
+    }
+
+    fn suspended(&self) -> Vec<u8> {
+        (0..5).filter(|&number| self.suspension(&key(number)).is_some()).collect()
+    }
+}
+
+#[test]
+fn instances_at_one_site_do_not_outvote_their_witness() {
+    let mut charges = Charges::default();
+    charges.sight(ROME, LONDON[0], true, 0);
+    assert_eq!(charges.sight(ROME, LONDON[1], true, 0), [LONDON[0], LONDON[1], ROME]);
+}
+
+#[test]
+fn an_anchor_that_two_sites_contradict_goes_alone_whoever_reports() {
+    let mut charges = Charges::default();
+    assert_eq!(charges.sight(ROME, LONDON[0], true, 0), [LONDON[0], ROME]);
+    assert_eq!(charges.sight(LONDON[0], ATHENS, true, 0), [LONDON[0]]);
+    for witness in [ROME, ATHENS] {
+        assert_eq!(charges.survey(witness, 1), [LONDON[0]]);
+    }
+    assert_eq!(charges.sight(ALGIERS, LONDON[0], true, 1), [LONDON[0]]);
+    assert_eq!(charges.survey(LONDON[0], 2), [0; 0]);
+}
+
+#[test]
+fn a_survey_clears_only_the_anchor_that_was_surveyed() {
+    let mut charges = Charges::default();
+    charges.sight(ROME, LONDON[0], true, 0);
+    assert_eq!(charges.survey(ROME, 5), [LONDON[0]]);
+    assert_eq!(charges.sight(ROME, LONDON[0], true, 4), [LONDON[0]], "a late copy");
+    // Nor is it excused when Rome itself is moved later.
+    charges.sight(ROME, ATHENS, true, 5);
+    assert_eq!(charges.sight(ROME, ALGIERS, true, 5), [LONDON[0], ROME]);
+}
+
+#[test]
+fn a_clock_that_may_have_stopped_convicts_nobody_else_and_excuses_nobody() {
+    let mut charges = Charges::default();
+    for target in [LONDON[0], LONDON[0], ATHENS, ALGIERS] {
+        assert_eq!(charges.sight(ROME, target, false, 0), [ROME]);
+    }
+    assert_eq!(charges.sight(ATHENS, LONDON[1], false, 0), [ROME, ATHENS]);
+    let told = charges.case(&key(LONDON[0]), |_| None).disputes;
+    assert_eq!(told, [(Peer { key: key(ROME), address: ([127, 0, 0, ROME], 1).into() }, Dispute::Accused)]);
+    assert_eq!(charges.sight(LONDON[0], ROME, false, 0), [LONDON[0], ROME, ATHENS], "both clocks have shown it");
+}

@@ -1,0 +1,52 @@
+//! A small file that an anchor keeps for its next run: a value, and then its hash.
+
+use std::fs;
+use std::path::PathBuf;
+
+use alibi_base::{Hash, Home, codec, files};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+pub(crate) struct Note {
+    folder: PathBuf,
+    name: &'static str,
+    runtime: Handle,
+    writing: Option<JoinHandle<()>>,
+}
+
+impl Note {
+    pub fn new(home: &Home, name: &'static str, runtime: Handle) -> Self {
+        Self { folder: home.data(), name, runtime, writing: None }
+    }
+
+    pub fn bytes(&self) -> Option<Vec<u8>> {
+        fs::read(self.folder.join(self.name)).ok()
+    }
+
+    /// `None` if it is missing or damaged.
+    pub fn read<T: DeserializeOwned>(&self) -> Option<T> {
+        let bytes = self.bytes()?;
+        let (value, hash) = bytes.split_last_chunk()?;
+        codec::decode(value).ok().filter(|_| Hash::of_parts(&[value]) == Hash(*hash))
+    }
+
+    /// Whether the last write has ended.
+    pub fn is_idle(&self) -> bool {
+        self.writing.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
+    /// Writes on another thread, since the survey's own must not wait for a disk.
+    pub fn write(&mut self, value: &impl Serialize) {
+        let (folder, name, mut bytes) = (self.folder.clone(), self.name, codec::encode(value));
+        bytes.extend(Hash::of_parts(&[&bytes]).0);
+        self.writing = Some(self.runtime.spawn_blocking(move || {
+            if let Err(error) =
+                fs::create_dir_all(&folder).and_then(|()| files::write_durably(&folder.join(name), &bytes))
+            {
+                tracing::warn!(%error, "cannot keep {name} for this node's next start");
+            }
+        }));
+    }
+}
