@@ -6,7 +6,6 @@ use alibi_base::{Identity, PublicKey, files};
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
-use crate::unfinished::sync_folder;
 
 /// Is there from the start of a change until the operator has been told of it.
 const CHANGING: &str = "changing-keys.toml";
@@ -38,8 +37,8 @@ impl Folder {
             })?;
         }
         tell(resumed);
-        fs::remove_file(mark)?;
-        Ok(sync_folder(self.home().path())?)
+        // Nothing may follow that could fail, or take long enough to be interrupted.
+        Ok(fs::remove_file(mark)?)
     }
 
     /// One for snapshots and one for checkpoints.

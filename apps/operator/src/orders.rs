@@ -11,7 +11,6 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
-use crate::lock::take_turn;
 
 const FILE: &str = "orders";
 /// Format 1 has no checksum, ids or versions, and ends with `log`.
@@ -87,7 +86,7 @@ impl Folder {
     /// Changes the record durably. Commands that run at once take turns.
     pub(crate) fn record<T>(&self, change: impl FnOnce(&mut Orders) -> T) -> anyhow::Result<T> {
         let path = self.home().path().join(FILE);
-        let _turn = take_turn(&path.with_extension("lock"))?;
+        let _turn = files::take_turn(&path.with_extension("lock"))?;
         let mut orders = self.orders()?;
         let (before, result) = (orders.encode(), change(&mut orders));
         // A command that was killed may have left the file's name unsynced.

@@ -175,6 +175,9 @@ impl Session {
     /// Refuses a replacement that would fail only once the old replica was gone.
     pub async fn begin_replacement(&self, old: SocketAddr, new: SocketAddr) -> anyhow::Result<()> {
         let (group, _) = self.find_old_replica(old).await?;
+        // An earlier try lists the new one only once the old one is gone.
+        let is_taken = new != old && group.member_at(old).and(group.member_at(new)).is_some();
+        ensure!(!is_taken, BadInput(format!("{new} is already a replica of {group}: give a new address")));
         let has_others = group.members.iter().any(|peer| peer.address != old);
         ensure!(has_others, BadInput(format!("{old} is the only replica of {group}: add another first")));
         if group.member_at(new).is_none() {

@@ -14,6 +14,7 @@ use alibi_replica::Group;
 use alibi_rpc::Call;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
+use tokio::time::timeout;
 
 use crate::Session;
 
@@ -32,13 +33,17 @@ pub struct Retention<'a> {
 
 impl Session {
     pub async fn retention(&self) -> anyhow::Result<Retention<'_>> {
-        let known = Vec::from_iter(self.folder.groups()?.into_iter().skip(1).map(|group| group.members));
-        let listed = tokio::select! {
-            listed = alibi_directory::log_shards(&self.node, &self.folder.network) => listed.context("cannot find the log")?,
-            () = tokio::time::sleep(DIRECTORY_TIME), if !known.is_empty() => known,
+        let known = Vec::from_iter(self.folder.groups()?.into_iter().skip(1));
+        let listed = match timeout(if known.is_empty() { CALL_TIME } else { DIRECTORY_TIME }, self.log_groups()).await {
+            Ok(Ok(listed)) => listed,
+            Ok(Err(why)) if known.is_empty() => return Err(why),
+            _ => known,
         };
         ensure!(!listed.is_empty(), "the directory lists no log");
-        Ok(Retention { session: self, shards: listed.iter().map(|members| Group::new(&self.node, members)).collect() })
+        Ok(Retention {
+            session: self,
+            shards: listed.iter().map(|shard| Group::new(&self.node, &shard.members)).collect(),
+        })
     }
 }
 
@@ -146,7 +151,7 @@ impl Retention<'_> {
                 other => other?,
             };
             self.session.folder.record(|orders| orders.log.learn(std::slice::from_ref(&state)))?;
-            state.pruned.iter().filter(|pruned| pruned.leaves.start == start).for_each(&mut *done);
+            state.pruned.iter().map(|it| &it.record).filter(|pruned| pruned.leaves.start == start).for_each(&mut *done);
         }
         Ok(true)
     }

@@ -7,8 +7,6 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, files};
 
-use crate::lock::take_turn;
-
 /// It has these words only once the folder was found empty, so it never marks one that holds anything else.
 const MARK: &str = "unfinished";
 const WORDS: &str = "The command that makes this folder was cut short. Run it again.\n";
@@ -40,7 +38,7 @@ impl Unfinished {
             return Err(taken().into());
         }
         make_private_folder(folder)?;
-        let mut turn = take_turn(&mark)?;
+        let mut turn = files::take_turn(&mark)?;
         // Another try may have finished meanwhile.
         if turn.metadata()?.nlink() == 0 || has_more() && !is_unfinished(folder) {
             return Err(taken().into());

@@ -162,7 +162,7 @@ pub struct NewReplica {
     new: SocketAddr,
     /// How long to wait for it to be started and filled
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
-    wait_s: u64,
+    wait_s: u32,
 }
 
 #[tokio::main]
@@ -254,7 +254,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
 async fn add_replica(session: Session, beside: SocketAddr, new: NewReplica) -> anyhow::Result<()> {
     to_start(&[session.prepare_replica(beside, new.new).await?]);
     println!("Waiting for it. If this is cut short, `alibi admin add-replica {beside} --new {}` goes on.", new.new);
-    session.admit_replica(new.new, Duration::from_secs(new.wait_s)).await?;
+    session.admit_replica(new.new, Duration::from_secs(new.wait_s.into())).await?;
     println!("{} has caught up, and votes.", new.new);
     Ok(())
 }

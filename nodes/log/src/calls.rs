@@ -11,7 +11,7 @@ use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::{Filter, Hold, Loss, Pruned, SignedPruned, Snapshots, Status};
+use crate::{Filter, Hold, Loss, Pruning, SignedPruned, Snapshots, Status};
 
 const MIB: usize = 1 << 20;
 
@@ -197,7 +197,7 @@ pub enum Retain {
 pub struct Retained {
     pub holds: BTreeMap<String, Hold>,
     /// Every segment that was ever deleted.
-    pub pruned: Vec<Pruned>,
+    pub pruned: Vec<Pruning>,
     pub oldest: Option<Day>,
     pub bytes: u64,
 }

@@ -27,7 +27,7 @@ pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Re
     }
     let retained = |state: &Log| Retained {
         holds: state.holds(),
-        pruned: state.segments().iter().filter_map(|segment| segment.pruning(log.shard)).collect(),
+        pruned: state.prunings(log.shard),
         oldest: state.oldest(),
         bytes: state.stored_bytes(),
     };

@@ -25,7 +25,7 @@ mod upkeep;
 
 pub use alibi_records::receipts::Filter;
 pub use node::{Config, Server, create, run};
-pub use orders::{FirstOrders, Hold, Orders};
+pub use orders::{FirstOrders, Hold, Orders, Pruning};
 pub use restoring::{Loss, restore};
 pub use retention::{Pruned, SignedPruned};
 pub use shards::Shards;

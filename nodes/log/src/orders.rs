@@ -16,10 +16,17 @@ pub struct Hold {
     pub filter: Option<Filter>,
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pruning {
+    pub record: Pruned,
+    /// A restore lost receipts of that day, so an older copy may have others under the same leaves.
+    pub forked: bool,
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Orders {
     pub holds: BTreeMap<String, Hold>,
-    pub pruned: Vec<Pruned>,
+    pub pruned: Vec<Pruning>,
 }
 
 /// The same without versions, as a restored shard's write-ahead log and the operator's folder of 0.4 and 0.5 have it.
@@ -31,7 +38,9 @@ pub struct FirstOrders {
 
 impl From<FirstOrders> for Orders {
     fn from(FirstOrders { holds, pruned }: FirstOrders) -> Self {
-        Self { holds: holds.into_iter().map(|(name, filter)| (name, Hold { version: 0, filter })).collect(), pruned }
+        let holds = holds.into_iter().map(|(name, filter)| (name, Hold { version: 0, filter })).collect();
+        // Until a shard says otherwise.
+        Self { holds, pruned: pruned.into_iter().map(|record| Pruning { record, forked: true }).collect() }
     }
 }
 
@@ -49,9 +58,13 @@ impl Orders {
             let version = version + u64::from(newest().any(|hold| hold.filter != filter));
             self.holds.insert(name.clone(), Hold { version, filter });
         }
-        let which = |pruned: &Pruned| (pruned.shard, pruned.leaves.start, pruned.day);
-        let mut known = BTreeSet::from_iter(self.pruned.iter().map(which));
-        self.pruned.extend(shards.iter().flat_map(|shard| &shard.pruned).filter(|it| known.insert(which(it))).cloned());
+        let mut pruned = BTreeMap::new();
+        for it in self.pruned.iter().chain(shards.iter().flat_map(|shard| &shard.pruned)) {
+            let which = (it.record.shard, it.record.leaves.start, it.record.day);
+            // A restore that came after the pruning forked nothing that it took.
+            pruned.entry(which).or_insert_with(|| it.clone()).forked &= it.forked;
+        }
+        self.pruned = pruned.into_values().collect();
     }
 }
 

@@ -49,8 +49,13 @@ pub async fn restore(
     orders: &Orders,
     start: u64,
 ) -> io::Result<()> {
-    let pruned = orders.pruned.iter().filter(|pruned| pruned.shard == shard).cloned().collect();
-    let restored = Command::Restored { orders: FirstOrders { pruned, ..FirstOrders::default() }, today: Loss::UNDATED };
+    let pruned = |forked| {
+        let own = orders.pruned.iter().filter(move |it| it.record.shard == shard && it.forked == forked);
+        own.map(|it| it.record.clone())
+    };
+    let unless_held = FirstOrders { pruned: pruned(true).collect(), ..FirstOrders::default() };
+    let restored = Command::Restored { orders: unless_held, today: Loss::UNDATED };
     let holds = orders.holds.clone().into_iter().map(|(name, hold)| Command::Hold { name, hold });
-    alibi_replica::restore(source, data, replicas, start, &Vec::from_iter(holds.chain([restored]))).await
+    let then = Vec::from_iter(holds.chain(pruned(false).map(Command::PruneAgain)).chain([restored]));
+    alibi_replica::restore(source, data, replicas, start, &then).await
 }

@@ -8,13 +8,15 @@ use alibi_directory::{Checkup, Examine, View};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
 use futures_util::StreamExt;
-use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered};
 use serde::Serialize;
 
 use super::listing::{Standings, why_unlisted};
 use super::{Cause, GroupState, Problem};
 use crate::Session;
+
+/// A replica of the directory takes 32 calls at once from one caller, and a call that waits would time out.
+const EXAMINED_AT_ONCE: usize = 24;
 
 #[derive(Serialize)]
 pub struct Instance {
@@ -46,8 +48,9 @@ impl Session {
             }
         };
         let endpoints = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
-        let mut instances = join_all(endpoints.map(instance)).await;
-        instances.sort_by(|one, other| one.name.cmp(&other.name));
+        let mut instances: Vec<_> =
+            stream::iter(endpoints.map(instance)).buffer_unordered(EXAMINED_AT_ONCE).collect().await;
+        instances.sort_by(|one, other| (&one.name, one.key).cmp(&(&other.name, other.key)));
         instances
     }
 

@@ -17,6 +17,7 @@ use problem::{Cause, Problem};
 use serde::Serialize;
 
 use crate::Session;
+use crate::replicas::log_groups;
 use crate::session::GoneBack;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,7 +45,9 @@ impl fmt::Display for Status {
 
 impl Session {
     pub async fn status(&self) -> Status {
-        let (directory, rest) = tokio::join!(self.group_state(self.directory_group()), self.beyond_directory());
+        let mut folder_fault = None;
+        let beyond = self.beyond_directory(&mut folder_fault);
+        let (directory, rest) = tokio::join!(self.group_state(self.directory_group()), beyond);
         let mut status = rest.unwrap_or_else(|why| {
             let problem = if why.is::<GoneBack>() {
                 Cause::DirectoryGoneBack.of("the directory", why)
@@ -55,6 +58,7 @@ impl Session {
         });
         status.groups.insert(0, directory);
         let Status { problems, groups, bureaus, listing, .. } = &mut status;
+        problems.extend(folder_fault.map(|why| Cause::FolderUnusable.of("the operator's folder", format!("{why:#}"))));
         problems.extend(groups.iter().flat_map(GroupState::problems));
         problems.extend(bureaus.iter().flat_map(|instance| instance.problems(groups)));
         problems.extend(listing.iter().flat_map(Listing::problems));
@@ -62,8 +66,11 @@ impl Session {
         status
     }
 
-    async fn beyond_directory(&self) -> anyhow::Result<Status> {
-        let (view, shards) = (self.view().await?, self.log_groups().await?);
+    /// It carries on past a fault of the operator's own folder.
+    async fn beyond_directory(&self, folder_fault: &mut Option<anyhow::Error>) -> anyhow::Result<Status> {
+        let (view, ledger) = self.read(self.folder.orders().unwrap_or_default().directory).await?;
+        *folder_fault = self.folder.record(|orders| orders.see(&view, &ledger.done)).err();
+        let shards = log_groups(&view.roster);
         let standings = self.directory.standings().await?.into_iter().collect();
         let saving = async {
             // The bureaus' writes come first, so that a follower that is stuck lags even in an idle shard.

@@ -15,6 +15,7 @@ pub struct Problem {
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
+    FolderUnusable,
     DirectoryUnread,
     DirectoryGoneBack,
     GroupDown,

@@ -19,7 +19,7 @@ use state::State;
 
 use crate::calls::{Doomed, Refusal};
 use crate::store::{Dictionaries, Limits, Naming, Recent, Rows, Segment, Snapshots, View, Writer};
-use crate::{FirstOrders, Hold, Loss, Totals};
+use crate::{FirstOrders, Hold, Loss, Pruned, Totals};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Command {
@@ -62,6 +62,8 @@ pub enum Command {
         operator: PublicKey,
         today: Day,
     },
+    /// Written by a restore. A hold that was placed after the pruning does not bring its receipts back.
+    PruneAgain(Pruned),
 }
 
 #[derive(Debug)]
@@ -104,6 +106,7 @@ impl Machine for Log {
                 self.hold(name, hold);
                 Ok(Outcome::Done)
             }
+            Command::PruneAgain(gone) => self.prune_again(&gone).map(|()| Outcome::Done),
             Command::Prune { doomed, operator, today } => self.prune(&doomed, operator, today),
             Command::AddSnapshots { segment, snapshots, last } => {
                 self.add_snapshots(segment, &snapshots, last).map(|()| Outcome::Done)

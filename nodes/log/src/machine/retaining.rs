@@ -11,7 +11,7 @@ use super::{Log, Outcome};
 use crate::calls::{Doomed, Refusal};
 use crate::keeping::older;
 use crate::store::{Dictionaries, Recent, Segment};
-use crate::{Filter, FirstOrders, Hold};
+use crate::{Filter, FirstOrders, Hold, Pruned, Pruning};
 
 const MOST_FIRST_HOLDS: usize = 200;
 
@@ -84,13 +84,29 @@ impl Log {
         Ok(())
     }
 
+    pub fn prunings(&self, shard: u16) -> Vec<Pruning> {
+        let pruning = |record: Pruned| {
+            let day = Filter { from: Some(record.day), to: Some(record.day), ..Filter::default() };
+            Pruning { forked: self.state.losses.iter().any(|loss| loss.touches(&day)), record }
+        };
+        self.state.segments.iter().filter_map(|segment| segment.pruning(shard)).map(pruning).collect()
+    }
+
+    /// The number of the segment that was deleted there, if this copy has it.
+    fn still_has(&self, gone: &Pruned) -> Option<usize> {
+        // After an earlier restore, later days' records may have taken those leaves.
+        self.kept_segment(gone.leaves.start).filter(|&number| self.state.segments[number].day == gone.day)
+    }
+
+    pub(super) fn prune_again(&mut self, gone: &Pruned) -> io::Result<()> {
+        self.still_has(gone).map_or(Ok(()), |number| self.delete(number, gone.ordered_by, gone.ordered_on))
+    }
+
     /// Carries out again what was ordered after this copy of the shard was made.
     pub(super) fn repeat(&mut self, FirstOrders { holds, pruned }: FirstOrders) -> io::Result<()> {
         holds.into_iter().for_each(|(name, filter)| self.set_filter(name, filter));
         for gone in pruned {
-            // After an earlier restore, later days' records may have taken those leaves.
-            let same = |&number: &usize| self.state.segments[number].day == gone.day;
-            if let Some(number) = self.kept_segment(gone.leaves.start).filter(same)
+            if let Some(number) = self.still_has(&gone)
                 && !self.is_held(&self.state.segments[number])?
             {
                 self.delete(number, gone.ordered_by, gone.ordered_on)?;

@@ -1,0 +1,169 @@
+//! Each command is killed at each of its writes in turn, and run again.
+
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::{fs, thread};
+
+use alibi_base::Home;
+
+use crate::FOLDER;
+use crate::common::{Network, PLACE, Ran, THIS_BUILD, own_ip};
+
+/// The last words of a command that then waits for a new replica.
+const WAITING: &str = "Waiting for it";
+
+impl Network {
+    /// Calls `attempt` with 1, 2, 3 and so on, until it says that its command had fewer writes than that.
+    fn at_each_write(&self, mut attempt: impl FnMut(u16) -> bool) {
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/orders/kill.c");
+        let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([self.path("kill.so"), source]).status();
+        assert!(built.unwrap().success());
+        assert!((1..).take_while(|&write| attempt(write)).count() > 3, "the command was hardly killed");
+    }
+
+    /// Runs it to its end, or until it waits for a replica. Returns `None` if it was killed at that write before.
+    fn run_until(&self, write: u16, command: &str) -> Option<Ran> {
+        let mut command = self.command(&Vec::from_iter(command.split(' ')));
+        command.env("LD_PRELOAD", self.path("kill.so")).env("KILL_AT_WRITE", write.to_string());
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut out = String::new();
+        for line in BufReader::new(child.stdout.take().unwrap()).lines() {
+            out += &(line.unwrap() + "\n");
+            if out.contains(WAITING) {
+                child.kill().and_then(|()| child.wait()).unwrap();
+                return Some(Ran { code: Some(0), out, err: String::new() });
+            }
+        }
+        let output = child.wait_with_output().unwrap();
+        output.status.signal().is_none().then(|| Ran { out, ..output.into() })
+    }
+
+    /// If it is killed it is run again, and must then succeed, or refuse with those words since all is done.
+    #[track_caller]
+    fn survives(&self, write: u16, command: &str, done: Option<&str>) -> bool {
+        let first = self.run_until(write, command);
+        let killed = first.is_none();
+        match (first.or_else(|| self.run_until(0, command)).unwrap(), done) {
+            (ran, Some(words)) if killed && ran.code != Some(0) => ran.fails(2, words),
+            (ran, _) => drop(ran.ok()),
+        }
+        killed
+    }
+
+    /// Every home is whole, and has the folder's `network.toml` and the signing key in use. Returns their keys.
+    fn check_homes(&self) -> Vec<String> {
+        let (keys, mut found) = (self.keys(), Vec::new());
+        for entry in fs::read_dir(self.home_of("")).unwrap().map(Result::unwrap) {
+            let (home, name) = (Home::new(entry.path()), entry.file_name().into_string().unwrap());
+            assert!(alibi_records::Network::of(&home).unwrap() == keys && home.config_path().exists(), "{name}");
+            for (_, listed) in [("log", &keys.log_keys), ("directory", &keys.snapshot_keys)]
+                .into_iter()
+                .filter(|(program, _)| name.starts_with(program))
+            {
+                assert_eq!(home.signing_key().unwrap().public(), listed[listed.len() - 2], "{name}");
+            }
+            found.push(home.identity().unwrap().public().to_string());
+        }
+        found.sort();
+        found
+    }
+
+    /// Those homes are just the enrolled nodes'.
+    fn check_folder(&self) {
+        let members = self.say("admin members").ok();
+        let nodes = members.lines().filter(|line| !line.contains("editor") && !line.contains("invitation"));
+        let replicas = self.keys().directory.into_iter().map(|replica| replica.key.to_string());
+        let mut enrolled = Vec::from_iter(nodes.map(|line| line[..64].to_owned()).chain(replicas));
+        enrolled.sort();
+        assert_eq!(self.check_homes(), enrolled);
+    }
+}
+
+#[test]
+fn init_and_change_keys() {
+    let network = Network::empty(own_ip(), THIS_BUILD.into());
+    let [directory, log, planner, endpoint] = [7000, 7100, 7200, 7400].map(|port| network.address(port));
+    let layout = format!(
+        "name = \"test\"\ndirectory = [{directory:?}]\nlog_shards = [[{log:?}]]\nplanners = [{planner:?}]\n\
+         [[endpoint]]\nname = \"paris\"\naddress = {endpoint:?}\nplace = {PLACE:?}\nservices.echo.address = \"[::1]:7\""
+    );
+    fs::write(network.path("layout.toml"), layout.replace(&log, "[::1]:7100")).unwrap();
+    network.say("init layout.toml").fails(2, "all on IPv4 or all on IPv6");
+    fs::write(network.path("layout.toml"), layout).unwrap();
+    network.at_each_write(|write| {
+        fs::remove_dir_all(network.path(FOLDER)).ok();
+        let killed = network.survives(write, "init layout.toml", Some("already exists"));
+        assert_eq!(network.check_homes().len(), 4);
+        killed
+    });
+    network.at_each_write(|write| {
+        let before = network.keys().log_keys.len();
+        let killed = network.survives(write, "admin change-keys", None);
+        assert_eq!((network.check_homes().len(), network.keys().log_keys.len()), (4, before + 1), "write {write}");
+        killed
+    });
+}
+
+#[test]
+fn orders_about_people_and_holds() {
+    let mut network = Network::start();
+    let told = network.say(&network.shard(7110)).ok();
+    network.start_listed(&told);
+    network.at_each_write(|write| {
+        let name = format!("eve-{write}");
+        let added = network.survives(write, &format!("admin add-editor {name} --story a --out {name}"), Some("exists"));
+        let narrowed = network.survives(write, &format!("admin stories {name} --story b"), None);
+        assert_eq!(network.called(&name), [format!("{}  {name}: editor of b", network.key_in(&name))]);
+        let revoked = network.survives(write, &format!("admin revoke {name}"), Some("nobody is called"));
+        assert_eq!(network.called(&name), [""; 0]);
+        added || narrowed || revoked
+    });
+    network.at_each_write(|write| {
+        let held = network.survives(write, "retention hold case --story a", None);
+        assert!(network.say("retention show").ok().contains("case"));
+        let released = network.survives(write, "retention release case", Some("no hold called"));
+        assert!(!network.say("retention prune --keep-days 9").ok().contains("case"));
+        held || released
+    });
+}
+
+#[test]
+fn orders_about_nodes() {
+    let network = Network::start();
+    network.at_each_write(|write| {
+        let name = format!("mast-{write}");
+        let added = network.survives(write, &network.landmark(&name, 7301), Some("already the address"));
+        let moved = network.survives(write, &format!("admin resurvey {name} 45.75,4.75"), None);
+        let config = fs::read_to_string(network.home_of("relay-7301").join("node.toml")).unwrap();
+        assert!(config.contains("45.75") && network.called(&name).len() == 1, "write {write}: {config}");
+        network.survives(write, &format!("admin revoke {name}"), Some("nobody is called")) || added || moved
+    });
+    network.at_each_write(|write| network.survives(write, &network.shard(8000 + write), Some("already the address")));
+    network.check_folder();
+    let members = network.say("admin members").ok();
+    let shards = members.matches("replica of log-").count() - 2;
+    assert!((0..shards).all(|shard| members.contains(&format!("replica of log-{shard}\n"))), "{members}");
+}
+
+#[test]
+fn orders_about_replicas() {
+    thread::scope(|scope| {
+        for (program, beside) in [("log", 7100), ("directory", 7000)] {
+            scope.spawn(move || {
+                let network = Network::start();
+                let (beside, new) = (network.address(beside), network.address(7050));
+                network.at_each_write(|write| {
+                    let added = network.survives(write, &format!("admin add-replica {beside} --new {new}"), None);
+                    assert!(network.home_of(&format!("{program}-7050")).exists());
+                    network.check_folder();
+                    let removed = network.survives(write, &format!("admin remove-replica {new}"), None);
+                    assert!(!network.home_of(&format!("{program}-7050")).exists());
+                    added || removed
+                });
+                network.check_folder();
+            });
+        }
+    });
+}

@@ -1,0 +1,88 @@
+//! The folder knows of every order, so that neither old disks nor a restore take one back.
+
+use std::fs;
+use std::process::Command;
+use std::time::SystemTime;
+
+use alibi_log::calls::{FindPrunable, Retain};
+use alibi_records::receipts::Day;
+
+use crate::FOLDER;
+use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
+
+impl Network {
+    fn restore(&mut self, replicas: &[String], source: &str) {
+        replicas.iter().for_each(|name| self.kill(name));
+        let told = self.say(&format!("admin restore {source}")).ok();
+        self.start_listed(&told);
+    }
+}
+
+#[test]
+fn old_disks_that_have_counted_past_a_revocation_do_not_undo_it() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
+    replicas.iter().for_each(|name| network.kill(name));
+    for name in &replicas {
+        let (data, old) = (network.home_of(name).join("data"), network.path(name));
+        assert!(Command::new("cp").arg("-r").args([data, old]).status().unwrap().success());
+        network.start_node(name);
+    }
+    let older_folder = network.copy_folder();
+    network.say("admin revoke eve").ok();
+
+    replicas.iter().for_each(|name| network.kill(name));
+    for name in &replicas {
+        let data = network.home_of(name).join("data");
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(network.path(name), &data)).unwrap();
+        network.start_node(name);
+    }
+    for name in ["one", "two", "three", "four"] {
+        network.say(&format!("admin add-editor {name} --story a --out {name} --home {older_folder}")).ok();
+    }
+    network.say("status").fails(1, "may have forgotten orders");
+    network.restore(&replicas, network.home_of(&replicas[0]).to_str().unwrap());
+    eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
+    assert_eq!(network.called("eve"), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pruning_that_nobody_heard_of_stands_and_a_later_hold_does_not_undo_it() {
+    let mut network = Network::start();
+    let invitation = network.invite("bo");
+    network.join("ana");
+    network.send("ana", "harbour", "hello").ok();
+    network.say("admin backup backup").ok();
+    let key = alibi_base::Home::new(network.path(FOLDER)).identity().unwrap();
+    let (keys, before) = (network.keys(), Day(Day::of(SystemTime::now()).0 + 1));
+    let node = alibi_rpc::Node::caller(&key, keys.directory[0].address).unwrap();
+    let shard = alibi_replica::Group::new(&node, &alibi_directory::log_shards(&node, &keys).await.unwrap()[0]);
+    let wait = std::time::Duration::from_secs(60);
+    for doomed in shard.call(&FindPrunable { before, keep_days: None }, wait).await.unwrap().unwrap() {
+        shard.call(&Retain::Prune(doomed), wait).await.unwrap().unwrap();
+    }
+    network.run(&["join", &invitation, "--home", "bo"]).ok();
+    assert!(network.say("retention hold later --story harbour").ok().contains("no receipts"));
+
+    let [log, directory] = [("log", LOG_PORTS), ("directory", DIRECTORY_PORTS)]
+        .map(|(program, ports)| ports.map(|port| format!("{program}-{port}")));
+    network.restore(&[log, directory].concat(), "backup");
+    assert!(network.say("retention show").ok().contains("no receipts"));
+    assert!(network.called("bo")[0].ends_with("reporter"));
+}
+
+#[test]
+fn a_damaged_record_is_named_and_stops_no_other_check() {
+    let network = Network::start();
+    let path = network.path(FOLDER).join("orders");
+    let mut bytes = fs::read(&path).unwrap();
+    let name = bytes.windows(5).position(|word| word == b"tower").unwrap();
+    bytes[name] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    network.say("admin members").fails(2, "orders: is damaged");
+    let status = network.say("status --json");
+    assert!(status.out.contains("log-0") && !status.out.contains("directory_unread"), "{status:?}");
+    status.fails(1, "folder_unusable");
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+}
