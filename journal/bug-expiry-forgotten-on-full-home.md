@@ -8,7 +8,7 @@ Case: `sender/expiry-forgotten-on-full-home`.
 
 **Cause.** An expiry was only a new entry in a ledger.
 
-**Fix.** It is a rename of `position.toml`, which takes no room. On a read-only disk not even that works, so a client does not start unless it can open its ledgers for writing, and so sees nothing that it could not record.
+**Fix.** It is a rename of `position.toml`, which takes no room. On a read-only disk not even that works, so a client does not start unless its home and its ledgers can be written, and so sees nothing that it could not record.
 
 Overwriting a byte in place, or appending to the file's last block, would need room on a copy-on-write file system.
 

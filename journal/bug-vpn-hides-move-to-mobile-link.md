@@ -8,7 +8,7 @@ Case: `proof/vpn-hides-move-to-mobile-link`.
 
 **Cause.** Her address was the tunnel's, and a router that had gone counted as being offline.
 
-**Fix.** A position also stores her address on the way out beneath the tunnel. And if what the network was recognised by is missing at two looks, between which a relay's packet came, it is another network.
+**Fix.** A position also stores her address on the way out beneath the tunnel, and a router on a tap device counts only if there is no other. And if what the network was recognised by is missing at two looks, between which a relay's packet came, it is another network.
 
 Counting every missing router as a change would expire a position whenever her Wi-Fi blinks.
 

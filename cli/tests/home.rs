@@ -109,11 +109,10 @@ fn she_can_join_again_in_her_own_home_but_a_revoked_key_cannot() {
     let joined = ana(&network, &join).ok();
     network.send("ana", "harbour", "hello").ok();
 
-    // The directory goes back to before she joined.
+    // The directory goes back to before she joined. That suspends the anchors, but joining needs none.
     restart_directory(&mut network, "rm -r data && mv earlier data");
     network.kill("endpoint-7400");
     network.start_node("endpoint-7400");
-    network.await_status("");
     let again = eventually("she joins again", || match ana(&network, &["join", &invitation]) {
         Ran { code: Some(0), out, .. } => Ok(out),
         other => Err(other),

@@ -113,6 +113,9 @@ impl Client {
             !profile.contacts.volunteers.is_empty() || reporter.has_connected()?,
             Refusal::NoVolunteerKnown
         );
+        // An expiry that it saw could not be recorded.
+        let (home, write) = (reporter.home.path(), rustix::fs::Access::WRITE_OK);
+        rustix::fs::access(home, write).with_context(|| home.display().to_string()).context(Refusal::Storage)?;
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));

@@ -1,10 +1,9 @@
 //! A reporter's home folder: her key, her network, her settings and her position.
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Home, Identity, codec, files};
 use alibi_proof::Policy;
@@ -17,9 +16,6 @@ use serde::{Deserialize, Serialize};
 use crate::store::{self, Slot, Store};
 use crate::{Bureaus, Profile, Refusal, bureau_names};
 
-/// How long to wait for another command that is changing her settings or her position.
-const LOCK_PATIENCE: Duration = Duration::from_secs(10);
-const LOCK_POLL: Duration = Duration::from_millis(5);
 const FORMAT: u32 = 1;
 
 #[derive(Debug, Clone)]
@@ -98,20 +94,7 @@ impl Reporter {
 
     /// Keeps other commands from changing what she has said. None that sends ever waits for it.
     pub(crate) fn lock(&self) -> anyhow::Result<File> {
-        let (name, since) = (self.home.path().display(), Instant::now());
-        let folder = File::open(self.home.path()).with_context(|| name.to_string())?;
-        loop {
-            match folder.try_lock() {
-                Ok(()) => return Ok(folder),
-                Err(TryLockError::WouldBlock) if since.elapsed() < LOCK_PATIENCE => std::thread::sleep(LOCK_POLL),
-                Err(TryLockError::WouldBlock) => {
-                    anyhow::bail!(
-                        "{name}: another command is changing it, and seems to be stopped; resume or end that one"
-                    )
-                }
-                Err(TryLockError::Error(why)) => return Err(why).with_context(|| name.to_string()),
-            }
-        }
+        Ok(files::take_turn(&self.home.path().join("lock"))?)
     }
 
     pub fn save_settings(&self) -> anyhow::Result<()> {
@@ -166,7 +149,7 @@ impl Reporter {
             (None, [only]) => Bureaus::one(only),
             (None, several) => return Err(BadInput(format!("choose a --bureau: {}, or any", several.join(", ")))),
         };
-        story.as_deref().map(alibi_records::receipts::check_story).transpose()?;
+        story.as_deref().map(alibi_records::receipts::check_new_story).transpose()?;
         Ok(Profile {
             identity: self.identity.clone(),
             position: self.position()?.0,

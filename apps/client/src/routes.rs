@@ -29,6 +29,8 @@ struct Route {
     device: u32,
     /// The device has no hardware address: it is a tunnel or a modem, and has no router to tell it by.
     is_bare: bool,
+    /// A program is at the device's other end, so its router is a VPN's if there is any other.
+    is_tap: bool,
     gateway: Option<IpAddr>,
     is_default: bool,
     is_main: bool,
@@ -52,6 +54,8 @@ impl Tables {
         for route in &mut tables.routes {
             let name = rustix::net::netdevice::index_to_name(&socket, route.device).unwrap_or_default();
             route.is_bare = std::fs::read(format!("/sys/class/net/{name}/address")).is_ok_and(|text| text == b"\n");
+            route.is_tap =
+                !route.is_bare && std::fs::exists(format!("/sys/class/net/{name}/tun_flags")).unwrap_or(false);
         }
         Ok(tables)
     }
@@ -59,7 +63,7 @@ impl Tables {
     /// A VPN's routes say nothing of the place. The way out is the default route that the VPN covers up, or else the
     /// route to the VPN's own server.
     fn best(&self, wanted: impl Fn(&Route) -> bool) -> Option<&Route> {
-        let rank = |it: &&Route| (!it.is_default, !it.has_router(), !it.is_main, it.is_ipv6, it.metric);
+        let rank = |it: &&Route| (it.is_tap, !it.is_default, !it.has_router(), !it.is_main, it.is_ipv6, it.metric);
         self.routes.iter().filter(|route| wanted(route)).min_by_key(rank)
     }
 
@@ -195,7 +199,16 @@ mod tests {
 
     fn route(device: u32, via: &str, is_default: bool) -> Route {
         let (gateway, is_bare) = (via.parse().ok(), [VPN, MODEM].contains(&device));
-        Route { device, is_bare, gateway, is_default, is_main: true, is_ipv6: via.contains(':'), metric: 0 }
+        Route {
+            device,
+            is_bare,
+            is_tap: device == TAP,
+            gateway,
+            is_default,
+            is_main: true,
+            is_ipv6: via.contains(':'),
+            metric: 0,
+        }
     }
 
     fn way_out(routes: &[Route]) -> (Option<[u8; 6]>, Option<IpAddr>) {
@@ -217,6 +230,7 @@ mod tests {
                 [route(VPN, "", true), plain],
                 [route(VPN, "10.8.0.1", false), plain],
                 [route(TAP, "10.8.0.1", false), plain],
+                [route(TAP, "10.8.0.1", true), server],
                 [route(VPN, "10.8.0.1", true), server],
             ] {
                 assert_eq!(way_out(&routes), expected, "{routes:?}");
