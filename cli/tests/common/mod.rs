@@ -178,6 +178,10 @@ impl Network {
         self.running.keys().cloned().collect()
     }
 
+    pub fn signal(&self, name: &str, signal: rustix::process::Signal) {
+        rustix::process::kill_process(rustix::process::Pid::from_child(&self.running[name]), signal).unwrap();
+    }
+
     pub fn kill(&mut self, name: &str) {
         let mut child = self.running.remove(name).unwrap_or_else(|| panic!("{name} is not running"));
         child.kill().unwrap();

@@ -8,7 +8,7 @@ use crate::files::{Bureau, PIECE_BYTES};
 use crate::{REPORTER, audit, noise};
 
 /// Adds an endpoint, which brings their number to `count`.
-fn add_endpoint(network: &mut Network, name: &str, count: u16, lines: &str) {
+pub fn add_endpoint(network: &mut Network, name: &str, count: u16, lines: &str) {
     let address = network.address(7399 + count);
     let site = format!("[[endpoint]]\nname = \"{name}\"\naddress = \"{address}\"\nplace = \"{PLACE}\"\n{lines}");
     fs::write(network.path("more.toml"), site).unwrap();

@@ -11,7 +11,10 @@ use crate::files::Bureau;
 #[track_caller]
 fn tells(bureau: &Bureau, arguments: &[&str], code: i32, fields: &Value) -> Value {
     let mut command = bureau.network.command(&[arguments, &["--home", REPORTER, "--json"]].concat());
-    let ran = command.stdin(fs::File::open(bureau.network.path("bytes")).unwrap()).output().unwrap();
+    if arguments == ["send", "--service", "echo"] {
+        command.stdin(fs::File::open(bureau.network.path("bytes")).unwrap());
+    }
+    let ran = command.output().unwrap();
     let told: Value = serde_json::from_slice(&ran.stdout).unwrap_or_else(|why| panic!("{why}: {ran:?}"));
     assert_eq!((ran.status.code(), &told["ok"], told["error"].is_null()), (Some(code), &json!(code == 0), code == 0));
     fields.as_object().unwrap().iter().for_each(|(name, value)| assert_eq!(&told[name], value, "{name} in {told}"));

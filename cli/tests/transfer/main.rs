@@ -3,6 +3,7 @@
 mod bureaus;
 #[path = "../common/mod.rs"]
 mod common;
+mod ends;
 mod files;
 mod json;
 mod programs;
@@ -44,8 +45,12 @@ impl Running {
         })
     }
 
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
     fn interrupt(self) -> Ran {
-        kill_process(Pid::from_child(&self.child), Signal::INT).unwrap();
+        self.signal(Signal::INT);
         self.wait()
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::common::{Network, echo_service, eventually};
 use crate::{REPORTER, Running, agrees_with_the_log, noise};
 
-const SUCCEEDED: u8 = 0;
+pub const SUCCEEDED: u8 = 0;
 const NOT_ALLOWED: u8 = 2;
 const CONNECTION_REFUSED: u8 = 5;
 const ADDRESS_NOT_SUPPORTED: u8 = 8;
@@ -33,12 +33,12 @@ fn request_after(proxy: &str, login: &[u8], welcome: &[u8], target: &[u8], port:
     (connection, answers.strip_prefix(welcome).unwrap()[1])
 }
 
-fn by_name(proxy: &str, name: &str) -> (TcpStream, u8) {
+pub fn by_name(proxy: &str, name: &str) -> (TcpStream, u8) {
     request(proxy, &[&[3, name.len() as u8], name.as_bytes()].concat(), 80)
 }
 
 #[track_caller]
-fn connect(proxy: &str, name: &str) -> TcpStream {
+pub fn connect(proxy: &str, name: &str) -> TcpStream {
     let (connection, code) = by_name(proxy, name);
     assert_eq!(code, SUCCEEDED);
     connection
@@ -56,7 +56,7 @@ fn echoes(connection: &TcpStream, bytes: &[u8], midway: impl FnOnce()) -> bool {
     heard == bytes
 }
 
-fn listen() -> TcpListener {
+pub fn listen() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").unwrap()
 }
 

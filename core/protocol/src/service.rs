@@ -45,9 +45,17 @@ pub enum Step {
     },
 }
 
+/// Names one connection to a service. The endpoint draws it as it connects.
+///
+/// A late or repeated `Open` may connect again, here or at another instance. That connection has another token, so none
+/// of the stream's bytes reach it or come from it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token(pub [u8; 8]);
+
 /// Bytes for the service, if there are any, and a request for the next [`Slice`] of its own.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exchange {
+    pub token: Token,
     /// Counts from 0. An exchange that is sent again keeps its number, and gets the same bytes back.
     pub number: u64,
     /// Every exchange below this number has had its reply.
@@ -96,6 +104,11 @@ impl Request {
         Some((request, if rest.is_empty() { None } else { Some(codec::decode(rest).ok()?) }))
     }
 
+    /// The most of a stream's bytes that its reply may hold.
+    pub fn room(&self) -> u64 {
+        if let Self::Stream { step: Step::Exchange(exchange), .. } = self { exchange.room.into() } else { 0 }
+    }
+
     /// The user's own bytes in it.
     pub fn cargo(&self) -> &[u8] {
         match self {
@@ -110,9 +123,10 @@ impl Request {
 pub enum Reply {
     Body(#[serde(with = "serde_bytes")] Vec<u8>),
     Failed(Failure),
-    /// A stream was opened or closed.
+    /// A stream was closed.
     Done,
     Slice(Slice),
+    Opened(Token),
 }
 
 impl Reply {
@@ -120,7 +134,7 @@ impl Reply {
     pub fn cargo(&self) -> &[u8] {
         match self {
             Self::Body(bytes) | Self::Slice(Slice { bytes, .. }) => bytes,
-            Self::Failed(_) | Self::Done => &[],
+            Self::Failed(_) | Self::Done | Self::Opened(_) => &[],
         }
     }
 }
@@ -133,22 +147,24 @@ impl ServiceList {
     /// More would not fit a welcome.
     const MOST: usize = 100;
 
-    pub fn new<'a>(names: impl ExactSizeIterator<Item = &'a String>) -> Self {
-        Self(if names.len() > Self::MOST { Vec::new() } else { names.flat_map(|name| Self::mark(name)).collect() })
+    /// Takes each service's name, and whether it takes streams as well as messages.
+    pub fn new<'a>(services: impl ExactSizeIterator<Item = (&'a String, bool)>) -> Self {
+        let fits = services.len() <= Self::MOST;
+        Self(services.filter(|_| fits).flat_map(|(name, streams)| Self::mark(name, streams)).collect())
     }
 
-    fn mark(name: &str) -> [u8; 4] {
+    fn mark(name: &str, streams: bool) -> [u8; 4] {
         let name = name.trim_end_matches('.').to_ascii_lowercase();
-        *Hash::of_parts(&[name.as_bytes()]).0.first_chunk().expect("a hash is longer")
+        *Hash::of_parts(&[&[streams.into()], name.as_bytes()]).0.first_chunk().expect("a hash is longer")
     }
 
     /// False only if the endpoint is sure to answer that it lists no such service.
     pub fn may_serve(&self, request: &Request) -> bool {
-        let has = |name: &str| self.0.is_empty() || self.0.as_chunks().0.contains(&Self::mark(name));
+        let has = |name: &str, streams| self.0.is_empty() || self.0.as_chunks().0.contains(&Self::mark(name, streams));
         match request {
-            Request::Message { service, .. } => has(service),
+            Request::Message { service, .. } => has(service, true) || has(service, false),
             Request::Stream { step: Step::Open { host, port }, .. } => {
-                has(host) || has(&format!("{}:{port}", host.trim_end_matches('.')))
+                has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
             }
             Request::Stream { .. } => true,
         }
@@ -170,6 +186,27 @@ pub enum Failure {
     ReplyTooLarge,
     #[error("the endpoint has too many requests waiting for the service")]
     Busy,
-    #[error("the endpoint no longer has this connection; it has restarted, or heard nothing for too long")]
+    #[error(
+        "the endpoint no longer has this connection; it has restarted, heard nothing for too long, or is another instance"
+    )]
     StreamGone,
+    #[error("the service closed the connection and answered nothing, as a forwarder does whose server is down")]
+    Unanswered,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_service_that_takes_only_messages_draws_no_stream() {
+        let [plain, framed] = ["desk", "wire"].map(String::from);
+        let list = ServiceList::new([(&plain, true), (&framed, false)].into_iter());
+        let serves = |name: &str| {
+            let message = Request::Message { service: name.into(), body: Vec::new() };
+            let stream = Request::Stream { id: 1, step: Step::Open { host: name.into(), port: 80 } };
+            [message, stream].map(|request| list.may_serve(&request))
+        };
+        assert_eq!(["desk", "wire", "other"].map(serves), [[true, true], [true, false], [false, false]]);
+    }
 }

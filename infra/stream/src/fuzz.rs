@@ -32,7 +32,7 @@ pub fn hostile_endpoint(slices: impl Iterator<Item = Slice>) {
     for slice in slices {
         state.unsent.resize(PIECE_BYTES, 0);
         assert!(state.wanted(PIECE_BYTES).is_none_or(|bytes| bytes <= 2 * PIECE_BYTES));
-        let number = state.start_exchange(PIECE_BYTES).number;
+        let number = state.start_exchange(Default::default(), PIECE_BYTES, PIECE_BYTES).number;
         if !state.finish_exchange(number, slice) {
             return;
         }

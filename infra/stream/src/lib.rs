@@ -2,7 +2,8 @@
 //!
 //! The *near* half runs at the client, beside a program's connection. The *far* half runs at the endpoint, beside a
 //! service's. Bytes move only in an exchange that the near half starts, so each belongs to a timed, receipted round
-//! trip. A lost exchange is sent again unchanged, by whatever circuit there is by then.
+//! trip. A lost exchange is sent again unchanged, by whatever circuit there is by then. It names the connection that
+//! the stream was opened on, and no other takes it.
 //!
 //! An idle stream has no exchange in flight. When the far half has news, it rings a *bell*, which carries no payload.
 //! The size of pieces, pacing, retries and verdicts are left to the [`Carrier`].
@@ -17,7 +18,7 @@ mod reassembly;
 use std::time::Duration;
 
 pub use far::{Bell, Streams};
-pub use near::{Carrier, Stream, StreamError};
+pub use near::{Carrier, Program, Stream, StreamError};
 
 /// The most that a request or a reply adds to its bytes.
 pub const ENVELOPE_BYTES: usize = 48;

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::{Identity, PublicKey};
-use alibi_protocol::service::{Exchange, Failure, Reply, Request, Step};
-use alibi_stream::{Bell, Carrier, PIECE_BYTES, Stream, Streams};
+use alibi_protocol::service::{Exchange, Failure, Reply, Request, Step, Token};
+use alibi_stream::{Bell, Carrier, PIECE_BYTES, Program, Stream, Streams};
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -54,7 +54,7 @@ impl Lossy {
         let service = *service;
         let connect = async move { TcpStream::connect(service).await.map_err(|_| Failure::Unreachable) };
         let reply = match step {
-            Step::Open { .. } => streams.open(*client, id, bell, connect).await.map(|()| Reply::Done),
+            Step::Open { .. } => streams.open(*client, id, bell, connect).await.map(Reply::Opened),
             Step::Exchange(exchange) => streams.exchange(*client, id, bell, exchange).await.map(Reply::Slice),
             Step::Close { clean } => {
                 streams.close(*client, id, clean);
@@ -74,6 +74,10 @@ impl Carrier for Lossy {
     }
 
     async fn turn(&self, _: usize) {}
+
+    fn spare_room(&self, (): &mut ()) -> usize {
+        self.piece_bytes()
+    }
 
     async fn call(&self, request: Request) -> Result<Reply, ()> {
         loop {
@@ -114,7 +118,7 @@ async fn joined(seed: u64, loss: f64) -> (TcpStream, TcpStream, Lossy, u64) {
     let (program, id) = (TcpStream::connect(proxy_address).await.unwrap(), stream.id());
     let (connection, nudged) = (proxy.accept().await.unwrap().0, path.clone());
     tokio::spawn(async move {
-        let clean = stream.carry(connection, &nudged.0.nudge).await.is_ok();
+        let clean = stream.carry(Program::new(connection), &nudged.0.nudge).await.is_ok();
         stream.close(clean).await.unwrap();
     });
     (program, services.accept().await.unwrap().0, path, id)
@@ -184,8 +188,40 @@ async fn a_reset_at_either_end_is_never_taken_for_the_end_of_the_bytes() {
 async fn a_stream_is_its_own_client_s_until_that_client_is_revoked() {
     let (_program, mut service, path, id) = joined(0, 0.0).await;
     let (streams, stranger) = (&path.0.streams, Identity::from_seed([2; 32]).public());
-    let exchange = Exchange { number: 0, floor: 0, consumed: 0, offset: 0, bytes: vec![1], last: false, room: 1 };
+    let exchange = whole_request(open(streams, path.0.client, id, path.0.service).await.unwrap());
     assert_eq!(streams.exchange(stranger, id, Arc::new(|| ()), exchange).await, Err(Failure::StreamGone));
     streams.retain(|client| *client == stranger);
     assert_eq!(timeout(PATIENCE, service.read_u8()).await.unwrap().unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+async fn open(streams: &Streams, client: PublicKey, id: u64, service: SocketAddr) -> Result<Token, Failure> {
+    let connect = async move { Ok(TcpStream::connect(service).await.unwrap()) };
+    streams.open(client, id, Arc::new(|| ()), connect).await
+}
+
+fn whole_request(token: Token) -> Exchange {
+    Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes: b"pay".to_vec(), last: true, room: 100 }
+}
+
+#[tokio::test]
+async fn a_request_reaches_only_the_connection_that_its_stream_was_opened_on() {
+    let ((services, service), client) = (listen().await, Identity::from_seed([1; 32]).public());
+    let [first, second] = [(); 2].map(|()| Streams::new(Handle::current()));
+    open(&first, client, 7, service).await.unwrap();
+    let mut unwanted = services.accept().await.unwrap().0;
+    let request = whole_request(open(&second, client, 7, service).await.unwrap());
+    assert_eq!(first.exchange(client, 7, Arc::new(|| ()), request.clone()).await, Err(Failure::StreamGone));
+    assert!(second.exchange(client, 7, Arc::new(|| ()), request).await.is_ok());
+    first.close(client, 7, true);
+    assert_eq!(timeout(PATIENCE, unwanted.read_u8()).await.unwrap().unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn an_opening_that_comes_after_its_stream_has_closed_connects_nowhere() {
+    let ((services, service), client) = (listen().await, Identity::from_seed([1; 32]).public());
+    let streams = Streams::new(Handle::current());
+    open(&streams, client, 7, service).await.unwrap();
+    streams.close(client, 7, false);
+    services.accept().await.unwrap().0.read_u8().await.unwrap_err();
+    assert_eq!(open(&streams, client, 7, service).await, Err(Failure::StreamGone));
 }

@@ -28,6 +28,8 @@ pub struct Framed<Asker> {
     /// By id, and so also by the time at which each is given up.
     waiting: BTreeMap<u64, (Asker, Stamp)>,
     last_id: u64,
+    /// When a request was first given up since the service last sent anything.
+    silent_at: Option<Stamp>,
 }
 
 enum State {
@@ -46,7 +48,8 @@ struct Replies {
 
 impl<Asker> Framed<Asker> {
     pub fn new(address: String) -> Self {
-        Self { address, state: State::Apart, unwritten: VecDeque::new(), waiting: BTreeMap::new(), last_id: 0 }
+        let (unwritten, waiting) = Default::default();
+        Self { address, state: State::Apart, unwritten, waiting, last_id: 0, silent_at: None }
     }
 
     /// Queues a request for the next [`Self::write`].
@@ -98,15 +101,24 @@ impl<Asker> Framed<Asker> {
                 answer(asker, reply);
             }
         });
-        if let Some(error) = read.err().filter(|error| error.kind() != io::ErrorKind::WouldBlock) {
-            self.lose(&error, answer);
+        match read {
+            Ok(()) => self.silent_at = None,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => self.lose(&error, answer),
         }
     }
 
     /// Gives up on the replies that are overdue.
+    ///
+    /// One may only be slow. But if a request made after that is overdue too, with not a byte between, the connection
+    /// is taken for dead.
     pub fn expire(&mut self, now: Stamp, answer: &mut impl FnMut(Asker, Result<&[u8], Failure>)) {
         while let Some(overdue) = self.waiting.first_entry().filter(|oldest| oldest.get().1 <= now) {
-            answer(overdue.remove().0, Err(Failure::NoReply));
+            let (asker, due) = overdue.remove();
+            answer(asker, Err(Failure::NoReply));
+            if *self.silent_at.get_or_insert(now) + REPLY_TIMEOUT <= due {
+                self.lose(&io::ErrorKind::TimedOut.into(), answer);
+            }
         }
     }
 
@@ -116,7 +128,7 @@ impl<Asker> Framed<Asker> {
     }
 
     fn fail(&mut self, failure: &Failure, answer: &mut impl FnMut(Asker, Result<&[u8], Failure>)) {
-        (self.state, self.unwritten) = (State::Apart, VecDeque::new());
+        (self.state, self.unwritten, self.silent_at) = (State::Apart, VecDeque::new(), None);
         std::mem::take(&mut self.waiting).into_values().for_each(|(asker, _)| answer(asker, Err(failure.clone())));
     }
 }
@@ -210,5 +222,22 @@ mod tests {
         hang_up.join().unwrap().unwrap();
         framed.call(3, b"gone", now).unwrap();
         assert_eq!(answers(&mut framed, now).await, [(3, Err(Failure::Unreachable))]);
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_stays_silent_is_replaced() {
+        let ((listener, mut framed), mut now) = (service(), Stamp::default());
+        std::thread::spawn(move || {
+            let (_silent, (stream, _)) = (listener.accept()?, listener.accept()?);
+            io::copy(&mut &stream, &mut &stream)
+        });
+        for asker in [1, 2] {
+            framed.call(asker, b"lost", now).unwrap();
+            now = now + REPLY_TIMEOUT;
+            assert_eq!(answers(&mut framed, now).await, [(asker, Err(Failure::NoReply))]);
+        }
+        framed.call(3, b"heard", now).unwrap();
+        let answered = tokio::time::timeout(REPLY_TIMEOUT, answers(&mut framed, now)).await;
+        assert_eq!(answered.unwrap(), [(3, Ok(b"heard".to_vec()))]);
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use alibi_base::PublicKey;
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
 use alibi_stream::{Bell, Streams, end_cleanly};
+use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::sync::Semaphore;
@@ -19,6 +20,10 @@ use crate::config::{Protocol, Service};
 pub const MAX_WAITING: usize = 8192;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+/// A silent connection is probed this often. A host that has lost it, as by a reboot, then says so by a reset.
+const PROBE_GAP: Duration = Duration::from_secs(10);
+/// A connection is given up after this many probes with no answer, which is as long as a client waits for a circuit.
+const PROBES: u32 = 11;
 
 /// One thread's way to the plain services. It knows the framed ones only by name.
 pub struct Services {
@@ -51,15 +56,17 @@ impl Services {
 
     async fn step(&self, client: PublicKey, id: u64, bell: Bell, step: Step) -> Result<Reply, Failure> {
         match step {
-            Step::Open { host, port } => {
-                self.streams.open(client, id, bell, connect(self.find(&host, port)?.to_owned())).await?
+            Step::Open { host, port } => self
+                .streams
+                .open(client, id, bell, connect(self.find(&host, port)?.to_owned()))
+                .await
+                .map(Reply::Opened),
+            Step::Exchange(exchange) => self.streams.exchange(client, id, bell, exchange).await.map(Reply::Slice),
+            Step::Close { clean } => {
+                self.streams.close(client, id, clean);
+                Ok(Reply::Done)
             }
-            Step::Exchange(exchange) => {
-                return self.streams.exchange(client, id, bell, exchange).await.map(Reply::Slice);
-            }
-            Step::Close { clean } => self.streams.close(client, id, clean),
         }
-        Ok(Reply::Done)
     }
 
     /// The plain service listed as `host:port`, or else as `host`. Names are only compared, never resolved.
@@ -98,9 +105,15 @@ async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     // The kernel may finish the handshake although this process never runs again.
     socket.set_zero_linger()?;
     socket.set_nodelay(true)?;
+    socket.set_keepalive(true)?;
+    sockopt::set_tcp_keepidle(&socket, PROBE_GAP)?;
+    sockopt::set_tcp_keepintvl(&socket, PROBE_GAP)?;
+    sockopt::set_tcp_keepcnt(&socket, PROBES)?;
     socket.connect(address).await
 }
 
+/// Only an answer shows that the service has the message. Its kernel acknowledges bytes that it never reads, and a
+/// forwarder whose server is down ends the connection in good order.
 async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
     let mut connection = connect(address).await?;
     let (reader, mut writer) = connection.split();
@@ -110,7 +123,11 @@ async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
         end_cleanly(&mut writer).await
     };
     tokio::try_join!(write, reader.read_to_end(&mut reply)).map_err(|_| Failure::NoReply)?;
-    if reply.len() > MAX_BODY_BYTES { Err(Failure::ReplyTooLarge) } else { Ok(reply) }
+    match reply.len() {
+        0 => Err(Failure::Unanswered),
+        1..=MAX_BODY_BYTES => Ok(reply),
+        _ => Err(Failure::ReplyTooLarge),
+    }
 }
 
 #[cfg(test)]
@@ -182,5 +199,17 @@ mod tests {
         assert!(futures_util::FutureExt::now_or_never(connect(service.local_addr().unwrap())).is_none());
         let read = io::Read::read(&mut service.accept().unwrap().0, &mut [0]);
         assert_eq!(read.map_err(|error| error.kind()), Err(io::ErrorKind::ConnectionReset));
+    }
+
+    #[tokio::test]
+    async fn an_orderly_end_with_no_answer_is_not_a_reply() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let turn_away = async {
+            let mut connection = listener.accept().await.unwrap().0;
+            connection.shutdown().await.unwrap();
+            connection
+        };
+        assert_eq!(tokio::join!(call_plain(&address, b"news"), turn_away).0, Err(Failure::Unanswered));
     }
 }

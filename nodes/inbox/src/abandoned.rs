@@ -1,6 +1,6 @@
 //! Which unfinished uploads to give up.
 //!
-//! Only `partial/` is ever looked at. A sender is told that her file is delivered only once it has left there, and
+//! Only those in `partial/` ever are. A sender is told that her file is delivered only once it has left there, and
 //! one whose upload is gone is told to start again.
 
 use std::io::{self, ErrorKind};
@@ -23,8 +23,7 @@ pub fn by_idleness(partial: &Path) -> io::Result<Vec<(Duration, PathBuf)>> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         uploads => uploads?,
     };
-    // Whatever cannot be dated, or is dated in the future, counts as new.
-    let dated = uploads.flatten().map(|upload| (idleness(&upload.path()).unwrap_or_default(), upload.path()));
+    let dated = uploads.flatten().map(|upload| (idleness(&upload.path()), upload.path()));
     let mut uploads: Vec<_> = dated.collect();
     uploads.sort_by(|a, b| b.cmp(a));
     Ok(uploads)
@@ -36,7 +35,8 @@ pub fn bytes(upload: &Path) -> u64 {
     files.filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * BLOCK_BYTES).sum()
 }
 
-fn idleness(upload: &Path) -> Option<Duration> {
-    let marks = upload.join(crate::files::MARKS).metadata().or_else(|_| upload.metadata());
-    marks.ok()?.modified().ok()?.elapsed().ok()
+/// Whatever cannot be dated, or is dated in the future, counts as new.
+pub fn idleness(upload: &Path) -> Duration {
+    let marks = upload.join(crate::partial::MARKS).metadata().or_else(|_| upload.metadata());
+    marks.and_then(|marks| marks.modified()).ok().and_then(|at| at.elapsed().ok()).unwrap_or_default()
 }

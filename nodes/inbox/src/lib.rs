@@ -4,10 +4,13 @@
 //! sent what, and knows nothing of circuits or proofs.
 
 mod abandoned;
+mod check;
 mod files;
+mod partial;
 mod server;
 mod store;
 pub mod upload;
 
+pub use files::Visit;
 pub use server::serve;
 pub use store::Store;

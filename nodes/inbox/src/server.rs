@@ -10,16 +10,17 @@ use anyhow::Context;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::Store;
-use crate::upload::{MARK, frame, read_frame};
+use crate::upload::{Ask, MARK, Tag, frame, read_frame};
+use crate::{Store, Visit};
 
 const MAX_REQUEST_BYTES: u64 = 1 << 16;
-/// Of messages, and as many again of uploads, which last and must not keep messages out.
-const MAX_CONNECTIONS: usize = 256;
-const BACKLOG: u32 = 1024;
+const MAX_CONNECTIONS: usize = 512;
+/// A connection that has been silent for this long gives up its place, if another needs it.
+const GRACE: Duration = Duration::from_millis(500);
+const BACKLOG: u32 = 4096;
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer than a sender waits for a circuit.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(150);
@@ -30,8 +31,7 @@ const SWEEP_GAP: Duration = Duration::from_secs(3600);
 
 /// Listens at once, and serves for as long as the result is awaited.
 ///
-/// An endpoint takes any orderly end of a connection for a reply, and so for delivery. Every connection is therefore
-/// born set to end in a reset, which holds even if this process is killed, until its request is on disk.
+/// Every connection is born set to end in a reset, which holds even if this process is killed, until its request is on disk.
 pub fn serve(store: Store, address: SocketAddr) -> anyhow::Result<(SocketAddr, impl Future<Output = Infallible>)> {
     let listen = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -41,20 +41,24 @@ pub fn serve(store: Store, address: SocketAddr) -> anyhow::Result<(SocketAddr, i
         socket.listen(BACKLOG)
     };
     let listener = listen().with_context(|| format!("cannot listen on {address}"))?;
-    let (store, [room, upload_room]) = (Arc::new(store), [(); 2].map(|()| Arc::new(Semaphore::new(MAX_CONNECTIONS))));
+    let (store, room, crowd) = (Arc::new(store), Arc::new(Semaphore::new(MAX_CONNECTIONS)), Arc::new(Crowd::default()));
     Ok((listener.local_addr()?, async move {
         tokio::spawn(sweep(store.clone()));
         loop {
-            let place = room.clone().acquire_owned().await.expect("it is never closed");
             let Ok((connection, _)) = listener.accept().await else {
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            let (store, upload_room) = (store.clone(), upload_room.clone());
+            if room.available_permits() == 0 {
+                crowd.0.notify_one();
+            }
+            let place = room.clone().acquire_owned().await.expect("it is never closed");
+            let (store, crowd) = (store.clone(), crowd.clone());
             tokio::spawn(async move {
-                if let Err(error) = converse(connection, store, place, &upload_room).await {
+                if let Err(error) = converse(connection, store, &crowd).await {
                     tracing::warn!(%error, "a request was not stored");
                 }
+                drop(place);
             });
         }
     }))
@@ -68,25 +72,45 @@ async fn sweep(store: Arc<Store>) {
     }
 }
 
-async fn converse(
-    mut connection: TcpStream,
-    store: Arc<Store>,
-    place: OwnedSemaphorePermit,
-    upload_room: &Semaphore,
-) -> io::Result<()> {
-    let mut message = Vec::new();
-    timeout(READ_TIMEOUT, (&mut connection).take(MARK.len() as u64).read_to_end(&mut message)).await??;
-    if message.starts_with(&MARK[..MARK.len() - 1]) {
-        let _place = upload_room.try_acquire().map_err(|_| io::Error::other("too many uploads are under way"))?;
-        drop(place);
-        if message != MARK {
-            return Err(io::Error::other("it is an upload from another release"));
+/// Calls on the connection that has been silent longest to make room.
+#[derive(Default)]
+struct Crowd(Notify);
+
+impl Crowd {
+    /// Waits for a peer for up to `limit`, or until its place is needed.
+    async fn wait<T>(&self, limit: Duration, peer: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let needed = async {
+            sleep(GRACE).await;
+            self.0.notified().await;
+        };
+        tokio::select! {
+            biased;
+            done = timeout(limit, peer) => done?,
+            () = needed => Err(io::Error::other("it was silent, and its place was needed")),
         }
+    }
+}
+
+/// Reads an upload's tag, its first ask and what has come behind that. Anything else is a message, and is left in `heard`.
+async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Option<(Tag, Ask, Vec<u8>)>> {
+    let mut request = connection.take(MAX_REQUEST_BYTES + 1);
+    while request.read_buf(heard).await? > 0 {
+        if let Some((tag, mut rest)) = heard.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk)
+            && let Ok(ask) = read_frame(&mut rest).await
+        {
+            return Ok(Some((Tag::from_be_bytes(*tag), ask, rest.to_vec())));
+        }
+    }
+    Ok(None)
+}
+
+async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd) -> io::Result<()> {
+    let mut message = Vec::new();
+    if let Some(upload) = crowd.wait(READ_TIMEOUT, hear(&mut connection, &mut message)).await? {
         // Its sender ends it by a reset, and asks again for whatever had no answer.
-        drop(take_upload(connection, store).await);
+        drop(take_upload(connection, upload, store, crowd).await);
         return Ok(());
     }
-    timeout(READ_TIMEOUT, (&mut connection).take(MAX_REQUEST_BYTES).read_to_end(&mut message)).await??;
     if message.len() as u64 > MAX_REQUEST_BYTES {
         return Err(io::Error::other("it is longer than a message may be"));
     }
@@ -98,18 +122,28 @@ async fn converse(
     Ok(())
 }
 
-async fn take_upload(mut connection: TcpStream, store: Arc<Store>) -> io::Result<()> {
+async fn take_upload(
+    mut connection: TcpStream,
+    (tag, mut ask, unread): (Tag, Ask, Vec<u8>),
+    store: Arc<Store>,
+    crowd: &Crowd,
+) -> io::Result<()> {
     connection.set_nodelay(true)?;
-    let ((mut reader, mut writer), (begun, mut answers)) = (connection.split(), mpsc::channel(WRITES));
+    let ((reader, mut writer), (begun, mut answers)) = (connection.split(), mpsc::channel(WRITES));
+    let (mut reader, visit) = (unread.as_slice().chain(reader), Arc::new(Visit::new(tag)));
     let read = async {
         loop {
-            let (ask, store) = (timeout(UPLOAD_TIMEOUT, read_frame(&mut reader)).await??, store.clone());
-            begun.send(tokio::task::spawn_blocking(move || store.answer(ask))).await.map_err(io::Error::other)?;
+            let (store, visit) = (store.clone(), visit.clone());
+            begun
+                .send(tokio::task::spawn_blocking(move || store.answer(ask, &visit)))
+                .await
+                .map_err(io::Error::other)?;
+            ask = crowd.wait(UPLOAD_TIMEOUT, read_frame(&mut reader)).await?;
         }
     };
     let write = async {
         while let Some(answer) = answers.recv().await {
-            timeout(UPLOAD_TIMEOUT, writer.write_all(&frame(&answer.await?))).await??;
+            crowd.wait(UPLOAD_TIMEOUT, writer.write_all(&frame(&answer.await?))).await?;
         }
         Ok(())
     };

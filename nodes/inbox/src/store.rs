@@ -8,11 +8,48 @@ use std::path::{Path, PathBuf};
 use alibi_base::files;
 use anyhow::Context;
 
-use crate::files::Files;
-use crate::upload::{Answer, Ask};
+use crate::files::{Files, Visit};
+use crate::partial::file_name;
+use crate::upload::{Answer, Ask, Manifest, UploadId};
 
 const FORMAT: &str = "1";
 const MESSAGES: &str = "messages";
+const FILES: &str = "files";
+
+/// Where an inbox keeps a file, at each of its stages.
+#[derive(Clone)]
+pub struct Folders(pub PathBuf);
+
+impl Folders {
+    pub fn uploads(&self) -> PathBuf {
+        self.0.join("partial")
+    }
+
+    pub fn all_checked(&self) -> PathBuf {
+        self.0.join("checked")
+    }
+
+    pub fn files(&self) -> PathBuf {
+        self.0.join(FILES)
+    }
+
+    pub fn upload(&self, id: UploadId) -> PathBuf {
+        self.uploads().join(id.to_string())
+    }
+
+    pub fn checked(&self, id: UploadId) -> PathBuf {
+        self.all_checked().join(id.to_string())
+    }
+
+    pub fn stored(&self, id: UploadId) -> PathBuf {
+        self.files().join(id.to_string())
+    }
+
+    /// A stored file's path, as its sender is told it.
+    pub fn shown(id: UploadId, manifest: &Manifest) -> String {
+        format!("{FILES}/{id}/{}", file_name(&manifest.name))
+    }
+}
 
 pub struct Store {
     folder: PathBuf,
@@ -35,21 +72,21 @@ impl Store {
             } else if files::read_text(&format)?.trim() != FORMAT {
                 return Err(files::blame(&format, format!("this version reads only format {FORMAT}")).into());
             }
-            anyhow::Ok(Self { files: Files::new(folder.clone()), folder, _lock: lock })
+            anyhow::Ok(Self { files: Files::new(Folders(folder.clone())), folder, _lock: lock })
         };
         open().with_context(|| folder.display().to_string())
     }
 
     /// It blocks until what the answer says is on disk.
-    pub fn answer(&self, ask: Ask) -> Answer {
+    pub fn answer(&self, ask: Ask, visit: &Visit) -> Answer {
         let answer = match ask {
-            Ask::Offer { secret, manifest } => self.files.offer(manifest.id(&secret), manifest),
+            Ask::Offer { secret, manifest } => self.files.offer(manifest.id(&secret), manifest, visit),
             Ask::Piece { id, index, bytes } => self.files.take_piece(id, index, &bytes),
         };
         answer.unwrap_or_else(refusal)
     }
 
-    /// Removes uploads that were abandoned long ago. It blocks.
+    /// Finishes what a crash left, and removes uploads that were abandoned long ago. It blocks.
     pub(crate) fn sweep(&self) {
         if let Err(error) = self.files.sweep() {
             tracing::warn!(%error, "cannot remove abandoned uploads");

@@ -1,5 +1,5 @@
-//! What a file's sender and the inbox say. An upload's connection starts with [`MARK`], and then carries asks one way
-//! and their answers, in order, the other. An ask may be repeated at any time, on any connection.
+//! What a file's sender and the inbox say. An upload's connection starts with [`greeting`], and then carries asks one
+//! way and their answers, in order, the other. An ask may be repeated at any time, on any connection.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -11,11 +11,12 @@ use sha2::{Digest, Sha256};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub const MAX_FILE_BYTES: u64 = 8_000_000_000;
-pub const MAX_NAME_BYTES: usize = 255;
+/// A file's name has at most 255 bytes, and each that is not UTF-8 is sent as a character of three.
+pub const MAX_NAME_BYTES: usize = 3 * 255;
 /// What the inbox writes, and marks as held, at a time.
 pub const PIECE_BYTES: u64 = 32_640;
 /// No text starts with these bytes. The last is the protocol's version.
-pub const MARK: &[u8] = b"\0\xffalibi-upload\0\x02";
+pub const MARK: &[u8] = b"\0\xffalibi-upload\0\x03";
 const MAX_FRAME_BYTES: u32 = 1 << 16;
 
 alibi_base::byte_string!(
@@ -23,6 +24,9 @@ alibi_base::byte_string!(
     UploadId,
     16
 );
+
+/// Names a sender's record of an upload, so that she can tell if it began under one that she has lost.
+pub type Tag = u32;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,13 +55,14 @@ pub enum Answer {
     Missing {
         pieces: Vec<Range<u64>>,
         held_bytes: u64,
+        begun_by: Tag,
     },
     /// The piece is on disk.
     Taken,
     /// No such upload is under way, so the file must be offered again.
     Unknown,
-    /// It has every piece, and is checking the hash.
-    Checking,
+    /// It has every piece, and has read this many bytes to check the hash.
+    Checking(u64),
     /// The file is on disk with the manifest's hash, at this path in the inbox.
     Stored(String),
     /// The pieces did not add up to the manifest's hash, and were thrown away.
@@ -79,6 +84,10 @@ impl Manifest {
         let offset = |index: u64| index.saturating_mul(PIECE_BYTES).min(self.size);
         offset(pieces.start)..offset(pieces.end)
     }
+}
+
+pub fn greeting(tag: Tag) -> Vec<u8> {
+    [MARK, &tag.to_be_bytes()].concat()
 }
 
 /// An ask or an answer, after its length.

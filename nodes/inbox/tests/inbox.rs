@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{Hash, codec};
-use alibi_inbox::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, PIECE_BYTES, frame, measure};
-use alibi_inbox::{Store, serve};
+use alibi_inbox::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, PIECE_BYTES, frame, greeting, measure};
+use alibi_inbox::{Store, Visit, serve};
 use tokio::runtime::Runtime;
+
+const TAG: u32 = 7;
 
 struct Inbox {
     address: SocketAddr,
@@ -34,7 +36,7 @@ impl Inbox {
 
     fn ask(&self, ask: &Ask) -> Answer {
         let mut connection = TcpStream::connect(self.address).unwrap();
-        connection.write_all(MARK).unwrap();
+        connection.write_all(&greeting(TAG)).unwrap();
         let answers = std::iter::repeat_with(|| {
             let mut length = [0; 4];
             connection.write_all(&frame(ask)).and_then(|()| connection.read_exact(&mut length)).unwrap();
@@ -42,7 +44,7 @@ impl Inbox {
             connection.read_exact(&mut answer).unwrap();
             codec::decode(&answer).unwrap()
         });
-        answers.take(400).find(|answer| *answer != Answer::Checking).unwrap()
+        answers.take(400).find(|answer| !matches!(answer, Answer::Checking(_))).unwrap()
     }
 
     fn offer(&self, manifest: &Manifest) -> Answer {
@@ -97,7 +99,10 @@ fn an_upload_resumes_after_a_restart() {
     drop(inbox);
 
     let inbox = Inbox::start(folder.path());
-    assert_eq!(inbox.offer(&manifest), Answer::Missing { pieces: vec![0..1, 2..4], held_bytes: PIECE_BYTES });
+    assert_eq!(
+        inbox.offer(&manifest),
+        Answer::Missing { pieces: vec![0..1, 2..4], held_bytes: PIECE_BYTES, begun_by: TAG }
+    );
     for (index, piece) in [(3, pieces[0]), (4, pieces[3]), (u64::MAX, &[][..])] {
         assert!(matches!(inbox.piece(&manifest, index, piece), Answer::Refused(_)));
     }
@@ -127,7 +132,15 @@ fn stored_is_said_only_of_a_file_that_has_its_hash() {
 fn a_name_is_never_a_path() {
     let folder = tempfile::tempdir().unwrap();
     let inbox = Inbox::start(folder.path());
-    for name in ["../../format", "..", "", "manifest.toml", "a\0\n\u{202e}$(b)", &"ж".repeat(127)] {
+    for name in [
+        "../../format",
+        "..",
+        "",
+        "manifest.toml",
+        "a\0\n\u{202e}$(b)",
+        &"ж".repeat(127),
+        &String::from_utf8_lossy(&[0xff; 255]),
+    ] {
         let path = folder.path().join(stored(inbox.upload(&manifest(name, b"x"), b"x")));
         assert_eq!(path.ancestors().nth(2).unwrap(), folder.path().join("files"));
         assert_eq!(fs::read(&path).unwrap(), b"x");
@@ -182,4 +195,132 @@ fn a_full_inbox_gives_up_its_stalest_upload_but_none_of_the_last_day() {
     }
     assert_eq!(inbox.offer(&manifest("c", b"x")), Answer::Refused("it has too many unfinished uploads".into()));
     stored(inbox.upload(&manifest("a", b"x"), b"x"));
+}
+
+fn upload_folder(inbox: &Path, manifest: &Manifest) -> PathBuf {
+    inbox.join("partial").join(manifest.id(&Hash::ZERO).to_string())
+}
+
+#[test]
+fn the_outcome_of_a_check_is_told_only_to_those_who_waited_for_it() {
+    let (folder, manifest) = (tempfile::tempdir().unwrap(), manifest("a", b"right"));
+    let (store, id) = (Store::open(folder.path()).unwrap(), manifest.id(&Hash::ZERO));
+    let offer = |visit: &Visit| store.answer(Ask::Offer { secret: Hash::ZERO, manifest: manifest.clone() }, visit);
+    let (waits, later) = (Visit::default(), Visit::default());
+    offer(&waits);
+    store.answer(Ask::Piece { id, index: 0, bytes: b"right".to_vec() }, &waits);
+    let writer = fs::File::open(upload_folder(folder.path(), &manifest).join("pieces")).unwrap();
+    writer.lock_shared().unwrap();
+    assert_eq!([offer(&waits), offer(&Visit::default())], [Answer::Checking(0), Answer::Checking(0)]);
+    let witness = Visit::default();
+    offer(&witness);
+    drop(writer);
+    let outcome =
+        |visit| std::iter::repeat_with(|| offer(visit)).find(|it| !matches!(it, Answer::Checking(_))).unwrap();
+    fs::write(folder.path().join(stored(outcome(&witness))), "edited").unwrap();
+    assert!(matches!(outcome(&later), Answer::Missing { held_bytes: 0, .. }));
+    stored(offer(&waits));
+}
+
+#[test]
+fn a_stored_folder_is_whole_as_it_appears_and_is_not_the_one_that_was_in_partial() {
+    let (folder, manifest) = (tempfile::tempdir().unwrap(), manifest("a", b"x"));
+    let inbox = Inbox::start(folder.path());
+    inbox.offer(&manifest);
+    let held_open = fs::File::open(upload_folder(folder.path(), &manifest)).unwrap();
+    let (arrival, desk) =
+        (folder.path().join(format!("files/{}", manifest.id(&Hash::ZERO))), folder.path().join("desk"));
+    let moved = desk.clone();
+    let editor = std::thread::spawn(move || while fs::rename(&arrival, &moved).is_err() {});
+    inbox.piece(&manifest, 0, b"x");
+    stored(inbox.offer(&manifest));
+    editor.join().unwrap();
+    for name in ["file-a", "manifest.toml", "pieces"] {
+        rustix::fs::unlinkat(&held_open, name, rustix::fs::AtFlags::empty()).ok();
+    }
+    assert_eq!((fs::read(desk.join("file-a")).unwrap(), desk.read_dir().unwrap().count()), (b"x".to_vec(), 2));
+}
+
+#[test]
+fn a_file_that_a_crash_left_checked_is_stored_without_being_sent_again() {
+    let (folder, manifest) = (tempfile::tempdir().unwrap(), manifest("a", b"x"));
+    let inbox = Inbox::start(folder.path());
+    let path = stored(inbox.upload(&manifest, b"x"));
+    drop(inbox);
+    fs::rename(folder.path().join("files"), folder.path().join("checked")).unwrap();
+    assert_eq!(Inbox::start(folder.path()).offer(&manifest), Answer::Stored(path));
+}
+
+#[test]
+fn an_upload_that_has_lost_any_of_its_parts_starts_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let inbox = Inbox::start(folder.path());
+    for (byte, part) in (0..).zip(["file-a", "pieces", "manifest.toml"]) {
+        let manifest = manifest("a", &[byte]);
+        inbox.offer(&manifest);
+        fs::remove_file(upload_folder(folder.path(), &manifest).join(part)).unwrap();
+        stored(inbox.upload(&manifest, &[byte]));
+    }
+}
+
+#[test]
+fn a_resend_mends_a_stored_folder_whatever_an_editor_has_done_to_it() {
+    let (folder, manifest) = (tempfile::tempdir().unwrap(), manifest("a", b"x"));
+    let inbox = Inbox::start(folder.path());
+    let path = folder.path().join(stored(inbox.upload(&manifest, b"x")));
+    fs::remove_file(path.with_file_name("manifest.toml")).unwrap();
+    stored(inbox.offer(&manifest));
+    assert_eq!(alibi_base::files::read_toml::<Manifest>(&path.with_file_name("manifest.toml")).unwrap(), manifest);
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    stored(inbox.upload(&manifest, b"x"));
+    assert_eq!(fs::read(path).unwrap(), b"x");
+}
+
+#[test]
+fn a_message_may_begin_like_an_upload() {
+    let folder = tempfile::tempdir().unwrap();
+    let inbox = Inbox::start(folder.path());
+    for message in [MARK[..MARK.len() - 1].to_vec(), MARK.to_vec(), [MARK, b"and some more text"].concat()] {
+        let reply = String::from_utf8(inbox.call(&message).unwrap()).unwrap();
+        assert_eq!(fs::read(folder.path().join(reply.trim().strip_prefix("Stored as ").unwrap())).unwrap(), message);
+    }
+}
+
+#[test]
+fn uploads_under_way_are_promised_no_more_room_than_the_disk_has() {
+    let folder = tempfile::tempdir().unwrap();
+    let (inbox, disk) = (Inbox::start(folder.path()), rustix::fs::statvfs(folder.path()).unwrap());
+    // Others may free some of the disk meanwhile, but not more than all of it.
+    let size = MAX_FILE_BYTES.min(disk.f_bavail * disk.f_frsize / 4);
+    let large = |number: u64| Manifest { size, ..manifest(&number.to_string(), b"") };
+    let fits = |number| matches!(inbox.offer(&large(number)), Answer::Missing { .. });
+    let most = disk.f_blocks * disk.f_frsize / size;
+    let admitted = (0..=most).take_while(|number| fits(*number)).count() as u64;
+    assert!((1..=most).contains(&admitted), "{admitted} of {most}");
+
+    // One that nobody is sending keeps no room, and must find some when it is resumed.
+    let (first, hour_ago) = (upload_folder(folder.path(), &large(0)), SystemTime::now() - Duration::from_secs(3600));
+    fs::File::open(first.join("pieces")).unwrap().set_modified(hour_ago).unwrap();
+    (admitted..=most + 1).take_while(|number| fits(*number)).for_each(drop);
+    (most + 2..most + 4).for_each(|number| {
+        let booked = upload_folder(folder.path(), &large(number));
+        fs::create_dir(&booked).and_then(|()| fs::copy(first.join("pieces"), booked.join("pieces"))).unwrap();
+    });
+    assert_eq!(inbox.offer(&large(0)), Answer::Refused("its disk has no room for the file".into()));
+}
+
+#[test]
+fn silent_connections_make_room_for_a_message() {
+    // Both ends of each connection are this process's.
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    rustix::process::setrlimit(
+        rustix::process::Resource::Nofile,
+        rustix::process::Rlimit { current: limit.maximum, ..limit },
+    )
+    .unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let (inbox, began) = (Inbox::start(folder.path()), std::time::Instant::now());
+    let _silent = Vec::from_iter((0..600).map(|_| TcpStream::connect(inbox.address).unwrap()));
+    assert!(inbox.call(b"urgent").unwrap().starts_with(b"Stored as "));
+    assert!(began.elapsed() < Duration::from_secs(19), "it waited for them to time out");
 }

@@ -5,8 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
-use alibi_inbox::Store;
 use alibi_inbox::upload::{Ask, Manifest, measure};
+use alibi_inbox::{Store, Visit};
 
 #[test]
 fn the_lock_that_a_check_waits_for_is_on_a_file_that_is_open_for_writing() {
@@ -14,12 +14,13 @@ fn the_lock_that_a_check_waits_for_is_on_a_file_that_is_open_for_writing() {
     let (store, (size, sha256)) = (Store::open(folder.path()).unwrap(), measure(&b"hello"[..]).unwrap());
     let manifest = Manifest { name: "note".into(), size, sha256 };
     let (id, offer) = (manifest.id(&Hash::ZERO), Ask::Offer { secret: Hash::ZERO, manifest });
-    store.answer(offer.clone());
-    store.answer(Ask::Piece { id, index: 0, bytes: b"hello".to_vec() });
+    let visit = Visit::default();
+    store.answer(offer.clone(), &visit);
+    store.answer(Ask::Piece { id, index: 0, bytes: b"hello".to_vec() }, &visit);
     let path = folder.path().join(format!("partial/{id}/pieces")).canonicalize().unwrap();
     let writer = File::options().read(true).write(true).open(&path).unwrap();
     writer.lock_shared().unwrap();
-    store.answer(offer);
+    store.answer(offer, &visit);
 
     let (inode, since) = (format!(":{} ", path.metadata().unwrap().ino()), Instant::now());
     while !fs::read_to_string("/proc/locks").unwrap().lines().any(|line| line.contains("->") && line.contains(&inode)) {

@@ -31,8 +31,9 @@ pub fn inbox(input: &[u8]) -> bool {
     let Some(asks) = values::<Ask>(input) else { return false };
     let folder = tempfile::tempdir().unwrap();
     let store = alibi_inbox::Store::open(folder.path()).unwrap();
+    let visit = alibi_inbox::Visit::default();
     for ask in asks {
-        if let Answer::Stored(path) = store.answer(ask.clone()) {
+        if let Answer::Stored(path) = store.answer(ask.clone(), &visit) {
             let Ask::Offer { manifest, .. } = ask else { panic!("only an offer is answered so") };
             let path = fs::canonicalize(folder.path().join(path)).unwrap();
             assert!(path.starts_with(folder.path().canonicalize().unwrap().join("files")));

@@ -48,8 +48,16 @@ pub const TARGETS: &[Target] = &[
             })
         },
         seeds: || {
-            let exchange =
-                Exchange { number: 0, floor: 0, consumed: 0, offset: 0, bytes: vec![1], last: false, room: 1024 };
+            let exchange = Exchange {
+                token: Default::default(),
+                number: 0,
+                floor: 0,
+                consumed: 0,
+                offset: 0,
+                bytes: vec![1],
+                last: false,
+                room: 1024,
+            };
             vec![codec::encode(&(9_u16, exchange))]
         },
     },

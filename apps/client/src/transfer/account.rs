@@ -9,7 +9,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use alibi_base::files;
-use alibi_inbox::upload::UploadId;
+use alibi_inbox::upload::{Tag, UploadId};
 use alibi_stream::ENVELOPE_BYTES;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,9 @@ pub struct Account {
     pub unproved: u64,
     /// At most this many left without a saved verdict coming back.
     pub unknown: u64,
+    /// The record of an earlier attempt is lost. `unknown` then has the whole file, any of which may have left more than once.
+    #[serde(default)]
+    pub record_lost: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,12 +38,15 @@ struct Record {
     format: u32,
     /// Where the file began to go, and so must end.
     bureau: Option<String>,
+    #[serde(default)]
+    tag: Tag,
     bytes: Account,
 }
 
 pub struct AccountFile {
     path: PathBuf,
     pub bureau: Option<String>,
+    pub tag: Tag,
     earlier: Account,
     /// What may still leave under the record on disk.
     advanced: u64,
@@ -54,27 +60,30 @@ impl AccountFile {
         DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| folder.display().to_string())?;
         let lock = File::create(path.with_extension("lock"))?;
         lock.try_lock().ok().context("another command is sending this file")?;
-        let (bureau, earlier) = match path.exists().then(|| files::read_toml(&path)).transpose()? {
-            None => (None, Account::default()),
-            Some(Record { format: FORMAT, bureau, bytes }) => (bureau, bytes),
+        let (bureau, tag, earlier) = match path.exists().then(|| files::read_toml(&path)).transpose()? {
+            None => (None, rand::random(), Account::default()),
+            Some(Record { format: FORMAT, bureau, tag, bytes }) => (bureau, tag, bytes),
             Some(_) => return Err(files::blame(&path, format!("this version reads only format {FORMAT}")).into()),
         };
-        Ok(Self { path, bureau, earlier, advanced: 0, has_heard: false, _lock: lock })
+        Ok(Self { path, bureau, tag, earlier, advanced: 0, has_heard: false, _lock: lock })
     }
 
-    /// Takes what the inbox holds. If it first says more than was recorded, the rest went some way unknown.
-    pub fn found(&mut self, held_bytes: u64) {
-        if std::mem::replace(&mut self.has_heard, true) {
-            return;
+    /// Takes what the inbox holds of a file of this `size`, and under which record that began, if it says.
+    ///
+    /// If that is another, or the inbox first has more than was recorded, an attempt is missing here. What arrived
+    /// says nothing of how much it sent, since bytes that are lost are Unproved too.
+    pub fn found(&mut self, held_bytes: u64, begun_by: Option<Tag>, size: u64) {
+        let Account { proved, unproved, unknown, record_lost } = self.earlier;
+        let has_more = !std::mem::replace(&mut self.has_heard, true) && held_bytes > proved + unproved + unknown;
+        if !record_lost && (has_more || begun_by.is_some_and(|tag| tag != self.tag)) {
+            (self.earlier.unknown, self.earlier.record_lost) = (unknown + size, true);
         }
-        let Account { proved, unproved, unknown } = self.earlier;
-        self.earlier.unknown = unknown.max(held_bytes.saturating_sub(proved + unproved));
     }
 
     /// Must succeed before any of the file leaves.
     pub fn begin_at(&mut self, bureau: String, tally: &Tally) -> io::Result<()> {
         self.bureau = Some(bureau);
-        self.write(tally, ADVANCE_BYTES).map(drop)
+        self.write(tally, ADVANCE_BYTES)
     }
 
     /// Must succeed before a round trip with these bytes leaves.
@@ -88,19 +97,26 @@ impl AccountFile {
     }
 
     /// Records the final count of this attempt.
-    pub fn settle(&mut self, tally: &Tally) -> io::Result<Account> {
+    pub fn settle(&mut self, tally: &Tally) -> io::Result<()> {
         self.write(tally, 0)
     }
 
-    fn write(&mut self, tally: &Tally, advance: u64) -> io::Result<Account> {
-        let bytes = Account {
+    /// Over all attempts, if this one has this tally.
+    pub fn count(&self, tally: &Tally) -> Account {
+        Account {
             proved: self.earlier.proved + with_envelopes(tally.proved),
             unproved: self.earlier.unproved + with_envelopes(tally.unproved),
-            unknown: self.earlier.unknown + with_envelopes(tally.pending) + advance,
-        };
-        files::write_toml(&self.path, &Record { format: FORMAT, bureau: self.bureau.clone(), bytes })?;
+            unknown: self.earlier.unknown + with_envelopes(tally.pending),
+            record_lost: self.earlier.record_lost,
+        }
+    }
+
+    fn write(&mut self, tally: &Tally, advance: u64) -> io::Result<()> {
+        let mut bytes = self.count(tally);
+        bytes.unknown += advance;
+        files::write_toml(&self.path, &Record { format: FORMAT, bureau: self.bureau.clone(), tag: self.tag, bytes })?;
         self.advanced = advance;
-        Ok(bytes)
+        Ok(())
     }
 }
 
@@ -127,7 +143,7 @@ mod tests {
                 [&mut tally.pending, &mut tally.unproved, &mut tally.proved][piece % 3].sent_bytes += PIECE;
             }
             drop(file);
-            let account = AccountFile::open(folder.path(), ID).unwrap().settle(&Tally::default()).unwrap();
+            let account = AccountFile::open(folder.path(), ID).unwrap().count(&Tally::default());
             assert!(account.unproved + account.unknown >= tally.unproved.sent_bytes + tally.pending.sent_bytes);
             assert!(account.proved <= tally.proved.sent_bytes);
         }
@@ -137,7 +153,22 @@ mod tests {
     fn bytes_that_the_record_has_lost_are_unknown() {
         let folder = tempfile::tempdir().unwrap();
         let mut file = AccountFile::open(folder.path(), ID).unwrap();
-        file.found(500);
-        assert_eq!(file.settle(&Tally::default()).unwrap(), Account { proved: 0, unproved: 0, unknown: 500 });
+        file.found(500, None, 500);
+        assert_eq!(file.count(&Tally::default()), Account { proved: 0, unproved: 0, unknown: 500, record_lost: true });
+    }
+
+    #[test]
+    fn an_upload_that_began_under_a_lost_record_is_unknown_although_nothing_arrived() {
+        let (folder, nothing) = (tempfile::tempdir().unwrap(), Tally::default());
+        let mut file = AccountFile::open(folder.path(), ID).unwrap();
+        let tag = file.tag;
+        file.settle(&nothing).unwrap();
+        drop(file);
+        for (begun_by, unknown) in [(tag, 0), (!tag, 30_000), (!tag, 30_000)] {
+            let mut file = AccountFile::open(folder.path(), ID).unwrap();
+            file.found(0, Some(begun_by), 30_000);
+            file.settle(&nothing).unwrap();
+            assert_eq!(file.count(&nothing), Account { unknown, record_lost: unknown > 0, ..Account::default() });
+        }
     }
 }

@@ -25,19 +25,31 @@ impl Line {
         // A program that is only connecting is better told at once that payload cannot leave.
         let waits_out_refusals = matches!(request, Request::Stream { step: Step::Exchange(_), .. });
         let (give_up, mut lost) = (Instant::now() + PATIENCE, 0);
-        loop {
+        let why = loop {
             clear(&request)?;
             match self.attempt(request.clone()).await {
                 Ok(reply) => {
-                    self.lost_on_the_way_back(lost * reply.cargo().len() as u64);
+                    // Only a slice is the same for a repeat.
+                    if let Reply::Slice(slice) = &reply {
+                        self.were_not_lost(lost * request.room().saturating_sub(slice.bytes.len() as u64));
+                    }
                     return Ok(reply);
                 }
-                Err(why) if self.is_over(&why) || Instant::now() > give_up => return Err(why.into()),
+                Err(why) if self.is_over(&why) || Instant::now() > give_up => break why,
                 Err(NoReply::Lost) => lost += 1,
                 Err(NoReply::Refused(_)) if waits_out_refusals => sleep(RETRY_WAIT).await,
-                Err(why) => return Err(why.into()),
+                Err(why) => break why,
             }
+        };
+        // An opening that has left binds the client to its bureau, and may have connected.
+        if let Request::Stream { id, step: Step::Open { .. } } = request
+            && (lost > 0 || why == NoReply::Lost)
+        {
+            let close = Request::Stream { id, step: Step::Close { clean: false } };
+            clear(&close)?;
+            drop(self.attempt(close));
         }
+        Err(why.into())
     }
 }
 
@@ -51,6 +63,10 @@ impl Carrier for Line {
 
     async fn turn(&self, bytes: usize) -> Turn {
         Line::turn(self, bytes).await
+    }
+
+    fn spare_room(&self, turn: &mut Turn) -> usize {
+        Line::spare_room(self, turn)
     }
 
     async fn call(&self, request: Request) -> Result<Reply, NoReply> {
@@ -71,17 +87,34 @@ impl News {
         Self { bells: line.client().bells(), status }
     }
 
-    /// Nudges a stream at each of its bells and each change of circuit.
+    /// Nudges a stream at each of its bells, and each change or loss of circuit. Its patience runs only while it asks.
     pub async fn pass_on(mut self, stream: u64, nudge: &Notify) -> ! {
         loop {
             let due = tokio::select! {
                 // After a lag, its own bell may be among those that were dropped.
                 rung = self.bells.recv() => rung.map_or(true, |id| id == stream),
-                Ok(()) = self.status.changed() => matches!(*self.status.borrow(), Status::Ready(_)),
+                Ok(()) = self.status.changed() => true,
             };
             if due {
                 nudge.notify_one();
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Refusal;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_stream_asks_as_soon_as_there_is_no_circuit_so_that_its_patience_runs() {
+        let (bells, status, nudge) = (broadcast::Sender::new(1), watch::Sender::new(Status::Starting), Notify::new());
+        let news = News { bells: bells.subscribe(), status: status.subscribe() };
+        status.send_replace(Status::Blocked(Refusal::BureauSilent));
+        tokio::select! {
+            never = news.pass_on(1, &nudge) => never,
+            nudged = tokio::time::timeout(RETRY_WAIT, nudge.notified()) => nudged.unwrap(),
         }
     }
 }

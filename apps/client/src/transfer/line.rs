@@ -37,12 +37,15 @@ struct Flow {
     pace: Pace,
     size: Size,
     cells_in_flight: usize,
+    /// The room in flight for bytes that may not exist. It has a window of its own, so that it never holds up bulk.
+    spare_cells: usize,
 }
 
 /// A place in the window, held until the reply has come.
 pub struct Turn {
     line: Line,
     cells: usize,
+    spare_cells: usize,
 }
 
 impl Line {
@@ -55,6 +58,7 @@ impl Line {
                 pace: Pace::new(Instant::now()),
                 size: Size::default(),
                 cells_in_flight: 0,
+                spare_cells: 0,
             }),
             tally: watch::Sender::default(),
             followed: watch::Sender::default(),
@@ -87,7 +91,7 @@ impl Line {
     /// Waits until a round trip that moves this many bytes fits the pace. One that fills no cell never waits.
     pub(crate) async fn turn(&self, bytes: usize) -> Turn {
         if bytes + ENVELOPE_BYTES < CELL_BYTES {
-            return Turn { line: self.clone(), cells: 0 };
+            return Turn { line: self.clone(), cells: 0, spare_cells: 0 };
         }
         let (cells, mut due) = (cells(bytes as u64), self.0.gate.lock().await);
         let has_room = |flow: &Flow| flow.cells_in_flight < flow.pace.window();
@@ -100,33 +104,49 @@ impl Line {
             *due = (Instant::now() - TIMER_SLACK).max(*due) + flow.pace.gap() * cells as u32;
             flow.cells_in_flight += cells;
         });
-        Turn { line: self.clone(), cells }
+        Turn { line: self.clone(), cells, spare_cells: 0 }
+    }
+
+    /// A piece, unless many replies could then come in one burst. One cell is enough to learn what waits.
+    pub(crate) fn spare_room(&self, turn: &mut Turn) -> usize {
+        let piece_bytes = self.piece_bytes();
+        self.0.flow.send_if_modified(|flow| {
+            if flow.spare_cells < flow.pace.window() {
+                turn.spare_cells = cells(piece_bytes as u64);
+                flow.spare_cells += turn.spare_cells;
+            }
+            false
+        });
+        if turn.spare_cells > 0 { piece_bytes } else { CELL_BYTES - ENVELOPE_BYTES }
     }
 
     /// Starts one round trip. It is counted from now on, whether or not its reply is awaited.
     pub(crate) fn attempt(&self, request: Request) -> impl Future<Output = Result<Reply, NoReply>> + use<> {
         let count = Count { trips: 1, sent_bytes: request.cargo().len() as u64, received_bytes: 0 };
         self.0.tally.send_modify(|tally| tally.pending += count);
-        let (answer, reply) = oneshot::channel();
+        let ((answer, reply), room) = (oneshot::channel(), request.room());
         let (line, trip, followed) = (self.clone(), self.0.client.round_trip(request), self.0.followed.subscribe());
         tokio::spawn(async move {
-            line.follow(trip, count, answer).await;
+            line.follow(trip, count, room, answer).await;
             drop(followed);
         });
         async { reply.await.unwrap_or(Err(NoReply::Lost)) }
     }
 
-    /// Counts bytes that may have left the endpoint in replies that were lost.
-    pub(crate) fn lost_on_the_way_back(&self, bytes: u64) {
-        self.0.tally.send_modify(|tally| tally.unproved.received_bytes += bytes);
+    /// A lost reply counts as full. This takes back the bytes that its repeat shows it not to have held.
+    pub(crate) fn were_not_lost(&self, bytes: u64) {
+        self.0.tally.send_modify(|tally| tally.unproved.received_bytes -= bytes);
     }
 
-    async fn follow(&self, trip: Trip, mut count: Count, answer: oneshot::Sender<Result<Reply, NoReply>>) {
+    async fn follow(&self, trip: Trip, mut count: Count, room: u64, answer: oneshot::Sender<Result<Reply, NoReply>>) {
         let (began, piece_bytes) = (Instant::now(), self.piece_bytes() as u64);
         let reply = trip.reply.await.unwrap_or(Err(NoReply::Lost));
         count.received_bytes = reply.as_ref().map_or(0, |reply| reply.cargo().len() as u64);
         let refused = matches!(reply, Err(NoReply::Refused(_)));
-        self.0.tally.send_modify(|tally| tally.pending.received_bytes += count.received_bytes);
+        self.0.tally.send_modify(|tally| {
+            tally.pending.received_bytes += count.received_bytes;
+            tally.unproved.received_bytes += if reply == Err(NoReply::Lost) { room } else { 0 };
+        });
         // A smaller round trip has fewer cells to be late, so it shows nothing of the pace.
         let (replied, is_bulk) = (reply.is_ok(), count.bytes() >= piece_bytes);
         if replied && is_bulk {
@@ -201,7 +221,8 @@ impl Line {
 
     /// Whether the client has stopped, so that no wait will bring a reply.
     pub(crate) fn is_over(&self, why: &NoReply) -> bool {
-        *why == NoReply::Refused(Refusal::Closed) || matches!(*self.0.client.status().borrow(), Status::Stopped(_))
+        matches!(why, NoReply::Refused(Refusal::Closed | Refusal::Stopped { .. }))
+            || matches!(*self.0.client.status().borrow(), Status::Stopped(_))
     }
 }
 
@@ -211,6 +232,9 @@ fn cells(bytes: u64) -> usize {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.line.0.flow.send_modify(|flow| flow.cells_in_flight -= self.cells);
+        self.line.0.flow.send_modify(|flow| {
+            flow.cells_in_flight -= self.cells;
+            flow.spare_cells -= self.spare_cells;
+        });
     }
 }

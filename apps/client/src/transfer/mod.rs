@@ -5,6 +5,7 @@
 
 mod account;
 mod carrying;
+mod headway;
 mod line;
 mod pace;
 pub mod proxy;

@@ -3,19 +3,20 @@
 //! It has no code that resolves a name or connects anywhere: what a program asks for goes to the endpoint as text.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::NoReply;
 use alibi_base::BadInput;
 use alibi_protocol::service::Failure;
-use alibi_stream::{Stream, StreamError};
+use alibi_stream::{Program, Stream, StreamError};
 use anyhow::Context;
 use fast_socks5::server::{AuthMethod, Socks5ServerProtocol, SocksServerError};
 use fast_socks5::util::target_addr::TargetAddr;
 use fast_socks5::{ReplyError, Socks5Command};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -27,6 +28,8 @@ const RETRY_WAIT: Duration = Duration::from_millis(500);
 /// How long a stopping proxy waits for the endpoint to hear that its streams are closed.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_CONNECTIONS: usize = 512;
+/// Connections beyond those, which are accepted so that they can be told why they are refused.
+const MAX_TURNED_AWAY: usize = 128;
 const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 /// Why a program's connection was refused or cut. SOCKS has only a code for it, so the reporter must be told.
@@ -36,6 +39,8 @@ pub enum Complaint {
     NotSocks(#[from] SocksServerError),
     #[error("a program asked for UDP or to listen; only outgoing TCP is carried")]
     NotConnect,
+    #[error("refused {target}: {MAX_CONNECTIONS} connections are open already, which is all that an endpoint keeps")]
+    TooMany { target: String },
     #[error(
         "refused {target}, which is an address: the program may have looked the name up itself, outside Alibi, and so \
          leaked it to DNS; use socks5h:// or \"proxy DNS\", and one of the bureau's names: {}",
@@ -60,10 +65,14 @@ pub async fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
 /// Serves until `stop`, and then resets every connection.
 pub async fn serve(listener: TcpListener, line: &Line, stop: impl Future, mut tell: impl FnMut(Complaint)) {
     let (mut stop, stopping, mut connections) = (std::pin::pin!(stop), watch::Sender::new(()), JoinSet::new());
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         tokio::select! {
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((connection, _)) => drop(connections.spawn(attend(connection, line.clone(), stopping.subscribe()))),
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS + MAX_TURNED_AWAY => match accepted {
+                Ok((connection, _)) => {
+                    let program = Program::new(connection);
+                    connections.spawn(attend(program, line.clone(), places.clone(), stopping.subscribe()));
+                }
                 Err(_) => sleep(RETRY_WAIT).await,
             },
             Some(ended) = connections.join_next() => {
@@ -76,11 +85,23 @@ pub async fn serve(listener: TcpListener, line: &Line, stop: impl Future, mut te
     timeout(CLOSE_PATIENCE, connections.join_all()).await.ok();
 }
 
-async fn attend(mut connection: TcpStream, line: Line, mut stopping: watch::Receiver<()>) -> Result<(), Complaint> {
+async fn attend(
+    mut program: Program,
+    line: Line,
+    places: Arc<Semaphore>,
+    mut stopping: watch::Receiver<()>,
+) -> Result<(), Complaint> {
     let (news, nudge) = (News::of(&line), Notify::new());
-    let Some((stream, target)) = open(&mut connection, &line).await? else { return Ok(()) };
+    let (stream, target, _place) = match open(&mut program.connection, &line, &places).await {
+        Ok(Some(opened)) => opened,
+        Ok(None) => return Ok(()),
+        Err(complaint) => {
+            program.turn_away().await;
+            return Err(complaint);
+        }
+    };
     let ended = tokio::select! {
-        ended = stream.carry(connection, &nudge) => Some(ended),
+        ended = stream.carry(program, &nudge) => Some(ended),
         _ = stopping.changed() => None,
         never = news.pass_on(stream.id(), &nudge) => never,
     };
@@ -92,8 +113,12 @@ async fn attend(mut connection: TcpStream, line: Line, mut stopping: watch::Rece
     }
 }
 
-/// Answers a program's SOCKS request. `None` if it went away without making one.
-async fn open(connection: &mut TcpStream, line: &Line) -> Result<Option<(Stream<Line>, String)>, Complaint> {
+/// Answers a program's SOCKS request. `None` if it went away before it had the answer.
+async fn open<'a>(
+    connection: &mut TcpStream,
+    line: &Line,
+    places: &'a Semaphore,
+) -> Result<Option<(Stream<Line>, String, SemaphorePermit<'a>)>, Complaint> {
     connection.set_nodelay(true).ok();
     let handshake = async {
         let (login, connection) =
@@ -110,12 +135,16 @@ async fn open(connection: &mut TcpStream, line: &Line) -> Result<Option<(Stream<
         TargetAddr::Ip(address) => (address.ip().to_string(), address.port()),
     };
     let (target, is_address) = (format!("{}:{port}", host.escape_debug()), host.parse::<IpAddr>().is_ok());
-    let (code, complaint) = match command {
-        Socks5Command::TCPConnect => match Stream::open(line.clone(), &host, port).await {
+    let (code, complaint) = match (command, places.try_acquire()) {
+        (Socks5Command::TCPConnect, Err(_)) => (ReplyError::GeneralFailure, Complaint::TooMany { target }),
+        (Socks5Command::TCPConnect, Ok(place)) => match Stream::open(line.clone(), &host, port).await {
             Ok(stream) => {
-                // A program that has gone is noticed by the stream, which is then closed.
-                socks.reply_success(NOWHERE).await.ok();
-                return Ok(Some((stream, target)));
+                if socks.reply_success(NOWHERE).await.is_ok() {
+                    return Ok(Some((stream, target, place)));
+                }
+                // A socket tells of a reset only once, and after that reads like one that has ended in good order.
+                stream.close(false).await.ok();
+                return Ok(None);
             }
             Err(StreamError::Endpoint(Failure::Unlisted { listed })) if is_address => {
                 (ReplyError::AddressTypeNotSupported, Complaint::Address { target, listed })

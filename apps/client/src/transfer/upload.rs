@@ -12,23 +12,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{BadInput, Hash, files};
-use alibi_inbox::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, frame, measure, read_frame};
+use alibi_inbox::upload::{Answer, Ask, MAX_FILE_BYTES, Manifest, frame, greeting, measure, read_frame};
 use alibi_protocol::service::{Failure, Reply, Request};
 use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
 use parking_lot::Mutex;
-use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncWriteExt, DuplexStream};
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::transfer::account::AccountFile;
 use crate::transfer::carrying::{News, PATIENCE};
+use crate::transfer::headway::{Headway, SILENT};
 use crate::transfer::line::Turn;
 use crate::transfer::{Account, Line, Tally, pace};
 use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter, Status};
 
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// After this long with no answer, the inbox is asked on a new connection, since this one may have died unseen.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(45);
 /// How long to wait for the endpoint to hear that a stream is over. If it never does, the stream expires.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -46,8 +49,8 @@ pub struct Upload {
 pub enum Progress {
     /// The inbox has this many of the file's bytes.
     Held(u64),
-    /// The inbox has them all, and is checking the hash.
-    Checking,
+    /// The inbox has them all, and has read this many to check the hash.
+    Checking(u64),
     /// It will try again.
     Waiting(String),
 }
@@ -85,8 +88,7 @@ impl Upload {
     pub async fn send(&self, line: &Line, mut tell: impl FnMut(Progress)) -> anyhow::Result<String> {
         let (told, mut progress) = watch::channel(Progress::Held(0));
         let (mut status, mut sending) = (line.client().status(), std::pin::pin!(self.keep_trying(line, &told)));
-        let (mut most_held, mut give_up) = (0, std::pin::pin!(sleep(PATIENCE)));
-        let mut trouble = "the inbox does not answer".to_owned();
+        let mut headway = Headway::new(Instant::now());
         loop {
             let news = tokio::select! {
                 biased;
@@ -96,21 +98,19 @@ impl Upload {
                     Status::Blocked(cause) => Progress::Waiting(cause.to_string()),
                     _ => continue,
                 },
-                () = &mut give_up => return Err(anyhow!("no progress for {} s: {trouble}", PATIENCE.as_secs())),
+                () = sleep_until(headway.give_up_at) => {
+                    return Err(anyhow!("no progress for {} s: {}", PATIENCE.as_secs(), headway.trouble));
+                }
             };
-            match &news {
-                Progress::Waiting(why) => trouble.clone_from(why),
-                Progress::Held(bytes) if *bytes <= most_held => {}
-                Progress::Held(bytes) => (most_held, ()) = (*bytes, give_up.set(sleep(PATIENCE))),
-                Progress::Checking => give_up.set(sleep(PATIENCE)),
-            }
+            headway.hear(&news, Instant::now());
             tell(news);
         }
     }
 
-    /// Records the session's final tally, and returns the count over all attempts.
-    pub fn settle(self, tally: &Tally) -> anyhow::Result<Account> {
-        self.account.lock().settle(tally).context("cannot record what was sent")
+    /// Records the session's final tally, and returns the count over all attempts, which holds even if that fails.
+    pub fn settle(self, tally: &Tally) -> (Account, anyhow::Result<()>) {
+        let mut account = self.account.lock();
+        (account.count(tally), account.settle(tally).context("cannot record what was sent"))
     }
 
     async fn keep_trying(&self, line: &Line, told: &watch::Sender<Progress>) -> anyhow::Result<String> {
@@ -151,17 +151,24 @@ impl Upload {
 
     async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
         let offer = frame(&Ask::Offer { secret: self.secret, manifest: self.manifest.clone() });
-        inbox.write_all(MARK).await?;
+        let (greeting, size) = (greeting(self.account.lock().tag), self.manifest.size);
+        inbox.write_all(&greeting).await?;
+        let mut wait = Duration::ZERO;
         loop {
             inbox.write_all(&offer).await?;
-            match read_frame(&mut inbox).await? {
+            match next_answer(&mut inbox).await? {
                 Answer::Stored(path) => {
-                    self.account.lock().found(self.manifest.size);
+                    self.account.lock().found(size, None, size);
                     return Ok(path);
                 }
-                Answer::Checking => drop(told.send_replace(Progress::Checking)),
-                Answer::Missing { pieces, held_bytes } => {
-                    self.account.lock().found(held_bytes);
+                Answer::Checking(bytes) => {
+                    // Each question costs a receipt, so a check that stands still is asked ever less often.
+                    let stands_still = told.send_replace(Progress::Checking(bytes)) == Progress::Checking(bytes);
+                    wait = if stands_still { (2 * wait).clamp(FIRST_WAIT, LONGEST_WAIT) } else { Duration::ZERO };
+                    sleep(wait).await;
+                }
+                Answer::Missing { pieces, held_bytes, begun_by } => {
+                    self.account.lock().found(held_bytes, Some(begun_by), size);
                     self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
                 }
                 other => return Err(other.into()),
@@ -192,7 +199,7 @@ impl Upload {
         let read = async {
             told.send_replace(Progress::Held(held_bytes));
             for (_, span) in spans.clone() {
-                match read_frame(&mut reader).await? {
+                match next_answer(&mut reader).await? {
                     Answer::Taken => held_bytes += span.end - span.start,
                     other => return Err(Setback::from(other)),
                 }
@@ -202,6 +209,10 @@ impl Upload {
         };
         tokio::try_join!(write, read).map(drop)
     }
+}
+
+async fn next_answer(inbox: &mut (impl AsyncRead + Unpin)) -> Result<Answer, Setback> {
+    Ok(timeout(ANSWER_PATIENCE, read_frame(inbox)).await.map_err(|_| Setback::Passing(anyhow!(SILENT)))??)
 }
 
 /// The only way by which an upload's bytes leave.
@@ -223,6 +234,10 @@ impl Carrier for Recorded {
         self.line.turn(bytes).await
     }
 
+    fn spare_room(&self, turn: &mut Turn) -> usize {
+        self.line.spare_room(turn)
+    }
+
     async fn call(&self, request: Request) -> Result<Reply, Setback> {
         let clear = |request: &Request| {
             let tally = *self.line.tally().borrow();
@@ -237,6 +252,7 @@ impl From<NoReply> for Setback {
     fn from(why: NoReply) -> Self {
         match why {
             NoReply::Refused(Refusal::Closed) => Self::Final(anyhow!("the client stopped")),
+            NoReply::Refused(why @ Refusal::Stopped { .. }) => Self::Final(why.into()),
             NoReply::Refused(why) => Self::Passing(why.into()),
             why => Self::Passing(why.into()),
         }
@@ -293,4 +309,25 @@ fn read(path: &Path) -> Result<(File, Manifest), BadInput> {
     let file = File::open(path).map_err(blame)?;
     let (size, sha256) = measure(&file).map_err(blame)?;
     Ok((file, Manifest { name: path.file_name().unwrap_or_default().to_string_lossy().into_owned(), size, sha256 }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another() {
+        let (folder, manifest) =
+            (tempfile::tempdir().unwrap(), Manifest { name: "a".into(), size: 0, sha256: Hash::ZERO });
+        let account = Arc::new(AccountFile::open(folder.path(), manifest.id(&Hash::ZERO)).unwrap().into());
+        let upload = Upload {
+            file: tempfile::tempfile().unwrap(),
+            manifest,
+            secret: Hash::ZERO,
+            service: String::new(),
+            account,
+        };
+        let ((ours, _silent), told) = (tokio::io::duplex(PIECE_BYTES), watch::Sender::new(Progress::Held(0)));
+        assert!(matches!(timeout(PATIENCE / 2, upload.converse(ours, &told)).await, Ok(Err(Setback::Passing(_)))));
+    }
 }

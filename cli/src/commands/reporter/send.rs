@@ -56,14 +56,17 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Js
     let trip = client.round_trip(request);
     client.finish();
     json.note(json!({ "delivery": "unknown" }));
+    let mut following = std::pin::pin!(follow(reporter, &client, trip, has_choice, json));
     tokio::select! {
-        outcome = follow(reporter, &client, trip, has_choice, json) => outcome.map(|()| ExitCode::SUCCESS),
+        outcome = &mut following => outcome?,
         () = stop => {
+            // Stopping the client ends every wait, and what is known by then is told as usual.
             client.withdraw();
-            client.close(INTERRUPTED_PATIENCE).await.unwrap_or_else(|unfinished| eprintln!("alibi: {unfinished}"));
-            bail!("interrupted; the message may have been sent")
+            let (outcome, _) = tokio::join!(following, client.close(INTERRUPTED_PATIENCE));
+            outcome.map_err(|why| anyhow!("{why:#} (interrupted)"))?;
         }
     }
+    Ok(ExitCode::SUCCESS)
 }
 
 async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bool, json: &Json) -> anyhow::Result<()> {
@@ -87,11 +90,13 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
             let mut out = std::io::stdout();
             out.write_all(&body).and_then(|()| out.flush()).context("delivered, but the reply could not be written")
         }
-        Ok(Ok(Reply::Done | Reply::Slice(_))) => Err(anyhow!("the endpoint's reply makes no sense")),
+        Ok(Ok(Reply::Done | Reply::Slice(_) | Reply::Opened(_))) => {
+            Err(anyhow!("the message may have arrived: the endpoint's reply makes no sense"))
+        }
         Ok(Ok(Reply::Failed(failure))) => Err(anyhow!("{}: {failure}", fate(&failure).1)),
         Ok(Err(NoReply::Refused(cause @ Refusal::UnknownBureau { .. }))) => Err(BadInput::new(cause).into()),
         Ok(Err(no_reply)) => Err(no_reply.into()),
-        Err(_) => Err(anyhow!("the client stopped")),
+        Err(_) => Err(anyhow!("the message may have arrived: the client stopped")),
     };
     client.last_bureau().filter(|_| has_choice).iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
     // With nothing sent, there is no receipt to wait for.
@@ -136,7 +141,7 @@ fn fate(failure: &Failure) -> (&'static str, &'static str) {
         Failure::Malformed | Failure::Unlisted { .. } | Failure::Unreachable | Failure::Busy => {
             ("not_delivered", "not delivered")
         }
-        Failure::NoReply | Failure::StreamGone => ("unknown", "the message may have arrived"),
+        Failure::NoReply | Failure::Unanswered | Failure::StreamGone => ("unknown", "the message may have arrived"),
         Failure::ReplyTooLarge => ("delivered", "delivered, but no reply can be shown"),
     }
 }

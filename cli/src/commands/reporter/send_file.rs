@@ -58,17 +58,25 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     meter.bar.finish_and_clear();
     let (tally, saved) = running::close(&line).await;
     json.note(json!({ "stored_as": stored.as_ref().ok(), "bureau": line.client().last_bureau(), "saved": saved }));
-    let account @ Account { unproved, unknown, .. } = upload.settle(&tally)?;
+    let (account @ Account { unproved, unknown, record_lost, .. }, recorded) = upload.settle(&tally);
+    // The record that stays was written ahead, and counts more than left.
+    recorded.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));
     json.note(json!({ "bytes": account }));
     eprintln!("{}", running::in_words(&tally));
     eprintln!("Over all attempts at this file, {} bytes went Unproved", HumanCount(unproved));
-    if unknown > 0 {
+    if record_lost {
+        eprintln!(
+            "The record of an earlier attempt is lost, so any of the file may have gone Unproved, and more than once; \
+             an editor's audit shows its receipts"
+        );
+    } else if unknown > 0 {
         eprintln!("Up to {} more have no known verdict; an editor's audit shows their receipts", HumanCount(unknown));
     }
     line.client().last_bureau().iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
     let path = stored.context("the file is not delivered yet; the same command resumes it")?;
     if !json.wanted {
-        writeln!(stdout(), "Stored as {path}, and its hash is checked")?;
+        writeln!(stdout(), "Stored as {path}, and its hash is checked")
+            .context("delivered, but where it is stored could not be written")?;
     }
     if unproved > 0 {
         eprintln!(
@@ -76,7 +84,10 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
              cannot undo that, and an audit of this story will fail on them."
         );
     }
-    anyhow::ensure!(saved && unproved + unknown == 0, "delivered, but not all of it is Proved and saved");
+    anyhow::ensure!(
+        saved && unproved + unknown == 0 && !record_lost,
+        "delivered, but not all of it is Proved and saved"
+    );
     Ok(ExitCode::SUCCESS)
 }
 
@@ -123,7 +134,7 @@ impl Meter {
                     self.last_line = Instant::now();
                 }
             }
-            Progress::Checking => self.bar.set_message("the inbox is checking the hash"),
+            Progress::Checking(_) => self.bar.set_message("the inbox is checking the hash"),
             Progress::Waiting(why) if why != self.last_trouble => {
                 self.last_trouble.clone_from(&why);
                 self.bar.suspend(|| eprintln!("Waiting: {why}"));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use alibi_protocol::service::{Exchange, Failure, Slice};
+use alibi_protocol::service::{Exchange, Failure, Slice, Token};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -24,6 +24,7 @@ const FIRST_RING_AGAIN: Duration = Duration::from_millis(400);
 const LONGEST_RING_AGAIN: Duration = Duration::from_secs(10);
 
 pub struct Link {
+    token: Token,
     state: watch::Sender<State>,
     connected: SetOnce<Result<(), Failure>>,
     /// Whether the client closed it cleanly.
@@ -35,6 +36,7 @@ pub struct Link {
 impl Link {
     pub fn new(all_held: Arc<AtomicUsize>, bell: Bell) -> Self {
         Self {
+            token: Token(rand::random()),
             state: watch::Sender::new(State::new(all_held)),
             connected: SetOnce::new(),
             closed: SetOnce::new(),
@@ -43,17 +45,17 @@ impl Link {
         }
     }
 
-    pub async fn connected(&self) -> Result<(), Failure> {
-        self.connected.wait().await.clone()
+    pub async fn connected(&self) -> Result<Token, Failure> {
+        self.connected.wait().await.clone().map(|()| self.token)
     }
 
-    /// The first word stands.
+    /// The first word stands. It is not clean if the end of the client's bytes never came here.
     pub fn close(&self, clean: bool) {
-        self.closed.set(clean).ok();
+        self.closed.set(clean && self.state.borrow().knows_end()).ok();
     }
 
     pub async fn exchange(&self, exchange: Exchange, bell: Bell) -> Result<Slice, Failure> {
-        if self.closed.initialized() {
+        if self.closed.initialized() || exchange.token != self.token {
             return Err(Failure::StreamGone);
         }
         let Exchange { number, room, .. } = exchange;

@@ -3,12 +3,13 @@
 mod link;
 pub(crate) mod state;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use alibi_base::PublicKey;
-use alibi_protocol::service::{Exchange, Failure, Slice};
-use foldhash::HashMap;
+use alibi_protocol::service::{Exchange, Failure, Slice, Token};
+use foldhash::{HashMap, HashSet};
 use link::Link;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -16,6 +17,7 @@ use tokio::runtime::Handle;
 
 const MAX_STREAMS: usize = 8192;
 const MAX_STREAMS_OF_A_CLIENT: usize = 512;
+const CLOSED_REMEMBERED: usize = 1 << 16;
 
 /// Tells the client, without payload, that a stream has news. It may go unheard.
 pub type Bell = Arc<dyn Fn() + Send + Sync>;
@@ -31,6 +33,9 @@ pub struct Streams {
 struct Table {
     links: HashMap<PublicKey, HashMap<u64, Arc<Link>>>,
     count: usize,
+    /// The latest streams to be closed. They only spare a service an empty connection, when an `Open` comes late.
+    closed: HashSet<(PublicKey, u64)>,
+    closed_in_order: VecDeque<(PublicKey, u64)>,
 }
 
 impl Streams {
@@ -46,11 +51,12 @@ impl Streams {
         id: u64,
         bell: Bell,
         connect: impl Future<Output = Result<TcpStream, Failure>> + Send + 'static,
-    ) -> Result<(), Failure> {
+    ) -> Result<Token, Failure> {
         let link = {
             let mut table = self.table.lock();
             match table.find(&client, id) {
                 Ok(link) => link,
+                Err(gone) if table.closed.contains(&(client, id)) => return Err(gone),
                 Err(_) => {
                     let link = Arc::new(Link::new(self.held_bytes.clone(), bell));
                     table.insert(client, id, link.clone())?;
@@ -73,7 +79,9 @@ impl Streams {
     }
 
     pub fn close(&self, client: PublicKey, id: u64, clean: bool) {
-        if let Ok(link) = self.table.lock().find(&client, id) {
+        let mut table = self.table.lock();
+        table.note_closed(client, id);
+        if let Ok(link) = table.find(&client, id) {
             link.close(clean);
         }
     }
@@ -98,6 +106,15 @@ impl Table {
         self.links.entry(client).or_default().insert(id, link);
         self.count += 1;
         Ok(())
+    }
+
+    fn note_closed(&mut self, client: PublicKey, id: u64) {
+        if self.closed.insert((client, id)) {
+            self.closed_in_order.push_back((client, id));
+        }
+        if self.closed.len() > CLOSED_REMEMBERED {
+            self.closed_in_order.pop_front().map(|oldest| self.closed.remove(&oldest));
+        }
     }
 
     fn remove(&mut self, client: &PublicKey, id: u64) {

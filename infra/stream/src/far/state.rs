@@ -172,6 +172,10 @@ impl State {
         self.account();
     }
 
+    pub fn knows_end(&self) -> bool {
+        self.up_end.is_some()
+    }
+
     pub fn is_all_written(&self) -> bool {
         self.up_end == Some(self.up.taken())
     }
@@ -197,7 +201,16 @@ mod tests {
     use super::*;
 
     fn exchange(number: u64, floor: u64) -> Exchange {
-        Exchange { number, floor, consumed: 0, offset: 0, bytes: Vec::new(), last: false, room: u16::MAX }
+        Exchange {
+            token: Default::default(),
+            number,
+            floor,
+            consumed: 0,
+            offset: 0,
+            bytes: Vec::new(),
+            last: false,
+            room: u16::MAX,
+        }
     }
 
     fn ask(state: &mut State, number: u64, floor: u64) -> Vec<u8> {

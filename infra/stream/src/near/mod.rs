@@ -6,7 +6,7 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step};
+use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step, Token};
 use state::State;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
@@ -32,6 +32,9 @@ pub trait Carrier: Clone + Send + Sync + 'static {
     /// Waits until a round trip that moves this many bytes fits the pace.
     fn turn(&self, bytes: usize) -> impl Future<Output = Self::Turn> + Send;
 
+    /// The room that an exchange may leave for bytes that the service has not announced, which took no turn.
+    fn spare_room(&self, turn: &mut Self::Turn) -> usize;
+
     /// Sends the request until it has a reply, or there is no hope of one.
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Self::Error>> + Send;
 }
@@ -55,13 +58,16 @@ pub enum StreamError<E> {
 pub struct Stream<C> {
     carrier: C,
     id: u64,
+    token: Token,
 }
 
 impl<C: Carrier> Stream<C> {
     pub async fn open(carrier: C, host: &str, port: u16) -> Result<Self, StreamError<C::Error>> {
-        let stream = Self { carrier, id: rand::random() };
-        stream.step(Step::Open { host: host.to_owned(), port }).await?;
-        Ok(stream)
+        let stream = Self { carrier, id: rand::random(), token: Token::default() };
+        match stream.step(Step::Open { host: host.to_owned(), port }).await? {
+            Reply::Opened(token) => Ok(Self { token, ..stream }),
+            _ => Err(StreamError::Garbled),
+        }
     }
 
     /// What the endpoint's bell names.
@@ -73,9 +79,7 @@ impl<C: Carrier> Stream<C> {
     ///
     /// The caller must `nudge` it at each of its bells and each change of circuit. If it fails or is cancelled,
     /// the program sees a reset.
-    pub async fn carry(&self, connection: TcpStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
-        reset_on_drop(&connection);
-        let mut program = Program { connection, finished: false };
+    pub async fn carry(&self, mut program: Program, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
         let (reader, writer) = program.connection.split();
         self.pump(reader, writer, end_cleanly, nudge).await?;
         program.finished = true;
@@ -133,11 +137,14 @@ impl<C: Carrier> Stream<C> {
                 }
                 () = nudge.notified() => state.nudged = true,
                 () = &mut keep_alive, if !state.nudged => state.nudged = true,
-                Some(turn) = async { Some(awaited_turn.as_mut()?.await) } => {
+                Some(mut turn) = async { Some(awaited_turn.as_mut()?.await) } => {
                     awaited_turn = None;
                     if state.wanted(piece).is_some() {
                         keep_alive.as_mut().reset(Instant::now() + KEEP_ALIVE);
-                        exchanges.spawn(self.clone().exchange(state.start_exchange(piece), turn));
+                        let unasked = state.unasked(piece);
+                        let room = if unasked < piece { self.carrier.spare_room(&mut turn) } else { 0 };
+                        let exchange = state.start_exchange(self.token, piece, room.clamp(unasked, piece));
+                        exchanges.spawn(self.clone().exchange(exchange, turn));
                     }
                 }
             }
@@ -164,9 +171,22 @@ impl<C: Carrier> Stream<C> {
     }
 }
 
-struct Program {
-    connection: TcpStream,
+/// A program's connection. From the first, any end but a finished one is a reset, also if this process dies.
+pub struct Program {
+    pub connection: TcpStream,
     finished: bool,
+}
+
+impl Program {
+    pub fn new(connection: TcpStream) -> Self {
+        reset_on_drop(&connection);
+        Self { connection, finished: false }
+    }
+
+    /// Ends it in good order, so that a refusal which was written to it is read.
+    pub async fn turn_away(mut self) {
+        self.finished = end_cleanly(&mut self.connection.split().1).await.is_ok();
+    }
 }
 
 impl Drop for Program {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use alibi_protocol::service::{Exchange, Slice, Standing};
+use alibi_protocol::service::{Exchange, Slice, Standing, Token};
 
 use crate::reassembly::Reassembly;
 use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES};
@@ -41,11 +41,17 @@ impl State {
         }
         let eager = self.in_flight.len() < EAGER_EXCHANGES || self.unsent.len() >= piece || self.up_ended;
         let up = if eager { self.sendable(piece) } else { 0 };
-        let asked_to = self.received + self.room_in_flight;
-        let down = self.far.produced.saturating_sub(asked_to).min(piece as u64) as usize;
+        let down = self.unasked(piece);
         let end_untold = self.up_ended && self.unsent.is_empty() && !self.last_sent;
         let room_untold = self.far.stalled && self.down.taken() > self.consumed_told;
-        (up + down > 0 || end_untold || room_untold || self.nudged).then_some(up + down)
+        // An exchange in flight is sent until it is answered, and may bring the news itself.
+        let asks = self.nudged && self.in_flight.is_empty();
+        (up + down > 0 || end_untold || room_untold || asks).then_some(up + down)
+    }
+
+    /// How many bytes, up to a `piece`, are known to wait at the endpoint with no exchange to bring them.
+    pub fn unasked(&self, piece: usize) -> usize {
+        self.far.produced.saturating_sub(self.received + self.room_in_flight).min(piece as u64) as usize
     }
 
     fn sendable(&self, piece: usize) -> usize {
@@ -58,10 +64,10 @@ impl State {
         self.in_flight.keys().next().copied().unwrap_or(self.next_number)
     }
 
-    pub fn start_exchange(&mut self, piece: usize) -> Exchange {
+    pub fn start_exchange(&mut self, token: Token, piece: usize, room: usize) -> Exchange {
         let (number, floor, offset) = (self.next_number, self.floor(), self.sent);
         let bytes: Vec<u8> = self.unsent.drain(..self.sendable(piece)).collect();
-        let room = piece as u16;
+        let room = room as u16;
         self.in_flight.insert(number, room);
         self.room_in_flight += u64::from(room);
         self.next_number += 1;
@@ -69,7 +75,7 @@ impl State {
         self.last_sent = self.up_ended && self.unsent.is_empty();
         self.far.stalled &= self.down.taken() == self.consumed_told;
         (self.consumed_told, self.nudged) = (self.down.taken(), false);
-        Exchange { number, floor, consumed: self.consumed_told, offset, bytes, last: self.last_sent, room }
+        Exchange { token, number, floor, consumed: self.consumed_told, offset, bytes, last: self.last_sent, room }
     }
 
     /// False if the slice cannot belong to the stream.
@@ -98,5 +104,22 @@ impl State {
 
     pub fn is_all_sent(&self) -> bool {
         self.last_sent && self.in_flight.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nudges_do_not_pile_up_exchanges_and_none_is_forgotten() {
+        let mut state = State { nudged: true, ..State::default() };
+        let first = state.start_exchange(Token::default(), 1000, 1000);
+        state.nudged = true;
+        assert_eq!(state.wanted(1000), None);
+        assert!(
+            state.finish_exchange(first.number, Slice { offset: 0, bytes: Vec::new(), standing: Standing::default() })
+        );
+        assert_eq!(state.wanted(1000), Some(0));
     }
 }

@@ -83,7 +83,9 @@ impl Reporter {
             }
             Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
             Event::Ready(_) | Event::Blocked(_) => What::Settled,
-            Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) } => What::Replied { tag, intact: false },
+            Event::Replied { tag, reply: Reply::Done | Reply::Slice(_) | Reply::Opened(_) } => {
+                What::Replied { tag, intact: false }
+            }
             Event::Bell { .. } | Event::Closed => return None,
         })
     }

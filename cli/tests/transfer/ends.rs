@@ -1,0 +1,134 @@
+//! What a reporter, her program and a service are told when something is cut short.
+
+use std::fs;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::bureaus::add_endpoint;
+use crate::common::{LOG_PORTS, Network, echo_service, eventually};
+use crate::files::Bureau;
+use crate::proxy::{SUCCEEDED, by_name, connect, listen, start};
+use crate::{REPORTER, Running};
+
+const ENDPOINT: &str = "endpoint-7400";
+const GENERAL_FAILURE: u8 = 1;
+
+fn with_desk() -> (Network, TcpListener) {
+    let desk = listen();
+    (Network::with_services(&format!("services.desk.address = \"{}\"", desk.local_addr().unwrap())), desk)
+}
+
+/// A connection that has asked for `desk`, with these bytes behind its request, and has no answer yet.
+fn opening(proxy: &str, bytes: &[u8]) -> TcpStream {
+    let mut connection = TcpStream::connect(proxy).unwrap();
+    connection.write_all(&[b"\x05\x01\x00\x05\x01\x00\x03\x04desk\x00\x50", bytes].concat()).unwrap();
+    connection.read_exact(&mut [0; 2]).unwrap();
+    connection
+}
+
+fn how_it_ends(mut connection: TcpStream) -> Result<usize, ErrorKind> {
+    connection.read_to_end(&mut Vec::new()).map_err(|error| error.kind())
+}
+
+#[test]
+fn a_connection_that_is_cut_as_it_opens_never_ends_in_good_order() {
+    let (network, desk) = with_desk();
+    let (proxy, address) = start(&network, "cut");
+    let _warm = (connect(&address, "desk"), desk.accept().unwrap());
+
+    network.signal(ENDPOINT, Signal::STOP);
+    let program = opening(&address, b"half a mess");
+    thread::sleep(Duration::from_millis(50));
+    rustix::net::sockopt::set_socket_linger(&program, Some(Duration::ZERO)).unwrap();
+    drop(program);
+    network.signal(ENDPOINT, Signal::CONT);
+    assert_eq!(how_it_ends(desk.accept().unwrap().0), Err(ErrorKind::ConnectionReset));
+
+    network.signal(ENDPOINT, Signal::STOP);
+    let programs = Vec::from_iter((0..30).map(|_| opening(&address, b"")));
+    proxy.signal(Signal::INT);
+    eventually("the proxy stops listening", || TcpStream::connect(&address).err().ok_or(()));
+    network.signal(ENDPOINT, Signal::CONT);
+    programs.into_iter().for_each(|program| assert_eq!(how_it_ends(program), Err(ErrorKind::ConnectionReset)));
+}
+
+#[test]
+fn one_connection_too_many_is_refused_and_a_lost_reply_counts_as_full() {
+    let (network, desk) = with_desk();
+    let (proxy, address) = start(&network, "crowd");
+    let (mut first, _served) = (connect(&address, "desk"), desk.accept().unwrap());
+    let others = Vec::from_iter((1..512).map(|_| (connect(&address, "desk"), drop(desk.accept()))));
+    assert_eq!(by_name(&address, "desk").1, GENERAL_FAILURE);
+    proxy.says("512 connections are open already");
+    drop(others);
+    eventually("room again", || Some(by_name(&address, "desk").1).filter(|code| *code == SUCCEEDED).ok_or(()));
+
+    network.signal(ENDPOINT, Signal::STOP);
+    first.write_all(b"GET").unwrap();
+    eventually("the reply is counted", || {
+        let said = proxy.said();
+        let count = said.rsplit_once(" Unproved (").and_then(|(_, rest)| Some(rest.split_once(')')?.0));
+        count.filter(|count| count.ends_with(" kB") || count.ends_with(" MB")).map(drop).ok_or(said.clone())
+    });
+}
+
+#[test]
+fn a_connection_that_failed_to_open_keeps_her_at_no_bureau() {
+    let mut network = Network::start();
+    let (echo, other) = (echo_service(), listen());
+    let services =
+        format!("services.echo.address = \"{}\"\nservices.wire.address = \"{echo}\"", other.local_addr().unwrap());
+    add_endpoint(&mut network, "desk", 2, &services);
+    network.join(REPORTER);
+    let proxy = Running::start(&network, &["proxy", "--home", REPORTER, "--listen", "127.0.0.1:0", "--bureau", "any"]);
+    let address = proxy.says("socks5h://").split(';').next().unwrap().to_owned();
+    // Only the second bureau has this, so she is there now, and no connection stays open.
+    let connection = connect(&address, "wire");
+    connection.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(how_it_ends(connection), Ok(0));
+    thread::sleep(Duration::from_millis(500));
+
+    network.kill("endpoint-7401");
+    eventually("the other bureau", || Some(by_name(&address, "echo").1).filter(|code| *code == SUCCEEDED).ok_or(()));
+}
+
+#[test]
+fn send_says_delivered_once_a_service_has_answered_and_not_before() {
+    let (network, desk) = with_desk();
+    network.join(REPORTER);
+    let send = || Running::start(&network, &["send", "--home", REPORTER, "--service", "desk", "hello"]);
+    let (sending, mut served) = (send(), desk.accept().unwrap().0);
+    served.read_to_end(&mut Vec::new()).unwrap();
+    drop(served);
+    sending.wait().fails(1, "may have arrived: the service closed the connection and answered nothing");
+
+    let (sending, mut served) = (send(), desk.accept().unwrap().0);
+    served.read_to_end(&mut Vec::new()).unwrap();
+    LOG_PORTS.iter().for_each(|port| network.signal(&format!("log-{port}"), Signal::STOP));
+    served.write_all(b"got it\n").unwrap();
+    drop(served);
+    sending.says("got it");
+    sending.interrupt().fails(1, "delivered, but");
+}
+
+#[test]
+fn a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost() {
+    let bureau = Bureau::start();
+    let (network, uploads) = (&bureau.network, bureau.network.path(REPORTER).join("uploads"));
+    fs::write(network.path("note"), "a note").unwrap();
+    network.signal("inbox", Signal::STOP);
+    let sending = bureau.send("note", "leak");
+    let is_begun = |entry: fs::DirEntry| fs::read_to_string(entry.path()).is_ok_and(|text| text.contains("paris"));
+    eventually("the upload begins", || {
+        uploads.read_dir().is_ok_and(|all| all.flatten().any(is_begun)).then_some(()).ok_or(())
+    });
+    eventually("the record is gone", || fs::remove_dir_all(&uploads));
+    network.signal("inbox", Signal::CONT);
+    let ran = sending.wait();
+    assert!(ran.out.contains("cannot record what was sent") && bureau.stored(&ran) == b"a note", "{ran:?}");
+    bureau.send("note", "leak").wait().fails(1, "The record of an earlier attempt is lost");
+}

@@ -1,0 +1,125 @@
+//! One upload under way: its folder in `partial/`, any part of which may be deleted at any time.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+use alibi_base::files;
+use serde::{Deserialize, Serialize};
+
+use crate::store::make_folder;
+use crate::upload::{Answer, Manifest, PIECE_BYTES, Tag};
+
+/// It is written last, so a folder without one holds nothing.
+pub const MANIFEST: &str = "manifest.toml";
+/// One byte for each piece, set once the piece is on disk. A mark that a power loss takes only costs a resend.
+pub const MARKS: &str = "pieces";
+pub const FILE_PREFIX: &str = "file-";
+const SHOWN_NAME_BYTES: usize = 160;
+
+#[derive(Serialize, Deserialize)]
+struct Begun {
+    #[serde(flatten)]
+    manifest: Manifest,
+    #[serde(default)]
+    tag: Tag,
+}
+
+/// Who began the upload, and the pieces that it lacks. `None` unless all its parts are there.
+pub fn find(folder: &Path, manifest: &Manifest) -> io::Result<Option<(Tag, Vec<Range<u64>>)>> {
+    let found = || {
+        let (begun, marks) = (read_begun(folder)?, fs::read(folder.join(MARKS))?);
+        let lengths = (folder.join(file_name(&manifest.name)).metadata()?.len(), marks.len() as u64);
+        let is_sound = begun.manifest == *manifest && lengths == (manifest.size, manifest.pieces());
+        Ok(is_sound.then(|| (begun.tag, unmarked(&marks))))
+    };
+    unless_gone(found()).map(Option::flatten)
+}
+
+/// Begins the upload anew, whatever is left of it.
+pub fn begin(folder: &Path, manifest: &Manifest, tag: Tag) -> io::Result<()> {
+    discard(folder)?;
+    make_folder(folder)?;
+    // A writer opens the marks first, so if those are new, so is its file.
+    for (name, length) in [(&*file_name(&manifest.name), manifest.size), (MARKS, manifest.pieces())] {
+        let file = File::create(folder.join(name))?;
+        file.set_len(length)?;
+        file.sync_all()?;
+    }
+    files::write_toml(&folder.join(MANIFEST), &Begun { manifest: manifest.clone(), tag })
+}
+
+/// Makes it count as under way.
+pub fn touch(folder: &Path) -> io::Result<()> {
+    File::options().write(true).open(folder.join(MARKS))?.set_modified(SystemTime::now())
+}
+
+/// The room that its missing pieces will take.
+pub fn lacking_bytes(folder: &Path) -> u64 {
+    let marks = fs::read(folder.join(MARKS)).unwrap_or_default();
+    marks.iter().filter(|mark| **mark == 0).count() as u64 * PIECE_BYTES
+}
+
+/// The manifest goes first, so that a crash leaves nothing that looks like an upload.
+pub fn discard(folder: &Path) -> io::Result<()> {
+    unless_gone(fs::remove_file(folder.join(MANIFEST)))?;
+    unless_gone(fs::remove_dir_all(folder)).map(drop)
+}
+
+pub fn write_piece(folder: &Path, index: u64, bytes: &[u8]) -> io::Result<Answer> {
+    let open = |name: &str| File::options().read(true).write(true).open(folder.join(name));
+    let (marks, Begun { manifest, .. }) = (open(MARKS)?, read_begun(folder)?);
+    let span = manifest.span(index..index.saturating_add(1));
+    if span.is_empty() || span.end - span.start != bytes.len() as u64 {
+        return Ok(Answer::Refused("a piece does not fit the file".into()));
+    }
+    let mut mark = [0];
+    marks.lock_shared()?;
+    marks.read_exact_at(&mut mark, index)?;
+    if mark == [0] {
+        let file = open(&file_name(&manifest.name))?;
+        file.write_all_at(bytes, span.start)?;
+        file.sync_data()?;
+        marks.write_all_at(&[1], index)?;
+    }
+    Ok(Answer::Taken)
+}
+
+/// Waits out the last writers of an upload that has every piece. Later ones find theirs marked, and leave it alone.
+pub fn await_writers(folder: &Path) -> io::Result<()> {
+    // NFS locks only a file that is open for writing.
+    let marks = File::options().write(true).open(folder.join(MARKS))?;
+    marks.lock()?;
+    marks.unlock()
+}
+
+/// One that makes no sense is as good as gone. One that the disk cannot read is not.
+fn read_begun(folder: &Path) -> io::Result<Begun> {
+    toml::from_slice(&fs::read(folder.join(MANIFEST))?).or(Err(ErrorKind::NotFound.into()))
+}
+
+pub fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn unmarked(marks: &[u8]) -> Vec<Range<u64>> {
+    let mut end = 0;
+    let runs = marks.chunk_by(|a, b| a == b).filter_map(|run| {
+        end += run.len() as u64;
+        (run[0] == 0).then(|| end - run.len() as u64..end)
+    });
+    runs.collect()
+}
+
+/// A name that still tells an editor what the file is, and that no shell or file system reads as anything else.
+pub fn file_name(sent: &str) -> String {
+    let tame: String = sent.chars().map(|c| if c.is_alphanumeric() || "._-".contains(c) { c } else { '_' }).collect();
+    // A long name keeps its end, which has the extension.
+    format!("{FILE_PREFIX}{}", &tame[tame.ceil_char_boundary(tame.len().saturating_sub(SHOWN_NAME_BYTES))..])
+}
