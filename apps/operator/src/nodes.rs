@@ -7,6 +7,7 @@ use alibi_base::{BadInput, Hash, Home, Identity, Peer, files};
 use alibi_proof::{Disc, Point};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::{DirectoryReplica, Network};
+use anyhow::ensure;
 
 use crate::homes::{Homes, Program};
 use crate::instances::check_one_inbox;
@@ -61,8 +62,8 @@ pub(crate) fn directory_replica(Peer { key, address }: Peer) -> DirectoryReplica
     DirectoryReplica { key, address, registry: registry_of(address) }
 }
 
-pub(crate) fn log_member(shard: u16, Peer { key, address }: Peer, full: bool) -> Member {
-    Member { key, name: address.to_string(), role: Role::Log { shard, address, full } }
+pub(crate) fn log_member(shard: u16, Peer { key, address }: Peer, full: bool, started: bool) -> Member {
+    Member { key, name: address.to_string(), role: Role::Log { shard, address, full, started } }
 }
 
 fn new_keys(addresses: &[SocketAddr]) -> Vec<(Identity, Peer)> {
@@ -84,7 +85,7 @@ fn make(homes: &Homes, layout: &Layout, first_shard: u16) -> anyhow::Result<Made
             let home = homes.add_log_replica(shard, peer.address, identity)?;
             alibi_replica::create(&home.data(), &peers)?;
             made.homes.push(home);
-            made.members.push(log_member(shard, *peer, false));
+            made.members.push(log_member(shard, *peer, false, layout.name.is_some()));
         }
     }
     for (identity, Peer { key, address }) in new_keys(&layout.planners) {
@@ -117,6 +118,16 @@ fn make(homes: &Homes, layout: &Layout, first_shard: u16) -> anyhow::Result<Made
     Ok(made)
 }
 
+/// The replicas of a shard that is sure to have saved nothing.
+fn unstarted(roster: &Roster, shard: u16) -> anyhow::Result<Vec<Peer>> {
+    ensure!(shard < roster.log_shards(), BadInput(format!("there is no log-{shard}")));
+    ensure!(
+        !roster.has_started(shard),
+        BadInput(format!("log-{shard} has started, and may hold receipts: replace its replicas"))
+    );
+    Ok(roster.log_replicas(shard))
+}
+
 impl Folder {
     /// Refuses an address that a new node could not have. Another copy of the folder may have given it away.
     pub(crate) fn check_new_address(&self, roster: &Roster, new: SocketAddr) -> Result<(), BadInput> {
@@ -129,8 +140,10 @@ impl Folder {
             .map_or(Ok(()), |node| Err(BadInput(format!("{new} is already the address of {:?}", node.key))))
     }
 
-    fn check_addition(&self, roster: &Roster, layout: &Layout) -> anyhow::Result<()> {
-        layout.addresses().try_for_each(|address| self.check_new_address(roster, address))?;
+    /// The addresses of those who are `leaving` may be used again.
+    fn check_addition(&self, roster: &Roster, layout: &Layout, leaving: &[Peer]) -> anyhow::Result<()> {
+        let mut new = layout.addresses().filter(|address| leaving.iter().all(|peer| peer.address != *address));
+        new.try_for_each(|address| self.check_new_address(roster, address))?;
         let mut running = Vec::new();
         for node in roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. })) {
             if let Some(home) = self.find_home(&node.key)? {
@@ -144,27 +157,53 @@ impl Folder {
 
 impl Session {
     /// Enrols a layout's nodes in the running network, and `tell`s their homes.
-    pub async fn add(&self, layout: &Layout, tell: impl FnOnce(&[Home])) -> anyhow::Result<()> {
+    ///
+    /// Its one shard may be `instead_of` one that has never started.
+    pub async fn add(
+        &self,
+        layout: &Layout,
+        instead_of: Option<u16>,
+        tell: impl FnOnce(&[Home]),
+    ) -> anyhow::Result<()> {
         if layout.name.is_some() || !layout.directory.is_empty() {
             return Err(BadInput::new("list only the new nodes; `add-replica` adds to the directory").into());
         }
+        let one_shard = instead_of.is_none() || layout.log_shards.len() == 1;
+        ensure!(one_shard, BadInput::new("with --instead-of, the layout must list one shard"));
         let folder = self.folder.lock()?;
-        let pending = folder.pending(&format!("{:.16}", Hash::of("alibi layout", layout)));
+        let pending = folder.pending(&format!("{:.16}", Hash::of("alibi layout", &(layout, instead_of))));
         self.order(|view| {
-            let (roster, first_shard) = (&*view.roster, view.roster.log_shards());
+            let (roster, first_shard) = (&*view.roster, instead_of.unwrap_or(view.roster.log_shards()));
             folder.settle()?;
             if pending.drafted().is_some_and(|members| members.iter().all(|member| roster.is_node(&member.key))) {
                 return Ok((Change::default(), ()));
             }
-            folder.check_addition(roster, layout)?;
+            let leaving = instead_of.map(|shard| unstarted(roster, shard)).transpose()?.unwrap_or_default();
+            folder.check_addition(roster, layout, &leaving)?;
             let fit = |members: &[Member]| !matches!(members[0].role, Role::Log { shard, .. } if shard != first_shard);
             let members = pending.draft(roster, fit, |homes| Ok(make(homes, layout, first_shard)?.members))?;
-            Ok((Change::enrol(members), ()))
+            Ok((Change { enrolled: members, removed: leaving.iter().map(|peer| peer.key).collect() }, ()))
         })
         .await?;
         folder.settle()?;
         tell(&Vec::from_iter(layout.addresses().filter_map(|address| folder.hosts().at(address))));
         pending.discard()
+    }
+
+    /// Takes out the last shard, if it has never started.
+    pub async fn remove_shard(&self, shard: u16) -> anyhow::Result<()> {
+        let removed = self.order(|view| {
+            let replicas = unstarted(&view.roster, shard)?;
+            let advice = format!("give it other addresses with `alibi admin add LAYOUT --instead-of log-{shard}`");
+            ensure!(
+                shard + 1 == view.roster.log_shards(),
+                BadInput(format!("log-{shard} is not the last shard: {advice}"))
+            );
+            Ok((Change::remove(replicas.iter().map(|peer| peer.key).collect()), ()))
+        });
+        let removed = removed.await;
+        self.folder.lock()?;
+        removed
     }
 
     /// Records an anchor's surveyed place, which lifts any suspension, and its radius or steadiness if given.

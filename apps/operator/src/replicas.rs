@@ -150,7 +150,7 @@ impl Session {
                     if let Some(settings) = folder.find_home(&others[0].key)?.map(|other| other.config()) {
                         files::write_toml::<alibi_log::Config>(&home.config_path(), &settings?)?;
                     }
-                    Ok(vec![log_member(shard, new, others.iter().any(is_full))])
+                    Ok(vec![log_member(shard, new, others.iter().any(is_full), view.roster.has_started(shard))])
                 };
                 Ok((Change::enrol(folder.pending(&name).draft(&view.roster, |_| true, write)?), ()))
             })

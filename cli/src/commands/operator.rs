@@ -85,6 +85,15 @@ pub enum Action {
     Add {
         /// A TOML file like the one for `init`, with only the new nodes
         layout: PathBuf,
+        /// Put the layout's one shard in the place of this one, which has never started
+        #[arg(long, value_name = "log-N", value_parser = shard_number)]
+        instead_of: Option<u16>,
+    },
+    /// Take out the last shard, if it has never started
+    RemoveShard {
+        /// Its name, as `status` gives it
+        #[arg(value_name = "log-N", value_parser = shard_number)]
+        shard: u16,
     },
     /// Record a landmark's or endpoint's surveyed place, after a move or a suspension
     Resurvey {
@@ -215,7 +224,10 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             }
         }
         Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
-        Action::Add { layout } => session(folder)?.add(&Layout::read(&layout)?, to_start).await?,
+        Action::Add { layout, instead_of } => {
+            session(folder)?.add(&Layout::read(&layout)?, instead_of, to_start).await?
+        }
+        Action::RemoveShard { shard } => session(folder)?.remove_shard(shard).await?,
         Action::Resurvey { who, place, radius_m, steady } => {
             let (surveyed, home) = session(folder)?.resurvey(&who, place, radius_m, steady).await?;
             println!("Recorded: {who} is within {} m of {}.", surveyed.radius_m, surveyed.centre);
@@ -259,6 +271,10 @@ async fn add_replica(session: Session, beside: SocketAddr, new: NewReplica) -> a
     Ok(())
 }
 
+fn shard_number(name: &str) -> Result<u16, &'static str> {
+    name.strip_prefix("log-").and_then(|number| number.parse().ok()).ok_or("a shard is called log-0, log-1, ...")
+}
+
 fn to_start(homes: &[Home]) {
     println!("Copy each of these folders into /var/lib/alibi on its host, and give it a unit with `alibi service`:");
     homes.iter().for_each(|home| println!("  {}", home.path().display()));
@@ -277,6 +293,7 @@ fn describe(role: &Role) -> String {
             format!("{}endpoint at {}", if *steady { "steady " } else { "" }, surveyed.centre)
         }
         Role::Planner { .. } => "planner".to_owned(),
+        Role::Log { shard, started: false, .. } => format!("replica of log-{shard}, which has never started"),
         Role::Log { shard, full, .. } => {
             format!("replica of log-{shard}{}", if *full { ", which is full" } else { "" })
         }

@@ -144,7 +144,10 @@ fn orders_about_nodes() {
     network.check_folder();
     let members = network.say("admin members").ok();
     let shards = members.matches("replica of log-").count() - 2;
-    assert!((0..shards).all(|shard| members.contains(&format!("replica of log-{shard}\n"))), "{members}");
+    assert!(
+        (0..shards).all(|shard| members.replace(',', "\n").contains(&format!("replica of log-{shard}\n"))),
+        "{members}"
+    );
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod common;
 mod killed;
 mod restored;
+mod shards;
 mod together;
 
 use std::fs;

@@ -21,7 +21,7 @@ impl Network {
 #[test]
 fn old_disks_that_have_counted_past_a_revocation_do_not_undo_it() {
     let mut network = Network::start();
-    network.add_editor("eve");
+    ["eve", "fay", "gil"].iter().for_each(|name| network.add_editor(name));
     let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
     replicas.iter().for_each(|name| network.kill(name));
     for name in &replicas {
@@ -38,13 +38,14 @@ fn old_disks_that_have_counted_past_a_revocation_do_not_undo_it() {
         fs::remove_dir_all(&data).and_then(|()| fs::rename(network.path(name), &data)).unwrap();
         network.start_node(name);
     }
-    for name in ["one", "two", "three", "four"] {
-        network.say(&format!("admin add-editor {name} --story a --out {name} --home {older_folder}")).ok();
+    for order in ["stories eve --story a", "stories gil --story a", "stories gil --story b", "revoke fay"] {
+        network.say(&format!("admin {order} --home {older_folder}")).ok();
     }
     network.say("status").fails(1, "may have forgotten orders");
     network.restore(&replicas, network.home_of(&replicas[0]).to_str().unwrap());
     eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
-    assert_eq!(network.called("eve"), [""; 0]);
+    assert_eq!([network.called("eve"), network.called("fay")].concat(), [""; 0]);
+    assert!(network.called("gil")[0].ends_with("editor of b"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -24,6 +24,7 @@ pub struct Roster {
 struct Index {
     shards: BTreeMap<u16, Vec<Peer>>,
     open: Vec<u16>,
+    unstarted: BTreeSet<u16>,
     /// Each one's rank by key among its bureau's, and their number.
     instances: BTreeMap<PublicKey, (usize, usize)>,
 }
@@ -63,6 +64,8 @@ pub enum Role {
         address: SocketAddr,
         /// The shard has said that it is as large as it should get.
         full: bool,
+        /// The shard has had a leader. Until the roster says so it saves nothing, and may be taken out again.
+        started: bool,
     },
     /// A relay's key, or a relay operator's, that may not be listed.
     Banned,
@@ -135,7 +138,11 @@ impl Roster {
         (0..u16::MAX).find(|shard| !self.index().shards.contains_key(shard)).unwrap_or(u16::MAX)
     }
 
-    /// The shards on which sessions start: those that are not full, unless all are.
+    pub fn has_started(&self, shard: u16) -> bool {
+        self.index().shards.contains_key(&shard) && !self.index().unstarted.contains(&shard)
+    }
+
+    /// The shards on which sessions start: those that have started and are not full, unless all such are.
     pub fn open_shards(&self) -> Vec<u16> {
         self.index().open.clone()
     }
@@ -166,17 +173,19 @@ impl Roster {
             let mut bureaus = BTreeMap::<&str, Vec<PublicKey>>::new();
             for node in self.nodes() {
                 match node.role {
-                    Role::Log { shard, address, full } => {
+                    Role::Log { shard, address, full, started } => {
                         index.shards.entry(shard).or_default().push(Peer { key: node.key, address });
                         full_shards.extend(full.then_some(shard));
+                        index.unstarted.extend((!started).then_some(shard));
                     }
                     Role::Endpoint { .. } => bureaus.entry(&node.name).or_default().push(node.key),
                     _ => {}
                 }
             }
-            let all_full = full_shards.len() == index.shards.len();
-            index.open =
-                index.shards.keys().copied().filter(|shard| all_full || !full_shards.contains(shard)).collect();
+            index.open = index.shards.keys().copied().filter(|shard| !index.unstarted.contains(shard)).collect();
+            if index.open.iter().any(|shard| !full_shards.contains(shard)) {
+                index.open.retain(|shard| !full_shards.contains(shard));
+            }
             for keys in bureaus.values() {
                 index.instances.extend(keys.iter().enumerate().map(|(rank, &key)| (key, (rank, keys.len()))));
             }
@@ -209,7 +218,10 @@ mod tests {
         let (mut roster, surveyed) = (Roster::default(), Disc::new("48.85,2.35".parse().unwrap(), 0));
         let member = |number, role| Member { key: PublicKey([number; 32]), name: "paris".into(), role };
         let log = |shard: u8, full| {
-            member(100 + shard, Role::Log { shard: shard.into(), address: ([10, 0, 0, shard], 1).into(), full })
+            member(
+                100 + shard,
+                Role::Log { shard: shard.into(), address: ([10, 0, 0, shard], 1).into(), full, started: true },
+            )
         };
         (0..4).for_each(|number| roster.insert(member(number, Role::Endpoint { surveyed, steady: true })));
         (0..10).for_each(|shard| roster.insert(log(shard, false)));

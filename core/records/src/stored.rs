@@ -65,6 +65,7 @@ pub enum Role {
     SteadyLandmark { surveyed: Disc },
     SteadyEndpoint { surveyed: Disc },
     FullLog { shard: u16, address: SocketAddr },
+    UnstartedLog { shard: u16, address: SocketAddr },
 }
 
 impl From<roster::Role> for Role {
@@ -78,8 +79,9 @@ impl From<roster::Role> for Role {
             roster::Role::Endpoint { surveyed, steady: false } => Self::Endpoint { surveyed },
             roster::Role::Endpoint { surveyed, steady: true } => Self::SteadyEndpoint { surveyed },
             roster::Role::Planner { address } => Self::Planner { address },
-            roster::Role::Log { shard, address, full: false } => Self::Log { shard, address },
-            roster::Role::Log { shard, address, full: true } => Self::FullLog { shard, address },
+            roster::Role::Log { shard, address, started: false, .. } => Self::UnstartedLog { shard, address },
+            roster::Role::Log { shard, address, full: false, .. } => Self::Log { shard, address },
+            roster::Role::Log { shard, address, full: true, .. } => Self::FullLog { shard, address },
             roster::Role::Banned => Self::Banned,
         }
     }
@@ -96,8 +98,9 @@ impl From<Role> for roster::Role {
             Role::Endpoint { surveyed } => Self::Endpoint { surveyed, steady: false },
             Role::SteadyEndpoint { surveyed } => Self::Endpoint { surveyed, steady: true },
             Role::Planner { address } => Self::Planner { address },
-            Role::Log { shard, address } => Self::Log { shard, address, full: false },
-            Role::FullLog { shard, address } => Self::Log { shard, address, full: true },
+            Role::Log { shard, address } => Self::Log { shard, address, full: false, started: true },
+            Role::FullLog { shard, address } => Self::Log { shard, address, full: true, started: true },
+            Role::UnstartedLog { shard, address } => Self::Log { shard, address, full: false, started: false },
             Role::Banned => Self::Banned,
         }
     }

@@ -1,10 +1,12 @@
 //! Which of the operator's orders have been carried out, so that none counts twice, or after what it relied on has changed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_base::PublicKey;
-use alibi_records::roster::{Member, Roster};
+use alibi_records::roster::{Member, Role, Roster};
 use serde::{Deserialize, Serialize};
+
+use crate::restoring::RosterPart;
 
 /// A change to the roster.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -26,6 +28,10 @@ pub struct Ledger {
     pub turn: u64,
     /// During a restore: the copy lacks an order that the operator saw carried out.
     lacked: bool,
+    /// During a restore: the orders that she saw.
+    recalled: BTreeSet<u64>,
+    /// The last order that removed, changed or banned each key.
+    last_about: BTreeMap<PublicKey, u64>,
 }
 
 impl Ledger {
@@ -33,14 +39,33 @@ impl Ledger {
     pub(crate) fn admit(&mut self, order: &Order, roster: &Roster) -> bool {
         // A reporter who joins changes her key with no order.
         let as_expected = |turn| turn == self.turn && order.removed.iter().all(|key| roster.get(key).is_some());
-        let admitted = order.turn.is_none_or(as_expected) && self.done.insert(order.id);
-        self.turn += u64::from(admitted && order.turn.is_some());
+        let admitted = order.turn.is_none_or(|turn| as_expected(turn) && !drops_a_used_shard(order, roster))
+            && self.done.insert(order.id);
+        if admitted {
+            self.turn += u64::from(order.turn.is_some());
+            let changed = order.enrolled.iter().filter(|it| it.role == Role::Banned || roster.get(&it.key).is_some());
+            self.last_about.extend(changed.map(|it| &it.key).chain(&order.removed).map(|key| (*key, order.id)));
+        }
         admitted
     }
 
     /// Takes note, in a restore, of orders that the operator saw carried out.
     pub(crate) fn recall(&mut self, ids: Vec<u64>) {
+        self.recalled.extend(&ids);
         ids.into_iter().for_each(|id| self.lacked |= self.done.insert(id));
+    }
+
+    /// Another copy of her folder may have given orders to a directory on old disks. What those took away stays away.
+    pub(crate) fn spare_later_orders(&self, mut part: RosterPart, roster: &Roster) -> RosterPart {
+        let mut members = BTreeMap::from_iter(std::mem::take(&mut part.members).into_iter().map(|it| (it.key, it)));
+        for (key, _) in self.last_about.iter().filter(|(key, id)| part.covers(key) && !self.recalled.contains(id)) {
+            // If she lacks the key, she has revoked it herself.
+            let is_hers = members.remove(key).is_some();
+            members
+                .extend(roster.get(key).filter(|it| is_hers || it.role == Role::Banned).map(|it| (*key, it.clone())));
+        }
+        part.members = members.into_values().collect();
+        part
     }
 
     /// Positions cannot show this, since a directory on old disks counts on from its own.
@@ -51,13 +76,20 @@ impl Ledger {
     /// Ends a restore. No order that was sent before it can be carried out after it.
     pub(crate) fn leap(&mut self, start: u64) {
         (self.turn, self.lacked) = (start.max(self.turn + 1), false);
+        self.recalled.clear();
     }
+}
+
+/// A shard starts with no order too.
+fn drops_a_used_shard(order: &Order, roster: &Roster) -> bool {
+    order.removed.iter().any(|key| {
+        matches!(roster.role(key), Some(&Role::Log { shard, started: true, .. })
+            if roster.log_replicas(shard).iter().all(|peer| order.removed.contains(&peer.key)))
+    })
 }
 
 #[cfg(test)]
 mod tests {
-    use alibi_records::roster::Role;
-
     use super::*;
 
     const KEY: PublicKey = PublicKey([1; 32]);
@@ -74,6 +106,16 @@ mod tests {
         let orders = [order(2, None, &[]), order(3, Some(0), &[KEY]), order(4, Some(0), &[]), order(5, Some(1), &[])];
         assert_eq!(orders.each_ref().map(|order| ledger.admit(order, &roster)), [true, true, false, true]);
         assert_eq!(orders.each_ref().map(|order| ledger.admit(order, &roster)), [false; 4]);
+    }
+
+    #[test]
+    fn a_shard_is_taken_out_only_until_it_has_started() {
+        for started in [false, true] {
+            let (mut roster, address) = (Roster::default(), ([192, 0, 2, 1], 1).into());
+            let role = Role::Log { shard: 0, address, full: false, started };
+            roster.insert(Member { key: KEY, name: "log".into(), role });
+            assert_eq!(Ledger::default().admit(&order(1, Some(0), &[KEY]), &roster), !started);
+        }
     }
 
     #[test]

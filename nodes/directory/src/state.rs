@@ -69,7 +69,7 @@ pub enum Command {
     Leap {
         start: u64,
     },
-    /// Marks every replica of this one's shard.
+    /// Marks every replica of this one's shard, which has thus started.
     SetFull {
         replica: PublicKey,
         full: bool,
@@ -170,6 +170,7 @@ impl Machine for State {
             Command::SetFull { replica, full } => self.set_full(&replica, full),
             Command::Recall(part) => self.recall_roster(part),
             Command::Leap { start } => {
+                self.take_shards_for_started();
                 self.leapt_to = start.max(self.view.position + 1);
                 self.view.position = self.leapt_to;
                 self.ledger.leap(self.leapt_to);
@@ -234,10 +235,19 @@ impl State {
     fn set_full(&mut self, replica: &PublicKey, full: bool) {
         let Some(&Role::Log { shard, .. }) = self.view.roster.role(replica) else { return };
         let mark = |Peer { key, address }| {
-            Some(Member { role: Role::Log { shard, address, full }, ..self.view.roster.get(&key)?.clone() })
+            Some(Member {
+                role: Role::Log { shard, address, full, started: true },
+                ..self.view.roster.get(&key)?.clone()
+            })
         };
         let enrolled = self.view.roster.log_replicas(shard).into_iter().filter_map(mark).collect();
         self.record(Event::Roster { enrolled, removed: Vec::new() });
+    }
+
+    /// Any shard may have started since the copy that is being restored.
+    fn take_shards_for_started(&mut self) {
+        let unstarted = self.view.roster.nodes().filter(|node| matches!(node.role, Role::Log { started: false, .. }));
+        Vec::from_iter(unstarted.map(|node| node.key)).iter().for_each(|replica| self.set_full(replica, false));
     }
 
     fn recall_roster(&mut self, part: RosterPart) {
@@ -245,6 +255,7 @@ impl State {
         if position >= part.position && !self.ledger.lacked_an_order() {
             return;
         }
+        let part = self.ledger.spare_later_orders(part, roster);
         let kept: BTreeSet<_> = part.members.iter().map(|member| member.key).collect();
         let removed = roster.members().map(|member| member.key).filter(|key| part.covers(key) && !kept.contains(key));
         // The roster has no order of its own, and every replica must do the same.

@@ -68,6 +68,11 @@ impl Checker {
         self.circuits.enter_period(period);
     }
 
+    /// Until the roster says so, the operator may take this shard out again.
+    pub fn has_started(&self) -> bool {
+        self.directory.view().roster.has_started(self.shard)
+    }
+
     /// Whether runs are waiting for the directory, or soon may be.
     pub fn is_cut_off(&self) -> bool {
         !self.directory.is_fresher_than(IN_TOUCH)
@@ -103,6 +108,9 @@ impl Checker {
     }
 
     fn admits(&self, context: &Context, roster: &alibi_records::roster::Roster) -> Result<(), NotSaved> {
+        if !roster.has_started(self.shard) {
+            return Err(NotSaved::Lagging);
+        }
         // An endpoint brings another shard's runs while that one is down or full.
         if context.session.shard != self.shard && roster.log_replicas(context.session.shard).is_empty() {
             return Err(NotSaved::WrongShard);

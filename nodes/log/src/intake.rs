@@ -89,7 +89,8 @@ impl Intake {
 
     pub async fn try_saving(self, Trial(snapshot): Trial) -> Result<Result<(), NotSaved>, Unavailable> {
         self.worker.replica.leading()?;
-        if snapshot.is_some_and(|id| matches!(self.worker.checker.snapshot(id), Known::NotYet)) {
+        let checker = &self.worker.checker;
+        if !checker.has_started() || snapshot.is_some_and(|id| matches!(checker.snapshot(id), Known::NotYet)) {
             return Ok(Err(NotSaved::Lagging));
         }
         self.worker.calendar.today().await?;

@@ -36,14 +36,18 @@ pub async fn run(replica: Replica<Log>, directory: Follower) {
     }
 }
 
-/// Tells the directory when the shard is full, and when pruning has emptied half of it again.
+/// Tells the directory that the shard has started, when it is full, and when pruning has emptied half of it again.
 pub async fn report_size(replica: Replica<Log>, directory: Follower, own: PublicKey, full_bytes: u64) {
     loop {
         tokio::time::sleep(PAUSE).await;
         let Ok(bytes) = replica.leading().and_then(|_| replica.local(Log::stored_bytes)) else { continue };
-        let was_full = matches!(directory.view().roster.role(&own), Some(Role::Log { full: true, .. }));
+        let roster = directory.view().roster.clone();
+        let Some(&Role::Log { shard, .. }) = roster.role(&own) else { continue };
+        // A replica that was enrolled later may be marked otherwise than the rest.
+        let marks = || roster.log_replicas(shard).into_iter().map(|peer| roster.role(&peer.key));
+        let was_full = marks().any(|role| matches!(role, Some(Role::Log { full: true, .. })));
         let full = bytes >= if was_full { full_bytes / 2 } else { full_bytes };
-        if full != was_full && directory.set_full(full).await.is_ok() {
+        if (full != was_full || !roster.has_started(shard)) && directory.set_full(full).await.is_ok() {
             tracing::info!(full, bytes, "told the directory whether this shard is full");
         }
     }

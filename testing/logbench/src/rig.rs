@@ -173,7 +173,11 @@ impl Rig {
     pub fn write_log_home(&self, shard: u16, number: usize, address: SocketAddr) -> anyhow::Result<Member> {
         let identity = Identity::generate();
         write_home(self.log_home(shard, number).path(), &self.network, &identity, Some(&self.log_key))?;
-        Ok(Member { key: identity.public(), name: "log".into(), role: Role::Log { shard, address, full: false } })
+        Ok(Member {
+            key: identity.public(),
+            name: "log".into(),
+            role: Role::Log { shard, address, full: false, started: true },
+        })
     }
 
     /// Formats and starts a shard's replicas, which must be enrolled, stopped and empty.

@@ -110,11 +110,17 @@ impl Lines {
         }
     }
 
-    /// The best line to a shard that is neither full nor down.
+    /// The best line to a shard that is not down, and is full only if the open ones that this endpoint uses are down.
     fn usable(&self, own: &Line) -> Option<Arc<Line>> {
-        let mut open = self.directory.view().roster.open_shards();
-        open.sort_by_key(|&shard| (shard != own.shard, self.ranking.hash_one(shard)));
-        let mut lines = open.into_iter().take(1 + STAND_INS).filter_map(|shard| self.open(shard, true).ok());
+        let roster = self.directory.view().roster.clone();
+        let best = |mut shards: Vec<u16>, most| {
+            shards.sort_by_key(|&shard| (shard != own.shard, self.ranking.hash_one(shard)));
+            shards.into_iter().take(most)
+        };
+        let is_full = |shard: &u16| roster.has_started(*shard) && !roster.open_shards().contains(shard);
+        let full = std::iter::once_with(|| best((0..roster.log_shards()).filter(is_full).collect(), STAND_INS));
+        let shards = best(roster.open_shards(), 1 + STAND_INS).chain(full.flatten());
+        let mut lines = shards.filter_map(|shard| self.open(shard, true).ok());
         lines.find(|line| !line.is_down.load(Relaxed))
     }
 }

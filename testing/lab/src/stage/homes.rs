@@ -115,7 +115,7 @@ impl Scenery {
             Part::Relay(index) => self.world.relays[index].landmark.then_some(Role::Landmark { surveyed, steady })?,
             Part::Endpoint(_) => Role::Endpoint { surveyed, steady },
             Part::Client(_) => Role::Client,
-            Part::Log { shard, .. } => Role::Log { shard: shard as u16, address, full: false },
+            Part::Log { shard, .. } => Role::Log { shard: shard as u16, address, full: false, started: true },
             Part::Planner(_) => Role::Planner { address },
             Part::Runner => Role::Editor { stories: None },
             Part::Directory(_) => return None,
