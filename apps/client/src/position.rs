@@ -191,8 +191,8 @@ impl Watch {
         let lead_s = self.position.date_leads.of(endpoint);
         let date = Duration::from_secs(date.as_secs().saturating_add_signed(-lead_s));
         let age = self.age_at(now);
-        let confirmed = *self.position.date.get_or_insert(date.saturating_sub(age));
-        self.wrong_date |= date + LONG_SUSPEND < confirmed + age;
+        self.position.date = self.position.date.or(date.checked_sub(age));
+        self.wrong_date |= self.position.date.is_some_and(|confirmed| date + LONG_SUSPEND < confirmed + age);
         self.see_date(date, now);
     }
 

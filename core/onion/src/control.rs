@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use alibi_base::Stamp;
 
-use crate::frame::{Date, Draft, Fragment, Frame};
+use crate::frame::{Draft, Fragment, Frame};
 use crate::pace::Pacer;
 use crate::{MAX_CONTROL_BYTES, SendError};
 
@@ -18,8 +18,6 @@ const FRAGMENT_OVERHEAD: usize = 12;
 struct Queued {
     bytes: Vec<u8>,
     due: Stamp,
-    /// The endpoint is to take it only if it comes on time.
-    timely: bool,
 }
 
 /// The messages that wait to leave, in order.
@@ -38,7 +36,7 @@ impl Outbound {
         Self { queue: VecDeque::new(), queued_bytes: 0, number: 0, offset: 0, pacer: Pacer::for_cells() }
     }
 
-    pub fn push(&mut self, message: Vec<u8>, deadline: Stamp, timely: bool) -> Result<(), SendError> {
+    pub fn push(&mut self, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
         SendError::check_length(&message, MAX_CONTROL_BYTES)?;
         if self.queue.len() == MAX_QUEUED_MESSAGES || self.queued_bytes + message.len() > MAX_QUEUED_BYTES {
             return Err(SendError::Full);
@@ -48,7 +46,7 @@ impl Outbound {
             ahead.due = deadline;
         }
         self.queued_bytes += message.len();
-        self.queue.push_back(Queued { bytes: message, due: deadline, timely });
+        self.queue.push_back(Queued { bytes: message, due: deadline });
         Ok(())
     }
 
@@ -66,21 +64,15 @@ impl Outbound {
         self.queue.front().is_some_and(|first| first.due <= now) && self.pacer.take(now)
     }
 
-    /// Fills the rest of a cell. Returns the bits of the timely messages in it, and keeps room for their deadline.
-    pub fn fill(&mut self, draft: &mut Draft) -> u32 {
-        let mut bits = 0;
-        while let Some(Queued { bytes: message, timely, .. }) = self.queue.front() {
-            if *timely {
-                draft.keep(Date::DEADLINE_BYTES);
-            }
+    /// Fills the rest of a cell.
+    pub fn fill(&mut self, draft: &mut Draft) {
+        while let Some(Queued { bytes: message, .. }) = self.queue.front() {
             if draft.room() <= FRAGMENT_OVERHEAD {
                 break;
             }
             let end = message.len().min(self.offset + draft.room() - FRAGMENT_OVERHEAD);
             let (length, offset, bytes) = (message.len() as u16, self.offset as u16, &message[self.offset..end]);
-            let fragment = Fragment { message: self.number, length, offset, bytes };
-            bits |= if *timely { fragment.bit() } else { 0 };
-            draft.push(&Frame::Control(fragment));
+            draft.push(&Frame::Control(Fragment { message: self.number, length, offset, bytes }));
             if end < message.len() {
                 self.offset = end;
                 break;
@@ -89,7 +81,6 @@ impl Outbound {
             (self.number, self.offset) = (self.number.wrapping_add(1), 0);
             self.queue.pop_front();
         }
-        bits
     }
 }
 

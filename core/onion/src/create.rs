@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::channel::{Channel, Secret};
 use crate::client::{Cause, Hop};
+use crate::frame::Date;
 use crate::link::Link;
 use crate::noise::{self, Initiator};
 use crate::pace::Pacer;
@@ -66,8 +67,16 @@ pub struct EndpointOrders<'a> {
     pub stamp_keys: [Option<StampKey>; STAMPERS],
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Welcome {
+    pub words: Vec<u8>,
+    pub date: Date,
+    /// The circuit's dates less the endpoint's steady clock.
+    pub date_lead_us: i64,
+}
+
 /// The endpoint's answer: a welcome, or the reason for a refusal.
-pub type Greeting = Result<Vec<u8>, Vec<u8>>;
+pub type Greeting = Result<Welcome, Vec<u8>>;
 
 /// A create's length without its padding.
 pub const fn length(depth: usize) -> usize {

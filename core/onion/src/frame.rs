@@ -57,19 +57,15 @@ pub enum Frame<'a> {
     Close {
         reason: Vec<u8>,
     },
-    /// Ends each of the endpoint's cells. On one circuit its dates follow its steady clock.
+    /// Begins each of the endpoint's cells: when it left. On one circuit its dates follow its steady clock.
     Date(Date),
-    /// Ends a client's cell. If that arrives after the date, the endpoint drops some of its control messages: those
-    /// whose [`Fragment::bit`] is in `messages`.
-    Deadline {
-        by: Date,
-        messages: u32,
-        echo: u32,
+    /// Asks when this cell arrived. It moves no payload, and waits for no token.
+    When {
+        number: u32,
     },
-    /// Says that it did so.
-    Late {
-        arrived: Date,
-        echo: u32,
+    Then {
+        number: u32,
+        held: Held,
     },
 }
 
@@ -78,9 +74,6 @@ pub enum Frame<'a> {
 pub struct Date([u8; 7]);
 
 impl Date {
-    pub const FRAME_BYTES: usize = 1 + size_of::<Self>();
-    pub const DEADLINE_BYTES: usize = Self::FRAME_BYTES + 10;
-
     pub fn from_us(us: u64) -> Self {
         Self(*us.to_le_bytes().first_chunk().expect("it has eight"))
     }
@@ -108,12 +101,6 @@ pub struct Fragment<'a> {
     pub bytes: &'a [u8],
 }
 
-impl Fragment<'_> {
-    pub fn bit(&self) -> u32 {
-        1 << (self.message % 32)
-    }
-}
-
 /// The frames of a plaintext, up to the padding or the first that is malformed.
 pub fn frames(mut text: &[u8]) -> impl Iterator<Item = Frame<'_>> {
     std::iter::from_fn(move || {
@@ -127,23 +114,11 @@ pub fn frames(mut text: &[u8]) -> impl Iterator<Item = Frame<'_>> {
 pub struct Draft {
     pub cell: Cell,
     used: usize,
-    /// Room that is kept for the last frame.
-    kept: usize,
 }
 
 impl Draft {
     pub fn new() -> Self {
-        Self { cell: [0; CELL_BYTES], used: 0, kept: 0 }
-    }
-
-    pub fn keep(&mut self, bytes: usize) {
-        self.kept = bytes;
-    }
-
-    /// Adds the frame that room was kept for. Coming last, it hides no other from a peer that does not know it.
-    pub fn end_with(&mut self, frame: &Frame<'_>) {
-        self.kept = 0;
-        self.push(frame);
+        Self { cell: [0; CELL_BYTES], used: 0 }
     }
 
     pub fn room(&mut self) -> usize {
@@ -161,14 +136,13 @@ impl Draft {
         written.is_ok()
     }
 
-    /// Adds a frame to a cell that holds at most a floor, where any frame fits.
+    /// Adds a frame to a cell that holds at most a floor or a date, where any frame fits.
     pub fn push(&mut self, frame: &Frame<'_>) {
         assert!(self.try_push(frame), "a frame is longer than a cell");
     }
 
     fn free(&mut self) -> &mut [u8] {
-        let free = &mut layer::CELL.plaintext(&mut self.cell, RELAYS)[self.used..];
-        free.split_at_mut(free.len().saturating_sub(self.kept)).0
+        &mut layer::CELL.plaintext(&mut self.cell, RELAYS)[self.used..]
     }
 }
 
@@ -195,10 +169,8 @@ mod tests {
             assert_eq!(frames(text).collect::<Vec<_>>(), [Frame::Floor(trip), frame]);
         }
         let (mut draft, date) = (Draft::new(), Date::from_us(1 << 55));
-        draft.keep(Date::FRAME_BYTES);
+        draft.push(&Frame::Date(date));
         draft.push(&Frame::Reply { trip, held, chunk });
-        draft.end_with(&Frame::Date(date));
-        let deadline = Frame::Deadline { by: date, messages: u32::MAX, echo: u32::MAX };
-        assert_eq!((alibi_base::codec::encode(&deadline).len(), date.us()), (Date::DEADLINE_BYTES, 1 << 55));
+        assert_eq!(date.us(), 1 << 55);
     }
 }

@@ -103,7 +103,8 @@ pub fn hostile_endpoint(seed: u64, script: Script<'_>) {
         cell.iter_mut().zip(&opened.payload[ORDERS_BYTES..]).for_each(|(byte, inner)| *byte = *inner);
         layers.push((opened.layer, opened.reply));
     }
-    put(CREATED.plaintext(&mut created, RELAYS), &Greeting::Ok(Vec::new()));
+    let welcome = create::Welcome { words: Vec::new(), date: crate::frame::Date::from_us(0), date_lead_us: 0 };
+    put(CREATED.plaintext(&mut created, RELAYS), &Greeting::Ok(welcome));
     for (depth, (layer, reply)) in layers.iter_mut().enumerate().rev() {
         layer.seal(&[], CREATED.span(&mut created, depth)).unwrap();
         CREATED.prefix(&mut created, depth).copy_from_slice(reply);
@@ -126,7 +127,7 @@ pub fn hostile_endpoint(seed: u64, script: Script<'_>) {
     }
     client.tick(now + Duration::from_secs(5));
     while let Some(event) = client.next_event() {
-        if let client::Event::Finished { trip, outcome } = event {
+        if let client::Event::Finished { trip, outcome, .. } = event {
             assert!(!(route.time_legs && outcome.is_ok()), "guessed tokens and echoes time no leg");
             finished.push(trip);
         }

@@ -41,6 +41,13 @@ pub fn stage_rtt_us(
     Some(stages)
 }
 
+/// At least the time that two cells spent outside the client, if a far clock read `span_us` from the first one's leaving to
+/// the second one's arrival. Her hold is by the raw clock alone, as the span is: it is long, and a slew would swamp the rest.
+pub fn far_rtt_us(span_us: i64, sent: Stamp, received: Stamp) -> u32 {
+    let hold_us = (sent.raw_ns.saturating_sub(received.raw_ns) / 1000).try_into().unwrap_or(u32::MAX);
+    round_up_us(at_most_ns(u128::try_from(span_us).unwrap_or(0) * 1000).saturating_sub(at_least_ns(hold_us)))
+}
+
 /// A clock that nothing slews or steps, and that counts a suspend.
 pub fn steady_us(now: Stamp) -> i64 {
     ((now.raw_ns / 1000) + (now.asleep_ns / 1000)) as i64

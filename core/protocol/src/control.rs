@@ -60,7 +60,8 @@ pub enum Down {
 pub struct LeaseRequest {
     /// Random, and new for every attempt: the client counts the lease from when it sent this one.
     pub nonce: u32,
-    /// Asks for a read of the directory that begins after this request arrives, as a client's first lease must.
+    /// Asks for a read of the directory that begins after this request arrives, as a client's first lease from an
+    /// endpoint must.
     pub fresh: bool,
     /// The newest snapshot that the client has used. An endpoint that is behind it reads again first.
     pub at_least: u64,
@@ -80,6 +81,8 @@ pub struct Lease {
     pub head: SignedHead,
     /// At most this long had passed since the endpoint began its quorum-confirmed read, when it answered.
     pub read_age_ms: u32,
+    /// The endpoint's steady clock as that read began, which is its raw clock and its time asleep.
+    pub read_begun_ms: u64,
     /// The log shards on which a session may start.
     pub open_shards: Vec<u16>,
     /// This endpoint's entry and the landmarks' asked for, where listed; `None` if `proven_under` is still the root.

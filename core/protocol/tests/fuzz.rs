@@ -66,6 +66,7 @@ fn no_changed_lease_passes_for_another_snapshot_or_anchor() {
         nonce: 1,
         head: head.sign(&identity()),
         read_age_ms: 5,
+        read_begun_ms: 9,
         open_shards: vec![0],
         anchors: proven,
         unlisted: vec![],

@@ -53,6 +53,7 @@ pub fn lease(endpoint: &PublicKey, directory: &impl Directory, request: &LeaseRe
             nonce: request.nonce,
             head,
             read_age_ms,
+            read_begun_ms: (begun.raw_ns + begun.asleep_ns) / 1_000_000,
             open_shards: view.roster.open_shards(),
             anchors,
             unlisted,

@@ -145,7 +145,15 @@ pub fn downs() -> Vec<Vec<u8>> {
     let volunteers = alibi_records::volunteers::Volunteers::new(RECEIPT.listing.head, ENTRIES.iter());
     let plan = Down::Plan { nonce: 1, answer: Some(alibi_protocol::Vouched::new(answer, &volunteers).into()) };
     let (head, anchors) = (RECEIPT.listing.head, Some(RECEIPT.listing.anchors.clone()));
-    let lease = Lease { nonce: 1, head, read_age_ms: 5, open_shards: vec![0, 1], anchors, unlisted: Vec::new() };
+    let lease = Lease {
+        nonce: 1,
+        head,
+        read_age_ms: 5,
+        read_begun_ms: 9,
+        open_shards: vec![0, 1],
+        anchors,
+        unlisted: Vec::new(),
+    };
     [plan, Down::Lease(lease.into())].iter().map(codec::encode).collect()
 }
 

@@ -211,7 +211,7 @@ impl Client {
         while let Some(event) = circuit.next_event() {
             match event {
                 Event::Replied { trip, reply } => _ = replies.insert(trip, reply[..].try_into()?),
-                Event::Finished { trip, outcome } => {
+                Event::Finished { trip, outcome, .. } => {
                     done.extend(replies.remove(&trip).filter(|_| outcome.is_ok()).map(|reply| (index, reply)));
                     if rand::random_bool(1.0 / CLAIMS_A_RUN) {
                         circuit.send_control(self.claim.clone(), now)?;

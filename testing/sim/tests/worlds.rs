@@ -170,7 +170,8 @@ fn clients_turn_to_the_first_instance_that_has_the_directory_again() {
     assert!(before > 0.8 && after > 0.95 * before, "{before} {after}");
 }
 
-/// In cells of their own, a run's notices would come to a third of a packet for each round trip.
+/// In cells of their own, a run's notices would come to a third of a packet for each round trip. About half of what
+/// is left bears out the round trips that no other follows soon.
 #[test]
 fn a_busy_clients_claims_and_their_notices_ride_on_payload() {
     let mut world = small("leader-loss");
@@ -181,7 +182,7 @@ fn a_busy_clients_claims_and_their_notices_ride_on_payload() {
     let findings = alibi_sim::simulate(&world, None).unwrap();
     let report = findings.report(&world).unwrap();
     let control = findings.packets.for_each_of(report.offered - report.refused)["control_or_probe"];
-    assert!(report.proved_saved > 1_500 && control < 0.64, "{control} control packets for each");
+    assert!(report.proved_saved > 1_500 && control < 1.25, "{control} control packets for each");
 }
 
 #[test]

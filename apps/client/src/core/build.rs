@@ -219,7 +219,7 @@ impl Core {
         let mut route = Route::new(nodes.map(hop));
         route.hops[0].address = hops[0].as_entry(self.link.is_ipv6()).map_or(hops[0].address, |entry| entry.address);
         (route.time_legs, route.expected_rtt) = (policy.never_twice, choice.predicted_rtt() + self.lateness.get());
-        route.stamping = [hops[1].is_steady(), hops[2].is_steady()];
+        (route.stamping, route.steady_endpoint) = ([hops[1].is_steady(), hops[2].is_steady()], endpoint.is_steady());
         (route.tolerant, route.brisk) = (choice.is_tolerant(), self.expects_deaths(turn.now));
 
         let prover = terms

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
-use alibi_onion::client::{Route, Trip};
+use alibi_onion::client::{Crossings, Route, Trip};
 use alibi_onion::{ClientCircuit, LinkId, RELAYS};
-use alibi_proof::{Terms, Timings};
+use alibi_proof::{Reason, Terms, Timings, Verdict};
 use alibi_protocol::{Hello, Up};
 use alibi_records::snapshot::{CircuitKey, Entry};
 use foldhash::HashMap;
@@ -21,6 +21,7 @@ use super::service::Service;
 use super::slack::Slack;
 use super::slowness::Slowness;
 use super::turn::{Action, Turn, time};
+use super::witness::Witness;
 use crate::Outlook;
 use crate::chooser::Choice;
 
@@ -55,6 +56,7 @@ pub struct Circuit {
     /// `None` on a bootstrap circuit.
     pub prover: Option<Box<Prover>>,
     pub health: Health,
+    pub witness: Witness,
     pub built: Stamp,
     /// The context that the endpoint is known to hold for this circuit.
     pub carried: Option<Hash>,
@@ -125,6 +127,16 @@ impl Prover {
         time(timings.rtt_us.saturating_sub(self.least_rtt_us).saturating_sub(NO_QUEUE_US + slack.reach_us() as u32))
     }
 
+    /// Whether times are shorter than the declared positions allow.
+    pub fn is_too_fast(&self, timings: &Timings) -> bool {
+        self.terms.judge(timings, 0) == Verdict::Unproved(Reason::TooFast)
+    }
+
+    /// Whether the endpoint's clock finds that too. If not, hers may have stopped, and her position be right.
+    pub fn is_too_fast_by_both(&self, own: Timings, crossings: &Crossings) -> bool {
+        crossings.way_out(own).is_some_and(|timings| self.is_too_fast(&timings))
+    }
+
     /// Whether the snapshot in use lists its anchors, or `None` if that is yet to be asked.
     pub fn vouched(&self, leases: &Leases) -> Option<bool> {
         if self.vouched.get().0 != leases.edition {
@@ -170,6 +182,7 @@ impl Circuit {
             endpoint: route.hops[RELAYS].key,
             prover,
             health,
+            witness: Witness::default(),
             built: turn.now,
             carried: None,
         })
@@ -193,7 +206,12 @@ impl Circuit {
     }
 
     pub fn has_flights(&self) -> bool {
-        self.prover.as_ref().is_some_and(|prover| !prover.flights.is_empty())
+        self.witness.is_waiting() || self.prover.as_ref().is_some_and(|prover| !prover.flights.is_empty())
+    }
+
+    /// The endpoint's date is no earlier than this, once the circuit has opened.
+    pub fn date(&self, now: Stamp) -> Option<Duration> {
+        self.wire.dates().earliest(now)
     }
 
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.

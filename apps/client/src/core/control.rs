@@ -7,6 +7,7 @@ use crate::chooser::Ending as Left;
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
+use alibi_proof::Timings;
 use alibi_protocol::advice::Answer;
 use alibi_protocol::service::ServiceList;
 use alibi_protocol::{Dismissal, Down, Up};
@@ -58,7 +59,8 @@ impl Core {
                 self.prospects.welcomed(circuit.endpoint, ServiceList(welcome));
                 self.dialer.connected(turn);
                 self.lateness.opened(circuit.rtt());
-                let endpoint = circuit.endpoint;
+                let (endpoint, date) = (circuit.endpoint, circuit.date(turn.now));
+                date.into_iter().for_each(|date| self.see_endpoint_date(endpoint, date, turn));
                 if !self.leaseless.is_empty() && !self.gives_no_lease(endpoint) {
                     self.leases.ask_again();
                 }
@@ -73,17 +75,24 @@ impl Core {
                 circuit.health.heard_endpoint(turn.now);
                 self.replied(index, trip, &reply, turn);
             }
-            WireEvent::Finished { trip, outcome } => self.finished(index, trip, outcome, turn),
+            WireEvent::Finished { trip, outcome, crossings } => self.finished(index, trip, outcome, crossings, turn),
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
-            WireEvent::Probed { outcome, .. } => {
+            WireEvent::Probed { outcome, crossings, .. } => {
+                let is_believed = |own: &Timings| {
+                    circuit
+                        .prover
+                        .as_ref()
+                        .is_none_or(|it| !it.is_too_fast(own) || it.is_too_fast_by_both(*own, &crossings))
+                };
+                let timings = outcome.ok().filter(is_believed).map(|own| circuit.wire.dates().forecast(own));
                 circuit.health.heard_endpoint(turn.now);
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
-                if let (Ok(timings), Some(prover)) = (outcome, &circuit.prover) {
+                if let (Some(timings), Some(prover)) = (timings, &circuit.prover) {
                     let queue = prover.queue(&timings, &circuit.health.slack);
                     self.queued(queue, turn.now);
                 }
-                self.probed(index, outcome.ok(), turn);
+                self.probed(index, timings, turn);
             }
             WireEvent::Pong { hop, rtt } => {
                 // A relay that answers shows that the silence is not her own connection's.
@@ -108,8 +117,6 @@ impl Core {
                 circuit.health.heard_endpoint(turn.now);
                 codec::decode(&bytes).into_iter().for_each(|message| self.hear(index, message, turn));
             }
-            WireEvent::Lead { lead, stop } => self.see_lead(index, lead, stop, turn),
-            WireEvent::Late { sent } => self.outbox.came_late(circuit.id(), sent),
             WireEvent::Closed(ending) => self.closed(index, &ending, turn),
         }
     }
@@ -156,9 +163,7 @@ impl Core {
                 self.session.iter_mut().for_each(|session| session.saved(saved.run()));
                 for (id, mark, verdict) in claims {
                     if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
-                        turn.tell(Event::Counted { tag: mark.tag });
-                        self.counts.overruled(context.relays(), reason, mark.cells, turn.now);
-                        self.heed_counts(turn);
+                        self.overruled(context.relays(), mark, reason, turn);
                     }
                     turn.tell(Event::Saved { tag: mark.map(|mark| mark.tag), id, verdict });
                 }
@@ -301,18 +306,22 @@ impl Core {
         };
         let all_asked = provers().map(|prover| prover.vouched(&self.leases).is_some()).min() == Some(true);
         let unchecked = !self.relays_in_use().all(|relay| self.is_listed(relay))
-            || self.leases.is_behind() && self.has_round_trips();
+            || self.leases.is_behind() && self.has_round_trips()
+            || chosen().any(|circuit| circuit.is_open() && !self.leases.is_dated_on(circuit, turn.now));
         if !due && all_asked && !unchecked && self.progress.drawn().is_empty() {
             return self.leases.suffices();
         }
         let entries = provers().flat_map(|prover| &prover.anchors).chain(self.progress.drawn());
         let landmarks = entries.filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.progress.goal().map(|goal| goal.endpoint);
+        let dated = |circuit: &Circuit| Some((circuit.id(), circuit.date(turn.now)?));
         let needs = Needs {
             anchors: &Vec::from_iter(BTreeSet::from_iter(landmarks.map(|entry| entry.key).chain(endpoint))),
             relays: &Vec::from_iter(self.relays_in_use()),
             unchecked,
             due,
+            dates: &self.circuits.iter().filter(|it| it.prover.is_some()).filter_map(dated).collect::<Vec<_>>(),
+            endpoint: self.circuits[control].endpoint,
             riding,
             via: self.circuits[control].id(),
             timeout: self.circuits[control].wire.timeout() + self.lateness.get(),

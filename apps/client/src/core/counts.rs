@@ -189,6 +189,21 @@ impl Counts {
         self.stop_after.is_some_and(|most| self.unproved >= most)
     }
 
+    /// Whether payload could still leave on a circuit after so many more Unproved round trips.
+    pub fn has_room_for(&mut self, relays: [PublicKey; 3], more: usize) -> bool {
+        if more == 0 || planted(Fault::PayloadAfterCount) {
+            return true;
+        }
+        self.unpack(name(relays));
+        let parts = self.circuits.get(&name(relays)).map_or(0, |count| count.parts);
+        parts + more as u64 * WHOLE <= self.most_parts()
+            && self.stop_after.is_none_or(|most| self.unproved as usize + more < most as usize)
+    }
+
+    fn most_parts(&self) -> u64 {
+        u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE
+    }
+
     /// Why no payload may leave on any circuit.
     pub fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
         if self.is_spent() {
@@ -220,7 +235,7 @@ impl Counts {
         self.check(relays, now);
     }
 
-    /// Counts a round trip that the client took for Proved, and the log did not.
+    /// Counts a round trip that the client took for Proved, and that she has withdrawn or the log has not proved.
     pub fn overruled(&mut self, relays: [PublicKey; 3], reason: Reason, cells: u32, now: Stamp) {
         let count = self.count(relays);
         count.give_back(count.faded.min(CREDIT));
@@ -229,9 +244,8 @@ impl Counts {
     }
 
     fn check(&mut self, relays: [PublicKey; 3], now: Stamp) {
-        let most = u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE;
         let (count, circuit) = (&self.circuits[&name(relays)], name(relays));
-        if count.parts > most && self.stopped.insert(circuit) && !count.rounded_up {
+        if count.parts > self.most_parts() && self.stopped.insert(circuit) && !count.rounded_up {
             self.stops = [Some(now), self.stops[0]];
         }
         if count.unfinished == 0 && self.stopped.contains(&circuit) {

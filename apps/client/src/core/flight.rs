@@ -7,7 +7,7 @@ use alibi_records::receipts::ClaimId;
 use alibi_records::snapshot::CircuitKey;
 
 use super::counts::Counted;
-use super::lease::Freshness;
+use super::lease::Footing;
 use super::payload::PATIENCE;
 use crate::Offer;
 
@@ -43,7 +43,7 @@ pub struct Flight {
 
 pub struct Left {
     pub id: ClaimId,
-    pub under: Freshness,
+    pub under: Footing,
     pub first_payload: Stamp,
     pub last_payload: Stamp,
     pub replied: Option<Stamp>,

@@ -3,18 +3,23 @@
 //! ```text
 //! Lease --signature, nonce, not older--> Grant --number on disk--> current
 //! ```
+//!
+//! A host can stop either end's clocks, so a lease has two ages, and the greater counts. One rests on her clocks alone:
+//! the endpoint's only ever takes from it. The other rests on endpoints' clocks alone, and hers only takes from it.
 
 use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey, Stamp};
-use alibi_onion::LinkId;
+use alibi_onion::{ClientCircuit, LinkId};
 use alibi_proof::LEASE_MS;
 use alibi_protocol::{Lease, LeaseRequest};
 use alibi_records::snapshot::{Entry, SnapshotId, VerifiedHead};
 use rand::Rng;
 
+use super::circuit::Circuit;
 use super::turn::{Action, Turn, short_ms};
+use super::witness::DRIFT_PART;
 use crate::Refusal;
 
 /// Payload leaves only under a lease this young, so that it can end within [`LEASE_MS`].
@@ -31,6 +36,8 @@ const FIRST_READ_WAIT: Duration = Duration::from_millis(100);
 const READ_WAIT: Duration = Duration::from_millis(700);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+/// Once a lease is older by one end's clock than by the other's by this much, another is asked for.
+const DISAGREEMENT: Duration = Duration::from_secs(1);
 const ASKS_REMEMBERED: usize = 4;
 const ANCHORS_REMEMBERED: usize = 16;
 
@@ -49,12 +56,49 @@ impl Freshness {
     }
 }
 
+/// A lease as it stands on one circuit.
+#[derive(Debug, Clone, Copy)]
+pub struct Footing {
+    pub freshness: Freshness,
+    /// That circuit's date as the read began, at the earliest. `None` if nothing shows it.
+    begun: Option<Duration>,
+}
+
+impl Footing {
+    /// At `now` by her clocks, and at this `date` by the circuit's endpoint's.
+    fn age(&self, now: Stamp, date: Duration) -> Duration {
+        let passed = self.begun.map_or(Duration::from_millis(LEASE_MS.into()), |begun| date.saturating_sub(begun));
+        self.freshness.age(now).max(passed + passed / DRIFT_PART)
+    }
+}
+
+/// A read of the directory, from which her clocks can tell the age of the same endpoint's later ones.
+#[derive(Debug, Clone, Copy)]
+struct Read {
+    endpoint: PublicKey,
+    /// By that endpoint's clock.
+    begun_ms: u64,
+    freshness: Freshness,
+}
+
+impl Read {
+    /// At least the age of a later read, however long the endpoint's clock has stood still.
+    fn age_of_later(&self, begun_ms: u64, now: Stamp) -> Option<Duration> {
+        // Each reading was cut to a millisecond.
+        let later = Duration::from_millis(begun_ms.checked_sub(self.begun_ms)?.saturating_sub(1));
+        Some(self.freshness.age(now).saturating_sub(later - later / DRIFT_PART))
+    }
+}
+
 /// A verified answer.
 #[derive(Debug)]
 pub struct Grant {
     pub freshness: Freshness,
     pub open_shards: Vec<u16>,
     head: VerifiedHead,
+    read: Read,
+    /// The earliest that each open circuit's date can have been when it was asked for.
+    dates: Vec<(LinkId, Duration)>,
     /// What the snapshot is known to say of these keys: each entry was checked against its anchors root.
     anchors: Vec<(PublicKey, Option<Entry>)>,
 }
@@ -72,20 +116,28 @@ struct Ask {
     via: LinkId,
     anchors: Vec<PublicKey>,
     proven_under: Option<Hash>,
+    dates: Vec<(LinkId, Duration)>,
+    endpoint: PublicKey,
+    /// `None` if it asked for a new read.
+    after: Option<Read>,
 }
 
 /// What the client needs from the directory at this moment.
 pub struct Needs<'a> {
     pub anchors: &'a [PublicKey],
     pub relays: &'a [PublicKey],
-    /// The lease in hand will not do, since it says nothing of one of those or [`Leases::is_behind`].
+    /// The lease in hand will not do, since it says nothing of one of those, [`Leases::is_behind`], or fails
+    /// [`Leases::is_dated_on`].
     pub unchecked: bool,
     /// From [`Leases::is_due`].
     pub due: bool,
+    /// The earliest that each payload circuit's date can be.
+    pub dates: &'a [(LinkId, Duration)],
     /// A cell is about to leave.
     pub riding: bool,
-    /// The circuit that it would go by.
+    /// The circuit that it would go by, and who would answer.
     pub via: LinkId,
+    pub endpoint: PublicKey,
     pub timeout: Duration,
 }
 
@@ -98,6 +150,8 @@ pub struct Leases {
     /// Waiting for its number to reach the disk.
     next: Option<Grant>,
     asks: Vec<Ask>,
+    /// The latest, while the two ends' clocks agree on its age.
+    read: Option<Read>,
     /// No request leaves before this.
     quiet_until: Stamp,
     /// Answers in a row that left the client in need.
@@ -116,6 +170,7 @@ impl Leases {
             edition: 0,
             next: None,
             asks: Vec::new(),
+            read: None,
             quiet_until: Stamp::default(),
             fruitless: 0,
             doubted: false,
@@ -147,10 +202,38 @@ impl Leases {
             && self.current().is_some_and(|grant| grant.freshness.age(now) < USABLE || planted(Fault::IgnoreLease))
     }
 
+    pub fn footing(&self, endpoint: PublicKey, wire: &ClientCircuit) -> Option<Footing> {
+        let Grant { freshness, read, dates, .. } = self.current()?;
+        // A circuit is vouched for only if it ends at the process that the lease lists, so no restart lies between them.
+        let begun = if read.endpoint == endpoint {
+            Some(wire.dates().at_reading(Duration::from_millis(read.begun_ms)))
+        } else {
+            dates.iter().find(|(id, _)| *id == wire.id()).map(|(_, asked)| asked.saturating_sub(freshness.read_age))
+        };
+        Some(Footing { freshness: *freshness, begun })
+    }
+
+    /// The lease's age by her clocks and by an open circuit's endpoint's too, as far as she has heard.
+    fn ages_on(&self, circuit: &Circuit, now: Stamp) -> Option<[Duration; 2]> {
+        let footing = self.footing(circuit.endpoint, &circuit.wire).filter(|footing| footing.begun.is_some())?;
+        Some([footing.freshness.age(now), footing.age(now, circuit.date(now)?)])
+    }
+
+    pub fn allow_payload_on(&self, circuit: &Circuit, now: Stamp) -> bool {
+        self.ages_on(circuit, now).is_some_and(|[_, age]| age < USABLE || planted(Fault::IgnoreLease))
+    }
+
+    /// Whether an open circuit's endpoint makes the lease out about as young as her clocks do.
+    pub fn is_dated_on(&self, circuit: &Circuit, now: Stamp) -> bool {
+        self.ages_on(circuit, now).is_some_and(|[own, age]| age < own + DISAGREEMENT)
+    }
+
     /// The age of the youngest lease on the snapshot under which a round trip left.
-    pub fn age_ms(&self, sent_under: Freshness, now: Stamp) -> u32 {
-        let renewed = self.current().map(|grant| grant.freshness).filter(|ours| ours.snapshot == sent_under.snapshot);
-        let age = renewed.unwrap_or(sent_under).age(now).min(sent_under.age(now));
+    pub fn age_ms(&self, sent_under: Footing, endpoint: PublicKey, wire: &ClientCircuit, now: Stamp) -> u32 {
+        let is_same = |ours: &Footing| ours.freshness.snapshot == sent_under.freshness.snapshot;
+        let (renewed, date) =
+            (self.footing(endpoint, wire).filter(is_same), wire.dates().latest(now).unwrap_or_default());
+        let age = renewed.unwrap_or(sent_under).age(now, date).min(sent_under.age(now, date));
         age.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
     }
 
@@ -174,15 +257,6 @@ impl Leases {
     /// Asks for a new read of the directory.
     pub fn doubt(&mut self) {
         self.doubted = true;
-    }
-
-    /// Gives up the lease and the requests for another, whose ages are no longer known.
-    pub fn expire(&mut self) {
-        for grant in self.current.iter_mut().chain(&mut self.next) {
-            grant.freshness.read_age += Duration::from_millis(LEASE_MS.into());
-        }
-        self.rerouted();
-        self.asks.clear();
     }
 
     pub fn is_doubted(&self) -> bool {
@@ -243,10 +317,12 @@ impl Leases {
             return None;
         }
         let answer_within = if needs.riding && !urgent { REPLY_WAIT } else { Duration::ZERO };
+        let after = self.read.filter(|read| read.endpoint == needs.endpoint && !self.doubted);
         let request = LeaseRequest {
             nonce: turn.shared.random.random(),
-            // The disk may be old, so only a read begun after this start shows that no newer snapshot was used.
-            fresh: self.current.is_none() && !planted(Fault::OlderSnapshot) || self.doubted,
+            // Only a read begun after she asks has an age that her own clocks can tell. And the disk may be old, so only
+            // one begun after this start shows that no newer snapshot was used.
+            fresh: after.is_none() && !planted(Fault::OlderSnapshot) || self.doubted,
             at_least: if planted(Fault::OlderSnapshot) { 0 } else { self.newest },
             landmarks: needs.anchors.to_vec(),
             proven_under: self.current().filter(|_| all_known).map(|grant| grant.head.anchors_root),
@@ -255,7 +331,8 @@ impl Leases {
         };
         self.asks.truncate(ASKS_REMEMBERED - 1);
         let (anchors, proven_under) = (request.landmarks.clone(), request.proven_under);
-        self.asks.insert(0, Ask { nonce: request.nonce, at: turn.now, via: needs.via, anchors, proven_under });
+        let (nonce, at, dates, &Needs { via, endpoint, .. }) = (request.nonce, turn.now, needs.dates.to_vec(), needs);
+        self.asks.insert(0, Ask { nonce, at, via, anchors, proven_under, dates, endpoint, after });
         self.quiet_until =
             turn.after(answer_within + needs.timeout + if self.asks.len() > 1 { READ_WAIT } else { FIRST_READ_WAIT });
         Some(request)
@@ -291,7 +368,15 @@ impl Leases {
         let forked = self.current().is_some_and(|ours| ours.head.number == number && *ours.head != *head);
         let rewound = (number < self.newest || forked) && !planted(Fault::OlderSnapshot);
         self.fault = rewound.then_some(Refusal::Rewound { used: self.newest, offered: number });
+        self.read = None;
         let Some(grant) = self.check(ask, lease, head).filter(|_| !rewound) else { return false };
+        let is_old = |grant: &Grant| grant.freshness.age(turn.now) >= RENEW_AT[0];
+        if self.current().is_some_and(is_old) && !is_old(&grant) {
+            // Whatever else she needs must not sit out the pause that old leases have earned.
+            (self.fruitless, self.quiet_until) = (1, self.quiet_until.min(turn.after(FIRST_PAUSE)));
+        }
+        let stated = Duration::from_millis(lease.read_age_ms.into());
+        self.read = (grant.freshness.read_age < stated + DISAGREEMENT).then_some(grant.read);
         if number <= self.newest {
             self.adopt(grant);
         } else {
@@ -318,9 +403,11 @@ impl Leases {
                 anchors.truncate(ANCHORS_REMEMBERED);
             }
         }
-        let read_age = Duration::from_millis(lease.read_age_ms.into());
+        let own_age = ask.after.map_or(Some(Duration::ZERO), |read| read.age_of_later(lease.read_begun_ms, ask.at))?;
+        let read_age = own_age.max(Duration::from_millis(lease.read_age_ms.into()));
         let freshness = Freshness { snapshot: head.id(), asked: ask.at, read_age };
-        Some(Grant { freshness, open_shards: lease.open_shards.clone(), head, anchors })
+        let read = Read { endpoint: ask.endpoint, begun_ms: lease.read_begun_ms, freshness };
+        Some(Grant { freshness, open_shards: lease.open_shards.clone(), head, read, dates: ask.dates, anchors })
     }
 
     /// Takes word that this number is on disk.

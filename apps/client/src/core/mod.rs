@@ -35,6 +35,7 @@ mod standby;
 #[cfg(test)]
 mod tests;
 mod turn;
+mod witness;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -325,13 +326,14 @@ impl Core {
     /// Decides all that there is to decide. No packet leaves.
     pub fn advance(&mut self, now: Stamp, shared: &mut DriverState) {
         let turn = &mut Turn::new(now, shared);
-        self.mind_own_date(turn);
         self.look_at_position(turn);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
         self.drain(turn);
         self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.allowance, turn));
         let mut riding = false;
         while self.phase != Phase::Closed {
+            self.hear_witnesses(turn);
+            self.count_withdrawn(turn);
             self.check_circuits(turn);
             self.choose(turn);
             riding |= self.dispatch(turn);

@@ -1,4 +1,4 @@
-//! Claims that the log has not yet saved.
+//! Claims that the log has not yet saved. Each is signed once.
 //!
 //! A run in a cell of its own costs as many packets as a round trip. So a client that sends on without waiting for its
 //! receipts lets claims gather for as long as they are still saved in time, and puts them on a data cell if one leaves
@@ -33,8 +33,6 @@ const WINDOW: usize = 8;
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
-/// A run's cells have left within this.
-const LEAVING: Duration = Duration::from_millis(10);
 
 /// A context, with its hash.
 #[derive(Debug)]
@@ -80,38 +78,14 @@ struct Signed {
     run: Run,
     id: RunId,
     marks: Vec<Mark>,
-    /// When it was signed, if by this program.
-    at: Option<Stamp>,
-    /// The copies that the log may have.
-    copies: u32,
     /// Whether the log has turned it away for a cause of its own.
     is_refused: bool,
-    /// Set if the clocks seem to have been stopped before it was signed, and true if that is certain.
-    stopped: Option<bool>,
 }
 
 impl Signed {
     fn new(context: Arc<Sealed>, run: Run, marks: Vec<Mark>) -> Self {
-        Self { context, id: run.id(), run, marks, copies: 0, is_refused: false, stopped: None, at: None }
+        Self { context, id: run.id(), run, marks, is_refused: false }
     }
-
-    /// Signing it anew could give a round trip two receipts, and only a certain stop is worth that.
-    fn is_doubted(&self) -> bool {
-        self.stopped.is_some_and(|is_certain| is_certain || self.copies == 0)
-    }
-
-    /// Whether it has a claim that the machine's clocks could make Proved.
-    fn rests_on_clocks(&self) -> bool {
-        self.run.claims().iter().any(|claim| may_prove(claim, &self.marks))
-    }
-}
-
-fn may_prove(claim: &Claim, marks: &[Mark]) -> bool {
-    claim.measured.is_ok() && !marks.iter().any(|mark| mark.id.seq == claim.seq && mark.counted)
-}
-
-fn disown(claims: &mut [Claim], marks: &[Mark], reason: Reason) {
-    claims.iter_mut().filter(|claim| may_prove(claim, marks)).for_each(|claim| claim.measured = Err(reason));
 }
 
 struct Flying {
@@ -137,6 +111,8 @@ pub struct Outbox {
     saving: Option<Duration>,
     /// The offers for which claims will still gather.
     gathering: u8,
+    /// The claims whose times were withdrawn, until they are counted.
+    withdrawn: Vec<([PublicKey; 3], Mark)>,
 }
 
 /// What lets claims go early.
@@ -152,8 +128,7 @@ pub struct Chance {
 impl Outbox {
     pub fn new(kept: &Kept) -> Self {
         let runs = kept.iter().filter(|(slot, _)| matches!(slot, Slot::Run(_)));
-        let restore =
-            |(context, run): (Context, Run)| Signed { copies: 1, ..Signed::new(Sealed::new(context), run, Vec::new()) };
+        let restore = |(context, run): (Context, Run)| Signed::new(Sealed::new(context), run, Vec::new());
         let queued: VecDeque<_> = runs.filter_map(|(_, bytes)| codec::decode(bytes).ok()).map(restore).collect();
         Self {
             drafts: Vec::new(),
@@ -164,6 +139,7 @@ impl Outbox {
             flying: Vec::new(),
             saving: None,
             gathering: 0,
+            withdrawn: Vec::new(),
             trouble: NotSaved::Unreachable,
         }
     }
@@ -208,47 +184,31 @@ impl Outbox {
 
     /// Withdraws the times of unsigned claims: the position that they rest on may have been wrong for a while.
     pub fn disown_position(&mut self) {
-        self.drafts.iter_mut().for_each(|draft| disown(&mut draft.claims, &draft.marks, Reason::PositionExpired));
-    }
-
-    /// Withdraws the times of unsaved claims, since the clocks were stopped after this moment, or under an earlier
-    /// program. A run that is under way awaits its answer: if the endpoint took it, it left before the stop.
-    pub fn disown_clocks(&mut self, after: Option<Stamp>, is_certain: bool) {
-        self.drafts.iter_mut().for_each(|draft| disown(&mut draft.claims, &draft.marks, Reason::Suspended));
-        let runs = self.queued.iter_mut().chain(self.flying.iter_mut().map(|flying| &mut flying.signed));
-        runs.filter(|signed| signed.at >= after && signed.rests_on_clocks())
-            .for_each(|signed| signed.stopped = signed.stopped.max(Some(is_certain)));
-    }
-
-    fn sign_doubted_anew(&mut self, identity: &Identity, turn: &mut Turn) {
-        while let Some(index) = self.queued.iter().position(Signed::is_doubted)
-            && let Some(Signed { context, run, id, marks, .. }) = self.queued.remove(index)
-        {
-            let mut claims = run.claims().to_vec();
-            disown(&mut claims, &marks, Reason::Suspended);
-            let run = Run::sign(identity, context.hash, claims);
-            self.queue(context, run, marks, turn);
-            turn.act(Action::Write(Slot::Run(id), None));
+        for Draft { context, claims, marks, .. } in &mut self.drafts {
+            for (claim, mark) in claims.iter_mut().zip(marks).filter(|(_, mark)| !mark.counted) {
+                (claim.measured, mark.counted) = (Err(Reason::PositionExpired), true);
+                self.withdrawn.push((context.relays(), *mark));
+            }
         }
     }
 
-    /// Queues again the runs that the endpoint dropped, for coming late in a cell that left at `sent`.
-    pub fn came_late(&mut self, via: LinkId, sent: Stamp) {
-        let may_be = |flying: &&Flying| flying.via == via && (flying.left..flying.left + LEAVING).contains(&sent);
-        let left = self.flying.iter().filter(may_be).map(|flying| flying.left).max();
-        let dropped = |it: &mut Flying| it.via == via && Some(it.left) == left && it.signed.rests_on_clocks();
-        for Flying { signed, .. } in self.flying.extract_if(.., dropped) {
-            self.queued.push_front(Signed { copies: signed.copies - 1, ..signed });
-        }
+    /// A claim that was withdrawn and is yet to be counted, and its circuit's relays.
+    pub fn next_withdrawn(&mut self) -> Option<([PublicKey; 3], Mark)> {
+        self.withdrawn.pop()
     }
 
-    pub fn offered(&mut self) {
-        self.gathering = if self.claims > 0 { AWAITED } else { self.gathering.saturating_sub(1) };
+    /// Takes word of an offer, and whether an earlier one still awaits its verdict.
+    pub fn offered(&mut self, unjudged: bool) {
+        self.gathering = if unjudged || self.claims > 0 { AWAITED } else { self.gathering.saturating_sub(1) };
+    }
+
+    /// Whether she sends on without waiting for her receipts.
+    pub fn is_gathering(&self) -> bool {
+        self.gathering > 0
     }
 
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
-        self.sign_doubted_anew(identity, turn);
         let gather = match chance {
             Chance { idle: true, closing, .. } if closing || self.gathering == 0 => Duration::ZERO,
             Chance { riding: true, .. } => GATHER * 2 / 3,
@@ -280,7 +240,7 @@ impl Outbox {
     }
 
     fn queue(&mut self, context: Arc<Sealed>, run: Run, marks: Vec<Mark>, turn: &mut Turn) {
-        let signed = Signed { at: Some(turn.now), ..Signed::new(context, run, marks) };
+        let signed = Signed::new(context, run, marks);
         turn.keep(Slot::Run(signed.id), &(&signed.context.context, &signed.run));
         self.queued.push_back(signed);
     }
@@ -312,26 +272,16 @@ impl Outbox {
         while let Some(signed) = self.queued.pop_front_if(|_| {
             self.flying.len() < window && (riding && self.flying.len() == before || allowance.take(turn))
         }) {
-            if signed.is_doubted() {
-                // It has only just been queued again, and the next turn signs it anew.
-                self.queued.push_front(signed);
-                turn.after(Duration::ZERO);
-                break;
-            }
             let Sealed { context, hash } = &*signed.context;
             let claims = Claims {
                 context: (circuit.carried != Some(*hash)).then(|| Box::new(context.clone())),
                 run: signed.run.clone(),
             };
-            if signed.rests_on_clocks() {
-                circuit.wire.send_timely(codec::encode(&Up::Claims(claims)), turn.now).ok();
-            } else {
-                circuit.say(&Up::Claims(claims), turn.now);
-            }
+            circuit.say(&Up::Claims(claims), turn.now);
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + notice_wait(&signed.run);
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
-                signed: Signed { copies: signed.copies + 1, is_refused: false, ..signed },
+                signed: Signed { is_refused: false, ..signed },
                 via: circuit.id(),
                 left: turn.now,
                 until,

@@ -1,15 +1,16 @@
 //! What becomes of a round trip that has left: its reply, its claim, and what it counts for.
 
-use alibi_base::{Stamp, codec};
-use alibi_onion::client::{Flaw, Trip};
+use alibi_base::{PublicKey, Stamp, codec};
+use alibi_onion::client::{Crossings, Flaw, Trip};
 use alibi_proof::{Reason, Timings, Verdict};
 use alibi_protocol::service::{Failure, Reply};
 use alibi_records::receipts::Claim;
 
 use super::Core;
-use super::circuit::Role;
+use super::circuit::{Circuit, Role};
 use super::flight::{Attempt, Flight, Left, cells};
 use super::outbox::Mark;
+use super::slack::slack_us;
 use super::turn::{Action, Turn};
 use crate::{Event, Expiry};
 
@@ -24,14 +25,15 @@ fn reason(flaw: Flaw) -> Reason {
 
 impl Core {
     pub(super) fn payload_sent(&mut self, index: usize, trip: Trip, at: Stamp, turn: &mut Turn) {
-        let prover = self.circuits[index].prover.as_mut().expect("payload leaves only where there is a prover");
+        let circuit = &mut self.circuits[index];
+        let prover = circuit.prover.as_mut().expect("payload leaves only where there is a prover");
         let Some(flight) = prover.flights.get_mut(&trip) else { return };
         if let Some(left) = &mut flight.left {
             return left.last_payload = at;
         }
         let (tag, relays) = (flight.attempt.offer.tag, prover.context.relays());
         let id = self.session.as_mut().expect("a prover has a session").number(&prover.context);
-        let under = self.leases.current().expect("payload was cleared under a lease").freshness;
+        let under = self.leases.footing(circuit.endpoint, &circuit.wire).expect("payload was cleared under a lease");
         flight.left = Some(Left { id, under, first_payload: at, last_payload: at, replied: None, counted: None });
         turn.act(Action::Tell(
             at,
@@ -40,7 +42,7 @@ impl Core {
                 id,
                 relays,
                 instance: prover.context.context.endpoint.key,
-                snapshot: under.snapshot.number,
+                snapshot: under.freshness.snapshot.number,
                 shard: prover.context.context.session.shard,
             },
         ));
@@ -70,43 +72,104 @@ impl Core {
         }
     }
 
-    pub(super) fn finished(&mut self, index: usize, trip: Trip, outcome: Result<Timings, Flaw>, turn: &mut Turn) {
+    /// Takes what her own clock made of a round trip. That can make it Unproved, and never Proved.
+    pub(super) fn finished(
+        &mut self,
+        index: usize,
+        trip: Trip,
+        outcome: Result<Timings, Flaw>,
+        crossings: Box<Crossings>,
+        turn: &mut Turn,
+    ) {
         let circuit = &mut self.circuits[index];
         let Some(prover) = &mut circuit.prover else { return };
-        let Some(Flight { attempt, cells, left }) = prover.flights.remove(&trip) else { return };
-        let Some(Left { id, under, first_payload, last_payload, replied, counted }) = left else {
-            return self.wait_again(attempt);
-        };
-        // This turn began by looking at the position, after the reply had arrived.
-        let measured = match self.watch.expired() {
-            Some(_) => Err(Reason::PositionExpired),
-            None if turn.now.slept_since(first_payload) || self.clocks.may_have_stopped_since(first_payload) => {
-                Err(Reason::Suspended)
-            }
-            None => outcome.map_err(reason),
-        };
-        let (tag, relays, lease_age_ms) = (attempt.offer.tag, circuit.relays, self.leases.age_ms(under, turn.now));
-        let verdict = measured.map_or_else(Verdict::Unproved, |timings| prover.terms.judge(&timings, lease_age_ms));
-        let claim = Claim { seq: id.seq, snapshot: under.snapshot, lease_age_ms, measured };
-        let mark = Mark { id, tag, cells, counted: !verdict.is_proved() };
-        let held = first_payload.at_least_since(attempt.offered);
-        self.outbox.push(&prover.context, claim, mark, replied.unwrap_or(turn.now), held);
-
-        let queue = measured.ok().map(|timings| prover.queue(&timings, &circuit.health.slack));
-        let slack_us = measured.ok().and_then(|timings| prover.timed(timings, &mut circuit.health.slack));
+        let Some(flight) = prover.flights.remove(&trip) else { return };
+        let Some(Left { first_payload, counted, .. }) = flight.left else { return self.wait_again(flight.attempt) };
+        let own = if turn.now.slept_since(first_payload) { Err(Reason::Suspended) } else { outcome.map_err(reason) };
+        let queue = own.ok().map(|timings| prover.queue(&timings, &circuit.health.slack));
+        let too_fast = own.ok().filter(|timings| prover.is_too_fast(timings));
+        let contradicts = too_fast.is_some_and(|timings| prover.is_too_fast_by_both(timings, &crossings));
+        let believed = own.ok().filter(|_| too_fast.is_none());
+        let slack_us = believed.and_then(|timings| prover.timed(timings, &mut circuit.health.slack));
         let is_held = matches!(circuit.role, Role::Active | Role::Standby);
         let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| circuit.health.timed(slack_us, turn));
         if is_held {
             self.own_link.slack = circuit.health.slack;
         }
-        prover.service.cells += cells;
-        if let Verdict::Unproved(reason) = verdict {
-            let counted = counted.unwrap_or_else(|| {
+        if is_held && too_fast.is_some() {
+            circuit.health.doubt(turn);
+        }
+        prover.service.cells += flight.cells;
+
+        let proves = |timings: &Timings| prover.terms.judge(timings, 0).is_proved();
+        match own.ok().filter(proves).map(|own| (own, crossings.way_out(own))) {
+            Some((own, Some(way_out))) if proves(&way_out) => self.await_witness(index, flight, own, crossings, turn),
+            // No later cell could mend the way out.
+            Some((_, way_out)) => self.witnessed(index, flight, way_out.ok_or(Reason::TimedOut), turn),
+            None => {
                 *match outcome {
                     Ok(_) if slack_us.is_some_and(i32::is_negative) && !surprise => &mut prover.service.narrow,
                     Ok(_) | Err(Flaw::TimedOut | Flaw::Closed) => &mut prover.service.unexplained,
                     Err(_) => &mut prover.service.lost,
-                } += 1;
+                } += u32::from(counted.is_none());
+                self.claim(index, flight, own, turn);
+            }
+        }
+        queue.into_iter().for_each(|queue| self.queued(queue, turn.now));
+        if contradicts {
+            self.expire_position(Expiry::Contradicted, turn);
+        }
+        self.mind_slowness(turn);
+    }
+
+    /// Takes what both ends' clocks make of a round trip that her own would prove.
+    pub(super) fn witnessed(
+        &mut self,
+        index: usize,
+        flight: Flight,
+        measured: Result<Timings, Reason>,
+        turn: &mut Turn,
+    ) {
+        let circuit = &mut self.circuits[index];
+        let Some(prover) = &mut circuit.prover else { return };
+        match measured.map(|timings| slack_us(&prover.terms, &timings)) {
+            Ok(Some(0..)) => {}
+            Ok(Some(slack_us)) if !circuit.health.slack.is_surprise(slack_us) => prover.service.narrow += 1,
+            _ => {
+                prover.service.unexplained += 1;
+                if matches!(circuit.role, Role::Active | Role::Standby) {
+                    circuit.health.doubt(turn);
+                }
+            }
+        }
+        self.claim(index, flight, measured, turn);
+    }
+
+    /// Gives a round trip its one claim, and counts it.
+    fn claim(&mut self, index: usize, flight: Flight, measured: Result<Timings, Reason>, turn: &mut Turn) {
+        let Circuit { wire, prover: Some(prover), relays, endpoint, .. } = &mut self.circuits[index] else { return };
+        let Flight { attempt, cells, left: Some(left) } = flight else { return };
+        let Left { id, under, first_payload, last_payload, replied, counted } = left;
+        let (tag, relays) = (attempt.offer.tag, *relays);
+        let lease_age_ms = self.leases.age_ms(under, *endpoint, wire, turn.now);
+        let judge = |measured: Result<Timings, Reason>| {
+            measured.map_or_else(Verdict::Unproved, |timings| prover.terms.judge(&timings, lease_age_ms))
+        };
+        let stopped = turn.now.slept_since(first_payload) || wire.dates().stopped_since(first_payload);
+        // This turn began by looking at the position, after the reply had arrived.
+        let measured = match self.watch.expired() {
+            Some(_) => Err(Reason::PositionExpired),
+            None if stopped && !judge(measured).is_proved() => Err(Reason::Suspended),
+            None => measured,
+        };
+        let verdict = judge(measured);
+        let claim = Claim { seq: id.seq, snapshot: under.freshness.snapshot, lease_age_ms, measured };
+        let mark = Mark { id, tag, cells, counted: !verdict.is_proved() };
+        let held = first_payload.at_least_since(attempt.offered);
+        self.outbox.push(&prover.context, claim, mark, replied.unwrap_or(turn.now), held);
+
+        if let Verdict::Unproved(reason) = verdict {
+            let counted = counted.unwrap_or_else(|| {
                 turn.tell(Event::Counted { tag });
                 self.counts.unproved(relays, reason, cells, turn.now)
             });
@@ -114,7 +177,7 @@ impl Core {
         } else {
             prover.service.proved += 1;
             self.lateness.in_time();
-            self.prospects.proved(circuit.endpoint);
+            self.prospects.proved(*endpoint);
             self.counts.proved(relays, cells, replied.unwrap_or(turn.now));
             self.progress.chooser().into_iter().for_each(|it| it.proved(&prover.choice, prover.service.proved, cells));
         }
@@ -123,15 +186,24 @@ impl Core {
         let again = attempt.again(first_payload, prover.process, turn.now).filter(|_| wanted);
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
         turn.tell(Event::Ended { tag, id, verdict, timings: measured.ok(), last_payload, cells, retry });
-        queue.into_iter().for_each(|queue| self.queued(queue, turn.now));
         again.into_iter().for_each(|attempt| self.wait_again(attempt));
-        if measured.is_ok() && verdict == Verdict::Unproved(Reason::TooFast) {
-            self.expire_position(Expiry::Contradicted, turn);
-        }
         if !verdict.is_proved() {
             self.heed_counts(turn);
         }
-        self.mind_slowness(turn);
+    }
+
+    /// Counts the claims that she has withdrawn, before any more payload leaves.
+    pub(super) fn count_withdrawn(&mut self, turn: &mut Turn) {
+        while let Some((relays, mark)) = self.outbox.next_withdrawn() {
+            self.overruled(relays, mark, Reason::PositionExpired, turn);
+        }
+    }
+
+    /// Counts a round trip that she had taken for Proved.
+    pub(super) fn overruled(&mut self, relays: [PublicKey; 3], mark: Mark, reason: Reason, turn: &mut Turn) {
+        turn.tell(Event::Counted { tag: mark.tag });
+        self.counts.overruled(relays, reason, mark.cells, turn.now);
+        self.heed_counts(turn);
     }
 
     fn wait_again(&mut self, attempt: Attempt) {

@@ -9,6 +9,7 @@ use alibi_protocol::service::{MessageId, Request};
 
 use super::circuit::Role;
 use super::flight::{Attempt, Flight, cells};
+use super::session::Moment;
 use super::turn::{Action, DriverState, Turn};
 use super::{Core, Phase, Status, backlog};
 use crate::{Event, Offer, Refusal};
@@ -42,7 +43,7 @@ impl Core {
                     number: shared.offers,
                     earlier: None,
                 });
-                self.outbox.offered();
+                self.outbox.offered(self.circuits.iter().any(|circuit| circuit.witness.is_waiting()));
                 self.backlog.offered();
                 self.refuse_excess(&mut Turn::new(now, shared));
                 return !is_held;
@@ -112,7 +113,11 @@ impl Core {
         {
             return Err(no_lease());
         }
-        if !self.waiting.is_empty() && !self.session.as_ref().is_some_and(|session| session.is_open(turn.now)) {
+        if !self.leases.allow_payload_on(circuit, turn.now) {
+            return Err(no_lease());
+        }
+        let now = Moment { own: turn.now, date: circuit.date(turn.now).ok_or(Refusal::NoCircuit)? };
+        if !self.waiting.is_empty() && !self.session.as_ref().is_some_and(|session| session.is_open(now)) {
             return Err(Refusal::NotOpened(self.outbox.trouble()));
         }
         self.outbox.full().map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
@@ -122,9 +127,11 @@ impl Core {
     /// probes. A client that is never asked to send leaves nothing in the log.
     fn open_session(&mut self, now: Stamp) {
         if !self.waiting.is_empty()
+            && let Some(index) = self.in_role(Role::Active).or_else(|| self.control())
+            && let Some(date) = self.circuits[index].date(now)
             && let Some(session) = &mut self.session
             && let Some(prover) = self.circuits.iter().filter(|it| it.is_chosen()).find_map(|it| it.prover.as_ref())
-            && let Some(run) = session.open(&self.profile.identity, &prover.context, now)
+            && let Some(run) = session.open(&self.profile.identity, &prover.context, Moment { own: now, date })
         {
             self.outbox.open_session(prover.context.clone(), run);
         }
@@ -172,6 +179,9 @@ impl Core {
 
     /// Hands an attempt to a circuit, or gives it back with the reason.
     fn send(&mut self, index: usize, attempt: Attempt, turn: &mut Turn) -> Option<(Attempt, Refusal)> {
+        if let Some(cause) = self.hold_for_witness(index, turn) {
+            return Some((attempt, cause));
+        }
         let id = attempt.is_message().then(|| {
             let provers = self.circuits.iter().filter_map(|circuit| circuit.prover.as_ref());
             let unfinished =

@@ -1,6 +1,7 @@
 //! A session's opening and numbering.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use alibi_base::{Identity, Stamp};
 use alibi_records::receipts::{ClaimId, OPENING_LASTS, Run, RunId, SessionId};
@@ -15,9 +16,23 @@ pub struct Session {
     last_context: Option<Arc<Sealed>>,
     openings: u32,
     /// The opening that the log has yet to save, and when it was signed.
-    opening: Option<(RunId, Stamp)>,
+    opening: Option<(RunId, Moment)>,
     /// When the latest opening that the log has saved was signed.
-    opened: Option<Stamp>,
+    opened: Option<Moment>,
+}
+
+/// A moment by her clocks, which a host can stop, and by an endpoint's date.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub own: Stamp,
+    pub date: Duration,
+}
+
+impl Moment {
+    /// A date that has gone back leaves the time unknown, and so counts too.
+    fn since(self, earlier: Self) -> Duration {
+        self.own.at_most_since(earlier.own).max(self.date.abs_diff(earlier.date))
+    }
 }
 
 impl Session {
@@ -34,8 +49,8 @@ impl Session {
     }
 
     /// Signs an opening, if one is due. The next is due long before the last runs out, so payload waits only once.
-    pub fn open(&mut self, identity: &Identity, context: &Arc<Sealed>, now: Stamp) -> Option<Run> {
-        if self.opening.is_some() || self.opened.is_some_and(|at| now.at_most_since(at) < OPENING_LASTS / 2) {
+    pub fn open(&mut self, identity: &Identity, context: &Arc<Sealed>, now: Moment) -> Option<Run> {
+        if self.opening.is_some() || self.opened.is_some_and(|at| now.since(at) < OPENING_LASTS / 2) {
             return None;
         }
         let run = Run::open(identity, context.hash, self.openings);
@@ -50,8 +65,8 @@ impl Session {
     }
 
     /// Whether the log knows of the session. Only then may payload leave: its client may never be heard from again.
-    pub fn is_open(&self, now: Stamp) -> bool {
-        self.opened.is_some_and(|at| now.at_most_since(at) < OPENING_LASTS)
+    pub fn is_open(&self, now: Moment) -> bool {
+        self.opened.is_some_and(|at| now.since(at) < OPENING_LASTS)
     }
 
     /// The count to sign, and its context. It is given once, and not at all if no opening was signed.

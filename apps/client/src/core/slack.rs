@@ -84,6 +84,11 @@ impl Slack {
         (self.steps >= TELLING_STEPS).then_some((DEVIATION * self.jitter_us) as u32)
     }
 
+    /// What the circuit usually has to spare, if anything.
+    pub fn mean_us(&self) -> u32 {
+        self.mean_us as u32
+    }
+
     /// Takes word that the limit has moved by this much.
     pub fn shift(&mut self, by_us: i32) {
         self.mean_us += by_us as f32;

@@ -7,7 +7,7 @@ use rand::prelude::*;
 
 use super::{Cause, Ending, Route};
 use crate::channel::{Channel, Secret};
-use crate::create::{self, EndpointOrders, Greeting, ORDERS_BYTES, RelayOrders, STOP};
+use crate::create::{self, EndpointOrders, Greeting, ORDERS_BYTES, RelayOrders, STOP, Welcome};
 use crate::layer::{CREATED, Note};
 use crate::link::Onward;
 use crate::noise::Initiator;
@@ -111,7 +111,7 @@ impl Builder {
     }
 
     /// Reads an answer, finishing each handshake in it. Returns the welcome or the ending, if it holds either.
-    pub fn read(&mut self, cell: &mut Cell, layers: &mut Vec<Channel>) -> Option<Result<Vec<u8>, Ending>> {
+    pub fn read(&mut self, cell: &mut Cell, layers: &mut Vec<Channel>) -> Option<Result<Welcome, Ending>> {
         for depth in 0..RELAYS {
             let layer = self.layer(cell, layers, depth)?;
             match CREATED.unwrap(cell, depth, layer)? {

@@ -6,7 +6,7 @@ use alibi_base::Stamp;
 use alibi_proof::Timings;
 use serde::{Deserialize, Serialize};
 
-use super::{Lead, Stop};
+use super::Crossings;
 
 /// A round trip's or probe's number on its circuit.
 pub type Trip = u32;
@@ -34,15 +34,18 @@ pub enum Event {
         trip: Trip,
         reply: Vec<u8>,
     },
-    /// The last event of every round trip. A flaw here is the first that it had.
+    /// The last event of every round trip. A flaw here is the first that it had. The timings are by her clock alone, and
+    /// prove nothing before [`Dates::bear_out`](super::Dates::bear_out) has raised them.
     Finished {
         trip: Trip,
         outcome: Result<Timings, Flaw>,
+        crossings: Box<Crossings>,
     },
     /// The only event of every probe.
     Probed {
         trip: Trip,
         outcome: Result<Timings, Flaw>,
+        crossings: Box<Crossings>,
     },
     /// A round trip is overdue, and so is the answer to the query about it. The circuit may be dead.
     Unanswered,
@@ -59,16 +62,6 @@ pub enum Event {
     /// The exit says that the endpoint may be dead. That is advice, like a pong.
     Warned,
     Control(Vec<u8>),
-    /// The first word of the endpoint's clock, or word that the client's own were stopped. It comes before
-    /// the events of the cell that brought it.
-    Lead {
-        lead: Lead,
-        stop: Option<Stop>,
-    },
-    /// Timely messages that left at this moment came late, and the endpoint dropped them.
-    Late {
-        sent: Stamp,
-    },
     /// The circuit's last event, after every round trip's. Transmit once more, then drop it.
     Closed(Ending),
 }

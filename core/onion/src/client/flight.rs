@@ -10,6 +10,7 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use alibi_proof::{StageTimes, Timings};
 
+use super::dates::{Crossing, Crossings, Dates, Departure};
 use super::{Event, Flaw, Trip};
 use crate::frame::{Frame, Held};
 use crate::message::{Assembly, Chunk, Chunks, chunk_count};
@@ -38,17 +39,15 @@ pub struct CircuitState {
     pub usual_jitter: Duration,
     /// It follows a longer hold at once.
     pub usual_hold: Option<Duration>,
-    /// The pair that the cell being read has ended, for the date that follows it.
-    pub paired: Option<Paired>,
-}
-
-pub struct Paired {
-    pub sent: Stamp,
-    pub hold_us: u32,
-    pub is_payload: bool,
+    pub dates: Dates,
 }
 
 impl CircuitState {
+    /// The hop whose landmark ends the first stage.
+    pub fn first_stamper(&self) -> Option<usize> {
+        self.stamping.iter().position(|stamps| *stamps)
+    }
+
     pub fn grace(&self) -> Duration {
         self.usual_rtt + GRACE
     }
@@ -89,6 +88,7 @@ pub struct Arrival {
     pub stamps: Stamps,
     /// The entry leg's RTT, if it came with a token.
     pub leg_us: Option<u32>,
+    pub crossing: Crossing,
 }
 
 pub enum Cargo {
@@ -123,8 +123,11 @@ pub struct Flight {
     pub cargo: Cargo,
     unsent: Chunks,
     /// When each request cell first left.
-    sent: Vec<Stamp>,
+    sent: Vec<Departure>,
+    crossings: Crossings,
     reply: Assembly,
+    /// When the reply became whole.
+    replied: Option<Stamp>,
     /// Whether the request's cells after the first have been paired.
     has_holds: bool,
     unacked: u32,
@@ -150,7 +153,9 @@ impl Flight {
             trip,
             unsent: Chunks::all_of(cargo.request()),
             sent: Vec::new(),
+            crossings: Crossings::default(),
             reply: Assembly::default(),
+            replied: None,
             has_holds: chunk_count(cargo.request()) == 1,
             cargo,
             unacked: 0,
@@ -177,6 +182,10 @@ impl Flight {
         !self.unsent.is_empty()
     }
 
+    pub fn untimed_since(&self) -> Option<Stamp> {
+        self.replied.filter(|_| !self.is_probe())
+    }
+
     pub fn has_query(&self) -> bool {
         self.ask == Some(Ask::Query)
     }
@@ -193,8 +202,11 @@ impl Flight {
     pub fn next_cell(&mut self, now: Stamp, gap_us: u16, shared: &mut CircuitState) -> Option<(Frame<'_>, u64)> {
         let (trip, index) = (self.trip, self.unsent.pop_first()?);
         let resend = usize::from(index) < self.sent.len();
+        if self.sent.is_empty() {
+            self.crossings = shared.dates.begin(now);
+        }
         if !resend {
-            self.sent.push(now);
+            self.sent.push(shared.dates.depart(now));
         }
         assert!(!resend || self.flaw.is_some(), "a resend without a flaw");
         self.unacked += 1;
@@ -231,7 +243,10 @@ impl Flight {
                 self.has_holds = true;
             }
             Frame::Trailer { exit_rtt_us: None, .. } => self.spoil(Flaw::NoToken, shared),
-            Frame::Trailer { exit_rtt_us, .. } => self.exit_rtt_us = self.exit_rtt_us.max(exit_rtt_us),
+            Frame::Trailer { exit_rtt_us, .. } => {
+                self.exit_rtt_us = self.exit_rtt_us.max(exit_rtt_us);
+                self.crossings.add_trailer(cell.crossing);
+            }
             Frame::Status { received, replied, .. } if self.awaiting == Awaiting::Status => {
                 self.status(cell.now, received, replied, shared);
             }
@@ -249,8 +264,10 @@ impl Flight {
         (self.unsent, self.ask) = (Chunks::default(), None);
         if let Some(rtt_us) = self.pair(cell, 0, held, shared).filter(|_| chunk.index == 0 && self.flaw.is_none()) {
             shared.learn(rtt_us, (!self.is_probe()).then_some(held.hold_us));
-            shared.paired = Some(Paired { sent: self.sent[0], hold_us: held.hold_us, is_payload: !self.is_probe() });
         }
+        self.crossings.add_reply(cell.crossing);
+        shared.dates.answered(self.sent[0].arrived(cell.crossing, held, shared.first_stamper()), cell.crossing);
+        self.replied = self.reply.is_whole().then_some(now);
         match leg_us {
             Some(leg_us) => self.entry_rtt_us = self.entry_rtt_us.max(leg_us),
             None if shared.time_legs => self.spoil(Flaw::NoToken, shared),
@@ -268,7 +285,8 @@ impl Flight {
 
     /// Times a request cell against an endpoint's cell.
     fn pair(&mut self, cell: Arrival, request_cell: usize, held: Held, shared: &mut CircuitState) -> Option<u32> {
-        let (sent, stampers) = (self.sent[request_cell], (0..STAMPERS).filter(|&hop| shared.stamping[hop]));
+        self.crossings.add_request(self.sent[request_cell].arrived(cell.crossing, held, shared.first_stamper()));
+        let (sent, stampers) = (self.sent[request_cell].at, (0..STAMPERS).filter(|&hop| shared.stamping[hop]));
         let between_us = stampers.map(|hop| cell.stamps[hop].wrapping_sub(held.stamps[hop]));
         let stages = stage_rtt_us(cell.now, sent, between_us, held.hold_us);
         let Some((rtt_us, stages)) = pair_rtt_us(cell.now, sent, held.hold_us).zip(stages) else {
@@ -376,9 +394,11 @@ impl Flight {
     fn finish(&mut self, outcome: Result<Timings, Flaw>, shared: &mut CircuitState) {
         let trip = self.trip;
         if !std::mem::replace(&mut self.finished, true) {
-            let event =
-                if self.is_probe() { Event::Probed { trip, outcome } } else { Event::Finished { trip, outcome } };
-            shared.events.push_back(event);
+            let crossings = shared.dates.end(std::mem::take(&mut self.crossings));
+            shared.events.push_back(match self.cargo {
+                Cargo::Probe => Event::Probed { trip, outcome, crossings },
+                Cargo::Payload { .. } => Event::Finished { trip, outcome, crossings },
+            });
         }
     }
 

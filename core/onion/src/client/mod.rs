@@ -1,9 +1,9 @@
 //! The client's end of one circuit.
 
 mod build;
+mod dates;
 mod event;
 mod flight;
-mod lead;
 mod planted;
 mod route;
 mod transmit;
@@ -15,19 +15,17 @@ use alibi_base::{Stamp, prefetch};
 use rand::prelude::*;
 
 use self::build::Builder;
+pub use self::dates::{Crossings, Dates};
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
-use self::flight::{Arrival, Cargo, CircuitState, Flight, Paired};
-use self::lead::Leads;
-pub use self::lead::{Lead, Stop};
+use self::flight::{Arrival, Cargo, CircuitState, Flight};
 pub use self::route::{Hop, Route};
 use self::transmit::Onion;
-use crate::frame::{Date, Frame, frames};
+use crate::frame::{Frame, frames};
 use crate::layer::{CELL, Note};
 use crate::leg::{Heard, Leg};
 use crate::pace::Pacer;
 use crate::packet::{Cell, Kind, parse_header};
 use crate::stamping::Stamps;
-use crate::timing::steady_us;
 use crate::{Binding, IDLE_TIMEOUT, LinkId, MAX_MESSAGE_BYTES, RELAYS, SendError, WINDOW, control, create};
 
 /// How long a new circuit's first cell waits for something to carry. The endpoint sends nothing before it.
@@ -61,9 +59,6 @@ pub struct ClientCircuit {
     confirm_by: Option<Stamp>,
     last_sent: Stamp,
     prompt: bool,
-    leads: Leads,
-    /// An echo counts microseconds from this, which tells the endpoint nothing of the machine.
-    began: Stamp,
 }
 
 enum State {
@@ -100,7 +95,7 @@ impl ClientCircuit {
             usual_rtt: route.expected_rtt,
             usual_jitter: Duration::ZERO,
             usual_hold: None,
-            paired: None,
+            dates: Dates::new(route),
         };
         Ok(Self {
             state: State::Building(Box::new(builder)),
@@ -117,8 +112,6 @@ impl ClientCircuit {
             confirm_by: None,
             last_sent: now,
             prompt: false,
-            leads: Leads::default(),
-            began: now,
         })
     }
 
@@ -178,6 +171,9 @@ impl ClientCircuit {
 
     /// Starts a round trip of padding, which is timed like payload and never resent or asked after.
     pub fn probe(&mut self, now: Stamp) -> Result<Trip, SendError> {
+        if self.shared.time_legs {
+            self.compare_clocks(now);
+        }
         self.launch(Cargo::Probe, now + self.shared.grace() * PROBE_GRACES)
     }
 
@@ -209,18 +205,22 @@ impl ClientCircuit {
 
     /// Queues a message for the next cells, or for its deadline if none leaves sooner. It may precede `Ready`.
     pub fn send_control(&mut self, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
-        if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, deadline, false) }
+        if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, deadline) }
     }
 
-    /// Queues a message that rests on the client's clocks. If they have stopped, or it is delayed, the endpoint drops
-    /// it and [`Event::Late`] follows.
-    pub fn send_timely(&mut self, message: Vec<u8>, now: Stamp) -> Result<(), SendError> {
-        if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, now, true) }
+    pub fn dates(&self) -> &Dates {
+        &self.shared.dates
     }
 
-    /// Takes word that the clocks were stopped before `now`, so that it does not find that stop again.
-    pub fn forget_lead(&mut self, now: Stamp) {
-        self.leads.forget(now);
+    /// Has a cell leave by then whose arrival the endpoint will date. A request that leaves sooner may serve.
+    pub fn compare_clocks(&mut self, by: Stamp) {
+        let due = &mut self.shared.dates.due;
+        *due = Some(due.map_or(by, |due| due.min(by)));
+    }
+
+    /// Since when the round trips that have their replies have lacked some of their timings.
+    pub fn untimed(&self) -> impl Iterator<Item = Stamp> {
+        self.flights.iter().filter_map(Flight::untimed_since)
     }
 
     /// Stops payload for good, resends included. Control messages and probes still flow, and the replies to
@@ -267,7 +267,8 @@ impl ClientCircuit {
                     (true, false) => flight.deadline(&self.shared).min(self.pacer.ready_at()),
                     (false, _) => flight.deadline(&self.shared),
                 });
-                flights.chain(self.outbound.deadline()).chain(self.confirm_by).chain([self.idle_at()]).min()
+                let others = [self.outbound.deadline(), self.confirm_by, self.shared.dates.due, Some(self.idle_at())];
+                flights.chain(others.into_iter().flatten()).min()
             }
         }
     }
@@ -306,10 +307,11 @@ impl ClientCircuit {
         self.prompt |= builder.is_prompt(now, answer.is_none());
         match answer? {
             Ok(welcome) => {
+                self.shared.dates.welcomed(now, &welcome);
                 // Waiting for tokens crosses each outer leg twice more.
                 self.shared.usual_rtt = builder.rtt(now) * (1 + u32::from(self.shared.time_legs));
                 (self.state, self.confirm_by, self.last_sent) = (State::Open, Some(now + CONFIRM_DELAY), now);
-                self.shared.events.push_back(Event::Ready { welcome });
+                self.shared.events.push_back(Event::Ready { welcome: welcome.words });
             }
             Err(ending) => self.end(ending),
         }
@@ -334,50 +336,30 @@ impl ClientCircuit {
                 note => return self.note(now, depth, note),
             }
         }
-        let (mut date, mut late) = (None, Vec::new());
+        let (mut back, stamper) = (None, self.shared.first_stamper());
         for frame in frames(self.onion.layers[RELAYS].open(&[], CELL.span(cell, RELAYS))?) {
             match frame {
                 Frame::Reply { trip, .. }
                 | Frame::Holds { trip, .. }
                 | Frame::Trailer { trip, .. }
                 | Frame::Status { trip, .. } => {
-                    self.with_flight(trip, |flight, shared| {
-                        flight.receive(Arrival { now, stamps, leg_us }, frame, shared)
-                    });
+                    let cell = Arrival { now, stamps, leg_us, crossing: back? };
+                    self.with_flight(trip, |flight, shared| flight.receive(cell, frame, shared));
                 }
                 Frame::Control(fragment) => self.shared.events.extend(self.inbound.add(fragment).map(Event::Control)),
                 Frame::Close { reason } => {
                     self.end(Ending::Endpoint { reason });
                     break;
                 }
-                Frame::Late { arrived, echo } => late.push((self.echoed(echo, now), arrived)),
-                Frame::Date(left) => date = Some(left),
+                Frame::Date(left) => {
+                    let stamp_us = stamper.map_or(0, |hop| stamps[hop]);
+                    back = Some(self.shared.dates.came(now, left.us(), stamp_us, leg_us.is_some()));
+                }
+                Frame::Then { number, held } => _ = self.shared.dates.told_date(number, back?, held, stamper),
                 _ => {}
             }
         }
-        let paired = self.shared.paired.take();
-        if let Some(left_us) = date.map(Date::us).filter(|_| self.is_open()) {
-            let lead = |sent, reached_us| Lead::new(sent, reached_us, left_us, now, leg_us.unwrap_or(0));
-            let paired = paired
-                .map(|Paired { sent, hold_us, is_payload }| (lead(sent, left_us - i64::from(hold_us)), is_payload));
-            let refused = late.iter().map(|(sent, arrived)| (lead(*sent, arrived.us()), false));
-            for (lead, is_payload) in paired.into_iter().chain(refused) {
-                let news = self.leads.note(lead, is_payload, now);
-                news.into_iter().for_each(|event| self.shared.events.push_front(event));
-            }
-            self.shared.events.extend(late.into_iter().map(|(sent, _)| Event::Late { sent }));
-        }
         Some(())
-    }
-
-    fn echo(&self, now: Stamp) -> u32 {
-        (steady_us(now) - steady_us(self.began)) as u32
-    }
-
-    /// A moment no earlier than the one that this echo was made at, and within two microseconds of it.
-    fn echoed(&self, echo: u32, now: Stamp) -> Stamp {
-        let ago_ns = u64::from(self.echo(now).wrapping_sub(echo).saturating_sub(1)) * 1000;
-        Stamp { raw_ns: now.raw_ns.saturating_sub(ago_ns), boot_ns: now.boot_ns.saturating_sub(ago_ns), ..now }
     }
 
     fn note(&mut self, now: Stamp, hop: usize, note: Note) -> Option<()> {

@@ -33,6 +33,8 @@ pub struct Route {
     pub time_legs: bool,
     /// Whether the middle and the exit are steady landmarks, which then stamp the cells.
     pub stamping: [bool; STAMPERS],
+    /// Whether the endpoint is steady, so that its timing of the exit leg needs no bearing out.
+    pub steady_endpoint: bool,
     /// Whether to tell the relays that longer queues than usual will do.
     pub tolerant: bool,
     /// A guess of the RTT, until it is measured. It sets only how soon a create is repeated.
@@ -48,6 +50,7 @@ impl Route {
             hops,
             time_legs: false,
             stamping: [false; _],
+            steady_endpoint: false,
             tolerant: false,
             expected_rtt: Duration::from_millis(500),
             brisk: false,

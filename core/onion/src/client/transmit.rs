@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::{ClientCircuit, State};
 use crate::channel::Channel;
-use crate::frame::{Date, Draft, Frame};
+use crate::frame::{Draft, Frame};
 use crate::layer::{CELL, Note};
 use crate::link::{Onward, Signal};
 use crate::packet::Cell;
@@ -80,7 +80,9 @@ impl ClientCircuit {
     }
 
     fn send_the_rest(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask(&self.shared)).collect();
+        let mut asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask(&self.shared)).collect();
+        let dates = &mut self.shared.dates;
+        asks.extend(dates.due.filter(|due| *due <= now).map(|_| Frame::When { number: dates.ask(now) }));
         let mut asks = asks.iter().peekable();
         while asks.peek().is_some() || self.confirm_by.is_some_and(|by| by <= now) || self.outbound.claim_cell(now) {
             let mut draft = self.draft();
@@ -103,11 +105,7 @@ impl ClientCircuit {
         tag: u64,
         out: &mut impl FnMut(Outgoing<'_>),
     ) {
-        let messages = self.outbound.fill(draft);
-        if messages != 0 {
-            let by = Date::from_us(self.leads.deadline_us(now));
-            draft.end_with(&Frame::Deadline { by, messages, echo: self.echo(now) });
-        }
+        self.outbound.fill(draft);
         (self.confirm_by, self.last_sent) = (None, now);
         self.onion.send(&mut draft.cell, RELAYS, signal, tag, out);
     }

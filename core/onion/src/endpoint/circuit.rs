@@ -6,7 +6,7 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use rand::rngs::StdRng;
 
-use super::job::Job;
+use super::job::{Job, held};
 use super::notices::Notices;
 use super::{Event, Handle};
 use crate::channel::Channel;
@@ -33,7 +33,7 @@ pub struct Mode {
 }
 
 impl Mode {
-    fn date(&self, now: Stamp) -> Date {
+    pub fn date(&self, now: Stamp) -> Date {
         Date::from_us((steady_us(now) + self.date_lead_us) as u64)
     }
 }
@@ -59,6 +59,8 @@ pub struct Circuit {
     jobs: BTreeMap<Trip, Job>,
     job_bytes: usize,
     notices: Notices,
+    /// The latest question of when a cell arrived, until its answer leaves.
+    question: Option<(u32, (Stamp, Stamps))>,
     leg: Leg,
     pacer: Pacer,
     pub outbound: control::Outbound,
@@ -78,6 +80,7 @@ impl Circuit {
             jobs: BTreeMap::new(),
             job_bytes: 0,
             notices: Notices::default(),
+            question: None,
             leg: Leg::default(),
             pacer: Pacer::for_cells(),
             outbound: control::Outbound::new(),
@@ -123,23 +126,9 @@ impl Circuit {
                 // A cell that lacks a stamp is as good as lost.
                 let stamps = stamping::check(&self.mode.seals, cell)?;
                 (self.heard, self.greeting) = (arrival.now, None);
-                let (mut whole, arrived) = (Vec::new(), self.mode.date(arrival.now));
                 for frame in frames(CELL.plaintext(cell, RELAYS)) {
-                    match frame {
-                        Frame::Control(fragment) if arrival.has_room => {
-                            let bit = fragment.bit();
-                            whole.extend(self.inbound.add(fragment).map(|message| (bit, message)));
-                        }
-                        Frame::Deadline { by, messages, echo } if arrived.us() > by.us() => {
-                            if whole.extract_if(.., |(bit, _)| messages & *bit != 0).count() > 0 {
-                                self.notices.push(Frame::Late { arrived, echo });
-                            }
-                        }
-                        frame => _ = self.frame(frame, stamps, leg_us, arrival),
-                    }
+                    self.frame(frame, stamps, leg_us, arrival);
                 }
-                let circuit = arrival.handle;
-                arrival.events.extend(whole.into_iter().map(|(_, message)| Event::Control { circuit, message }));
             }
             Heard::Ack { trip, leg_us } => {
                 let job = self.jobs.get_mut(&trip)?;
@@ -178,6 +167,10 @@ impl Circuit {
                 self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
             }
             Frame::Resend { trip, wanted } => self.jobs.get_mut(&trip)?.resend(wanted),
+            Frame::When { number } => self.question = Some((number, (now, stamps))),
+            Frame::Control(fragment) if arrival.has_room => {
+                arrival.events.push_back(Event::Control { circuit, message: self.inbound.add(fragment)? });
+            }
             _ => {}
         }
         Some(())
@@ -226,10 +219,13 @@ impl Circuit {
         if self.greeting.is_some() {
             return;
         }
-        let date = Frame::Date(self.mode.date(now));
+        let date = self.mode.date(now);
+        let mut answer = self.question.take().map(|(number, arrived)| Frame::Then { number, held: held(now, arrived) });
+        // On a reply it would wait for a token, and so say less of the clocks.
+        answer.take_if(|_| !self.mode.time_legs).into_iter().for_each(|answer| self.notices.push(answer));
         for (&trip, job) in &mut self.jobs {
             while job.has_unsent() && (job.is_probe || self.pacer.take(now)) {
-                let (mut draft, holds) = (dated_draft(), job.holds(now, trip));
+                let (mut draft, holds) = (dated_draft(date), job.holds(now, trip));
                 let Some((frame, tag)) = job.next_cell(now, trip) else { break };
                 draft.push(&frame);
                 if let Some(holds) = holds.filter(|holds| !draft.try_push(holds)) {
@@ -237,24 +233,23 @@ impl Circuit {
                 }
                 self.notices.fill(&mut draft);
                 self.outbound.fill(&mut draft);
-                draft.end_with(&date);
                 let signal = if self.mode.time_legs { self.leg.time(now, rng, trip) } else { Signal::Plain };
                 send(&mut self.layer, &mut self.link, &mut draft, signal, tag, out);
             }
         }
+        answer.into_iter().for_each(|answer| self.notices.push(answer));
         while !self.notices.is_empty() || self.outbound.claim_cell(now) {
-            let mut draft = dated_draft();
+            let mut draft = dated_draft(date);
             self.notices.fill(&mut draft);
             self.outbound.fill(&mut draft);
-            draft.end_with(&date);
             send(&mut self.layer, &mut self.link, &mut draft, Signal::Plain, 0, out);
         }
     }
 }
 
-fn dated_draft() -> Draft {
+fn dated_draft(date: Date) -> Draft {
     let mut draft = Draft::new();
-    draft.keep(Date::FRAME_BYTES);
+    draft.push(&Frame::Date(date));
     draft
 }
 

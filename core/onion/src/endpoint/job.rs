@@ -105,6 +105,6 @@ impl Job {
     }
 }
 
-fn held(now: Stamp, (arrived, stamps): (Stamp, Stamps)) -> Held {
+pub fn held(now: Stamp, (arrived, stamps): (Stamp, Stamps)) -> Held {
     Held { hold_us: hold_us(now, arrived), stamps }
 }

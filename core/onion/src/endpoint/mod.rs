@@ -1,6 +1,5 @@
 //! Every circuit that ends on one socket.
 
-mod calendar;
 mod circuit;
 mod job;
 mod notices;
@@ -13,13 +12,13 @@ use alibi_base::Stamp;
 use foldhash::HashMap;
 use rand::CryptoRng;
 
-use self::calendar::Calendar;
 use self::circuit::{Arrival, Circuit, Mode};
 use crate::client::{Cause, Trip};
-use crate::create::{Create, EndpointOrders, Gate};
+use crate::create::{Create, EndpointOrders, Gate, Welcome};
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::stamping::Seal;
 use crate::survey::{self, Load};
+use crate::timing::steady_us;
 use crate::watch::LastLink;
 use crate::{
     Binding, Incoming, LinkId, MAX_GREETING_BYTES, MAX_MESSAGE_BYTES, NodeKeys, Outgoing, Purpose, RELAYS, SendError,
@@ -100,7 +99,8 @@ pub struct Endpoint<T> {
     events: VecDeque<Event<T>>,
     in_place: bool,
     rise_us: u32,
-    calendar: Calendar,
+    /// The wall clock less the steady clock.
+    date_lead_us: i64,
 }
 
 struct Entry<T> {
@@ -135,7 +135,7 @@ impl<T> Endpoint<T> {
             events: VecDeque::new(),
             in_place: true,
             rise_us: 0,
-            calendar: Calendar::default(),
+            date_lead_us: 0,
         }
     }
 
@@ -145,9 +145,9 @@ impl<T> Endpoint<T> {
         (self.in_place, self.rise_us) = (in_place, rise_us);
     }
 
-    /// Takes the wall clock. Call it as the endpoint starts, and often after that.
+    /// Takes the wall clock, from which each new circuit's dates start. Call it as the endpoint starts, and often after that.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
-        self.calendar.see(date, now);
+        self.date_lead_us = date.as_micros() as i64 - steady_us(now);
     }
 
     /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge, or a cell that
@@ -209,7 +209,8 @@ impl<T> Endpoint<T> {
         };
         let link = self.gate.link(create, &orders.link_secret);
         let seals = orders.stamp_keys.map(|key| key.as_ref().map(Seal::new));
-        let mode = Mode { carries_payload, time_legs: orders.time_legs, seals, date_lead_us: self.calendar.lead_us };
+        let mode = Mode { carries_payload, time_legs: orders.time_legs, seals, date_lead_us: self.date_lead_us };
+        let greeting = greeting.map(|words| Welcome { words, date: mode.date(now), date_lead_us: mode.date_lead_us });
         let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting);
         circuit.greet(create.check, &mut self.loose.sink());
 
@@ -235,7 +236,7 @@ impl<T> Endpoint<T> {
     /// Queues a message for the circuit's next cells, or for its deadline if none leaves sooner.
     pub fn send_control(&mut self, circuit: Handle, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
         self.has_room().then_some(()).ok_or(SendError::Full)?;
-        self.change(circuit, |circuit, _| circuit.outbound.push(message, deadline, false))
+        self.change(circuit, |circuit, _| circuit.outbound.push(message, deadline))
     }
 
     /// Tells the client the reason, and gives `Closed`.

@@ -182,7 +182,9 @@ impl Network {
 
     pub fn outcome(&self, wanted: Trip) -> Result<Timings, Flaw> {
         let mut outcomes = self.events.iter().filter_map(|event| match event {
-            Event::Finished { trip, outcome } | Event::Probed { trip, outcome } if *trip == wanted => Some(*outcome),
+            Event::Finished { trip, outcome, .. } | Event::Probed { trip, outcome, .. } if *trip == wanted => {
+                Some(*outcome)
+            }
             _ => None,
         });
         let outcome = outcomes.next().expect("the round trip finished");

@@ -110,6 +110,7 @@ impl Bureau {
             nonce: request.nonce,
             head,
             read_age_ms: self.cut_off_since.map_or(0, |since| now.at_least_since(since).as_millis() as u32),
+            read_begun_ms: self.cut_off_since.unwrap_or(now).raw_ns / 1_000_000,
             open_shards: vec![0],
             anchors: (request.proven_under != Some(anchors.root())).then_some(paths),
             unlisted: request

@@ -1,4 +1,4 @@
-//! A host that stops all of a virtual machine's clocks.
+//! A host that stops all of a virtual machine's clocks, at either end.
 
 use std::time::Duration;
 
@@ -6,122 +6,193 @@ use alibi_base::{Stamp, codec};
 use alibi_proof::{Reason, Verdict};
 
 use super::growth::travelling;
-use super::sim::Sim;
-use super::{RTT, ask_twice, working, working_with};
+use super::history::Trip;
+use super::sim::{CLIENT, Detour, ENDPOINT, LINK, Sim};
+use super::{RELAYS, RTT, ask_twice, working, working_with};
 use crate::store::Slot;
-use crate::{Expiry, Position, Refusal};
+use crate::{Event, Expiry, Position, Refusal};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const SUSPENDED: Option<Verdict> = Some(Verdict::Unproved(Reason::Suspended));
+/// Long enough to reach China, and for a leg to reach the other end's country.
+const FAR: Duration = Duration::from_millis(70);
+const STOPS: [fn(&mut Sim, Duration); 2] = [Sim::stop_clocks, Sim::stop_endpoints_clocks];
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+/// Delays what a node sends, or else what it is sent. A `lasting` detour is a change of route, and takes every packet.
+fn detour(node: usize, outward: bool, lasting: bool, by: Duration) -> Detour {
+    Box::new(move |from, to, is_payload| {
+        Some(by * u32::from((lasting || is_payload) && node == if outward { from } else { to }))
+    })
+}
+
+fn straighten(sim: &mut Sim) {
+    sim.detour = detour(CLIENT, true, false, Duration::ZERO);
+}
+
+fn is_unproved(trip: &Trip) -> bool {
+    trip.verdict().is_some_and(|verdict| !verdict.is_proved())
+}
+
+/// Offers a round trip, and returns its tag as it leaves.
+fn leave(sim: &mut Sim) -> u64 {
+    let tag = sim.offer();
+    sim.run(Duration::ZERO);
+    while !sim.payload_cells.iter().any(|&(_, sent)| sent == tag) {
+        sim.run(ms(1));
+    }
+    tag
+}
+
+/// Each detour's time passes while one end's clocks stand still, from each moment of the flight in turn.
+#[test]
+fn no_stop_of_either_end_hides_a_detour_at_any_moment_whichever_way_it_goes_and_however_long_it_lasts() {
+    let ways = [(false, CLIENT), (true, CLIENT), (true, ENDPOINT)];
+    for (seed, (never_twice, node)) in (50..).zip(ways) {
+        for (outward, lasting) in [(true, false), (false, false), (true, true), (false, true)] {
+            for (stop, links) in STOPS.into_iter().flat_map(|stop| (0..14).map(move |links| (stop, links))) {
+                let mut sim = working_with(seed, |profile| ask_twice(profile, never_twice));
+                if never_twice {
+                    // Under never-twice alone, only the legs are judged.
+                    sim.profile.policy.never.clear();
+                    sim.restart();
+                    assert!(sim.try_one().is_proved());
+                }
+                let caught = leave(&mut sim);
+                sim.detour = detour(node, outward, lasting, FAR);
+                // The request's first link is already behind it.
+                let caught = if node == CLIENT && outward { leave(&mut sim) } else { caught };
+                sim.run(LINK * links + LINK / 2);
+                stop(&mut sim, FAR);
+                sim.run_s(8);
+                let trip = &sim.history()[&caught];
+                assert!(is_unproved(trip), "{:?}", (never_twice, node, outward, lasting, links));
+            }
+        }
+    }
+}
 
 #[test]
-fn a_stop_at_any_moment_of_a_flight_is_unproved_however_long_and_whatever_detour_it_hides() {
-    for (seed, stop_ms) in (50..).zip([25, 100, 1_000, 20_000, 170_000, 200_000, 8 * 3_600_000]) {
-        for (eighths, back, never_twice) in [(1, false, false), (4, true, false), (7, false, true), (7, true, false)] {
+fn a_stop_that_outlasts_the_limit_is_unproved_however_long_and_she_proves_again() {
+    for (seed, stop_ms) in (50..).zip([100, 1_000, 20_000, 170_000, 200_000, 8 * 3_600_000]) {
+        for (eighths, never_twice) in [(1, false), (4, false), (7, true), (7, false)] {
             let mut sim = working_with(seed, |profile| ask_twice(profile, never_twice));
-            let stop = Duration::from_millis(stop_ms);
-            // The entry's own acknowledgement would give away a detour on a timed leg.
-            let detour = if never_twice { Duration::ZERO } else { stop.min(Duration::from_millis(100)) };
-            *if back { &mut sim.diversion_back } else { &mut sim.diversion } = detour;
-            let caught = sim.offer();
+            let caught = leave(&mut sim);
             sim.run(RTT * eighths / 8);
-            sim.stop_clocks(stop);
-            sim.run(RTT);
-            (sim.diversion, sim.diversion_back) = Default::default();
+            sim.stop_clocks(ms(stop_ms));
             sim.run_s(10);
-            let verdict = sim.history()[&caught].verdict();
-            let seen_by_a_relay = never_twice && verdict == Some(Verdict::Unproved(Reason::LegTooSlow));
-            assert!(verdict == SUSPENDED || seen_by_a_relay, "{verdict:?} for {stop_ms} ms at {eighths}/8");
-            // A reply that waited for the client shows only the start of the stop, and the next one finds the rest.
+            assert!(is_unproved(&sim.history()[&caught]), "{stop_ms} ms at {eighths}/8");
             assert!(sim.try_one().is_proved() || sim.try_one().is_proved());
         }
     }
 }
 
 #[test]
-fn a_lone_message_is_checked_as_well() {
-    let mut sim = Sim::new(59, |_| {});
-    let caught = sim.offer();
-    sim.core.close();
-    while sim.payload_cells.is_empty() {
-        sim.run(Duration::from_millis(1));
+fn a_stop_that_is_too_short_to_hide_a_detour_counts_in_full_in_the_signed_time() {
+    for (stop_ms, lone) in [(4, true), (4, false), (10, true), (10, false)] {
+        let mut sim = if lone { Sim::new(59, |_| {}) } else { working(59) };
+        sim.diversion_back = ms(stop_ms);
+        let caught = leave(&mut sim);
+        if lone {
+            sim.core.close();
+        }
+        sim.run(RTT / 2);
+        sim.stop_clocks(ms(stop_ms));
+        sim.run_s(4);
+        let (claim, verdict) = sim.bureau.receipts[&sim.history()[&caught].sent.unwrap().id];
+        assert!(verdict.is_proved() && claim.measured.unwrap().rtt_us > (RTT + ms(stop_ms)).as_micros() as u32);
     }
-    sim.run(RTT / 2);
-    sim.stop_clocks(Duration::from_millis(10));
-    sim.run_s(2);
-    assert_eq!(sim.history()[&caught].verdict(), SUSPENDED);
 }
 
 #[test]
-fn a_stop_in_a_stream_of_round_trips_costs_only_those_that_are_unsaved() {
-    let mut sim = working(60);
+fn a_stop_that_was_seen_does_not_hide_the_next() {
+    for stop_ms in [65, 75, 200] {
+        let mut sim = working_with(61, |profile| profile.max_unproved = Some(100));
+        sim.stop_clocks(ms(200));
+        leave(&mut sim);
+        sim.run(RTT + LINK);
+        sim.diversion = FAR;
+        let caught = leave(&mut sim);
+        sim.run(LINK);
+        sim.stop_clocks(ms(stop_ms));
+        sim.run_s(8);
+        assert!(is_unproved(&sim.history()[&caught]), "{stop_ms}");
+    }
+}
+
+#[test]
+fn a_stop_in_a_stream_of_round_trips_costs_only_those_around_it() {
+    let mut sim = working_with(60, |profile| profile.max_unproved = Some(100));
     sim.load(10, 20.0);
-    let caught = sim.offer();
+    let caught = leave(&mut sim);
     sim.run(RTT / 2);
-    sim.stop_clocks(Duration::from_millis(8));
+    let at = sim.own_now();
+    sim.stop_clocks(ms(500));
     sim.load(10, 20.0);
     sim.run_s(3);
     let trips = sim.history();
     assert_eq!(trips[&caught].verdict(), SUSPENDED);
-    // Claims gather for under two seconds, and a stop this short takes three more pairs in turn to show.
-    let at = trips[&caught].sent.unwrap().at;
-    let is_near = |sent: Stamp| sent < at + 10 * RTT && at < sent + Duration::from_secs(2);
+    let is_near = |sent: Stamp| sent < at + 2 * RTT && at < sent + ms(300);
     assert!(trips.values().all(|trip| trip.is_proved() || trip.sent.is_some_and(|sent| is_near(sent.at))));
 }
 
+/// Whatever her own date does, and whichever command sends the claim, on whichever boot.
 #[test]
-fn a_leap_of_her_own_date_withdraws_a_claim_that_no_endpoint_will_see_before_she_stops() {
-    let mut sim = working(61);
-    sim.core.see_date(100 * HOUR, sim.own_now());
-    let caught = sim.offer();
-    sim.run(RTT - RTT / 16);
-    sim.dead.extend(0..=super::RELAYS);
-    sim.stop_clocks(HOUR);
-    sim.run_s(1);
-    sim.core.see_date(101 * HOUR, sim.own_now());
-    sim.run_s(1);
-    let id = sim.history()[&caught].sent.unwrap().id;
-    sim.dead.clear();
-    sim.restart();
-    sim.run_s(10);
-    assert_eq!(Some(sim.bureau.receipts[&id].1), SUSPENDED);
-}
-
-#[test]
-fn a_claim_left_unsaved_is_checked_by_the_next_command_on_the_same_boot() {
-    for (stop, boot, proved) in [(HOUR, "", false), (Duration::ZERO, "", true), (HOUR, "another", true)] {
+fn a_round_trip_that_no_endpoint_bears_out_is_unproved() {
+    for (date_set_right, boot) in [(false, ""), (true, ""), (false, "another")] {
         let mut sim = working(67);
-        let caught = sim.offer();
+        sim.core.see_date(100 * HOUR, sim.own_now());
+        let caught = leave(&mut sim);
         sim.run(RTT - RTT / 16);
-        sim.dead.extend(0..=super::RELAYS);
-        sim.stop_clocks(stop);
-        sim.run_s(5);
-        let id = sim.history()[&caught].sent.unwrap().id;
+        sim.dead.extend(0..=RELAYS);
+        sim.stop_clocks(HOUR);
+        sim.run_s(1);
+        sim.core.see_date(100 * HOUR + ms(1_000), sim.own_now());
+        sim.core.see_date(100 * HOUR + ms(1_000) + HOUR * u32::from(date_set_right), sim.own_now());
+        sim.core.abandon();
+        sim.run_s(1);
+        let trip = sim.history()[&caught].clone();
         sim.dead.clear();
         sim.shared.boot = boot.into();
         sim.restart();
         sim.run_s(10);
-        assert_eq!(sim.bureau.receipts[&id].1.reason(), (!proved).then_some(Reason::Suspended));
+        assert!(trip.replied.is_some() && !sim.bureau.receipts[&trip.sent.unwrap().id].1.is_proved());
     }
 }
 
 /// The mock log panics if one round trip gets two different claims.
 #[test]
-fn a_claim_that_reached_the_endpoint_before_the_stop_is_not_signed_again() {
-    for stop_ms in [20, 100, 5_000] {
+fn a_verdict_is_signed_once_whatever_her_clocks_do_after_it() {
+    for stop_ms in [0, 20, 100, 5_000] {
         let mut sim = working(68);
-        let early = sim.offer();
-        sim.run(RTT + RTT / 8);
-        let caught = sim.offer();
-        sim.run(RTT / 8);
+        let (early, receipts) = (leave(&mut sim), sim.bureau.receipts.len());
+        while sim.bureau.receipts.len() == receipts {
+            sim.run(ms(1));
+        }
+        sim.detour = Box::new(|_, to, _| (to != CLIENT).then_some(Duration::ZERO));
+        sim.stop_clocks(ms(stop_ms));
         sim.core.see_date(HOUR, sim.own_now());
         sim.core.see_date(2 * HOUR, sim.own_now());
-        sim.run(Duration::ZERO);
-        sim.stop_clocks(Duration::from_millis(stop_ms));
-        sim.run_s(5);
-        let trips = sim.history();
-        assert!(trips[&early].is_proved() && trips[&caught].verdict() == SUSPENDED);
+        sim.run(ms(200));
+        straighten(&mut sim);
+        sim.run_s(10);
+        assert!(sim.history()[&early].is_proved() && sim.try_one().is_proved());
     }
+}
+
+#[test]
+fn neither_a_leap_of_her_date_nor_delay_that_changes_sides_costs_a_proof() {
+    let mut sim = working(69);
+    for round in 0..6 {
+        sim.detour = detour(CLIENT, round % 2 == 0, true, ms(10));
+        sim.load(3, 10.0);
+        sim.core.see_date(HOUR * round, sim.own_now());
+    }
+    sim.run_s(5);
+    assert!(sim.history().values().all(Trip::is_proved));
 }
 
 #[test]
@@ -140,6 +211,90 @@ fn jitter_queues_and_changes_of_route_are_never_taken_for_a_stop() {
         assert!(trips.values().filter(|trip| trip.is_proved()).count() > 150);
         assert!(trips.values().all(|trip| trip.verdict() != SUSPENDED && trip.sent.is_some() == trip.saved.is_some()));
     }
+}
+
+#[test]
+fn a_stop_of_the_endpoint_does_not_prolong_a_lease() {
+    for (idle_s, stop_s) in [(1, 14), (1, 3), (5, 9)] {
+        let mut sim = working(70);
+        sim.load(1, 2.0);
+        let cut = sim.now;
+        sim.bureau.cut_off_since = Some(cut);
+        sim.run_s(idle_s);
+        sim.stop_endpoints_clocks(Duration::from_secs(stop_s));
+        sim.load(45, 2.0);
+        sim.run_s(15);
+        let last =
+            sim.history().values().filter(|trip| trip.is_proved()).filter_map(|trip| trip.replied).max().unwrap();
+        assert!((20..30).contains(&last.at_most_since(cut).as_secs()), "{:?}", last.at_most_since(cut));
+    }
+}
+
+#[test]
+fn a_stop_at_any_moment_before_her_first_message_does_not_prolong_her_lease() {
+    for links in 0..40 {
+        let mut sim = Sim::new(71, |_| {});
+        let tag = sim.offer();
+        sim.run(LINK * links);
+        sim.bureau.snapshot += 1;
+        sim.stop_clocks(Duration::from_secs(45));
+        sim.run_s(14);
+        let trip = &sim.history()[&tag];
+        let is_over = trip.replied.is_some_and(|at| at <= Stamp::default() + Duration::from_secs(1000) + LINK * links);
+        assert!(is_over || !trip.is_proved() || trip.sent.unwrap().snapshot == 11, "{links}");
+        assert!(sim.try_one().is_proved());
+    }
+}
+
+#[test]
+fn a_session_opens_again_before_payload_leaves_after_a_stop_of_days() {
+    for date_set_right in [false, true] {
+        let mut sim = working(72);
+        sim.core.see_date(HOUR, sim.own_now());
+        sim.stop_clocks(72 * HOUR);
+        sim.bureau.log_down = true;
+        if date_set_right {
+            sim.core.see_date(73 * HOUR, sim.own_now());
+        } else {
+            // Her lease's renewal shows that the circuit is gone.
+            sim.run_s(30);
+        }
+        assert!(matches!(sim.try_one().refused, Some(Refusal::NotOpened(_))));
+        sim.bureau.log_down = false;
+        assert!(sim.try_one().is_proved() && sim.bureau.openings.values().eq([&1]));
+    }
+}
+
+#[test]
+fn claims_that_she_withdraws_are_counted_at_once() {
+    let mut sim = working_with(73, |profile| (profile.max_unproved, profile.stop_after) = (Some(0), Some(1)));
+    sim.bureau.log_down = true;
+    sim.load(1, 10.0);
+    sim.run(ms(400));
+    let (told, cells) = (sim.events.len(), sim.payload_cells.len());
+    let moved = Position { disc: alibi_proof::Disc::coarse(super::place("52.40,13.06")).into(), ..super::berlin(1) };
+    sim.core.confirm_position(moved, sim.own_now(), &mut sim.shared);
+    sim.load(5, 10.0);
+    assert!(sim.events[told..].iter().any(|(_, event)| matches!(event, Event::Counted { .. })));
+    assert_eq!(sim.payload_cells.len(), cells);
+}
+
+#[test]
+fn payload_waits_while_a_withheld_ack_may_yet_pass_the_count() {
+    let mut sim = working_with(74, |profile| {
+        ask_twice(profile, true);
+        (profile.max_unproved, profile.stop_after) = (Some(0), Some(1));
+    });
+    let (mut is_owed, cells) = (false, sim.payload_cells.len());
+    sim.detour = Box::new(move |from, to, is_payload| {
+        is_owed |= from == CLIENT && is_payload;
+        (to != CLIENT || is_payload || !std::mem::take(&mut is_owed)).then_some(Duration::ZERO)
+    });
+    for _ in 0..20 {
+        sim.offer();
+        sim.run(ms(60));
+    }
+    assert!(sim.payload_cells.len() <= cells + 3, "an ack is overdue one time-out after the reply");
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
         let (sent, (saved, verdict)) = (trip.sent.unwrap(), trip.saved.unwrap());
         assert_eq!(verdict.reason(), None);
         assert!(sent.at.at_most_since(start) <= 8 * RTT, "{:?}", sent.at.at_most_since(start));
-        assert!(saved.at_most_since(sent.at) <= 3 * RTT + Duration::from_millis(20));
+        assert!(saved.at_most_since(sent.at) <= 4 * RTT + Duration::from_millis(20));
         assert_eq!(sim.bureau.counts[&sent.id.session], 1);
         assert_eq!(sim.events.last().unwrap().1, Event::Closed);
     }
@@ -64,8 +64,8 @@ fn a_lone_message_is_saved_and_its_session_closed_in_the_fewest_exchanges() {
 
 #[test]
 fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
-    let once = [(false, 0.1, 24.0, 1.0), (false, 1.0, 11.5, 2.0), (false, 20.0, 8.5, 20.0)];
-    let twice = [(true, 0.1, 35.0, 1.0), (true, 1.0, 21.5, 2.0), (true, 20.0, 18.5, 20.0)];
+    let once = [(false, 0.1, 27.0, 1.0), (false, 1.0, 18.0, 2.0), (false, 20.0, 8.5, 20.0)];
+    let twice = [(true, 0.1, 45.0, 1.0), (true, 1.0, 29.0, 2.0), (true, 20.0, 20.0, 20.0)];
     for (never_twice, rate, most_packets, least_run) in once.into_iter().chain(twice) {
         let mut sim = working_with(2, |profile| ask_twice(profile, never_twice));
         let before = sim.packet_count;

@@ -26,7 +26,7 @@ use crate::{Event, Offer, Position, Profile};
 pub const RELAYS: usize = 12;
 pub const LANDMARK: usize = 1;
 pub const ENDPOINT: usize = RELAYS;
-const CLIENT: usize = RELAYS + 1;
+pub const CLIENT: usize = RELAYS + 1;
 pub const LINK: Duration = Duration::from_millis(3);
 const FSYNC: Duration = Duration::from_millis(5);
 
@@ -72,6 +72,9 @@ struct Packet {
     tag: u64,
 }
 
+/// What a packet takes longer, given its sender, its receiver and whether it carries payload. `None` drops it.
+pub type Detour = Box<dyn FnMut(usize, usize, bool) -> Option<Duration>>;
+
 pub struct Sim {
     pub now: Stamp,
     pub random: StdRng,
@@ -100,6 +103,7 @@ pub struct Sim {
     pub diversion: Duration,
     /// The same, on their way back.
     pub diversion_back: Duration,
+    pub detour: Detour,
     /// A relay, and the range of milliseconds that each packet to it takes longer.
     pub slow: Option<(usize, RangeInclusive<u64>)>,
     pub dead: BTreeSet<usize>,
@@ -113,6 +117,8 @@ pub struct Sim {
     wake: Stamp,
     /// How long the client's clocks have been stopped in all, and when they last went on.
     stopped: (Duration, Stamp),
+    /// The same for the endpoint's.
+    far_stopped: (Duration, Stamp),
     offered: u64,
 }
 
@@ -181,6 +187,7 @@ impl Sim {
             last_mile: Default::default(),
             diversion: Duration::ZERO,
             diversion_back: Duration::ZERO,
+            detour: Box::new(|_, _, _| Some(Duration::ZERO)),
             slow: None,
             dead: BTreeSet::new(),
             false_warnings: false,
@@ -189,13 +196,18 @@ impl Sim {
             storing: None,
             wake: now,
             stopped: Default::default(),
+            far_stopped: Default::default(),
             offered: 0,
         }
     }
 
     /// What the client's clocks show.
     pub fn own_now(&self) -> Stamp {
-        let stopped_ns = self.stopped.0.as_nanos() as u64;
+        self.less(self.stopped.0)
+    }
+
+    fn less(&self, stopped: Duration) -> Stamp {
+        let stopped_ns = stopped.as_nanos() as u64;
         Stamp { raw_ns: self.now.raw_ns - stopped_ns, boot_ns: self.now.boot_ns - stopped_ns, ..self.now }
     }
 
@@ -203,6 +215,12 @@ impl Sim {
     pub fn stop_clocks(&mut self, time: Duration) {
         (self.stopped, self.wake) = ((self.stopped.0 + time, self.now + time), self.wake + time);
         self.storing = self.storing.map(|(at, number)| (at + time, number));
+        self.run(time);
+    }
+
+    /// The same for the endpoint.
+    pub fn stop_endpoints_clocks(&mut self, time: Duration) {
+        self.far_stopped = (self.far_stopped.0 + time, self.now + time);
         self.run(time);
     }
 
@@ -249,8 +267,9 @@ impl Sim {
         let (end_ns, mut spins) = ((self.now + time).raw_ns, 0);
         self.turn();
         loop {
-            let timers = [Some(self.wake), self.endpoint.deadline(), self.storing.map(|(at, _)| at)];
-            let timers = timers.into_iter().flatten().chain(self.bureau.answers.iter().map(|(ready, ..)| *ready));
+            let far = self.bureau.answers.iter().map(|(ready, ..)| *ready).chain(self.endpoint.deadline());
+            let far = far.map(|due| (due + self.far_stopped.0).max(self.far_stopped.1));
+            let timers = far.chain([self.wake]).chain(self.storing.map(|(at, _)| at));
             let arrival_ns = self.in_flight.keys().next().map_or(u64::MAX, |(at_ns, _)| *at_ns);
             let next_ns = timers.map(|timer| timer.raw_ns).fold(arrival_ns, u64::min);
             spins = if next_ns <= self.now.raw_ns { spins + 1 } else { 0 };
@@ -265,25 +284,31 @@ impl Sim {
 
     fn step(&mut self) {
         let (now, mut stirred) = (self.now, self.wake.raw_ns <= self.now.raw_ns);
+        let far_now = (now >= self.far_stopped.1).then(|| self.less(self.far_stopped.0));
         if let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now.raw_ns) {
             let Packet { from, to, mut bytes, tag } = first.remove();
             let packet = Incoming { from: address(from), bytes: &mut bytes, tag };
             let mut sent = Sent(Vec::new(), self.sheds);
+            let goes_on = if to == CLIENT { self.stopped.1 } else { self.far_stopped.1 };
             match to {
-                CLIENT if now < self.stopped.1 => {
+                CLIENT | ENDPOINT if now < goes_on => {
                     self.packet_count += 1;
-                    self.in_flight.insert((self.stopped.1.raw_ns, self.packet_count), Packet { from, to, bytes, tag });
+                    self.in_flight.insert((goes_on.raw_ns, self.packet_count), Packet { from, to, bytes, tag });
                 }
                 CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
-                ENDPOINT => _ = self.endpoint.receive(now, packet, |_| Decision::Accept { data: (), welcome: vec![] }),
+                ENDPOINT => {
+                    self.endpoint.receive(far_now.unwrap(), packet, |_| Decision::Accept { data: (), welcome: vec![] });
+                }
                 relay => _ = self.relays[relay].receive(now, packet, &mut sent),
             }
             stirred |= to == CLIENT;
             self.post(to, sent);
         }
-        self.bureau.serve(&mut self.endpoint, now);
         let mut sent = Sent::default();
-        self.endpoint.transmit(now, &mut |packet| sent.send(packet));
+        if let Some(now) = far_now {
+            self.bureau.serve(&mut self.endpoint, now);
+            self.endpoint.transmit(now, &mut |packet| sent.send(packet));
+        }
         let warning =
             |(exit, cell, _): &(usize, Vec<u8>, u64)| (*exit, [&[cell[0] & 0xf0 | 8], &cell[1..9]].concat(), 0);
         sent.0.extend(Vec::from_iter(sent.0.iter().filter(|_| self.false_warnings).map(warning)));
@@ -334,7 +359,9 @@ impl Sim {
     fn post(&mut self, from: usize, sent: Sent) {
         for (to, bytes, tag) in sent.0 {
             self.packet_count += 1;
-            let delay = LINK + self.queue + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
+            let Some(detour) = (self.detour)(from, to, tag != 0) else { continue };
+            let delay =
+                LINK + detour + self.queue + if tag != 0 && from == CLIENT { self.diversion } else { Duration::ZERO };
             let delay = delay + if tag != 0 && to == CLIENT { self.diversion_back } else { Duration::ZERO };
             let slow = self.slow.clone().filter(|(relay, _)| *relay == to);
             let delay = delay + Duration::from_millis(slow.map_or(0, |(_, ms)| self.random.random_range(ms)));

@@ -1,0 +1,325 @@
+//! Timing a round trip by the far end's clock too, since a host can stop all of a virtual machine's own.
+//!
+//! A clock that stops only ever reads too little. So an interval that is *added* needs a clock that ran, and one that is
+//! *subtracted* does not. The client's own timing adds her span and subtracts the endpoint's hold. Here the parts are
+//! swapped: a cell that came to her and a later one from her are a pair whose span is the endpoint's, and whose hold is
+//! hers. Every payload cell is put in a pair of each kind and the longer counts, so one running clock is enough.
+//! `docs/proof.md` has the whole argument.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use alibi_base::Stamp;
+use alibi_proof::{StageTimes, Timings};
+
+use super::Route;
+use crate::create::Welcome;
+use crate::frame::Held;
+use crate::timing::{drift_apart_us, far_rtt_us, pair_rtt_us, steady_us};
+
+/// A quick cell is preferred to later ones for at most this long, since a stop of the far clock makes it seem quicker.
+const PREFERRED: Duration = Duration::from_secs(10);
+/// The questions whose answers are still taken.
+const MOST_QUESTIONS: usize = 8;
+/// A landmark's reading is compared only over a time in which it cannot have wrapped.
+const UNWRAPPED_US: i64 = 1 << 31;
+
+/// One cell's way between the ends, as each clock read it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Crossing {
+    own: Stamp,
+    /// The endpoint's date: no later than a backward cell left, and no earlier than a forward cell arrived.
+    date_us: i64,
+    /// The stamp of the first landmark that stamps, if any does.
+    stamp_us: u32,
+    /// How many of the endpoint's cells had come. It orders what a stopped clock cannot.
+    heard: u64,
+}
+
+/// A cell of the client's that has left.
+#[derive(Debug, Clone, Copy)]
+pub struct Departure {
+    pub at: Stamp,
+    heard: u64,
+}
+
+impl Departure {
+    /// Completes it from the `answer` that says how long it was held. The date and the hold were each cut to a microsecond.
+    pub fn arrived(self, answer: Crossing, held: Held, stamper: Option<usize>) -> Crossing {
+        let date_us = answer.date_us - i64::from(held.hold_us) + 1;
+        Crossing { own: self.at, date_us, stamp_us: stamper.map_or(0, |hop| held.stamps[hop]), heard: self.heard }
+    }
+}
+
+impl Crossing {
+    /// The endpoint's date less her clock. It is higher for a quicker way back, and for a slower way out.
+    fn lead_us(&self) -> i64 {
+        self.date_us - steady_us(self.own)
+    }
+
+    /// Whether it is worth keeping in place of a `later` one, whose way was slower by this much.
+    fn outdoes(&self, later: &Self, slower_us: i64) -> bool {
+        later.own.at_most_since(self.own) < PREFERRED && slower_us > drift_apart_us(later.own, self.own)
+    }
+}
+
+/// At least the time that two cells took, by the endpoint's clock, and their time in the first stage by its landmark's.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+struct FarTimes {
+    rtt_us: u32,
+    first_stage_us: u32,
+}
+
+impl FarTimes {
+    /// Of a backward cell, and a forward cell that left after it had come.
+    fn of(back: Crossing, out: Crossing) -> Self {
+        let (span_us, stamped_us) = (out.date_us - back.date_us, out.stamp_us.wrapping_sub(back.stamp_us));
+        let stage_span_us = if span_us < UNWRAPPED_US { i64::from(stamped_us) + 1 } else { span_us };
+        let [rtt_us, first_stage_us] = [span_us, stage_span_us].map(|us| far_rtt_us(us, out.own, back.own));
+        Self { rtt_us, first_stage_us }
+    }
+
+    fn max(self, other: Self) -> Self {
+        Self { rtt_us: self.rtt_us.max(other.rtt_us), first_stage_us: self.first_stage_us.max(other.first_stage_us) }
+    }
+
+    /// Later stages are timed by steady landmarks alone.
+    fn raise(self, own: Timings) -> Timings {
+        let mut stages = own.stages.to_vec();
+        stages.iter_mut().take(1).for_each(|first_us| *first_us = self.first_stage_us.max(*first_us));
+        Timings { rtt_us: own.rtt_us.max(self.rtt_us), stages: StageTimes::new(&stages), ..own }
+    }
+}
+
+/// The client's timing of a forward cell, and a backward cell that left after it had arrived. `None` if her clock stopped.
+fn own_rtt_us(out: Crossing, back: Crossing) -> Option<u32> {
+    pair_rtt_us(back.own, out.own, (back.date_us - out.date_us).clamp(0, u32::MAX.into()) as u32)
+}
+
+/// The crossings of one round trip, and those that it is paired with.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Crossings {
+    /// The quickest cell each way, of those that were known shortly before the request left.
+    back_before: Option<Crossing>,
+    out_before: Option<Crossing>,
+    /// The worst of the request's cells.
+    request: FarTimes,
+    reply: Vec<Crossing>,
+    /// The cell that brought the exit leg's time.
+    trailer: Option<Crossing>,
+    /// How many of the endpoint's cells had come by its end.
+    heard: u64,
+}
+
+impl Crossings {
+    pub(super) fn add_request(&mut self, out: Crossing) {
+        self.request = self.back_before.map_or(self.request, |back| self.request.max(FarTimes::of(back, out)));
+    }
+
+    pub(super) fn add_reply(&mut self, back: Crossing) {
+        self.reply.push(back);
+    }
+
+    pub(super) fn add_trailer(&mut self, back: Crossing) {
+        self.trailer = Some(back);
+    }
+
+    /// Her `own` times, raised to what the far clock shows of the way out. `None` if no cell had come before it.
+    pub fn way_out(&self, own: Timings) -> Option<Timings> {
+        self.back_before.map(|_| self.request.raise(own))
+    }
+}
+
+struct Question {
+    number: u32,
+    left: Departure,
+    back_before: Option<Crossing>,
+}
+
+/// What a circuit has seen of its endpoint's clock.
+#[derive(Default)]
+pub struct Dates {
+    /// Whether cells wait for tokens. Only those that do not are then fit to compare clocks by.
+    time_legs: bool,
+    /// Whether the endpoint's clock is known never to stop.
+    is_steady: bool,
+    heard: u64,
+    date_lead_us: i64,
+    /// The latest word of the date, which may be the welcome's.
+    told: Option<Crossing>,
+    /// The latest cell each way that is fit, and the quickest of late.
+    back: Option<(Crossing, Crossing)>,
+    out: Option<(Crossing, Crossing)>,
+    /// The quickest pair that a question was in, by either clock, and the latest question and its answer.
+    quickest_us: Option<u32>,
+    latest_us: u32,
+    questions: VecDeque<Question>,
+    asked: u32,
+    /// When a question is to leave.
+    pub(super) due: Option<Stamp>,
+    /// When a cell last came sooner than her clock can account for.
+    stop_seen: Option<Stamp>,
+}
+
+impl Dates {
+    pub(super) fn new(route: &Route) -> Self {
+        Self { time_legs: route.time_legs, is_steady: route.steady_endpoint, ..Self::default() }
+    }
+
+    pub(super) fn welcomed(&mut self, now: Stamp, welcome: &Welcome) {
+        self.told = Some(Crossing { own: now, date_us: welcome.date.us(), stamp_us: 0, heard: 0 });
+        self.date_lead_us = welcome.date_lead_us;
+    }
+
+    /// Takes a cell from the endpoint.
+    pub(super) fn came(&mut self, now: Stamp, date_us: i64, stamp_us: u32, waited: bool) -> Crossing {
+        self.heard += 1;
+        let back = Crossing { own: now, date_us, stamp_us, heard: self.heard };
+        self.note_stop(self.out.map(|(latest, _)| latest), back);
+        self.told = Some(back);
+        if !waited {
+            let kept =
+                self.back.map(|(_, best)| best).filter(|best| best.outdoes(&back, best.lead_us() - back.lead_us()));
+            self.back = Some((back, kept.unwrap_or(back)));
+        }
+        back
+    }
+
+    /// Takes the `answer` to the first cell of a request or probe.
+    pub(super) fn answered(&mut self, out: Crossing, answer: Crossing) {
+        self.note_stop(Some(out), answer);
+        if !self.time_legs {
+            self.went(out);
+        }
+    }
+
+    fn note_stop(&mut self, out: Option<Crossing>, back: Crossing) {
+        if out.is_some_and(|out| own_rtt_us(out, back).is_none()) {
+            self.stop_seen = Some(back.own);
+        }
+    }
+
+    fn went(&mut self, out: Crossing) {
+        if self.out.is_none_or(|(latest, _)| (latest.heard, latest.own) <= (out.heard, out.own)) {
+            let kept = self.out.map(|(_, best)| best).filter(|best| best.outdoes(&out, out.lead_us() - best.lead_us()));
+            self.out = Some((out, kept.unwrap_or(out)));
+        }
+    }
+
+    pub(super) fn depart(&self, now: Stamp) -> Departure {
+        Departure { at: now, heard: self.heard }
+    }
+
+    /// Begins the record of a round trip whose first cell is leaving. Its reply makes a question that can wait needless.
+    pub(super) fn begin(&mut self, now: Stamp) -> Crossings {
+        self.due.take_if(|due| !self.time_legs && *due > now);
+        let best = |kept: Option<(Crossing, Crossing)>| kept.map(|(_, best)| best);
+        Crossings { back_before: best(self.back), out_before: best(self.out), ..Crossings::default() }
+    }
+
+    pub(super) fn end(&self, crossings: Crossings) -> Box<Crossings> {
+        Box::new(Crossings { heard: self.heard, ..crossings })
+    }
+
+    /// Numbers a question that is leaving.
+    pub(super) fn ask(&mut self, now: Stamp) -> u32 {
+        (self.due, self.asked) = (None, self.asked.wrapping_add(1));
+        self.questions.truncate(MOST_QUESTIONS - 1);
+        let back_before = self.back.map(|(_, best)| best);
+        self.questions.push_front(Question { number: self.asked, left: self.depart(now), back_before });
+        self.asked
+    }
+
+    pub(super) fn told_date(
+        &mut self,
+        number: u32,
+        answer: Crossing,
+        held: Held,
+        stamper: Option<usize>,
+    ) -> Option<()> {
+        let index = self.questions.iter().position(|question| question.number == number)?;
+        let Question { left, back_before, .. } = self.questions.remove(index)?;
+        let out = left.arrived(answer, held, stamper);
+        self.note_stop(Some(out), answer);
+        self.went(out);
+        self.latest_us = own_rtt_us(out, answer)?;
+        let far_us = back_before.map(|back| FarTimes::of(back, out).rtt_us);
+        self.quickest_us = [self.quickest_us, far_us, Some(self.latest_us)].into_iter().flatten().min();
+        Some(())
+    }
+
+    /// Since when the clocks may have drifted apart, for a round trip that leaves now. `None` if it could not be borne out.
+    pub fn compared(&self) -> Option<Stamp> {
+        let (back, _) = self.back?;
+        if self.time_legs {
+            self.quickest_us.and(self.out).map(|(out, _)| out.own.min(back.own))
+        } else {
+            Some(back.own)
+        }
+    }
+
+    /// Tells one forward cell whose arrival is known from the next.
+    pub fn edition(&self) -> Option<Stamp> {
+        self.out.map(|(latest, _)| latest.own)
+    }
+
+    /// Times that hold if either end's clock ran throughout, given the client's `own`. `None` until the arrival of a cell
+    /// that left after the round trip's end is known. Each later cell gives times that hold as well.
+    pub fn bear_out(&self, own: Timings, crossings: &Crossings) -> Option<Timings> {
+        let (after, _) = self.out.filter(|(latest, _)| latest.heard >= crossings.heard)?;
+        let way_back = crossings.reply.iter().map(|&back| FarTimes::of(back, after)).reduce(FarTimes::max)?;
+        let timings = way_back.raise(crossings.way_out(own)?);
+        if !self.time_legs {
+            return Some(timings);
+        }
+        let (before, trailer) = (crossings.out_before?, crossings.trailer?);
+        let since_trailer = self.back.map(|(latest, _)| latest).filter(|back| back.date_us > trailer.date_us);
+        let around_exit_us =
+            since_trailer.into_iter().chain([trailer]).filter_map(|back| own_rtt_us(before, back)).min();
+        self.raise_legs(timings, FarTimes::of(crossings.back_before?, after).rtt_us, around_exit_us.unwrap_or(0))
+    }
+
+    /// Only one clock times each leg. It lost no more than the other clock saw a pair of cells around that leg's exchanges
+    /// take, beyond the circuit's quickest.
+    fn raise_legs(&self, own: Timings, around_entry_us: u32, around_exit_us: u32) -> Option<Timings> {
+        let raise = |leg_us: Option<u32>, us: u32| Some(leg_us?.saturating_add(us.saturating_sub(self.quickest_us?)));
+        let exit_rtt_us = if self.is_steady { own.exit_rtt_us? } else { raise(own.exit_rtt_us, around_exit_us)? };
+        Some(Timings {
+            entry_rtt_us: Some(raise(own.entry_rtt_us, around_entry_us)?),
+            exit_rtt_us: Some(exit_rtt_us),
+            ..own
+        })
+    }
+
+    /// What a round trip with a probe's times is likely to be raised to. It is advice, and never proof.
+    pub fn forecast(&self, probe: Timings) -> Timings {
+        self.raise_legs(probe, self.latest_us, self.latest_us).unwrap_or(probe)
+    }
+
+    /// Whether her clock has certainly stopped since about then. That only names a cause: no proof rests on it.
+    pub fn stopped_since(&self, earlier: Stamp) -> bool {
+        self.stop_seen.is_some_and(|seen| earlier <= seen)
+    }
+
+    /// The date at which the endpoint's steady clock read so. Each circuit's dates start from its wall clock.
+    pub fn at_reading(&self, steady: Duration) -> Duration {
+        date(i64::try_from(steady.as_micros()).unwrap_or(0).saturating_add(self.date_lead_us))
+    }
+
+    /// The endpoint's date is no earlier than this at `now`, unless its own clock has stopped.
+    pub fn earliest(&self, now: Stamp) -> Option<Duration> {
+        let told = self.told?;
+        Some(date(steady_us(now) + told.lead_us() - drift_apart_us(now, told.own)))
+    }
+
+    /// It was no later than this when the last forward cell whose arrival is known left, nor is it now, unless her clock
+    /// has stopped since.
+    pub fn latest(&self, now: Stamp) -> Option<Duration> {
+        let (out, _) = self.out?;
+        Some(date(steady_us(now) + out.lead_us() + drift_apart_us(now, out.own)))
+    }
+}
+
+fn date(us: i64) -> Duration {
+    Duration::from_micros(us.try_into().unwrap_or(0))
+}
