@@ -145,6 +145,25 @@ fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() 
 }
 
 #[test]
+#[should_panic(expected = "a known issue")]
+fn a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more() {
+    let mut network = Network::start();
+    network.join("ana");
+    let replicas = network.keep_directory_disks();
+    network.run(&["admin", "revoke", "ana"]).ok();
+
+    let others = ["relay-7300", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
+    others.iter().for_each(|name| network.kill(name));
+    others[..2].iter().for_each(|name| drop(fs::remove_dir_all(network.home_of(name).join("data"))));
+    network.roll_back(&replicas);
+    others.iter().for_each(|name| network.start_node(name));
+    let until = Instant::now() + Duration::from_secs(60);
+    while Instant::now() < until {
+        assert_ne!(network.send("ana", "harbour", "hello").code, Some(0), "a known issue: her revocation is undone");
+    }
+}
+
+#[test]
 fn volunteers_return_at_once_after_a_restore_and_status_names_those_that_have_not() {
     let mut network = Network::start();
     network.join("ana");
