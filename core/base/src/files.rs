@@ -26,12 +26,23 @@ pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {
 
 /// Replaces a file, readable by its owner only: after a crash it is wholly old or wholly new.
 pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let folder = folder_of(path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    draft_for(path, bytes)?.persist(path)?;
+    File::open(folder_of(path))?.sync_all()
+}
+
+/// The same, but a file that is there stays as it is, even if another process made it a moment ago.
+pub fn write_if_missing(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    match draft_for(path, bytes)?.persist_noclobber(path) {
+        Err(failed) if failed.error.kind() != io::ErrorKind::AlreadyExists => Err(failed.error),
+        _ => File::open(folder_of(path))?.sync_all(),
+    }
+}
+
+fn draft_for(path: &Path, bytes: &[u8]) -> io::Result<tempfile::NamedTempFile> {
+    let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(folder)?.sync_all()
+    Ok(file)
 }
 
 pub fn folder_of(path: &Path) -> &Path {

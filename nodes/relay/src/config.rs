@@ -1,7 +1,7 @@
 //! A relay's `node.toml`, and making a home from a volunteer's options.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, Home, Identity, files};
 use alibi_onion::CELL_BYTES;
@@ -106,16 +106,16 @@ impl Settings {
             None => Network::of(home)?,
         };
         let mut config = self.merge(home, existing)?;
-        let identity = Key::at(home.identity_path())?;
-        let operator = self.operator_key.clone().map(Key::at).transpose()?;
-        if let Some(operator) = &operator {
-            config.endorsement = Some(Endorsement::new(&operator.identity, &identity.identity.public()));
+        for path in self.operator_key.iter().chain([&home.identity_path()]).filter(|path| path.exists()) {
+            Identity::read(path)?;
         }
-        let write = || {
+        let mut write = || -> anyhow::Result<()> {
             std::fs::create_dir_all(home.path())?;
-            operator.iter().chain([&identity]).try_for_each(Key::save_if_new)?;
+            let operator = self.operator_key.as_deref().map(key_at).transpose()?;
+            let own = key_at(&home.identity_path())?.public();
+            config.endorsement = operator.map(|operator| Endorsement::new(&operator, &own)).or(config.endorsement);
             files::write_toml(&home.network_path(), &network)?;
-            files::write_toml(&home.config_path(), &config)
+            Ok(files::write_toml(&home.config_path(), &config)?)
         };
         write().with_context(|| format!("cannot set up the relay in {}", home.path().display()))
     }
@@ -147,20 +147,12 @@ fn missing(home: &Home, option: &str) -> BadInput {
     BadInput(format!("{} holds no relay yet: to make one, give {option}", home.path().display()))
 }
 
-/// The key in a file, or a new one for it.
-struct Key {
-    path: PathBuf,
-    identity: Identity,
-}
-
-impl Key {
-    fn at(path: PathBuf) -> Result<Self, BadInput> {
-        Ok(Self { identity: if path.exists() { Identity::read(&path)? } else { Identity::generate() }, path })
+/// The key in a file, which is made if it is missing. Relays that start together all get the first one's.
+fn key_at(path: &Path) -> anyhow::Result<Identity> {
+    if !path.exists() {
+        files::write_if_missing(path, Identity::generate().key_file().as_bytes())?;
     }
-
-    fn save_if_new(&self) -> std::io::Result<()> {
-        if self.path.exists() { Ok(()) } else { self.identity.write(&self.path) }
-    }
+    Ok(Identity::read(path)?)
 }
 
 #[cfg(test)]
@@ -173,5 +165,38 @@ mod tests {
             "listen = '0.0.0.0:7400'\nposition = { lat = 50.0, lon = 8.0 }\ncapacity = 400\nherding = 'combined'";
         let config: Config = toml::from_str(stored).unwrap();
         assert!(config.capacity == 400 && !toml::to_string(&config).unwrap().contains("herding"));
+    }
+
+    #[test]
+    fn relays_that_start_together_on_a_new_operator_key_have_one_operator() {
+        let (folder, start) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(8));
+        let (key, address) = (Identity::generate().public(), "192.0.2.1:7000".parse().unwrap());
+        let network = Network {
+            format: 1,
+            name: "test".into(),
+            operator_keys: vec![key],
+            snapshot_keys: vec![key],
+            log_keys: vec![key],
+            directory: vec![alibi_records::DirectoryReplica { key, address, registry: address }],
+        };
+        let [network_toml, operator_key] = ["network.toml", "operator.key"].map(|name| folder.path().join(name));
+        files::write_toml(&network_toml, &network).unwrap();
+        let settings = Settings {
+            network: Some(network_toml),
+            position: "1,2".parse().ok(),
+            operator_key: Some(operator_key.clone()),
+            ..Settings::default()
+        };
+        let homes = Vec::from_iter((0..8).map(|number| Home::new(folder.path().join(number.to_string()))));
+        std::thread::scope(|threads| {
+            for home in &homes {
+                threads.spawn(|| {
+                    start.wait();
+                    settings.apply(home).unwrap();
+                });
+            }
+        });
+        let operator = Identity::read(&operator_key).unwrap().public();
+        assert!(homes.iter().all(|home| Config::of(home).unwrap().endorsement.unwrap().operator == operator));
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! The file always holds a little more than has been used. It is rewritten when the true count catches up with it,
 //! which is about a thousand times a month, and a restart goes on from the file's figure.
+//!
+//! Any date may be wrong. So the relay follows the date both ways, and remembers the counts of the months that it left.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -13,14 +15,21 @@ use serde::{Deserialize, Serialize};
 const FORMAT: u32 = 1;
 const WRITES_PER_CAP: u64 = 1000;
 const LEAST_ADVANCE_BYTES: u64 = 16 << 10;
+const MONTHS_KEPT: usize = 12;
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Record {
     format: u32,
     year: i16,
     month: i8,
     bytes: u64,
+    /// How many of them were counted before the date last came to this month.
+    #[serde(default)]
+    brought: u64,
+    /// The year, month and count of each that it left, the latest last.
+    #[serde(default)]
+    left: Vec<(i16, i8, u64)>,
 }
 
 pub struct Month {
@@ -28,6 +37,7 @@ pub struct Month {
     pub cap_bytes: u64,
     pub used_bytes: u64,
     saved: Record,
+    starts: Duration,
     /// When the month ends, as time since 1970.
     pub ends: Duration,
 }
@@ -40,8 +50,8 @@ impl Month {
         if saved.format != FORMAT {
             return Err(files::blame(&path, format!("format {} is not {FORMAT}", saved.format)).into());
         }
-        let ends = saved.end().map_err(|why| files::blame(&path, why))?;
-        let mut month = Self { path, cap_bytes: (cap_gb * 1e9) as u64, used_bytes: saved.bytes, saved, ends };
+        let (starts, ends) = saved.span().map_err(|why| files::blame(&path, why))?;
+        let mut month = Self { path, cap_bytes: (cap_gb * 1e9) as u64, used_bytes: saved.bytes, saved, starts, ends };
         month.count(0, wall)?;
         Ok(month)
     }
@@ -50,18 +60,35 @@ impl Month {
         self.used_bytes >= self.cap_bytes
     }
 
-    /// Counts bytes before they leave. A clock that is set back starts no new month.
+    /// Counts bytes before they leave.
     pub fn count(&mut self, bytes: u64, wall: Duration) -> anyhow::Result<()> {
-        if wall >= self.ends {
-            self.saved = Record::at(wall)?;
-            (self.used_bytes, self.ends) = (0, self.saved.end()?);
+        let turns = !(self.starts..self.ends).contains(&wall);
+        if turns {
+            self.turn_to(Record::at(wall)?)?;
         }
         self.used_bytes += if self.is_spent() { 0 } else { bytes };
-        if self.used_bytes > self.saved.bytes {
+        if turns || self.used_bytes > self.saved.bytes {
             self.saved.bytes = self.used_bytes + (self.cap_bytes / WRITES_PER_CAP).max(LEAST_ADVANCE_BYTES);
             files::write_toml(&self.path, &self.saved)
                 .with_context(|| format!("cannot keep the monthly cap without writing {}", self.path.display()))?;
         }
+        Ok(())
+    }
+
+    /// Only a later month that it has not seen starts from nothing. When the date leaps to one that it has, the date
+    /// between was probably wrong, so what was used meanwhile counts too.
+    fn turn_to(&mut self, mut next: Record) -> Result<(), jiff::Error> {
+        let ((starts, ends), mut left) = (next.span()?, std::mem::take(&mut self.saved.left));
+        let seen = left.iter().position(|&(year, month, _)| (year, month) == (next.year, next.month));
+        next.brought = match seen.map(|index| left.remove(index).2) {
+            Some(bytes) if starts == self.ends => bytes,
+            Some(bytes) => bytes.saturating_add(self.used_bytes.saturating_sub(self.saved.brought)),
+            None if starts < self.starts => self.used_bytes,
+            None => 0,
+        };
+        left.push((self.saved.year, self.saved.month, self.used_bytes));
+        next.left = left.split_off(left.len().saturating_sub(MONTHS_KEPT));
+        (self.used_bytes, self.starts, self.ends, self.saved) = (next.brought, starts, ends, next);
         Ok(())
     }
 }
@@ -69,12 +96,15 @@ impl Month {
 impl Record {
     fn at(wall: Duration) -> Result<Self, jiff::Error> {
         let date = jiff::tz::Offset::UTC.to_datetime(jiff::Timestamp::UNIX_EPOCH.checked_add(wall)?);
-        Ok(Self { format: FORMAT, year: date.year(), month: date.month(), bytes: 0 })
+        Ok(Self { format: FORMAT, year: date.year(), month: date.month(), bytes: 0, brought: 0, left: Vec::new() })
     }
 
-    fn end(&self) -> Result<Duration, jiff::Error> {
-        let next = jiff::civil::Date::new(self.year, self.month, 1)?.last_of_month().tomorrow()?;
-        Ok(jiff::tz::Offset::UTC.to_timestamp(next.into())?.as_duration().unsigned_abs())
+    fn span(&self) -> Result<(Duration, Duration), jiff::Error> {
+        let first = jiff::civil::Date::new(self.year, self.month, 1)?;
+        let midnight = |day: jiff::civil::Date| {
+            jiff::tz::Offset::UTC.to_timestamp(day.into()).map(|time| time.as_duration().unsigned_abs())
+        };
+        Ok((midnight(first)?, midnight(first.last_of_month().tomorrow()?)?))
     }
 }
 
@@ -103,6 +133,29 @@ mod tests {
         assert!(!Month::open(folder.path(), 2.0, december).unwrap().is_spent(), "a raised cap takes effect");
         month.count(5, at("2032-01-01T00:00:00Z")).unwrap();
         assert_eq!((month.used_bytes, month.ends), (5, at("2032-02-01T00:00:00Z")));
+    }
+
+    #[test]
+    fn a_wrong_date_neither_clears_the_count_nor_puts_off_the_months_end() {
+        let (right, january) = (at("2031-12-15T00:00:00Z"), at("2032-01-01T00:00:00Z"));
+        for wrong in ["2041-12-15T00:00:00Z", "2032-01-02T00:00:00Z", "1970-01-01T00:00:00Z"].map(at) {
+            let folder = tempfile::tempdir().unwrap();
+            for (wall, bytes) in [(right, 400_000_000), (wrong, 100_000_000), (right, 200_000_000)] {
+                Month::open(folder.path(), 1.0, wall).unwrap().count(bytes, wall).unwrap();
+            }
+            let mut month = Month::open(folder.path(), 1.0, right).unwrap();
+            assert_eq!((month.used_bytes / 10_000_000, month.ends), (70, january), "{wrong:?}");
+            month.count(0, january).unwrap();
+            assert!(month.used_bytes < 110_000_000, "{wrong:?}");
+        }
+    }
+
+    #[test]
+    fn a_month_that_an_earlier_release_left_in_the_future_ends_with_this_one() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("month.toml"), "format = 1\nyear = 2041\nmonth = 1\nbytes = 9").unwrap();
+        let month = Month::open(folder.path(), 1.0, at("2031-12-15T00:00:00Z")).unwrap();
+        assert_eq!((month.used_bytes, month.ends), (9, at("2032-01-01T00:00:00Z")));
     }
 
     #[test]
