@@ -51,3 +51,32 @@ fn a_folder_that_a_unit_cannot_name_gets_none() {
     }
     assert_eq!(fs::read_dir(root.path().join("units")).unwrap().count(), 0);
 }
+
+#[test]
+fn a_unit_lets_its_node_listen_where_it_must_and_see_its_own_folder() {
+    let root = host(&["relay-443", "mail"]);
+    let root = root.path();
+    assert!(service(root, &["relay-443", "--inbox", "mail", "--listen", "10.0.0.5:7800"]).status.success());
+    let unit = |name: &str| fs::read_to_string(root.join(format!("units/alibi-{name}.service"))).unwrap();
+    assert!(unit("relay-443").contains("\nAmbientCapabilities=CAP_NET_BIND_SERVICE\n"));
+    assert!(unit("inbox").contains("/mail --listen 10.0.0.5:7800\n"));
+    let is_temporary = root.starts_with("/tmp") || root.starts_with("/var/tmp");
+    assert!(unit("inbox").contains(&format!("\nPrivateTmp={}\n", !is_temporary)));
+}
+
+#[test]
+fn no_node_runs_in_another_users_home() {
+    let root = host(&["theirs"]);
+    let (home, key) = (root.path().join("theirs"), root.path().join("theirs/identity.key"));
+    if rustix::process::geteuid().is_root() {
+        fs::write(&key, "").unwrap();
+        std::os::unix::fs::chown(&key, Some(65534), None).unwrap();
+    } else {
+        symlink("/", &key).unwrap();
+    }
+    for command in [&["relay", "--monthly-gb", "9"][..], &["directory"], &["endpoint"], &["planner"], &["log"]] {
+        let ran = Command::new(env!("CARGO_BIN_EXE_alibi")).args(command).arg("--home").arg(&home).output().unwrap();
+        assert!(ran.status.code() == Some(2) && String::from_utf8_lossy(&ran.stderr).contains("sudo -u"), "{ran:?}");
+    }
+    assert_eq!(fs::read_dir(home).unwrap().count(), 2);
+}

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use alibi_base::Home;
+use super::service::own_home;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,11 +31,11 @@ const ENDPOINT_REUSED_BYTES: i32 = 1 << 20;
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Directory { home, create: true } => alibi_directory::create(&Home::new(home))?,
-        Command::Directory { home, create: false } => alibi_directory::run(&Home::new(home))?,
+        Command::Directory { home, create: true } => alibi_directory::create(&own_home(home)?)?,
+        Command::Directory { home, create: false } => alibi_directory::run(&own_home(home)?)?,
         Command::Endpoint { home } => {
             alibi_net::memory::return_freed(ENDPOINT_REUSED_BYTES);
-            alibi_endpoint::run(&Home::new(home))?
+            alibi_endpoint::run(&own_home(home)?)?
         }
         Command::Service(asked) => return super::service::run(asked),
     }

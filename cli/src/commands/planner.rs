@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use alibi_base::Home;
+use super::service::own_home;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -16,5 +16,5 @@ pub enum Command {
 }
 
 pub fn run(Command::Planner { home }: Command) -> anyhow::Result<ExitCode> {
-    alibi_planner::run(&Home::new(home)).map(|()| ExitCode::SUCCESS)
+    alibi_planner::run(&own_home(home)?).map(|()| ExitCode::SUCCESS)
 }

@@ -5,7 +5,8 @@
 
 use std::fs::{self, Permissions};
 use std::io::{Write, stdout};
-use std::os::unix::fs::PermissionsExt;
+use std::net::SocketAddr;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -16,6 +17,8 @@ use anyhow::Context;
 const PROGRAMS: [&str; 5] = ["directory", "log", "planner", "relay", "endpoint"];
 /// A unit hides these from its node.
 const HIDDEN: [&str; 3] = ["/home", "/root", "/run/user"];
+/// It hides these too, unless the node's own folder is there.
+const TEMPORARY: [&str; 2] = ["/tmp", "/var/tmp"];
 
 #[derive(clap::Args)]
 pub struct Service {
@@ -25,6 +28,9 @@ pub struct Service {
     /// An inbox's folder
     #[arg(long, value_name = "FOLDER")]
     inbox: Option<PathBuf>,
+    /// The address on which that inbox listens [default: 127.0.0.1:7800]
+    #[arg(long, value_name = "IP:PORT", requires = "inbox")]
+    listen: Option<SocketAddr>,
     /// Where systemd finds units at boot
     #[arg(long, value_name = "FOLDER", default_value = "/etc/systemd/system")]
     units: PathBuf,
@@ -39,9 +45,12 @@ struct Unit {
 /// Writes the units, and prints their names for `systemctl`.
 pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
     let nodes = asked.homes.iter().map(|home| Unit::of_node(home));
-    let units: Vec<Unit> = nodes.chain(asked.inbox.as_deref().map(Unit::of_inbox)).collect::<Result<_, _>>()?;
+    let inbox = asked.inbox.as_deref().map(|folder| Unit::of_inbox(folder, asked.listen));
+    let units: Vec<Unit> = nodes.chain(inbox).collect::<Result<_, _>>()?;
     for Unit { name, folder, arguments } in units {
         let text = include_str!("node.service").replace("{name}", &name).replace("{folder}", &folder);
+        let is_temporary = TEMPORARY.iter().any(|temporary| Path::new(&folder).starts_with(temporary));
+        let text = text.replace("{private_tmp}", &(!is_temporary).to_string());
         let (text, file) = (text.replace("{arguments}", &arguments), format!("alibi-{name}.service"));
         let path = asked.units.join(&file);
         // This replaces a link to a unit in a node's home, and does not write through it.
@@ -51,6 +60,18 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
         writeln!(stdout(), "{file}")?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The home of a node that is about to run. What another user wrote there, such as root, its service could not read.
+pub fn own_home(folder: PathBuf) -> Result<Home, BadInput> {
+    let home = Home::new(folder);
+    match fs::metadata(home.identity_path()).map(|key| key.uid()) {
+        Ok(owner) if owner != rustix::process::geteuid().as_raw() => {
+            let remedy = format!("run this command after `sudo -u '#{owner}'`, or make the folder yours");
+            Err(files::blame(home.path(), format!("belongs to user {owner}, who would be locked out; {remedy}")))
+        }
+        _ => Ok(home),
+    }
 }
 
 impl Unit {
@@ -71,9 +92,11 @@ impl Unit {
         Ok(Self { name, folder, arguments })
     }
 
-    fn of_inbox(folder: &Path) -> Result<Self, BadInput> {
+    fn of_inbox(folder: &Path, listen: Option<SocketAddr>) -> Result<Self, BadInput> {
         let folder = lasting_path(folder)?;
-        Ok(Self { name: "inbox".into(), arguments: format!("inbox --folder {folder}"), folder })
+        // To systemd, the % before an IPv6 zone would start a specifier.
+        let listen = listen.map(|address| format!(" --listen {address}").replace('%', "%%")).unwrap_or_default();
+        Ok(Self { name: "inbox".into(), arguments: format!("inbox --folder {folder}{listen}"), folder })
     }
 }
 

@@ -76,8 +76,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Audit(asked) => asked.run()?,
         Command::Verify(asked) => asked.run()?,
         Command::Retention(order) => block_on(order.run()).map(|()| true)?,
-        Command::Log { home, create: true } => alibi_log::create(&Home::new(home)).map(|()| true)?,
-        Command::Log { home, create: false } => alibi_log::run(&Home::new(home)).map(|()| true)?,
+        Command::Log { home, create: true } => alibi_log::create(&super::service::own_home(home)?).map(|()| true)?,
+        Command::Log { home, create: false } => alibi_log::run(&super::service::own_home(home)?).map(|()| true)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
