@@ -12,6 +12,7 @@ mod keys;
 pub mod planted;
 mod prefetch;
 mod private;
+mod shares;
 mod stamp;
 pub mod version;
 
@@ -21,6 +22,7 @@ pub use in_use::InUse;
 pub use keys::{Identity, Peer, PublicKey, Signature};
 pub use prefetch::prefetch;
 pub use private::Private;
+pub use shares::Shares;
 pub use stamp::Stamp;
 
 /// The user's mistake, as opposed to the network's or ours. The command line exits 2 on it.

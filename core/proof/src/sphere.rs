@@ -41,6 +41,29 @@ pub struct Cap {
     pub radius: f64,
 }
 
+/// A cap that is to be compared with many others.
+#[derive(Debug, Clone, Copy)]
+pub struct Rim {
+    pub cap: Cap,
+    radius: Angle,
+}
+
+impl From<Cap> for Rim {
+    fn from(cap: Cap) -> Self {
+        Self { cap, radius: Angle::from_degrees(cap.radius.min(PI) * (180.0 / PI)) }
+    }
+}
+
+impl Rim {
+    /// Exactly [`Cap::may_meet`]. No cosine changes faster than its angle, so cosines decide all but the close calls.
+    pub fn may_meet(&self, other: &Self) -> bool {
+        let touching = self.radius.cos * other.radius.cos - self.radius.sin * other.radius.sin;
+        let overlap = dot(self.cap.centre.0, other.cap.centre.0) - touching;
+        let is_clear = overlap.abs() > 2.0 * ROUNDING && self.cap.radius + other.cap.radius < PI;
+        if is_clear { overlap > 0.0 } else { self.cap.may_meet(other.cap) }
+    }
+}
+
 impl Cap {
     pub fn may_meet(self, other: Self) -> bool {
         self.centre.angle(other.centre) <= self.radius + other.radius + ROUNDING

@@ -70,6 +70,12 @@ pub(crate) fn true_ns() -> u64 {
     read(ClockId::MonotonicRaw)
 }
 
+/// Does some work on this thread, and says how much CPU time it took.
+pub fn cost_of<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let before_ns = read(ClockId::ThreadCPUTime);
+    (work(), Duration::from_nanos(read(ClockId::ThreadCPUTime) - before_ns))
+}
+
 /// How long to wait for a deadline. Stamps are ordered by the raw clock, so a slewed clock has no say.
 pub fn until(due: Stamp) -> Duration {
     Duration::from_nanos(due.raw_ns.saturating_sub(raw_ns()))

@@ -45,7 +45,9 @@ impl Backend {
                 Ok(Ok(())) => lease(&self.key, &self.directory, &request, clock::now()),
                 _ => Down::NoLease { nonce: request.nonce },
             },
-            Question::Plan { nonce, request } => Down::Plan { nonce, answer: self.plan(&request).await },
+            Question::Plan { client, nonce, request } => {
+                Down::Plan { nonce, answer: self.plan(client, &request).await }
+            }
             Question::Save { context, run } => {
                 let id = run.id();
                 self.log.submit(context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
@@ -53,8 +55,8 @@ impl Backend {
         })
     }
 
-    async fn plan(&self, request: &advice::Request) -> Option<Box<Vouched>> {
-        let answer = self.planners.plan(request).await?;
+    async fn plan(&self, client: PublicKey, request: &advice::Request) -> Option<Box<Vouched>> {
+        let answer = self.planners.plan(client, request).await?;
         self.summary(Some(&answer)).await?.vouch(answer)
     }
 

@@ -28,6 +28,7 @@ pub enum Question {
     Lease(LeaseRequest),
     /// For a planner.
     Plan {
+        client: PublicKey,
         nonce: u32,
         request: advice::Request,
     },
@@ -62,7 +63,7 @@ pub(crate) fn answer(
         Up::Redeem(_) => Some(Answer::Now(Down::Redeemed { accepted: false }, Duration::ZERO)),
         _ if caller.guest => None,
         Up::Lease(request) => lease(endpoint, directory, caller, request, now),
-        Up::Plan { nonce, request } => later(caller, 0, Question::Plan { nonce, request }),
+        Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(feedback)),
         Up::Claims(claims) => save(directory, caller, claims),
     }

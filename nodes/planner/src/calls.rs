@@ -1,17 +1,19 @@
 //! What a planner serves.
 
+use std::time::Duration;
+
 use alibi_base::PublicKey;
 use alibi_protocol::advice::{Answer, Feedback, Request, Timing};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-/// The reply is `None` if the planner has too many requests waiting.
+/// The reply comes with the CPU time that it took, and is `None` if the planner has too many requests waiting.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask(pub Request);
 
 impl Call for Ask {
-    const NAME: &str = "planner.ask";
-    type Reply = Option<Answer>;
+    const NAME: &str = "planner.plan";
+    type Reply = Option<(Answer, Duration)>;
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use crate::{Map, Planning};
+use alibi_net::clock::cost_of;
 use alibi_protocol::advice::{Answer, Request};
 use parking_lot::RwLock;
 use tokio::sync::{Semaphore, oneshot};
@@ -59,14 +60,14 @@ impl Desk {
         change(&mut self.map.write())
     }
 
-    /// `None` if the planner is too busy.
-    pub async fn answer(self: Arc<Self>, request: Request) -> Option<Answer> {
+    /// With the CPU time that it took, or `None` if the planner is too busy.
+    pub async fn answer(self: Arc<Self>, request: Request) -> Option<(Answer, Duration)> {
         let turn = self.waiting.clone().try_acquire_owned().ok()?;
         let ((reply, replied), desk, asked) = (oneshot::channel(), self.clone(), Instant::now());
         self.threads.spawn_fifo(move || {
             let _turn = turn;
             if asked.elapsed() < LONGEST_WAIT && !reply.is_closed() {
-                drop(reply.send(desk.planning.answer(&desk.map.read(), &request, &mut rand::rng())));
+                drop(reply.send(cost_of(|| desk.planning.answer(&desk.map.read(), &request, &mut rand::rng()))));
             }
         });
         replied.await.ok()

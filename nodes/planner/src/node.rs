@@ -129,9 +129,9 @@ fn take(desk: &Desk, News { surveys, feedback }: News) {
     });
 }
 
-async fn answer(desk: Arc<Desk>, request: Request) -> Option<Answer> {
+async fn answer(desk: Arc<Desk>, request: Request) -> Option<(Answer, Duration)> {
     let answer = desk.answer(request).await;
-    let kind = match answer {
+    let kind = match answer.as_ref().map(|(answer, _)| answer) {
         Some(Answer::Plan(_)) => "plan",
         Some(Answer::Scout(_)) => "scout",
         Some(Answer::Refused(_)) => "refused",

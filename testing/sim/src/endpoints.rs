@@ -162,7 +162,7 @@ impl Endpoint {
                 None if now < asked + READ_PATIENCE => (RETRY, Input::Again(waiting, Question::Lease(request), asked)),
                 None => return self.reception.answer(waiting, &Down::NoLease { nonce: request.nonce }),
             },
-            Question::Plan { nonce, request } => {
+            Question::Plan { nonce, request, .. } => {
                 let (time, answer) = planners
                     .plan((self.id, &self.key), &self.survey.follower.view.roster, &request, hosts, network)
                     .unzip();

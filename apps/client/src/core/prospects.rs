@@ -170,7 +170,8 @@ impl Prospects {
     /// Takes a refusal for the current one. Returns what to tell her, unless another is worth trying first.
     pub fn refused(&mut self, errand: Errand, refusal: Refusal) -> Option<Refusal> {
         let is_unlisted = refusal.cause == Cause::UnknownEndpoint;
-        let is_general = matches!(refusal.cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::NoPlanner);
+        let is_general =
+            matches!(refusal.cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::NoPlanner | Cause::OverShare);
         let current = errand.current.and_then(|key| self.get(key)).map(|it| it.bureau.clone());
         let Some(current) = current.filter(|_| is_unlisted || !is_general && !errand.has_streams) else {
             return Some(refusal);

@@ -44,6 +44,8 @@ pub enum Cause {
     NoPlanner,
     /// A circuit would prove if the client had IPv4.
     NoIpv6Entry,
+    /// Her requests have had their share of the planners' time.
+    OverShare,
 }
 
 impl Cause {
@@ -60,6 +62,7 @@ impl Cause {
                 "forbid less, or ask the operator for a bureau or landmark elsewhere (`alibi explain` tries places)"
             }
             Self::NoNearRelay | Self::TooFewRelays => "tell the operator where more relays are needed",
+            Self::OverShare => "wait a minute, and ask less often or with fewer areas",
             Self::NoIpv6Entry => "try a network that has IPv4, or tell the operator where such relays are needed",
             Self::UnknownEndpoint | Self::ProbesFail | Self::NoPlanner => {
                 "try again shortly, and tell the operator if it lasts"
@@ -120,6 +123,7 @@ impl fmt::Display for Cause {
             Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
             Self::Busy => write!(out, "the relays that could prove this are full; try again shortly"),
             Self::ProbesFail => write!(out, "every circuit that was tried was too slow or broke"),
+            Self::OverShare => write!(out, "your requests have had their share of the planners' time"),
             Self::NoIpv6Entry => write!(out, "you have only IPv6, and no relay that could be your entry has it"),
             Self::NoPlanner => write!(out, "no planner answers, and no earlier plan is left"),
         }

@@ -12,6 +12,8 @@ use alibi_protocol::advice::{Cause, Goal};
 pub(super) const UNLIMITED: i32 = 1 << 20;
 /// More than a cell of the border set is wide, by which a gap and a detour may disagree.
 const CELL_M: f32 = 20_000.0;
+/// A search this long follows an edge that is about equally far all along, so what it has by then is nearly exact.
+const MOST_STEPS: usize = 4096;
 /// Each takes a few hundred bytes at most, however long its policy is.
 const KEPT_GOALS: usize = 100_000;
 const KEPT_LEGS: usize = 1_000_000;
@@ -102,7 +104,7 @@ impl Geometry {
     pub fn leg(&self, bounds: &Bounds, forbidden: &Regions, from: Disc, to: Disc) -> Leg {
         let key = (bounds.forbidden, from.min(to), from.max(to));
         self.legs.get(&key).unwrap_or_else(|| {
-            let detour_m = forbidden.detour(key.1.centre, key.2.centre).metres();
+            let detour_m = forbidden.rough_detour(key.1.centre, key.2.centre, MOST_STEPS).metres();
             let direct_m = Borders::current().distance(from.centre, to.centre).metres();
             let extra_m = detour_m.saturating_sub(direct_m);
             let straight_m = 2.0 * (direct_m as f32 - from.radius_m as f32 - to.radius_m as f32);
