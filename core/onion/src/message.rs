@@ -61,12 +61,15 @@ impl Chunks {
     }
 }
 
-/// A message that is arriving.
+/// A message that is arriving. It takes room only for what has come, whatever a chunk says of its place.
 #[derive(Default)]
 pub struct Assembly {
     count: u8,
     received: Chunks,
+    /// The chunks before the first that is missing.
     bytes: Vec<u8>,
+    /// Those after it, the last first.
+    early: Vec<(u8, Box<[u8]>)>,
 }
 
 impl Assembly {
@@ -78,10 +81,16 @@ impl Assembly {
             return false;
         }
         (self.count, self.received.0) = (chunk.count, self.received.0 | 1 << chunk.index);
-        let start = usize::from(chunk.index) * CHUNK_BYTES;
-        let end = start + chunk.bytes.len();
-        self.bytes.resize(self.bytes.len().max(end), 0);
-        self.bytes[start..end].copy_from_slice(chunk.bytes);
+        let missing = self.received.0.trailing_ones();
+        if u32::from(chunk.index) > missing {
+            let place = self.early.partition_point(|(index, _)| *index > chunk.index);
+            self.early.insert(place, (chunk.index, chunk.bytes.into()));
+        } else {
+            self.bytes.extend_from_slice(chunk.bytes);
+            while let Some((_, bytes)) = self.early.pop_if(|(index, _)| u32::from(*index) < missing) {
+                self.bytes.extend_from_slice(&bytes);
+            }
+        }
         true
     }
 
@@ -94,11 +103,34 @@ impl Assembly {
     }
 
     pub fn buffered_bytes(&self) -> usize {
-        self.bytes.capacity()
+        self.bytes.capacity() + self.early.iter().map(|early| size_of_val(early) + early.1.len()).sum::<usize>()
     }
 
     /// Gives up the bytes, and goes on refusing the chunks that made them.
     pub fn take(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::seq::SliceRandom;
+
+    use super::*;
+
+    #[test]
+    fn chunks_in_any_order_make_the_message_and_take_little_more_room_than_their_own() {
+        let mut random = rand::rngs::StdRng::seed_from_u64(1);
+        for length in [0, 1, CHUNK_BYTES, 3 * CHUNK_BYTES + 7, MAX_MESSAGE_BYTES].repeat(20) {
+            let message = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
+            let (mut order, mut assembly) = (Vec::from_iter(0..chunk_count(&message)), Assembly::default());
+            order.shuffle(&mut random);
+            for (before, index) in order.into_iter().enumerate() {
+                assert!(!assembly.is_whole() && assembly.add(Chunk::of(&message, index)));
+                assert!(assembly.buffered_bytes() <= 2 * (before + 1) * CHUNK_BYTES);
+            }
+            assert!(assembly.is_whole() && assembly.take() == message);
+        }
     }
 }
