@@ -1,5 +1,6 @@
 //! The relays and bureaus that a client starts from.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 
 use alibi_base::{Hash, Peer, PublicKey};
@@ -50,6 +51,9 @@ impl Contacts {
     const VOLUNTEERS: usize = 24;
     const IPV6_VOLUNTEERS: usize = 12;
     const LANDMARKS: usize = 6;
+    /// No operator or address has more of them than this, unless that would leave fewer than the fewest.
+    const OF_ONE_OWNER: usize = 2;
+    const FEWEST_VOLUNTEERS: usize = 6;
     /// A relay that sends fewer packets a second may drop part of every plan, so it is named only if others are too few.
     const LEAST_CAPACITY: u32 = 500;
 
@@ -74,6 +78,7 @@ impl Contacts {
                 (entry.capacity < Self::LEAST_CAPACITY, Hash::of_parts(&[&salt.to_le_bytes(), &entry.key.0]))
             });
         }
+        let volunteers = Self::of_many_owners(volunteers);
         let contact = |entry: &&Entry| (entry.peer(), entry.place());
         let second = |entry: &&Entry| Some((entry.as_entry(true).filter(|it| *it != entry.peer())?, entry.place()));
         let seconds = volunteers.iter().filter_map(second).take(Self::IPV6_VOLUNTEERS);
@@ -82,6 +87,21 @@ impl Contacts {
             landmarks: landmarks.iter().take(Self::LANDMARKS).map(contact).collect(),
             bureaus,
         }
+    }
+
+    /// Relays that answer challenges stay listed even if they pass no cell, so one owner's must not crowd out the rest.
+    fn of_many_owners(mut volunteers: Vec<&Entry>) -> Vec<&Entry> {
+        let (mut by_operator, mut by_address) = (HashMap::new(), HashMap::new());
+        let is_spare = |entry: &mut &Entry| {
+            let ip = entry.address.ip();
+            let counts = [by_operator.entry(entry.operator).or_insert(0), by_address.entry(ip).or_insert(0)];
+            let is_spare = *counts[0] >= Self::OF_ONE_OWNER || *counts[1] >= Self::OF_ONE_OWNER && !ip.is_loopback();
+            counts.into_iter().for_each(|count| *count += usize::from(!is_spare));
+            is_spare
+        };
+        let spare: Vec<&Entry> = volunteers.extract_if(.., is_spare).collect();
+        volunteers.extend(spare.into_iter().take(Self::FEWEST_VOLUNTEERS.saturating_sub(volunteers.len())));
+        volunteers
     }
 
     /// What an instance sends a client. Of a large bureau she gets instances at even steps in the order of their keys, so
@@ -162,5 +182,25 @@ mod tests {
             Contacts::sample(entries.iter(), 1).volunteers.iter().filter(|(relay, _)| relay.key.0[0] < 70).count()
         };
         assert_eq!((tiny(&entries), tiny(&entries[..80])), (0, Contacts::VOLUNTEERS - 10));
+    }
+
+    #[test]
+    fn one_operators_or_one_machines_many_relays_crowd_out_nobody() {
+        let relay = |number: u8, operator: u8, host: u8| Entry {
+            key: PublicKey([number; 32]),
+            address: ([192, 0, 2, host], 7000 + u16::from(number)).into(),
+            circuit_key: CircuitKey([0; 32]),
+            operator: PublicKey([operator; 32]),
+            capacity: 1000,
+            kind: Kind::Volunteer { claimed: "1,2".parse().unwrap(), ipv6: None },
+        };
+        let of_one_operator = Vec::from_iter((10..74).map(|number| relay(number, 10, number)));
+        let on_one_machine = Vec::from_iter((100..164).map(|number| relay(number, number, 100)));
+        let honest = Vec::from_iter((0..8).map(|number| relay(number, number, number)));
+        for salt in 0..20 {
+            let named = Contacts::sample(honest.iter().chain(&of_one_operator).chain(&on_one_machine), salt).volunteers;
+            assert_eq!((named.iter().filter(|(relay, _)| relay.key.0[0] < 8).count(), named.len()), (8, 12));
+            assert_eq!(Contacts::sample(on_one_machine.iter(), salt).volunteers.len(), 6);
+        }
     }
 }

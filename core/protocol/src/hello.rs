@@ -70,7 +70,7 @@ impl Redemption {
 pub enum Dismissal {
     #[error("the endpoint does not know this key: it was revoked, or its invitation was used")]
     NotEnrolled,
-    #[error("the endpoint has not yet read the directory")]
+    #[error("the bureau cannot reach the directory")]
     NotReady,
     #[error("the directory no longer lists the endpoint, or a landmark of this circuit")]
     AnchorGone,

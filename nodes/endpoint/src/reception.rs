@@ -12,7 +12,7 @@ use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_protocol::advice::Feedback;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList};
-use alibi_protocol::{Down, Rejection, notice_wait};
+use alibi_protocol::{Dismissal, Down, Rejection, notice_wait};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
@@ -30,6 +30,8 @@ const SOONEST_MS: usize = 700;
 const LATEST_MS: usize = 3_000;
 /// How often a retry looks for the reply to its first attempt, which another thread may have.
 const RETRY_LOOK: Duration = Duration::from_millis(10);
+/// Twice the age that a read of the directory reaches while all is well.
+const IN_TOUCH: Duration = Duration::from_secs(5);
 
 /// Who is owed a reply.
 pub type Asker = (Handle, Trip);
@@ -113,8 +115,10 @@ impl Reception {
             return true;
         }
         let decide = |hello: Hello<'_>| {
-            let view = directory.view();
-            match Caller::admit(&hello, &self.key, &view, &self.senders) {
+            let (read, view) = (directory.read_begun(), directory.view());
+            match Caller::admit(&hello, &self.key, &view, &self.senders)
+                .map_err(|why| as_far_as_known(why, read, arrived))
+            {
                 Ok(data) => {
                     if hello.carries_payload {
                         self.peers.pulse.lock().opened(hello.link);
@@ -257,4 +261,10 @@ impl Reception {
             Answer::PassOn(feedback) => Some(Errand::Feedback(feedback)),
         }
     }
+}
+
+/// A key that an old roster lacks may have been enrolled since.
+fn as_far_as_known(dismissal: Dismissal, read: Option<Stamp>, now: Stamp) -> Dismissal {
+    let is_in_touch = read.is_some_and(|begun| now.at_most_since(begun) < IN_TOUCH);
+    if dismissal == Dismissal::NotEnrolled && !is_in_touch { Dismissal::NotReady } else { dismissal }
 }
