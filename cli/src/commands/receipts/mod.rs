@@ -8,7 +8,7 @@ mod verify;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use alibi_base::{BadInput, Home, PublicKey};
+use alibi_base::{BadInput, PublicKey};
 use alibi_log::Filter;
 use alibi_records::receipts::Day;
 
