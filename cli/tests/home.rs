@@ -185,3 +185,16 @@ fn nohup_is_heeded_and_so_is_ctrl_c_while_a_landmark_is_asked() {
     kill_process(Pid::from_child(&send), Signal::INT).unwrap();
     assert_eq!(send.wait().unwrap().signal(), Some(Signal::INT.as_raw()));
 }
+
+/// Only an instance of a bureau names others.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_landmark_brings_her_back_when_every_instance_that_she_knew_was_replaced() {
+    let network = Network::start();
+    network.join("ana");
+    let contacts = network.path("ana/contacts.toml");
+    fs::write(&contacts, fs::read_to_string(&contacts).unwrap().replace(":7400", ":7499")).unwrap();
+    let sent = ana(&network, &["send", "--service", "echo", "--via-landmark", "hello"]);
+    assert!(!sent.err.contains("the bureau does not"), "a known issue");
+    sent.ok();
+}
