@@ -12,7 +12,7 @@ use std::time::Duration;
 use alibi_base::Home;
 use alibi_client::{Client, Expiry, NoReply, Refusal, Reporter, Settings};
 use alibi_protocol::service::Request;
-use common::{DIRECTORY_PORTS, FAR, Network, PLACE, Ran, VOLUNTEERS, eventually};
+use common::{DIRECTORY_PORTS, FAR, LOG_PORTS, Network, PLACE, Ran, VOLUNTEERS, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 
 fn ana(network: &Network, arguments: &[&str]) -> Ran {
@@ -49,14 +49,18 @@ fn what_one_command_knows_of_her_home_a_running_one_heeds_at_once() {
     assert_eq!(refusal(), None);
 
     // The machine seems to be on another network for just one command.
-    edit_position(&network, "source = \"127.", "source = \"126.");
-    ana(&network, &["position"]).fails(1, "another network");
-    edit_position(&network, "source = \"126.", "source = \"127.");
+    let step_out = || {
+        edit_position(&network, "source = \"127.", "source = \"126.");
+        ana(&network, &["position"]).fails(1, "another network");
+        edit_position(&network, "source = \"126.", "source = \"127.");
+    };
+    step_out();
     assert_eq!(refusal(), Some(NoReply::Refused(Refusal::Position(Expiry::NetworkChanged))));
-    network.send("ana", "beside", "hello").fails(1, "another network");
     ana(&network, &["confirm"]).ok();
     assert_eq!(refusal(), None);
     runtime.block_on(running.close(Duration::from_secs(30))).unwrap();
+    step_out();
+    network.send("ana", "beside", "hello").fails(1, "another network");
 
     let least_snapshot = |story: &str| {
         network.run(&["audit", "--home", "editor", "--story", story, "--export", story]);
@@ -197,4 +201,36 @@ fn a_landmark_brings_her_back_when_every_instance_that_she_knew_was_replaced() {
     let sent = ana(&network, &["send", "--service", "echo", "--via-landmark", "hello"]);
     assert!(!sent.err.contains("the bureau does not"), "a known issue");
     sent.ok();
+}
+
+#[test]
+fn whatever_the_library_has_called_proved_gets_a_receipt_if_its_program_is_killed() {
+    let (mut network, runtime) = (Network::start(), tokio::runtime::Runtime::new().unwrap());
+    network.join("ana");
+    network.add_editor("editor");
+    let reporter = Reporter::open(Home::new(network.path("ana"))).unwrap();
+    let profile = reporter.profile(Settings::default(), Some("harbour".into())).unwrap();
+    let client = Client::start(&reporter, profile).unwrap();
+    let message = || client.round_trip(Request::Message { service: "echo".into(), body: b"hello".to_vec() });
+    runtime.block_on(message().saved).unwrap();
+
+    // She sends on without waiting, so her claims gather. None can reach the log before the copy is made.
+    let logs = LOG_PORTS.map(|port| format!("log-{port}"));
+    logs.iter().for_each(|name| network.kill(name));
+    let trips = Vec::from_iter((0..5).map(|_| message()).inspect(|_| std::thread::sleep(Duration::from_millis(30))));
+    let verdicts = trips.into_iter().map(|trip| runtime.block_on(trip.verdict).unwrap().0);
+    let proved = 1 + verdicts.filter(|verdict| verdict.is_proved()).count();
+    assert!(
+        Command::new("cp").arg("-r").args(["ana", "killed"].map(|it| network.path(it))).status().unwrap().success()
+    );
+    runtime.block_on(client.close(Duration::ZERO)).unwrap_err();
+
+    logs.iter().for_each(|name| network.start_node(name));
+    eventually("her claims are saved", || match network.run(&["doctor", "--home", "killed"]) {
+        Ran { code: Some(0), .. } => Ok(()),
+        other => Err(other),
+    });
+    network.run(&["audit", "--home", "editor", "--story", "harbour", "--export", "all"]).fails(1, "no closing count");
+    let saved = fs::read_to_string(network.path("all")).unwrap().matches(r#""verdict":"proved""#).count();
+    assert!(proved > 1 && saved == proved, "{saved} of {proved}");
 }

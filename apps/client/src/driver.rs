@@ -18,6 +18,7 @@ use rand::rngs::StdRng;
 
 use crate::confirmation::Follower;
 use crate::core::{Action, Core, DriverState};
+use crate::keeping::{Keeping, KeptClaim};
 use crate::store::{Kept, Slot, Store};
 use crate::timers::Timers;
 use crate::{Event, Expiry, Link, Offer, Position, Profile, Reporter, machine};
@@ -55,6 +56,8 @@ pub struct Driver {
     looked: Option<bool>,
     /// Snapshot numbers whose writes a client waits for, by ticket.
     storing: VecDeque<(u64, ClientId, u64)>,
+    /// Of the clients that follow a home.
+    keeping: Keeping,
 }
 
 struct Seat {
@@ -111,6 +114,7 @@ impl Driver {
             kept,
             looked: None,
             storing: VecDeque::new(),
+            keeping: Keeping::default(),
         })
     }
 
@@ -144,6 +148,11 @@ impl Driver {
     /// Keeps a client to the position in this home, and records there any expiry that it sees.
     pub(crate) fn follow(&mut self, client: ClientId, reporter: Reporter) {
         self.seats[client.0 as usize].home = Some(Follower::new(reporter).into());
+    }
+
+    /// The claims of such clients that have reached the disk since the last call.
+    pub(crate) fn kept_claims(&mut self) -> impl Iterator<Item = KeptClaim> {
+        self.keeping.take(self.store.durable())
     }
 
     /// Gives a client a turn if her home's position has changed. Every turn that matters looks anyway.
@@ -265,6 +274,10 @@ impl Driver {
 
     /// Writes all state to disk. Dropping the driver does too, but cannot return the error.
     pub fn finish(mut self) -> io::Result<()> {
+        self.close_store()
+    }
+
+    pub(crate) fn close_store(&mut self) -> io::Result<()> {
         self.store.close()
     }
 
@@ -382,6 +395,9 @@ impl Driver {
             }
             match action {
                 Action::Tell(at, event) => self.events.push((client, at, event)),
+                Action::Write(slot @ Slot::Run(_), Some(run)) if home.is_some() => {
+                    self.keeping.add(self.store.write(key, slot, Some(run.clone()), false), &run);
+                }
                 Action::Write(slot, value) => drop(self.store.write(key, slot, value, matches!(slot, Slot::Expiry(_)))),
                 Action::StoreSnapshot { number, urgent } => {
                     let ticket = self.store.write(key, Slot::Snapshot, Some(codec::encode(&number)), urgent);

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use alibi_net::udp::{Socket, Waker};
-use alibi_proof::{Timings, Verdict};
+use alibi_proof::{Reason, Timings, Verdict};
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::ClaimId;
 use anyhow::Context;
@@ -51,6 +51,7 @@ pub enum Unfinished {
 pub struct Trip {
     pub reply: oneshot::Receiver<Result<Reply, NoReply>>,
     /// The client's own verdict, and the times if every cell had one. A message that had to be sent again is Unproved.
+    /// Proved is told only once the claim is in her home or in the log, so it gets a receipt even if the program is killed.
     pub verdict: oneshot::Receiver<(Verdict, Option<Timings>)>,
     /// The log's verdict and the first attempt's receipt, once every attempt's is saved.
     pub saved: oneshot::Receiver<(ClaimId, Verdict)>,
@@ -68,6 +69,10 @@ struct Waiters {
     reply: Option<oneshot::Sender<Result<Reply, NoReply>>>,
     verdict: Option<oneshot::Sender<(Verdict, Option<Timings>)>>,
     saved: oneshot::Sender<(ClaimId, Verdict)>,
+    /// Whether a Proved verdict waits for its claim to be kept.
+    is_careful: bool,
+    /// One that does, with its claim and its times.
+    proved: Option<(ClaimId, Verdict, Option<Timings>)>,
     /// The attempts that are yet to be refused or saved.
     attempts: u32,
     /// The first attempt's receipt. If there was another, this one is Unproved.
@@ -81,17 +86,31 @@ impl Waiters {
         let reply = match event {
             Event::Refused { cause, .. } => Err(if first { NoReply::Refused(cause) } else { NoReply::Lost }),
             Event::Replied { reply, .. } => Ok(reply),
-            Event::Ended { verdict, timings, retry, .. } => {
-                self.verdict.take().map(|waiter| waiter.send((verdict, timings)));
+            Event::Ended { id, verdict, timings, retry, .. } => {
+                if first && verdict.is_proved() && self.is_careful {
+                    self.proved = Some((id, verdict, timings));
+                } else if first {
+                    self.verdict.take().map(|waiter| waiter.send((verdict, timings)));
+                }
                 if retry.is_some() {
                     return self.attempts += 1;
                 }
                 Err(NoReply::Lost)
             }
-            Event::Saved { id, verdict, .. } if first => return self.receipt = Some((id, verdict)),
+            Event::Saved { id, verdict, .. } if first => {
+                self.kept(verdict.reason());
+                return self.receipt = Some((id, verdict));
+            }
             _ => return,
         };
         self.reply.take().map(|waiter| waiter.send(reply));
+    }
+
+    /// Takes word that the claim is kept, and why it is Unproved if it has turned out so.
+    fn kept(&mut self, reason: Option<Reason>) {
+        if let Some((_, proved, timings)) = self.proved.take() {
+            self.verdict.take().map(|waiter| waiter.send((reason.map_or(proved, Verdict::Unproved), timings)));
+        }
     }
 }
 
@@ -133,9 +152,25 @@ impl Client {
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
     pub fn round_trip(&self, request: Request) -> Trip {
+        self.offer(request, true)
+    }
+
+    /// For setting a pace: the verdict comes at once, and must count for nothing until it is saved.
+    pub(crate) fn paced_round_trip(&self, request: Request) -> Trip {
+        self.offer(request, false)
+    }
+
+    fn offer(&self, request: Request, is_careful: bool) -> Trip {
         let (reply, verdict, saved) = (oneshot::channel(), oneshot::channel(), oneshot::channel());
-        let waiters =
-            Waiters { reply: Some(reply.0), verdict: Some(verdict.0), saved: saved.0, attempts: 1, receipt: None };
+        let waiters = Waiters {
+            reply: Some(reply.0),
+            verdict: Some(verdict.0),
+            saved: saved.0,
+            is_careful,
+            proved: None,
+            attempts: 1,
+            receipt: None,
+        };
         self.order(Order::Offer(request, waiters));
         Trip { reply: reply.1, verdict: verdict.1, saved: saved.1 }
     }
@@ -252,10 +287,19 @@ impl Worker {
                 }
                 pass_on(event, &mut self.waiters, told, &self.bells);
             })?;
+            self.tell_kept();
         }
         let closed = self.driver.is_closed();
-        self.driver.finish()?;
+        self.driver.close_store()?;
+        self.tell_kept();
         Ok(if closed { Ok(()) } else { Err(Unfinished::Unsaved) })
+    }
+
+    fn tell_kept(&mut self) {
+        let kept: HashMap<_, _> = self.driver.kept_claims().collect();
+        for waiters in self.waiters.values_mut().take_while(|_| !kept.is_empty()) {
+            waiters.proved.and_then(|(id, ..)| kept.get(&id)).into_iter().for_each(|reason| waiters.kept(*reason));
+        }
     }
 }
 

@@ -17,6 +17,7 @@ mod driver;
 mod event;
 mod handle;
 mod join;
+mod keeping;
 mod link;
 mod machine;
 mod position;

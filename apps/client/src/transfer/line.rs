@@ -125,7 +125,8 @@ impl Line {
         let count = Count { trips: 1, sent_bytes: request.cargo().len() as u64, received_bytes: 0 };
         self.0.tally.send_modify(|tally| tally.pending += count);
         let ((answer, reply), room) = (oneshot::channel(), request.room());
-        let (line, trip, followed) = (self.clone(), self.0.client.round_trip(request), self.0.followed.subscribe());
+        let (line, trip, followed) =
+            (self.clone(), self.0.client.paced_round_trip(request), self.0.followed.subscribe());
         tokio::spawn(async move {
             line.follow(trip, count, room, answer).await;
             drop(followed);

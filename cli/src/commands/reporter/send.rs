@@ -100,8 +100,9 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
     };
     client.last_bureau().filter(|_| has_choice).iter().for_each(|bureau| eprintln!("Sent to the bureau {bureau}"));
     // With nothing sent, there is no receipt to wait for.
+    let was_sent = delivery != "not_sent";
+    let closed = client.close(if was_sent { SAVE_PATIENCE } else { INTERRUPTED_PATIENCE }).await;
     let verdict = trip.verdict.await.ok().map(|(verdict, _)| verdict);
-    let closed = client.close(if verdict.is_some() { SAVE_PATIENCE } else { INTERRUPTED_PATIENCE }).await;
     let saved = trip.saved.await.ok();
     if let Some(verdict) = saved.map(|(_, verdict)| verdict).or(verdict) {
         let (word, receipt) =
@@ -114,7 +115,7 @@ async fn follow(reporter: &Reporter, client: &Client, trip: Trip, has_choice: bo
         (None, _) => {}
     }
     let is_lost = matches!(closed, Err(Unfinished::Failed(_)));
-    if let Some(unfinished) = closed.err().filter(|_| verdict.is_some()) {
+    if let Some(unfinished) = closed.err().filter(|_| was_sent) {
         eprintln!("alibi: {unfinished}");
     }
     delivered?;
