@@ -18,7 +18,7 @@ use crate::member::Member;
 use crate::store::disk::Disk;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::transfer::Copy;
-use crate::{Examined, Group, GroupError, Status, Unavailable, blocking};
+use crate::{Examined, Group, GroupError, Phase, Status, Unavailable, blocking};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -124,10 +124,22 @@ impl Admin {
         if let Some((alive, _)) = live.iter().find(|(peer, _)| dead.contains(&peer.key)) {
             return Err(AdminError::Refused(format!("{} is not dead: it answers", alive.address)));
         }
-        for (peer, _) in live {
+        for &(peer, _) in &live {
             for &key in dead {
                 self.node.call(peer, &Excuse(key), ANSWER_TIMEOUT).await.map_err(GroupError::from)?;
             }
+        }
+        let waiting = live.iter().filter_map(|(_, status)| match &status.as_ref().ok()?.phase {
+            Phase::Recovering { waiting_for } => Some(waiting_for),
+            _ => None,
+        });
+        let is_silent = |peer: &&Peer| !dead.contains(&peer.key) && live.iter().all(|(other, _)| other != *peer);
+        let is_led = live.iter().any(|(_, status)| status.as_ref().is_ok_and(|it| it.has_quorum));
+        if let Some(Peer { address, .. }) = waiting.flatten().find(is_silent).filter(|_| !is_led) {
+            return Err(AdminError::Refused(format!(
+                "the replicas have stopped waiting for that one, but also wait for {address}: start it, or if it is \
+                 gone for good too, remove it by force, and then run this again"
+            )));
         }
         for &key in dead {
             self.remove(key).await?;

@@ -89,6 +89,22 @@ async fn a_group_is_forced_up_without_a_peer_that_a_power_loss_killed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forcing_a_group_up_without_one_dead_peer_names_the_other() {
+    let (mut cluster, history) = (Cluster::new(5).await, History::default());
+    (0..5).for_each(|host| cluster.kill(host));
+    (0..3).for_each(|host| cluster.start(host));
+    let waits_for_two = |phase: &Phase| matches!(phase, Phase::Recovering { waiting_for } if waiting_for.len() == 2);
+    for host in 0..3 {
+        cluster.wait_for(host, "waiting", |status| waits_for_two(&status.phase)).await;
+    }
+    let (admin, [one, other]) = (cluster.admin(), [cluster.peers[3], cluster.peers[4]]);
+    let refused = admin.force_without(&[one.key]).await.unwrap_err().to_string();
+    assert!(refused.contains(&other.address.to_string()), "{refused}");
+    admin.force_without(&[other.key]).await.unwrap();
+    history.fill(&cluster.group(), 1, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
     let (mut cluster, history) = filled().await;
     let (admin, backup) = (cluster.admin(), cluster.path("backup"));

@@ -15,12 +15,14 @@ const THREE: Group = Group {
     asks_again: true,
     asks_at_one_moment: true,
     rejoining: Rejoining::NewEntry,
+    waits_for_sync: true,
     candidates: 3,
     terms: 2,
     entries: 1,
     restarts: 2,
     held_messages: 0,
     backups: false,
+    unsynced: false,
     instant_surveys: false,
 };
 const FIVE: Group = Group { size: 5, asks: 4, candidates: 2, restarts: 1, ..THREE };
@@ -85,6 +87,25 @@ fn a_sorted_search_meets_every_kind_of_state() {
     {
         assert!(kinds_met(group.checker()) == kinds_met(search(group)));
     }
+}
+
+/// Two disks are lost in turn, and the first crashes between.
+const UNSYNCED: Group = Group { unsynced: true, restarts: 3, candidates: 2, instant_surveys: true, ..THREE };
+
+#[test]
+fn entries_that_are_not_yet_synced_lose_nothing() {
+    assert_holds(UNSYNCED);
+}
+
+#[test]
+fn catching_up_in_memory_alone_is_unsafe() {
+    assert_breaks(Group { waits_for_sync: false, ..UNSYNCED }, KEEPS_COMMITTED);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_unsynced_entries() {
+    assert_holds(Group { unsynced: true, restarts: 3, ..THREE });
 }
 
 #[test]

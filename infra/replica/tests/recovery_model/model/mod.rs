@@ -28,6 +28,8 @@ pub struct Group {
     /// Whether all the answers must come from processes that ran before any of them was asked.
     pub asks_at_one_moment: bool,
     pub rejoining: Rejoining,
+    /// Whether a replica has caught up only once its disk has.
+    pub waits_for_sync: bool,
     /// The search's bounds. Only `candidates` different replicas ever stand.
     pub candidates: usize,
     pub terms: u8,
@@ -35,6 +37,8 @@ pub struct Group {
     pub restarts: u8,
     pub held_messages: u8,
     pub backups: bool,
+    /// Whether a follower may hold entries that it has not synced.
+    pub unsynced: bool,
     /// Whether a survey is one step, which leaves room to search more of the rest.
     pub instant_surveys: bool,
 }
@@ -65,10 +69,12 @@ struct Replica {
     term: u8,
     voted: bool,
     log: Log,
+    /// What a restart would leave of the log, while that is less.
+    synced: Option<usize>,
     role: Role,
     floor: LogId,
     mark: Mark,
-    /// Known to the checker only. Set by an old disk, and cleared when the log reaches the floor.
+    /// Known to the checker only. Set by an old disk, and cleared when the replica has caught up.
     lost: bool,
     /// Known to the checker only.
     has_stood: bool,
@@ -119,6 +125,8 @@ pub struct State {
 pub enum Step {
     Stand(usize),
     Send(usize, usize),
+    /// A follower takes the entries, but has yet to sync them, and so to answer.
+    Hear(usize, usize),
     Hold(usize),
     Deliver(usize),
     Win(usize),
@@ -168,8 +176,20 @@ impl Replica {
         if message.is_append && !self.log.starts_with(&message.log) {
             self.log = message.log.clone();
         }
+        // Its answer follows a sync.
+        self.synced = None;
         self.drop_reached_floor();
         true
+    }
+
+    /// Cutting a log back is synced at once.
+    fn hear(&mut self, message: &Message, waits_for_sync: bool) -> Option<()> {
+        let (was_lost, on_disk) = (self.lost, self.log[..self.synced.unwrap_or(self.log.len())].to_vec());
+        (message.is_append && self.receive(message)).then_some(())?;
+        let synced = on_disk.iter().zip(&self.log).take_while(|(old, new)| old == new).count();
+        self.synced = Some(synced);
+        self.lost |= was_lost && waits_for_sync;
+        (synced < self.log.len()).then_some(())
     }
 
     fn follow(&mut self) {
@@ -179,7 +199,7 @@ impl Replica {
 
     fn drop_reached_floor(&mut self) {
         if last(&self.log) >= self.floor {
-            (self.floor, self.lost) = Default::default();
+            (self.floor, self.lost) = ((0, 0), self.lost && self.synced.is_some());
         }
     }
 }
@@ -209,6 +229,8 @@ impl Group {
                 (matches!(replica.role, Role::Follower | Role::Candidate(_)) && replica.floor == (0, 0))
                     .then_some(())?;
                 (replica.term, replica.voted, replica.role) = (replica.term + 1, true, Role::Candidate(1 << at));
+                replica.synced = None;
+                replica.drop_reached_floor();
                 replica.has_stood |= self.candidates < self.size;
             }
             Step::Send(from, to) => {
@@ -219,6 +241,10 @@ impl Group {
                     Role::Leader(held) => held[to] = message.log.len(),
                     _ => unreachable!("only they send"),
                 }
+            }
+            Step::Hear(from, to) => {
+                let message = state.replicas[from].message()?;
+                state.replicas[to].hear(&message, self.waits_for_sync)?;
             }
             Step::Hold(from) => {
                 state.held = Some(state.replicas[from].message()?);
@@ -259,6 +285,7 @@ impl Group {
             Step::Restart(at) => {
                 let replica = &mut state.replicas[at];
                 (replica.role, replica.floor, replica.mark) = (Role::Recovering(Survey::default()), (0, 0), Mark::None);
+                replica.log.truncate(replica.synced.take().unwrap_or(usize::MAX));
                 state.restarts += 1;
                 self.finish_survey(replica);
                 for other in &mut state.replicas {
@@ -378,6 +405,7 @@ impl Model for Group {
         for (at, replica) in state.replicas.iter().enumerate() {
             let others = (0..self.size).filter(|&other| other != at);
             steps.extend(others.clone().flat_map(|other| [Step::Send(at, other), Step::Mark(at, other)]));
+            steps.extend(others.clone().filter(|_| self.unsynced).map(|other| Step::Hear(at, other)));
             steps.extend([Step::Deliver(at), Step::Win(at), Step::Commit(at), Step::Rejoin(at)]);
             if self.instant_surveys {
                 steps.push(Step::AskAll(at));

@@ -56,12 +56,12 @@ impl State {
 impl Replica {
     /// A fingerprint of all that names no other replica.
     fn without_others(&self) -> u64 {
-        let Self { term, voted, log, role, floor, mark, lost, has_stood } = self;
+        let Self { term, voted, log, synced, role, floor, mark, lost, has_stood } = self;
         let heard = match role {
             Role::Recovering(survey) | Role::AskingAgain(survey) => Some((survey.term, survey.last)),
             _ => None,
         };
-        hash((term, voted, log, std::mem::discriminant(role), heard, floor, mark, lost, has_stood))
+        hash((term, voted, log, synced, std::mem::discriminant(role), heard, floor, mark, lost, has_stood))
     }
 
     /// What it remembers of another replica.
