@@ -187,7 +187,8 @@ def network(bench: Bench) -> None:
         audits(bench, "large")
         bench.time("backup of all that", "Backed up", "admin", "backup", "backup-{n}")
         bench.time("backup again", "Backed up", "admin", "backup", "backup-0")
-    bench.time("restore to ten replicas", "log-", "admin", "restore", "backup-0")
+    lost = ("--group", "directory", "--group", "log-0")
+    bench.time("restore to ten replicas", "log-", "admin", "restore", "backup-0", *lost)
 
 
 def distances(bench: Bench) -> None:

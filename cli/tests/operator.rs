@@ -151,7 +151,7 @@ fn dead_replicas_are_replaced() {
     let (replicas, others): (Vec<_>, Vec<_>) =
         nodes.partition(|name| name.starts_with("log") || name.starts_with("directory"));
     replicas.iter().chain(&others).for_each(|name| network.kill(name));
-    let told = network.run(&["admin", "restore", "backup"]).ok();
+    let told = network.run(&["admin", "restore", "backup", "--group", "directory", "--group", "log-0"]).ok();
     network.start_listed(&told);
     others.iter().for_each(|name| network.start_node(name));
     assert!(network.await_status("receipts: 1 Proved").contains(&network.address(7103)));
@@ -216,7 +216,7 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
             fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
         }
     }
-    network.run(&["admin", "restore", "backup"]).ok();
+    network.run(&["admin", "restore", "backup", "--group", "directory", "--group", "log-0"]).ok();
     nodes.iter().for_each(|name| network.start_node(name));
     network.await_status("receipts: 2 Proved");
     network.send("reporter", "harbour", "third").ok();

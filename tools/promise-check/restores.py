@@ -85,7 +85,7 @@ class Restores(Faults):
         """This loses receipts, so it comes last."""
         network, require = self.network, self.findings.require
         network.kill(*SHARDS[0], *SHARDS[1], *DIRECTORY)
-        self.admin("restore", "backup-1")
+        self.admin("restore", "backup-1", "--group", "directory", "--group", "log-0", "--group", "log-1")
         network.recover()
         shown = network.run("retention", "show", check=True).stdout
         holds = [f"case-{number}" for number in range(1, self.rounds + 1)]

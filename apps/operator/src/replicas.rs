@@ -113,9 +113,17 @@ impl Session {
         } else {
             admin.remove(old.key).await?
         }
+        self.unlist_replica(shard, old).await?;
+        // An `add-replica` that waited for it may have put it back before it was unlisted.
+        admin.remove(old.key).await?;
+        self.group(shard).await
+    }
+
+    /// Takes a replica off the roster or out of `network.toml`, and retires its home.
+    pub(crate) async fn unlist_replica(&self, shard: Option<u16>, old: Peer) -> anyhow::Result<()> {
         self.folder.record(|orders| {
             orders.gone.insert(old.key);
-            orders.removed.insert(address, (shard, old.key));
+            orders.removed.insert(old.address, (shard, old.key));
         })?;
         if shard.is_some() {
             self.order(|view| Ok((Change::remove(Vec::from_iter(view.roster.get(&old.key).map(|it| it.key))), ())))
@@ -124,9 +132,7 @@ impl Session {
             self.folder.lock()?.publish(|network| network.directory.retain(|replica| replica.key != old.key))?;
         }
         self.folder.lock()?;
-        // An `add-replica` that waited for it may have put it back before it was unlisted.
-        admin.remove(old.key).await?;
-        self.group(shard).await
+        Ok(())
     }
 
     /// Writes the home of a new replica for the group of the one at `beside`, unless an earlier try did.

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_base::Home;
-use alibi_operator::{Folder, Layout, Session};
+use alibi_operator::{Folder, Layout, Restore, Session};
 use alibi_proof::Point;
 use alibi_records::roster::Role;
 
@@ -135,9 +135,13 @@ pub enum Action {
     Restore {
         /// A folder that `backup` wrote, or that of a surviving replica, which must be stopped
         source: PathBuf,
-        /// Only this group: directory, log-0, log-1, ...
+        /// A group that has lost most of its disks: directory, log-0, log-1, ...; repeat it for more. A shard whose
+        /// replicas do not all answer must be named
         #[arg(long)]
-        group: Option<String>,
+        group: Vec<String>,
+        /// A replica whose host is gone with its address, and the address of a new one; repeat it for more
+        #[arg(long, value_name = "OLD=NEW", value_parser = parse_replacement)]
+        replace: Vec<(SocketAddr, SocketAddr)>,
     },
     /// Put new keys in use for signing snapshots and checkpoints
     ChangeKeys,
@@ -247,9 +251,12 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Backup { out } => {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
         }
-        Action::Restore { source, group } => {
-            let homes = session(folder)?.restore(&source, group.as_deref(), |note| println!("{note}")).await?;
-            println!("Stop all the old replicas of these groups before you start any.");
+        Action::Restore { source, group, replace } => {
+            let asked = Restore { source, groups: group, replace };
+            let homes = session(folder)?.restore(&asked, |note| println!("{note}")).await?;
+            println!(
+                "Stop all the old replicas of these groups before you start any. A group is restored once most of its replicas start on these."
+            );
             to_start(&homes);
         }
         Action::ChangeKeys => folder.change_signing_keys(|resumed| {
@@ -273,6 +280,11 @@ async fn add_replica(session: Session, beside: SocketAddr, new: NewReplica) -> a
 
 fn shard_number(name: &str) -> Result<u16, &'static str> {
     name.strip_prefix("log-").and_then(|number| number.parse().ok()).ok_or("a shard is called log-0, log-1, ...")
+}
+
+fn parse_replacement(text: &str) -> anyhow::Result<(SocketAddr, SocketAddr)> {
+    let (old, new) = text.split_once('=').ok_or(anyhow::anyhow!("write HOST:PORT=HOST:PORT"))?;
+    Ok((alibi_operator::resolve(old)?, alibi_operator::resolve(new)?))
 }
 
 fn to_start(homes: &[Home]) {

@@ -32,7 +32,10 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
     let filed: Day = receipt["date"].as_str().unwrap().parse().unwrap();
     assert!(filed.0.abs_diff(Day::of(SystemTime::now()).0) <= 1, "{filed}: {all:?}");
 
-    // The restore takes effect a month after the date of the machine that ran it.
+    // The shard is idle for ten days, and its restore takes effect twenty later. The operator's date stays.
+    switch.step_date(leader, 400);
+    LOG_PORTS.iter().for_each(|&port| switch.step_date(port, 10));
+    std::thread::sleep(std::time::Duration::from_secs(3));
     network.run(&["admin", "backup", "backup"]).ok();
     let replicas = network.stop("log");
     network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
@@ -44,6 +47,7 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
         }
     }
     eventually("the restore's date", || network.audit_day(30).out.find("restored on").ok_or(()));
-    let later = network.audit_day(33);
-    assert!(!later.out.contains("restored"), "{later:?}");
+    for sound in [5, 33].map(|day| network.audit_day(day)) {
+        assert!(!sound.out.contains("restored"), "{sound:?}");
+    }
 }

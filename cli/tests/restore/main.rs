@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod dates;
+mod doubting;
 mod forgetting;
 #[path = "../outages/switch.rs"]
 mod switch;

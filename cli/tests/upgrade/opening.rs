@@ -165,7 +165,7 @@ fn the_backup_restores(network: &mut Network) {
         network.kill(name);
         fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
     }
-    network.run(&["admin", "restore", "backup"]).ok();
+    network.run(&["admin", "restore", "backup", "--group", "directory", "--group", "log-0"]).ok();
     replicas.iter().for_each(|name| network.start_node(name));
     network.await_status("receipts: ");
     fs::remove_file(network.path("edna/data/checkpoints.toml")).unwrap();

@@ -82,6 +82,8 @@ pub struct Examined {
     pub history: History,
     pub term: u64,
     pub entries: u64,
+    /// Whether entries may be missing after a torn or damaged one.
+    pub is_damaged: bool,
     /// When it was last saved, by the date of the machine that wrote or copied it.
     pub written: SystemTime,
     pub(crate) saved: u64,
@@ -97,6 +99,7 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
         history: save.history,
         term: tail.term(),
         entries: tail.last().next_index(),
+        is_damaged: tail.is_damaged,
         written: disk.manifest().metadata()?.modified()?,
         saved: save.applied.next_index(),
         stored_bytes: save.files.values().map(|extent| blocks::stored_len(extent.len)).sum(),

@@ -15,6 +15,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{broadcast, watch};
 
 use crate::calls::{Accuse, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
+use crate::tidemarks::{GetTidemarks, SetTidemark, Tidemark};
 use crate::view::Event;
 use crate::{Case, Error, Finding, Recalled, View};
 
@@ -166,6 +167,15 @@ impl Follower {
     /// For log replicas: has sessions start on other shards than this one's, or on it again.
     pub async fn set_full(&self, full: bool) -> Result<(), Error> {
         self.0.group.call(&SetFull(full), TIMEOUT).await
+    }
+
+    /// For log replicas: how far this one's shard is known to have reached, by a read that begins after this call does.
+    pub async fn tidemarks(&self) -> Result<Vec<Tidemark>, Error> {
+        self.0.group.call_soonest(&GetTidemarks, TIMEOUT).await
+    }
+
+    pub async fn set_tidemark(&self, call: &SetTidemark) -> Result<bool, Error> {
+        self.0.group.call(call, TIMEOUT).await
     }
 
     /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.

@@ -22,6 +22,7 @@ use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
+use crate::tidemarks::{GetTidemarks, SetTidemark};
 use crate::{Case, Recalled};
 
 /// The least time between snapshots.
@@ -139,6 +140,10 @@ impl Server {
         self.replica.local(|state| state.view.roster.role(key).cloned()).ok().flatten()
     }
 
+    fn shard_of(&self, key: &PublicKey) -> Result<u16, Unavailable> {
+        if let Some(Role::Log { shard, .. }) = self.role(key) { Ok(shard) } else { Err(Unavailable::CatchingUp) }
+    }
+
     fn allows(&self, callers: Callers, key: &PublicKey) -> bool {
         let role = || self.role(key);
         self.network.operator_keys.contains(key)
@@ -212,6 +217,15 @@ impl Server {
         self.serve(Callers::Surveyors, Self::hear);
         self.serve(Callers::Gatekeepers, |server, replica, SetFull(full)| async move {
             server.replica.propose(&Command::SetFull { replica, full }).await.map(drop)
+        });
+        self.serve(Callers::Gatekeepers, |server, replica, GetTidemarks| async move {
+            let shard = server.shard_of(&replica)?;
+            server.replica.local(|state| state.tidemarks.of(shard))
+        });
+        self.serve(Callers::Gatekeepers, |server, replica, set: SetTidemark| async move {
+            let (shard, new) = (server.shard_of(&replica)?, set.new);
+            server.replica.propose(&Command::Tidemark { shard, set }).await?;
+            server.replica.local(|state| state.tidemarks.of(shard).last() == new.as_ref())
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Redeem { invitation, client }).await?;

@@ -18,11 +18,12 @@ use crate::history::History;
 use crate::listing::{Application, Listing, anchors_of};
 use crate::memory::{Marks, Memory};
 use crate::restoring::RosterPart;
+use crate::tidemarks::{SetTidemark, Tidemarks};
 use crate::view::Event;
 use crate::{Fault, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
 use crate::{Sighting, Word, same_site};
 
-/// Format 4 lacks the ledger, bars and marks, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
+/// Format 4 lacks the ledger, bars, marks and tidemarks, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
 const FORMAT: u8 = 5;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
@@ -37,6 +38,7 @@ pub struct State {
     /// Where the last restore had snapshots count on from.
     pub leapt_to: u64,
     pub ledger: Ledger,
+    pub tidemarks: Tidemarks,
     /// Anchors that the operator knew at a restore to have been surveyed or unlisted since the copy. They wait for a survey.
     doubted: BTreeSet<PublicKey>,
     /// The events that led to the view, the newest last.
@@ -96,6 +98,10 @@ pub enum Command {
         epoch: u64,
         word: Word,
     },
+    Tidemark {
+        shard: u16,
+        set: SetTidemark,
+    },
 }
 
 impl Machine for State {
@@ -106,11 +112,11 @@ impl Machine for State {
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
         let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
-        let (mut bars, mut marks) = Default::default();
+        let (mut bars, mut marks, mut tidemarks) = Default::default();
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                (doubts, ledger, bars, marks) = saved;
+                (doubts, ledger, bars, marks, tidemarks) = saved;
                 older
             }),
             Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
@@ -126,7 +132,7 @@ impl Machine for State {
         let listing = Listing::with(listing, doubts, bars);
         memory.marks = marks;
         let (history, recent) = (History(files), VecDeque::new());
-        Ok(Self { view, listing, memory, founded, leapt_to, ledger, doubted, history, recent })
+        Ok(Self { view, listing, memory, founded, leapt_to, ledger, tidemarks, doubted, history, recent })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -168,6 +174,7 @@ impl Machine for State {
             }
             Command::Word { anchor, epoch, word } => self.take_word(anchor, epoch, &word),
             Command::SetFull { replica, full } => self.set_full(&replica, full),
+            Command::Tidemark { shard, set } => self.tidemarks.set(shard, set),
             Command::Recall(part) => self.recall_roster(part),
             Command::Leap { start } => {
                 self.take_shards_for_started();
@@ -191,7 +198,7 @@ impl Machine for State {
 
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, memory, leapt_to, doubted, .. } = self;
-        let newest = (&self.ledger, listing.bars(), &memory.marks);
+        let newest = (&self.ledger, listing.bars(), &memory.marks, &self.tidemarks);
         codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts(), newest))
     }
 }

@@ -75,7 +75,16 @@ impl Call for Latest {
     type Reply = Reply<Checkpoint>;
 }
 
-/// Asks when the shard was restored.
+/// From the operator to one replica: the furthest position in the directory that it has followed.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Followed;
+
+impl Call for Followed {
+    const NAME: &'static str = "log.followed";
+    type Reply = u64;
+}
+
+/// Asks when the shard was restored, or went back to old disks.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Losses;
 

@@ -22,6 +22,7 @@ mod status;
 mod store;
 mod submitter;
 mod upkeep;
+mod witness;
 
 pub use alibi_records::receipts::Filter;
 pub use node::{Config, Server, create, run};

@@ -15,7 +15,9 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::calendar::Calendar;
-use crate::calls::{AskScope, Consistency, FindPrunable, GetStatus, Latest, Losses, Read, Retain, Submit, Trial};
+use crate::calls::{
+    AskScope, Consistency, FindPrunable, Followed, GetStatus, Latest, Losses, Read, Retain, Submit, Trial,
+};
 use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
@@ -129,11 +131,12 @@ impl Server {
         let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(calendar.clone().keep());
-        tasks.spawn(upkeep::date_losses(replica.clone(), calendar.clone()));
+        tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         tasks.spawn(upkeep::report_size(replica.clone(), directory.clone(), own.key, full_bytes));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
+        tasks.spawn(log.clone().keep_witness());
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
@@ -174,7 +177,9 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
-    serve_readers(node, &log, |log, _, _, Losses| async move { log.replica.local(|it| Ok(it.losses().into())) });
+    serve_readers(node, &log, |log, _, _, Losses| log.losses());
+    let directory = log.directory.clone();
+    node.serve(operator.clone(), move |_, Followed| std::future::ready(directory.view().position));
     serve_readers::<Read, _>(node, &log, Reading::read);
     let it = log.clone();
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));

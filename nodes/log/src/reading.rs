@@ -122,7 +122,7 @@ impl Reading {
     }
 
     /// Works, off the async threads, on a view that has at least `size` leaves.
-    async fn with_view<T: Send + 'static>(
+    pub async fn with_view<T: Send + 'static>(
         &self,
         size: u64,
         work: impl FnOnce(&mut View) -> Result<T, ReadError> + Send + 'static,

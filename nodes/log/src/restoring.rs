@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::machine::Command;
 use crate::{Filter, FirstOrders, Orders};
 
-/// A shard was restored, so it may lack receipts that it had saved on these days.
+/// A shard was restored, or went back to old disks, so it may lack receipts that it had saved on these days.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The day of the last receipt in the copy, if that had any.
+    /// The first day of which the copy may lack some, if that is known.
     pub from: Option<Day>,
     /// The day on which the restore took effect, by the date of a majority of the replicas.
     pub to: Day,
@@ -32,8 +32,8 @@ impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let when = if self.to == Self::UNDATED { "just now".into() } else { format!("on {}", self.to) };
         match self.from {
-            Some(from) => write!(f, "restored {when} from a copy that ends on {from}"),
-            None => write!(f, "restored {when} from an empty copy"),
+            Some(from) => write!(f, "restored {when} from a copy that may lack receipts from {from} on"),
+            None => write!(f, "restored {when} from a copy that may lack any receipt"),
         }
     }
 }

@@ -15,7 +15,6 @@ use alibi_replica::{Files, Replica};
 use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
-use crate::Loss;
 use crate::calendar::Calendar;
 use crate::machine::{Command, Log};
 use crate::store::{Dictionaries, Records, Segment, Snapshot, Snapshots, index};
@@ -53,15 +52,15 @@ pub async fn report_size(replica: Replica<Log>, directory: Follower, own: Public
     }
 }
 
-/// Gives a restore the date on which it took effect.
-pub async fn date_losses(replica: Replica<Log>, calendar: Calendar) {
+/// Notes each new day. That dates a restore, and shows through which day a copy of an idle shard is whole.
+pub async fn note_date(replica: Replica<Log>, calendar: Calendar) {
     loop {
         tokio::time::sleep(PAUSE).await;
-        let is_undated = |log: &Log| log.losses().iter().any(|loss| loss.to == Loss::UNDATED);
-        if replica.leading().and_then(|_| replica.local(is_undated)) == Ok(true)
+        if replica.leading().is_ok()
             && let Ok(today) = calendar.today().await
+            && replica.local(|log| log.is_dated(today)) == Ok(false)
         {
-            drop(replica.propose(&Command::DateLosses(today)).await);
+            drop(replica.propose(&Command::Date(today)).await);
         }
     }
 }

@@ -54,7 +54,7 @@ impl Session {
         instances
     }
 
-    async fn examine(&self, endpoint: PublicKey) -> Option<Checkup> {
+    pub(crate) async fn examine(&self, endpoint: PublicKey) -> Option<Checkup> {
         let call = Examine { endpoint, nonce: rand::random() };
         let ask = async |replica| self.node.call(replica, &call, Examine::TIMEOUT).await.ok()?.ok()?;
         let answers: FuturesUnordered<_> = self.directory_group().members.into_iter().map(ask).collect();

@@ -148,6 +148,10 @@ fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) 
             "waiting, since most of the group's disks are empty or of different restores: restore the group",
             Some(Cause::ReplicaStarting),
         ),
+        Phase::Recovering { waiting_for } if waiting_for.is_empty() => (
+            "recovering, and has found no replica of its group: if that lasts, give it the present network.toml",
+            Some(Cause::ReplicaStarting),
+        ),
         Phase::Recovering { waiting_for } => {
             let peers: Vec<String> = waiting_for.iter().map(|peer| peer.address.to_string()).collect();
             return (

@@ -44,7 +44,8 @@ impl Segments {
             let synced = disk::sync(&path).map_err(|cause| record::Unreadable::at(&path, cause));
             let read = record::read(&path).and_then(|read| synced.map(|()| read));
             let (records, whole) = read.or_else(|error| forgive(error).map(|()| (Vec::new(), false)))?;
-            if !whole {
+            if !whole && path.metadata().is_ok_and(|it| it.len() > 0) {
+                suffix.is_damaged = true;
                 tracing::warn!(segment = number, "the write-ahead log has a torn or damaged record");
             }
             segments.files.push((number, records.first().and_then(first_index)));

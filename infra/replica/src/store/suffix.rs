@@ -12,6 +12,8 @@ use crate::raft::{self, Entry, LogId, Vote};
 #[derive(Default)]
 pub struct Suffix {
     pub vote: Option<Vote>,
+    /// Whether it was read from files with a torn or damaged record.
+    pub is_damaged: bool,
     base: Option<LogId>,
     entries: VecDeque<Entry>,
 }

@@ -99,12 +99,18 @@ fn entries_that_are_not_yet_synced_lose_nothing() {
 
 #[test]
 fn catching_up_in_memory_alone_is_unsafe() {
-    assert_breaks(Group { waits_for_sync: false, ..UNSYNCED }, KEEPS_COMMITTED);
+    use Step::*;
+    let two_hold_it = [Stand(0), Stand(1), Send(0, 2), Win(0), Send(0, 2), Commit(0)];
+    let both_lose_it = [Lose(2, 0), AskAll(2), Hear(0, 2), Lose(0, 0), Restart(2), AskAll(0), AskAll(2)];
+    let steps = [&two_hold_it[..], &both_lose_it, &[Stand(1), Send(1, 2), Win(1), Send(1, 2), Commit(1)]].concat();
+    assert!(Group { waits_for_sync: false, ..UNSYNCED }.loses_by(&steps));
+    assert!(!UNSYNCED.loses_by(&steps));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn deep_unsynced_entries() {
+    assert_breaks(Group { waits_for_sync: false, ..UNSYNCED }, KEEPS_COMMITTED);
     assert_holds(Group { unsynced: true, restarts: 3, ..THREE });
 }
 

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use alibi_base::PublicKey;
+use alibi_directory::Tidemark;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
@@ -51,8 +52,10 @@ pub enum Command {
         /// [`Loss::UNDATED`], unless a release before 0.6 wrote it.
         today: Day,
     },
-    /// The day on which the shard first worked after a restore.
-    DateLosses(Day),
+    /// A new day, or the first on which the shard works after a loss.
+    Date(Day),
+    /// The directory knows of receipts that the shard lacks.
+    Lost(Loss),
     Hold {
         name: String,
         hold: Hold,
@@ -116,11 +119,18 @@ impl Machine for Log {
                 Ok(Outcome::Done)
             }
             Command::Restored { orders, today } => {
-                let from = self.state.segments.last().map(|last| last.day.min(today));
+                // A batch that was under way at midnight may be filed under the day before the one noted.
+                let eve = self.state.date.map(|date| Day(date.0.saturating_sub(1)));
+                let from = self.state.segments.last().map(|last| last.day).max(eve).map(|day| day.min(today));
                 self.state.losses.push(Loss { from, to: today });
                 self.repeat(orders).map(|()| Outcome::Done)
             }
-            Command::DateLosses(today) => {
+            Command::Lost(loss) => {
+                self.state.losses.push(loss);
+                Ok(Outcome::Done)
+            }
+            Command::Date(today) => {
+                self.state.date = Some(today);
                 for loss in self.state.losses.iter_mut().filter(|loss| loss.to == Loss::UNDATED) {
                     *loss = Loss { from: loss.from.map(|from| from.min(today)), to: today };
                 }
@@ -187,6 +197,15 @@ impl Log {
 
     pub fn totals(&self) -> &Totals {
         &self.state.totals
+    }
+
+    pub fn is_dated(&self, today: Day) -> bool {
+        self.state.date == Some(today) && self.state.losses.iter().all(|loss| loss.to != Loss::UNDATED)
+    }
+
+    pub fn tidemark(&self) -> Option<Tidemark> {
+        let (day, losses) = (self.state.segments.last().map(|last| last.day), self.state.losses.len());
+        (day.is_some() || losses > 0).then(|| Tidemark { head: self.head(), day: day.unwrap_or_default(), losses })
     }
 
     pub fn losses(&self) -> &[Loss] {

@@ -24,6 +24,8 @@ pub struct State {
     pub losses: Vec<Loss>,
     /// Of the holds, and of those that were released. One that a release before 0.6 placed has none.
     pub hold_versions: BTreeMap<String, u64>,
+    /// The last day that a leader noted.
+    pub date: Option<Day>,
 }
 
 /// A segment in format 1.

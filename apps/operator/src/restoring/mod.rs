@@ -1,0 +1,232 @@
+//! Restoring groups from a backup, or from a survivor.
+//!
+//! It only fills homes in the operator's folder, but she then puts those in place of the replicas' disks. So a group is
+//! taken only if its replicas say that they have no more, or if she names it.
+
+mod heard;
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use alibi_base::{BadInput, Home, files};
+use alibi_records::receipts::Day;
+use alibi_replica::Examined;
+use anyhow::{Context, ensure};
+
+use self::heard::Heard;
+use crate::backups::{groups_in, hold_still};
+use crate::replicas::Group;
+use crate::{Folder, Session};
+
+/// More than a group's elections add, and than a directory publishes while a node is a little behind.
+const MARGIN: u64 = 1 << 21;
+/// Two restores from copies of one folder, under one wrong date, must still differ in where they start.
+const SPREAD: u64 = 1 << 16;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// What to restore.
+pub struct Restore {
+    /// A backup, or the home or `data` folder of a stopped replica.
+    pub source: PathBuf,
+    /// The groups that the operator knows to be lost. With none, it is whichever are found to be.
+    pub groups: Vec<String>,
+    /// Replicas whose addresses are gone, each with the address of a new one.
+    pub replace: Vec<(SocketAddr, SocketAddr)>,
+}
+
+/// A group, and the folder that has its copy. A shard that is newer than the backup has none.
+struct Copy {
+    group: Group,
+    held: Option<(PathBuf, Examined)>,
+}
+
+impl Copy {
+    fn examined(&self) -> Option<&Examined> {
+        self.held.as_ref().map(|(_, examined)| examined)
+    }
+}
+
+impl Session {
+    /// Fills the homes of groups' present replicas, and returns those homes. Each group will carry out the operator's
+    /// later orders again before it answers anyone.
+    pub async fn restore(&self, asked: &Restore, tell: impl Fn(String)) -> anyhow::Result<Vec<Home>> {
+        let _still = hold_still(&asked.source)?;
+        let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked)?);
+        for name in &asked.groups {
+            let is_known = copies.iter().any(|copy| copy.group.to_string() == *name);
+            ensure!(is_known, files::blame(&asked.source, format!("holds no such group as {name:?}")));
+        }
+        let heard = self.hear(&groups, |shard| copies.iter().any(|copy| copy.group.shard == Some(shard))).await?;
+        copies.retain(|copy| {
+            let objection = heard.objection(copy.group.shard, copy.examined());
+            objection.inspect(|why| tell(format!("{} is left alone: {why}.", copy.group))).is_none()
+        });
+        let advice = "if a group has lost its majority, stop its survivors, and restore from the folder of the newest";
+        ensure!(!copies.is_empty(), BadInput(format!("nothing was restored; {advice}")));
+        if asked.groups.is_empty() {
+            need_no_word(&copies, &heard, is_backup)?;
+        }
+        let now = choose_time(&copies, &heard, &tell)?;
+        self.replace_hosts(&copies, &heard, &asked.replace, &tell).await?;
+
+        let folder = self.folder.lock()?;
+        if folder.orders()?.directory.members.is_empty() {
+            tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
+        }
+        for Copy { group, held } in &copies {
+            match (group.shard, held) {
+                (None, _) => tell("An anchor that was surveyed after the copy, was out of service or has lost its disk, waits for `resurvey`: see `alibi status`.".into()),
+                (_, None) => tell(format!("{group} is newer than the backup, so it starts empty: all that it had saved is lost.")),
+                (_, Some(_)) => tell(format!("{group} loses what it saved after the copy. Keep any old data folder that turns up: it may have more.")),
+            }
+        }
+        let used = copies.iter().filter_map(Copy::examined).flat_map(|copy| [copy.term, copy.entries]);
+        let floor = Duration::from_millis(used.fold(heard.highest(), u64::max) + MARGIN);
+        let start = folder.record(|orders| orders.leap(SystemTime::UNIX_EPOCH + now.max(floor)))?;
+        folder.fill_homes(&copies, start + rand::random_range(0..SPREAD)).await
+    }
+
+    /// Gives the groups that are being restored new members, which takes no word from those groups.
+    async fn replace_hosts(
+        &self,
+        copies: &[Copy],
+        heard: &Heard,
+        moves: &[(SocketAddr, SocketAddr)],
+        tell: impl Fn(String),
+    ) -> anyhow::Result<()> {
+        let mut left = Vec::new();
+        for &(old, new) in moves {
+            let has = |group: &Group, address| group.members.iter().copied().find(|peer| peer.address == address);
+            let group =
+                copies.iter().map(|copy| &copy.group).find(|group| has(group, old).or(has(group, new)).is_some());
+            let group = group.ok_or(BadInput(format!("{old} is no replica of a group that is being restored")))?;
+            let answers = heard.running(group.shard).any(|(peer, _)| peer.address == old);
+            ensure!(!answers, BadInput(format!("{old} is not gone: it answers")));
+            ensure!(old != new, BadInput(format!("{old} needs no replacing, if its new host has the same address")));
+            let advice = "the directory lists a shard's replicas, so restore and start it before you replace those";
+            ensure!(group.shard.is_none() || copies.iter().all(|it| it.group.shard.is_some()), BadInput::new(advice));
+            // An earlier try may have got further.
+            left.extend(has(group, old).map(|old| (group.shard, old, new)));
+        }
+        for &(shard, old, new) in &left {
+            self.prepare_replica(old.address, new).await?;
+            self.unlist_replica(shard, old).await?;
+        }
+        if left.iter().any(|(shard, ..)| shard.is_none()) {
+            tell("network.toml has changed. Nodes and people need it at once if their copy names none of the directory's present replicas.".into());
+        }
+        Ok(())
+    }
+}
+
+/// Refuses, and says what to confirm, where nothing but the operator's word can show that a group is lost.
+///
+/// A survivor's folder is that word, and so is a backup in which only the directory is in question.
+fn need_no_word(copies: &[Copy], heard: &Heard, is_backup: bool) -> Result<(), BadInput> {
+    let doubt = |copy: &Copy| {
+        let (group, silent) = (&copy.group, heard.silent(copy.group.shard));
+        let silent = Vec::from_iter(silent.iter().map(SocketAddr::to_string)).join(", ");
+        match copy.examined() {
+            None => Some(format!("{group} is newer than the backup, and would start empty")),
+            Some(held) if held.is_damaged => {
+                Some(format!("the copy of {group} has a torn or damaged entry, so another survivor may have more"))
+            }
+            Some(_) if silent.is_empty() || !is_backup || copies.len() == 1 && group.shard.is_none() => None,
+            Some(_) => Some(format!("{group} may have more than the backup at {silent}, which did not answer")),
+        }
+    };
+    let doubts = Vec::from_iter(copies.iter().filter_map(doubt));
+    if doubts.is_empty() {
+        return Ok(());
+    }
+    let options = Vec::from_iter(copies.iter().map(|copy| format!("--group {}", copy.group))).join(" ");
+    Err(BadInput(format!(
+        "nothing was restored: {}. Start every replica that still has its disk. Then name each group that has lost most \
+         of its disks and has no better copy, which gives up what it saved since: {options}",
+        doubts.join("; ")
+    )))
+}
+
+/// The time since 1970, by the running replicas if there are any. Snapshots count on from its milliseconds.
+fn choose_time(copies: &[Copy], heard: &Heard, tell: impl Fn(String)) -> Result<Duration, BadInput> {
+    let (own, now) = (alibi_net::clock::wall(), SystemTime::UNIX_EPOCH + alibi_net::clock::wall());
+    if let Some(clock) = heard.clock(own) {
+        return Ok(clock);
+    }
+    if let Some(written) = copies.iter().filter_map(|it| Some(it.examined()?.written)).find(|it| *it > now + DAY) {
+        let (today, written) = (Day::of(now), Day::of(written));
+        return Err(BadInput(format!("this machine's date is {today}, but the copy is from {written}: set the date")));
+    }
+    let today = Day::of(now);
+    tell(format!(
+        "No replica answers, so this goes by this machine's date, {today}. If that is wrong, set it and restore again."
+    ));
+    Ok(own)
+}
+
+impl Folder {
+    /// A `data` folder that was in a home is moved aside, not deleted.
+    async fn fill_homes(&self, copies: &[Copy], start: u64) -> anyhow::Result<Vec<Home>> {
+        let (orders, nothing) = (self.orders()?, self.home().path().join("empty-copy"));
+        let (mut homes, fresh) = (Vec::new(), |home: &Home| home.path().join("data.restoring"));
+        for Copy { group, held } in copies {
+            let group = self.group(group.shard)?;
+            ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
+            let copy = held.as_ref().map_or(&nothing, |(folder, _)| folder);
+            if held.is_none() {
+                clear(&nothing).and_then(|()| alibi_replica::create(&nothing, &group.members))?;
+            }
+            for peer in &group.members {
+                let gone = || format!("the operator's folder has no home for the replica at {}", peer.address);
+                let home = self.find_home(&peer.key)?.ok_or_else(|| BadInput(gone()))?;
+                let data = fresh(&home);
+                clear(&data)?;
+                match group.shard {
+                    Some(shard) => alibi_log::restore(copy, &data, &group.members, shard, &orders.log, start).await?,
+                    None => alibi_directory::restore(copy, &data, &group.members, &orders.directory, start).await?,
+                }
+                homes.push(home);
+            }
+        }
+        clear(&nothing)?;
+        // Nothing moves until all is copied, since the source may be one of these.
+        for home in &homes {
+            if home.data().exists() {
+                let mut aside = (1..).map(|n| home.path().join(format!("data.old-{n}")));
+                fs::rename(home.data(), aside.find(|path| !path.exists()).context("no free name")?)?;
+            }
+            fs::rename(fresh(home), home.data())?;
+            crate::unfinished::sync_folder(home.path())?;
+        }
+        Ok(homes)
+    }
+
+    /// Each wanted group that the source is for, with its present replicas, and whether the source is a backup.
+    fn copies_in(&self, Restore { source, groups: named, .. }: &Restore) -> anyhow::Result<(Vec<Copy>, bool)> {
+        let examine = |data: PathBuf| match alibi_replica::examine(&data) {
+            Ok(examined) => Ok((data, examined)),
+            Err(why) => Err(BadInput(why.to_string())),
+        };
+        let mut groups = self.groups()?;
+        if let Some(held) = groups_in(source, &self.network)? {
+            let unknown = Vec::from_iter(held.iter().filter(|old| groups.iter().all(|it| it.shard != old.shard)));
+            groups.extend(unknown.iter().map(|old| Group { shard: old.shard, members: Vec::new() }));
+            groups.retain(|group| named.is_empty() || named.contains(&group.to_string()));
+            let copy = |group: Group| {
+                let folder = held.iter().any(|old| old.shard == group.shard).then(|| source.join(group.to_string()));
+                anyhow::Ok(Copy { held: folder.map(examine).transpose()?, group })
+            };
+            return Ok((groups.into_iter().map(copy).collect::<Result<_, _>>()?, true));
+        }
+        let held = examine(Some(Home::new(source).data()).filter(|data| data.exists()).unwrap_or(source.into()))?;
+        let group = groups.into_iter().find(|group| group.members.iter().any(|peer| held.1.members.contains(peer)));
+        let group = group.ok_or_else(|| files::blame(source, "is of no group of this network"))?;
+        Ok((vec![Copy { group, held: Some(held) }], false))
+    }
+}
+
+fn clear(folder: &Path) -> std::io::Result<()> {
+    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+}

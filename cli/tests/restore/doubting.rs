@@ -1,0 +1,160 @@
+//! Neither a restore nor a backup acts on what it cannot know, and no audit passes over lost receipts.
+
+use std::fs::{self, File};
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::common::{LOG_PORTS, Network, eventually};
+use crate::switch;
+
+/// The switch's name for the operator's commands.
+const COMMANDS: u16 = 1;
+
+#[test]
+fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_running_nodes_have_seen() {
+    let (mut network, switch) = switch::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.send("ana", "harbour", "after the backup").ok();
+    let orders = network.path("alibi-network/orders");
+    let old_orders = fs::read(&orders).unwrap();
+
+    switch.cut(&[COMMANDS], &LOG_PORTS);
+    network.run(&["admin", "restore", "backup", "--group", "log-0"]).fails(2, "a bureau saves to it");
+    switch.heal();
+
+    // Each leaps hours past the clock, which only the log's replicas then know.
+    network.stop("directory");
+    network.run(&["admin", "restore", "backup"]).ok();
+    network.restore(&["backup"]);
+    let newest = network.snapshot();
+    network.stop("directory");
+    fs::write(&orders, old_orders).unwrap();
+    network.restore(&["backup"]);
+    assert!(network.snapshot() > newest);
+
+    // One power cut stops both groups, and the log's replicas start without the directory.
+    network.stop("directory");
+    let logs = network.stop("log");
+    network.run(&["admin", "restore", "backup"]).fails(2, "--group directory --group log-0");
+    logs.iter().for_each(|name| network.start_node(name));
+    let told = eventually("the log's answer", || {
+        let ran = network.run(&["admin", "restore", "backup"]);
+        if ran.code == Some(0) { Ok(ran.out) } else { Err(ran) }
+    });
+    assert!(told.contains("log-0 is left alone"), "{told}");
+    network.start_listed(&told);
+    network.await_status("receipts: 1 Proved");
+}
+
+#[test]
+fn a_backup_waits_for_another_in_its_folder_and_a_restore_refuses_that_folder() {
+    let network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let (manifest, other) = (network.path("backup/log-0/manifest"), File::create(network.path("backup/lock")).unwrap());
+    other.lock().unwrap();
+    let written = manifest.metadata().unwrap().modified().unwrap();
+    let mut second = network.command(&["admin", "backup", "backup"]).spawn().unwrap();
+    network.run(&["admin", "restore", "backup"]).fails(2, "a backup may be writing");
+    sleep(Duration::from_secs(1));
+    assert_eq!(manifest.metadata().unwrap().modified().unwrap(), written);
+    drop(other);
+    assert!(second.wait().unwrap().success());
+}
+
+#[test]
+fn an_audit_fails_after_all_of_a_shards_disks_go_back() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "harbour", "kept").ok();
+    let replicas = network.stop("log");
+    for name in &replicas {
+        network.copy(&network.home_of(name).join("data"), name);
+        network.start_node(name);
+    }
+    network.await_status("receipts: 1 Proved");
+    network.send("ana", "harbour", "lost").ok();
+    assert_eq!(network.audit("harbour").0.code, Some(0));
+    // The directory hears of a receipt within a second.
+    sleep(Duration::from_secs(3));
+
+    // The second time, the record of the first loss goes too.
+    for _ in 0..2 {
+        network.stop("log");
+        for name in &replicas {
+            let data = network.home_of(name).join("data");
+            fs::remove_dir_all(&data).unwrap();
+            network.copy(&network.path(name), data.to_str().unwrap());
+            network.start_node(name);
+        }
+        network.audit("harbour").0.fails(1, "may have lost receipts");
+        network.await_status("receipts: 1 Proved");
+    }
+    (0..2).for_each(|_| drop(network.send("ana", "harbour", "later").ok()));
+    network.audit("harbour").0.fails(1, "may have lost receipts");
+}
+
+#[test]
+fn groups_are_restored_onto_new_addresses_and_a_shard_that_the_backup_lacks_says_what_it_lost() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "harbour", "first").ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    for (group, name, moves) in
+        [("directory", "directory", [(7002, 7012), (7004, 7014)]), ("log", "log-0", [(7101, 7111), (7102, 7112)])]
+    {
+        network.stop(group);
+        let [one, other] = moves.map(|(old, new)| format!("{}={}", network.address(old), network.address(new)));
+        network.restore(&["backup", "--group", name, "--replace", &one, "--replace", &other]);
+        let status = network.await_status("receipts: 1 Proved");
+        assert!(status.contains(&network.address(moves[0].1)) && !status.contains(&network.address(moves[0].0)));
+    }
+
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
+    network.run(&["admin", "add", "more.toml"]).ok();
+    network.run(&["admin", "restore", "backup"]).fails(2, "log-1 is newer than the backup");
+    network.restore(&["backup", "--group", "log-1"]);
+    network.await_status("log-1");
+    network.audit("harbour").0.fails(1, "shard 1: restored");
+}
+
+#[test]
+fn a_survivor_with_a_damaged_entry_is_taken_only_at_the_operators_word() {
+    let mut network = Network::start();
+    network.stop("log");
+    let survivor = network.home_of("log-7100");
+    let files = survivor.join("data/wal").read_dir().unwrap().map(|file| file.unwrap().path());
+    let newest = files.max().unwrap();
+    let mut bytes = fs::read(&newest).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(newest, bytes).unwrap();
+    network.run(&["admin", "restore", survivor.to_str().unwrap()]).fails(2, "another survivor may have more");
+}
+
+#[test]
+fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
+    let (mut network, switch) = switch::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.send("ana", "old", "lost").ok();
+    network.add_editor("eve");
+    // An audit asks any replica that it reaches.
+    let [others @ .., survivor] = LOG_PORTS;
+    switch.cut(&[COMMANDS], &others);
+    network.run(&["audit", "--home", "eve", "--story", "old"]).ok();
+    switch.heal();
+
+    switch.cut(&[COMMANDS], &[survivor]);
+    let names = others.map(|port| format!("log-{port}"));
+    names.iter().for_each(|name| network.kill(name));
+    // Its host never gets the restored folder.
+    let home = network.home_of(&format!("log-{survivor}"));
+    network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+    fs::remove_dir_all(home.join("data"))
+        .and_then(|()| fs::rename(home.join("data.old-1"), home.join("data")))
+        .unwrap();
+    names.iter().for_each(|name| network.start_node(name));
+    switch.heal();
+    network.await_status("receipts: 0 Proved");
+    network.send("ana", "harbour", "new").ok();
+    switch.cut(&[COMMANDS], &others);
+    assert_eq!(network.audit("harbour").1, 1);
+}

@@ -1,0 +1,91 @@
+//! Noticing that all of a shard's disks have gone back, which none of them can tell.
+//!
+//! The leader keeps the directory told of its tree. A shard whose tree does not extend one that the directory knows has
+//! lost receipts, and records that as it does a restore.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_directory::{SetTidemark, TIDEMARK_DAYS, Tidemark};
+use alibi_records::receipts::tree::Nodes;
+use alibi_replica::Unavailable;
+use tokio::time::sleep;
+
+use crate::Loss;
+use crate::calls::{Refusal, Reply};
+use crate::machine::{Command, Log};
+use crate::reading::Reading;
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// The least time between two marks.
+const MARK_EVERY: Duration = Duration::from_millis(500);
+
+/// How a shard's tree stands to the directory's marks.
+struct Comparison {
+    marks: Vec<Tidemark>,
+    /// How many of them it extends.
+    kept: usize,
+    /// One that it has yet to record.
+    loss: Option<Loss>,
+}
+
+impl Reading {
+    /// Those that are recorded, and any that the leader has yet to find.
+    pub async fn losses(self: Arc<Self>) -> Reply<Vec<Loss>> {
+        let found = self.compare().await?.loss;
+        self.replica.local(|log| Ok(log.losses().iter().copied().chain(found).collect()))
+    }
+
+    pub async fn keep_witness(self: Arc<Self>) {
+        // The directory's newest mark, and the term in which this replica set it.
+        let mut marked = None;
+        loop {
+            sleep(LOOK_EVERY).await;
+            let now = self.replica.leading().and_then(|term| self.replica.local(|log| (log.tidemark(), term)));
+            let Some((new, term)) = now.ok().filter(|now| Some(*now) != marked) else { continue };
+            let set = match marked {
+                Some((expected, since)) if since == term => Ok(SetTidemark { expected, kept: usize::MAX, new }),
+                _ => self.check_marks().await,
+            };
+            marked = None;
+            if let Ok(set) = set
+                && (set.new == set.expected || self.directory.set_tidemark(&set).await == Ok(true))
+            {
+                marked = Some((set.new, term));
+            }
+            sleep(MARK_EVERY).await;
+        }
+    }
+
+    /// Records any loss that the marks show. Only then may they be replaced.
+    async fn check_marks(&self) -> Result<SetTidemark, Unavailable> {
+        let Comparison { marks, kept, loss } = self.compare().await?;
+        if let Some(loss) = loss {
+            tracing::error!("this shard has saved more than its disks hold, so audits of those days will fail");
+            self.replica.propose_to_free(&Command::Lost(loss)).await?;
+        }
+        Ok(SetTidemark { expected: marks.last().copied(), kept, new: self.replica.read(Log::tidemark).await? })
+    }
+
+    async fn compare(&self) -> Result<Comparison, Unavailable> {
+        let marks = self.directory.tidemarks().await.map_err(|_| Unavailable::CatchingUp)?;
+        let known = self.replica.read(|log| log.losses().to_vec()).await?;
+        let mut kept = marks.iter().take_while(|mark| mark.losses <= known.len()).count();
+        while let Some(&Tidemark { head, .. }) = marks[..kept].last() {
+            match self.with_view(head.size, move |view| view.root(0..head.size)).await? {
+                Ok(root) if root == head.root => break,
+                // Its receipts are gone by order, and audits of their day fail for that.
+                Err(Refusal::Pruned(record)) if record.pruned.day == marks[kept - 1].day => break,
+                _ => kept -= 1,
+            }
+        }
+        let mut loss = None;
+        if let (Some(first), Some(last)) = (marks.get(kept), marks.last()) {
+            // With none to go by, the loss may reach back beyond the marks.
+            let from = (kept > 0 || marks.len() < TIDEMARK_DAYS).then_some(first.day.min(last.day));
+            let covers = |known: &Loss| known.from <= from && known.to >= last.day;
+            loss = (!known.iter().any(covers)).then_some(Loss { from, to: Loss::UNDATED });
+        }
+        Ok(Comparison { marks, kept, loss })
+    }
+}
