@@ -62,6 +62,8 @@ async fn an_editor_remembers_the_log_and_notices_a_rewrite() {
         room.save_session(room.reporter("story", never(&["RU"])).await, 1).await;
         room.alibi("audit --home editor", 0);
     }
+    // The directory hears of a receipt within a second.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     room.rig.logs.clear();
     for number in 0..alibi_logbench::REPLICAS {
         std::fs::remove_dir_all(room.rig.log_home(0, number).data()).unwrap();
@@ -73,7 +75,9 @@ async fn an_editor_remembers_the_log_and_notices_a_rewrite() {
         assert_says(&room.alibi("audit --home editor", 1), "rewritten history");
     }
     room.rig.home("newcomer", &room.editor).unwrap();
-    room.alibi("audit --home newcomer", 0);
+    // She has seen nothing, but the directory has.
+    let told = room.alibi("audit --home newcomer", 1);
+    assert!(told.contains("may have lost receipts") && !told.contains("rewritten"), "{told}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -148,7 +148,7 @@ fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
     // Its host never gets the restored folder.
     let home = network.home_of(&format!("log-{survivor}"));
     network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
-    fs::remove_dir_all(home.join("data"))
+    fs::rename(home.join("data"), home.join("unused"))
         .and_then(|()| fs::rename(home.join("data.old-1"), home.join("data")))
         .unwrap();
     names.iter().for_each(|name| network.start_node(name));
