@@ -23,7 +23,7 @@ use super::progress::{Activity, Scouted};
 use super::prospects::Prospects;
 use super::session::Session;
 use super::turn::{Action, Turn};
-use crate::{Expiry, Refusal, bureau_names};
+use crate::{Expiry, Refusal};
 
 /// The time that a planner gets at each ask. A busy one has turned the first away before it is repeated, and the
 /// second lets an endpoint try more than one.
@@ -142,12 +142,14 @@ impl Core {
         let policy = policy.clone();
         self.prospects = Prospects::default();
         self.list_bureaus();
-        let known = bureau_names(self.dialer.bureaus());
+        let known = Vec::from_iter(self.dialer.names.iter().cloned());
         let Some(&endpoint) = self.ranked_bureaus(now).first().filter(|_| self.profile.bureaus.are_among(&known))
         else {
             // A bureau may be newer than our contacts, so it is unknown only if new ones lack it too.
-            self.dialer.stale |= !self.dialer.is_current;
-            self.progress.refusal = self.dialer.is_current.then_some(Refusal::UnknownBureau { known });
+            let is_down = self.profile.bureaus.are_among(&known);
+            self.dialer.stale |= !self.dialer.is_current || is_down;
+            let refusal = if is_down { Refusal::BureauSilent } else { Refusal::UnknownBureau { known } };
+            self.progress.refusal = self.dialer.is_current.then_some(refusal);
             return None;
         };
         Some(Goal { client: self.watch.disc().into(), endpoint, policy })

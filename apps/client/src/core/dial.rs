@@ -2,6 +2,7 @@
 //!
 //! The entry is always a volunteer. A landmark may be the middle or the exit, where it does not see her address.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +51,8 @@ pub struct Call<'a> {
 pub struct Dialer {
     invited: Arc<Contacts>,
     cached: Option<Contacts>,
+    /// The name of every bureau that she has heard of. Contacts leave out one that is down.
+    pub names: BTreeSet<String>,
     /// The wait before a second circuit races the first.
     stagger: Duration,
     next_at: Stamp,
@@ -68,7 +71,9 @@ pub struct Dialer {
 impl Dialer {
     pub fn new(invited: Arc<Contacts>, cached: Option<Contacts>, stagger: Duration) -> Self {
         let (next_at, penalties) = (Stamp::default(), Vec::new());
+        let bureaus = cached.iter().flat_map(|cached| &cached.bureaus).chain(&invited.bureaus);
         Self {
+            names: bureaus.map(|bureau| bureau.name.clone()).collect(),
             invited,
             cached,
             stagger,
@@ -84,6 +89,7 @@ impl Dialer {
     }
 
     pub fn cache(&mut self, contacts: Contacts) {
+        self.names.extend(contacts.bureaus.iter().map(|bureau| bureau.name.clone()));
         self.cached = Some(contacts);
         (self.stale, self.is_current) = (false, true);
     }

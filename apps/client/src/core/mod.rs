@@ -131,6 +131,10 @@ impl Core {
         let cached = recall(kept, Slot::Contacts).or_else(mixed);
         let mut dialer = Dialer::new(profile.contacts.clone(), cached, dial::STAGGER);
         dialer.stale = true;
+        dialer.names.extend(recall::<Vec<String>>(kept, Slot::BureauNames).unwrap_or_default());
+        if dialer.names.len() > crate::bureau_names(&profile.contacts.bureaus).len() {
+            Turn::new(now, shared).keep(Slot::BureauNames, &dialer.names);
+        }
         let mut core = Self {
             key: profile.identity.public(),
             watch: Watch::new(profile.position.clone(), now),

@@ -41,6 +41,8 @@ pub enum Slot {
     DateLeads,
     /// An endpoint's date, and the machine's clocks then.
     LastDate,
+    /// The bureaus that earlier contacts named, which may only be down.
+    BureauNames,
 }
 
 /// All that one client had kept.

@@ -158,7 +158,8 @@ impl Line {
             return self.0.tally.send_modify(|tally| tally.pending -= count);
         }
         let Ok((mut verdict, timings)) = trip.verdict.await else { return };
-        if replied {
+        // One whose circuit died before the endpoint's clock bore it out has no times, but lost no cell.
+        if replied && verdict != Verdict::Unproved(alibi_proof::Reason::TimedOut) {
             self.learn_size(cells(count.sent_bytes) + cells(count.received_bytes), timings.is_none());
         }
         // A queue shows as delay long before it drops a cell, so a loss is the link's own, and slowing would not help.

@@ -98,6 +98,22 @@ fn a_dead_bureau_of_many_instances_does_not_keep_her_from_another() {
 }
 
 #[test]
+fn a_bureau_that_opened_after_she_joined_and_is_down_is_no_misspelling() {
+    let mut sim = Sim::new(63, |_| {});
+    let mut once = (*sim.profile.contacts).clone();
+    let peer = Peer { key: PublicKey([99; 32]), address: ([10, 0, 0, 11], 9000).into() };
+    once.bureaus.push(alibi_protocol::Bureau { name: "lyon".into(), peer, place: once.bureaus[0].place });
+    sim.disk.insert(Slot::Contacts, codec::encode(&once));
+    let mut send_to = |names| {
+        sim.profile.bureaus = crate::Bureaus::parse(names, &[]).unwrap();
+        sim.restart();
+        sim.try_one().refused
+    };
+    assert_eq!([send_to("paris"), send_to("paris, lyon"), send_to("lyon")], [None, None, Some(Refusal::BureauSilent)]);
+    assert!(matches!(send_to("paris, lyons"), Some(Refusal::UnknownBureau { .. })));
+}
+
+#[test]
 fn what_she_withdraws_before_it_has_left_never_leaves() {
     let mut sim = Sim::new(61, |_| {});
     let tag = sim.offer();
