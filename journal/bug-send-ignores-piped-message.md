@@ -11,3 +11,5 @@ Found by the independent test of 0.5.0's typed policies and places. Cases: `inpu
 **Test.** `cli/tests/typing.rs`.
 
 Refusing whenever a pipe has data was passed over: it would break every `... | while read line; do alibi send "$line"; done`. So `cat note | alibi send --story harbour strike` still sends `strike`, as typed.
+
+The independent test of this fix found more stray words (`input/stray-word-beside-pipe`): a second file after `--never-area`, and an ambiguous name. Both are refused, as is any single word just after a policy's option while a pipe has data.

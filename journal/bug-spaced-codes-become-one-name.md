@@ -11,3 +11,5 @@ Found by the independent test of 0.5.0's typed policies and places. Cases: `inpu
 **Test.** `no_items_that_spell_a_name_are_read_as_that_name` in `apps/places/tests/readings.rs` cuts every name into items in every way, with every separator. `no_two_items_are_read_as_other_countries_than_each_alone` tries every pair.
 
 Every triple would be 700 million lists for each separator. A longer list can only go wrong where its items join into a name, which is what the cuts cover. No cost.
+
+The independent test of this fix found that `PE-RU` and `PE.RU` were still Peru. They are refused.

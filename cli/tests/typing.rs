@@ -21,6 +21,17 @@ fn a_stray_word_is_never_sent_in_place_of_the_note() {
     }
     send("--story harbour strike", "note").fails(2, "the file on standard input");
 
+    send("--never Samoa Korea", "/dev/null").fails(2, "the rest of the list");
+    fs::write(network.path("area"), r#"{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,0]]]}"#).unwrap();
+    send("--never-area area note", "/dev/null").fails(2, "another area's file");
+    let (pipe, mut writer) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut writer, b"the note").unwrap();
+    let piped = network.command(&["send", "--home", "ana", "--never", FAR, "Rusia"]).stdin(pipe).output();
+    Ran::from(piped.unwrap()).fails(2, "standard input");
+    assert_eq!(send("-- -", "note").ok(), "-");
+
+    send("--story harbouu\u{8}r hello", "/dev/null").fails(2, "control character");
+
     let sent = send(&format!("--never {FAR} -"), "note");
     assert!(sent.err.contains(&format!("The policy is read as: never {FAR}.")), "{sent:?}");
     assert_eq!(sent.ok(), "the note");

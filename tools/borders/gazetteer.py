@@ -28,7 +28,9 @@ City = dict[str, Any]
 
 def spellings(city: City) -> set[str]:
     """Leaves out airport codes and machine transliterations."""
-    names = {name for name in city["alternatenames"] if name and not name.isupper() and not name[0].islower()}
+    # Georgian has no capitals to begin a name with.
+    plain = (name for name in city["alternatenames"] if name and not name.isupper())
+    names = {name for name in plain if not name[0].islower() or "GEORGIAN" in unicodedata.name(name[0])}
     return (names | {QUALIFIER.split(city["name"])[0]}) - {city["name"]}
 
 

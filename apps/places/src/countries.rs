@@ -130,7 +130,8 @@ pub(crate) fn meaning(name: &str) -> Option<&'static [Country]> {
     let folded = fold(name);
     let (spellings, members) = NAMES.get(&folded)?;
     // Folding joins words, but `PE RU` is no way to write `Peru`, nor `us a` to write `USA`.
-    let words = name.split_whitespace().filter(|word| !word.eq_ignore_ascii_case("the")).count();
+    let parts = |word: &str| word.split(['-', '_', '.', '‐', '‑', '–']).filter(|part| part.len() > 1).count().max(1);
+    let words: usize = name.split_whitespace().filter(|word| !word.eq_ignore_ascii_case("the")).map(parts).sum();
     let fits = |known: &&str| {
         words <= known.split(|c: char| !c.is_alphanumeric() && c != '&').filter(|word| !word.is_empty()).count()
     };
@@ -155,7 +156,7 @@ pub(crate) fn look_up(name: &str) -> Result<&'static [Country], BadInput> {
 }
 
 /// Every country that a name may mean. After a town's name, `Korea` is clear enough.
-pub(crate) fn possible_meanings(name: &str) -> Vec<Country> {
+pub fn possible_meanings(name: &str) -> Vec<Country> {
     ambiguity(&fold(name)).map_or_else(|| meaning(name).unwrap_or_default().to_vec(), codes)
 }
 

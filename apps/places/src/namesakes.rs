@@ -21,6 +21,8 @@ enum Fit {
     OwnName,
     OtherName,
     FirstWords,
+    /// It has the own name of a town that this is another name of.
+    Twin,
     Village,
 }
 
@@ -65,6 +67,15 @@ impl Namesakes {
     /// Those that the name may mean within each of these countries or provinces. None, unless a city is among them.
     pub fn within(&self, parts: &[&str]) -> Vec<&'static City> {
         let mut found = self.places.to_vec();
+        // The gazetteer may give a spelling to only one of a country's towns that have the same name.
+        for &(city, _) in self.places.iter().filter(|&&(_, fit)| fit == Fit::OtherName) {
+            for &(twin, fit) in Self::of(city.name).places {
+                let is_twin = twin.country == city.country && matches!(fit, Fit::OwnName | Fit::Village);
+                if is_twin && !found.iter().any(|(place, _)| std::ptr::eq(*place, twin)) {
+                    found.push((twin, Fit::Twin));
+                }
+            }
+        }
         for part in parts {
             let is_inside = lies_in(part);
             found.retain(|(place, _)| is_inside(place));

@@ -72,6 +72,7 @@ fn no_items_that_spell_a_name_are_read_as_that_name() {
             assert!(parse_countries(&list).ok().is_none_or(|read| read == each), "{list:?}");
         }
     }
+    assert!(["PE-RU", "PE.RU", "pe_ru"].iter().all(|list| parse_countries(list).is_err()));
     assert_eq!(parse_countries("PE RU"), parse_countries("Peru, Russia"));
 }
 
@@ -149,8 +150,13 @@ fn a_far_smaller_namesake_is_never_taken_for_the_city() {
 
 #[test]
 fn a_name_in_its_own_script_finds_its_own_town() {
-    for (typed, name) in [("Сарни", "Sarny, UA"), ("舞鶴", "Maizuru, JP"), ("เลย", "Loei, TH"), ("خمين", "Khomeyn, IR")]
-    {
+    for (typed, name) in [
+        ("Сарни", "Sarny, UA"),
+        ("თბილისი", "Tbilisi, GE"),
+        ("舞鶴", "Maizuru, JP"),
+        ("เลย", "Loei, TH"),
+        ("خمين", "Khomeyn, IR"),
+    ] {
         assert_eq!(locate(typed).map(|found| found.name).as_deref(), Ok(name));
     }
 }
@@ -160,6 +166,7 @@ fn a_place_with_two_readings_names_both() {
     for (typed, readings) in [
         ("San Juan, USA", ["San Juan, PR", "TX, US"]),
         ("Saint-Denis, France", ["Saint-Denis, RE", ", FR"]),
+        ("विजयपुरा", ["16.824,75.715", " or "]),
         ("Reggio, IT", ["Reggio Calabria", "Emilia"]),
         ("Campos, BR", ["Goytacazes", "Jordão"]),
         ("Ontario, CA", ["province of CA", "Ontario, "]),

@@ -219,6 +219,17 @@ fn nothing_drawn_beside_a_polygon_is_dropped_for_lying_in_its_box() {
 }
 
 #[test]
+fn a_land_of_many_lakes_is_read() {
+    let lake = |number: u32| {
+        let (lon, lat) = (0.1 + f64::from(number % 60) / 6.1, 40.1 + f64::from(number / 60) / 6.1);
+        let turns = (0..=40).map(|step| f64::from(step % 40) * std::f64::consts::TAU / 40.0);
+        format!("{:?}", Vec::from_iter(turns.map(|turn| [lon + 0.05 * turn.cos(), lat + 0.05 * turn.sin()])))
+    };
+    let lakes = Vec::from_iter((0..3600).map(lake)).join(",");
+    assert!(forbids(&area(&polygon(&format!("[{SQUARE},{lakes}]"))).unwrap(), 40.0, 0.0));
+}
+
+#[test]
 fn a_hole_beyond_the_antimeridian_stays_open() {
     let outer = "[[150,-20],[180,-20],[-180,-20],[-150,-20],[-150,20],[-180,20],[180,20],[150,20],[150,-20]]";
     let policy = area(&polygon(&format!("[{outer}, [[-175,-10],[-155,-10],[-155,10],[-175,10],[-175,-10]]]"))).unwrap();

@@ -160,7 +160,7 @@ pub fn verify_with_permit(input: impl BufRead, trust: Trust, later: Option<Later
                 }
                 checked.count(met.entry(circuit.session()).or_default(), circuit, claim, *verdict);
             }
-            if result.is_err() && !is_object(&text) {
+            if result.is_err() && opened.is_none() && !is_object(&text) {
                 return Err(BadInput(format!("line {number} is not a JSON object")));
             }
             let result = match &mut opened {

@@ -27,11 +27,11 @@ pub struct Tally {
     awaited_reporters: BTreeSet<PublicKey>,
 }
 
-/// What a receipt shows, the worst first.
+/// What a receipt shows, the worst first. An Unproved one withdraws any that is Proved.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Kind {
-    outcome: Outcome,
     is_proved: bool,
+    outcome: Outcome,
     reason: Option<Reason>,
 }
 

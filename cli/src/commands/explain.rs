@@ -86,6 +86,11 @@ impl PolicyArgs {
             .max_by_key(|list| list.len())
     }
 
+    /// Whether this argument of the command line ends with the name of an area's file.
+    pub fn has_area_in(&self, argument: &str) -> bool {
+        self.never_area.iter().any(|path| argument.ends_with(&*path.to_string_lossy()))
+    }
+
     /// The options as typed: equal to the default when none was given.
     pub fn text(&self) -> PolicyText {
         let Self { never, only, never_area, never_twice, alliance, margin } = self.clone();

@@ -24,8 +24,18 @@ async fn a_round_trip_counts_once_by_its_worst_receipt_in_either_order() {
     let room = Newsroom::start().await;
     for (story, verdicts) in [("withdrawn", [true, false]), ("reversed", [false, true])] {
         let mut reporter = room.reporter(story, never(&["RU"])).await;
-        room.save(&reporter.clone().run(room.snapshot, [verdicts[0]])).await;
-        room.save(&reporter.run(room.snapshot, [verdicts[1]])).await;
+        let mut stricter = room.reporter(&format!("{story}-stricter"), never(&["RU"])).await;
+        for proves in verdicts {
+            room.save(&reporter.clone().run(room.snapshot, [proves])).await;
+            let (claim, verdict) = stricter.clone().claim(room.snapshot, true);
+            let withdrawal =
+                (Claim { measured: Err(Reason::Suspended), ..claim }, Verdict::Unproved(Reason::Suspended));
+            room.save(&stricter.sign([if proves { (claim, verdict) } else { withdrawal }])).await;
+        }
+        reporter.claim(room.snapshot, true);
+        stricter.claim(room.snapshot, true);
+        let printed = room.alibi(&format!("audit --home editor --story {story}-stricter --never RU --margin 3"), 1);
+        assert_says(&printed, "0 Proved, 1 Unproved");
         room.save(&reporter.close()).await;
         let files = "--export e --bundle b --page p";
         let printed = room.alibi(&format!("audit --home editor --story {story} --tolerate narrow=50% {files}"), 1);
@@ -137,6 +147,7 @@ async fn an_edited_header_or_seal_fails_quickly_and_prints_no_escape() {
     let wide =
         edited(|header| header["policy"]["areas"] = vec![json!({"lat": 1, "lon": 1, "radius_m": 1}); 257].into());
     assert_says(&wide, "line 1 fails: its policy");
+    room.verify(&bundle[..header.len() + 50], 1);
     let (before, signature) = bundle.rsplit_once("\"signature\"").unwrap();
     room.verify(&format!("{before}\"signature\"{}", signature.to_uppercase()), 1);
 }

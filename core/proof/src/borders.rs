@@ -12,7 +12,8 @@ use crate::regions::Extent;
 use crate::{AtLeast, Country, Disc, Point, Policy, Reason, Regions};
 
 /// Every set ever released, newest first. Old receipts name theirs by hash, so none may be changed or dropped.
-static RELEASED: [LazyLock<Borders>; 3] = [
+static RELEASED: [LazyLock<Borders>; 4] = [
+    LazyLock::new(|| Borders::load(include_bytes!("../borders/4.bin"))),
     LazyLock::new(|| Borders::load(include_bytes!("../borders/3.bin"))),
     LazyLock::new(|| Borders::load(include_bytes!("../borders/2.bin"))),
     LazyLock::new(|| Borders::load(include_bytes!("../borders/1.bin"))),
@@ -200,6 +201,13 @@ mod tests {
             }
         }
         added
+    }
+
+    #[test]
+    fn the_fourth_set_has_all_of_the_third() {
+        let [fourth, third] = [&RELEASED[RELEASED.len() - 4], &RELEASED[RELEASED.len() - 3]];
+        assert_eq!(fourth.countries, third.countries);
+        assert!((0..third.countries.len() as u32).all(|root| added(third, fourth, root).is_empty()));
     }
 
     #[test]

@@ -14,6 +14,7 @@ fn every_released_set_is_still_here_unchanged() {
         "79b7da11004ec180d97d276f1f040e88a6b8b118ebc3d7b403cf85d2a2e1184f",
         "1b49e7c8823f13fe418aa9ca2f6de770b04359eccfbd99756f725819a3b4ddc2",
         "de008fea8cace0a522ecfa3f627d596578731fbe748f990e8f2f08da4a54f6c0",
+        "47b446b22b4a2ec3185885d1a6dd059ed952f6856c068d72f446386384d070ad",
     ] {
         assert_eq!(Borders::by_hash(&hash.parse().unwrap()).unwrap().countries().len(), 250);
     }
@@ -114,6 +115,13 @@ fn islets_outside_the_outlines_have_their_full_thirty_kilometres() {
                 assert!(holds(code, point), "{code} lacks {point:?}, near {name}");
             }
         }
+    }
+}
+
+#[test]
+fn a_spot_that_any_map_calls_land_is_in_a_country() {
+    for place in ["15.25,41.29", "41.01,139.03", "-53.95,-38.95", "17.35,-102.94", "26.23,-79.72", "21.2,-91.98"] {
+        assert_ne!(Borders::current().countries_at(place.parse().unwrap()), [], "{place}");
     }
 }
 

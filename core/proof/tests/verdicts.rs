@@ -215,6 +215,10 @@ fn terms_are_the_same_to_the_bit_on_every_platform_and_in_every_release() {
             "de008fea8cace0a522ecfa3f627d596578731fbe748f990e8f2f08da4a54f6c0",
             "4266d121607de90e6f6baa54413002e79ac44dc6c6e7938b85c5dcd5cdbe714c",
         ),
+        (
+            "47b446b22b4a2ec3185885d1a6dd059ed952f6856c068d72f446386384d070ad",
+            "ebc0ec526ecc90bfaaa2ac6708c23c97710f8f6bfdd74ffc08e8a57a1d5df43c",
+        ),
     ] {
         let borders = Borders::by_hash(&set.parse().unwrap()).unwrap();
         let digest = (0..500).fold(Hash::ZERO, |digest, i| {

@@ -1,7 +1,7 @@
 //! Gathering an audit's receipts, and writing the page.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -116,11 +116,16 @@ impl Page {
             holds: bool,
             rows: Vec<Row>,
         }
-        // The worst outcomes come first, and only a round trip's worst receipt counts.
-        let (mut shared, mut shown) = (Shared::default(), HashSet::new());
-        let group = |(outcome, listed): (&Outcome, &BTreeMap<_, Listed>)| {
-            let id = |listed: &Listed| ClaimId { session: listed.circuit.session(), seq: listed.claim.seq };
-            let rows = listed.values().filter(|listed| shown.insert(id(listed)));
+        // Of a round trip's receipts, the one that came last is the one that counts.
+        let id = |listed: &Listed| ClaimId { session: listed.circuit.session(), seq: listed.claim.seq };
+        let (mut shared, mut last) = (Shared::default(), HashMap::new());
+        for (&(_, added), listed) in self.receipts.values().flatten() {
+            let latest = last.entry(id(listed)).or_insert(added);
+            *latest = added.max(*latest);
+        }
+        let group = |(outcome, listed): (&Outcome, &BTreeMap<(_, u64), Listed>)| {
+            let rows =
+                listed.iter().filter(|((_, added), listed)| last[&id(listed)] == *added).map(|(_, listed)| listed);
             let rows = rows.map(|listed| shared.row(listed, &self.assessor)).collect();
             Group { outcome: outcome.name(), holds: outcome.holds(), rows }
         };
