@@ -67,7 +67,7 @@ pub enum Refusal {
     Paused(Reason),
     #[error("the session has stopped, as you asked, after {unproved} Unproved round trips (the last: {last})")]
     Stopped { unproved: u32, last: Reason },
-    #[error("the bureau that the request went to has restarted or is gone")]
+    #[error("the bureau that the request went to has restarted, is gone, or may have forgotten it")]
     BureauChanged,
     #[error("no circuit has passed its probes yet; try again shortly")]
     NoCircuit,

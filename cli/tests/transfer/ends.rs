@@ -132,3 +132,28 @@ fn a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost() {
     assert!(ran.out.contains("cannot record what was sent") && bureau.stored(&ran) == b"a note", "{ran:?}");
     bureau.send("note", "leak").wait().fails(1, "The record of an earlier attempt is lost");
 }
+
+#[test]
+fn a_connection_outlasts_a_silence_of_both_instances_but_not_the_death_of_its_own() {
+    let (mut network, instances) = (Network::start(), [ENDPOINT, "endpoint-7401"]);
+    add_endpoint(&mut network, "paris", 2, &format!("services.echo.address = \"{}\"", echo_service()));
+    let (_proxy, address) = start(&network, "blip");
+    let mut connection = connect(&address, "echo");
+    let echoes = |connection: &mut TcpStream| connection.write_all(b"x").and_then(|()| connection.read_exact(&mut [0]));
+    (0..60).for_each(|_| echoes(&mut connection).unwrap());
+    for silence_ms in [3000, 4000] {
+        instances.iter().for_each(|name| network.signal(name, Signal::STOP));
+        connection.write_all(b"x").unwrap();
+        thread::sleep(Duration::from_millis(silence_ms));
+        instances.iter().for_each(|name| network.signal(name, Signal::CONT));
+        connection.read_exact(&mut [0]).unwrap();
+    }
+    let was_reset = instances.iter().any(|name| {
+        network.kill(name);
+        let was_reset = echoes(&mut connection).is_err_and(|error| error.kind() == ErrorKind::ConnectionReset);
+        network.start_node(name);
+        network.await_status("2 endpoints");
+        was_reset
+    });
+    assert!(was_reset);
+}

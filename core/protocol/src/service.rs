@@ -30,10 +30,13 @@ pub struct MessageId {
     pub floor: u64,
 }
 
+/// No program asks for this port. An upload does, which tells the client that its stream is not worth waiting for.
+pub const UPLOAD_PORT: u16 = 0;
+
 /// Any step may arrive twice, late, or by another circuit, and has its effect once.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
-    /// Connects to the service listed as `host:port`, or else as `host`.
+    /// Connects to the service listed as `host:port`, or else as `host`. See also [`UPLOAD_PORT`].
     Open {
         host: String,
         port: u16,
@@ -136,6 +139,26 @@ impl Reply {
             Self::Body(bytes) | Self::Slice(Slice { bytes, .. }) => bytes,
             Self::Failed(_) | Self::Done | Self::Opened(_) => &[],
         }
+    }
+}
+
+/// What an endpoint tells a client as its circuit opens.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Welcome {
+    /// Numbers this process's record of the sender's messages, which lasts at least as long as the circuit. A message
+    /// may be sent again only to the record that it first went to, since no other can know it for a repeat.
+    pub record: u64,
+    pub services: ServiceList,
+}
+
+impl Welcome {
+    pub fn encode(&self) -> Vec<u8> {
+        [&self.record.to_be_bytes()[..], &self.services.0].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        let (record, services) = bytes.split_first_chunk().unwrap_or((&[0; 8], &[]));
+        Self { record: u64::from_be_bytes(*record), services: ServiceList(services.to_vec()) }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Running each message at most once, although its client may send it again by another circuit.
 //!
 //! What is known of a sender lives as long as any of its circuits, since a relay may hold a cell for that long, and for
-//! some time after, since the circuit for a retry may be yet to open.
+//! some time after, since the circuit for a retry may be yet to open. A sender who comes back later still gets a
+//! record with a new number, and sends it no repeat of what went to the old one.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -33,11 +34,13 @@ struct Known {
     /// Each with the sweep that first found it without a circuit.
     senders: HashMap<(PublicKey, u64), (Sender, Option<Stamp>)>,
     sweep_at: Stamp,
+    last_record: u64,
 }
 
 /// One run of one client's program.
 #[derive(Clone)]
 pub struct Sender {
+    pub record: u64,
     messages: Arc<Mutex<Messages>>,
     bytes: Arc<AtomicUsize>,
 }
@@ -76,8 +79,11 @@ fn failed(failure: Failure) -> Vec<u8> {
 impl Senders {
     /// For a circuit to hold while it is open.
     pub(crate) fn find(&self, client: PublicKey, sender: u64) -> Sender {
-        let new = || (Sender { messages: Arc::default(), bytes: self.0.bytes.clone() }, None);
-        let mut known = self.0.known.lock();
+        let known = &mut *self.0.known.lock();
+        let new = || {
+            known.last_record += 1;
+            (Sender { record: known.last_record, messages: Arc::default(), bytes: self.0.bytes.clone() }, None)
+        };
         let (sender, unheld_since) = known.senders.entry((client, sender)).or_insert_with(new);
         *unheld_since = None;
         sender.clone()
@@ -148,8 +154,11 @@ mod tests {
         assert_eq!(circuit.begin(second), Progress::New);
         assert_eq!(circuit.begin(first), Progress::Done(failed(Failure::NoReply)));
         circuit.finish(8, b"last");
+        let record = circuit.record;
+        assert_eq!(senders.find(client, 1).record, record);
         drop(circuit);
         sweep(2000, 2100);
         assert_eq!((senders.0.known.lock().senders.len(), senders.0.bytes.load(Relaxed)), (0, 0));
+        assert_ne!(senders.find(client, 1).record, record);
     }
 }

@@ -11,7 +11,7 @@ use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
 use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_protocol::advice::Feedback;
-use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList};
+use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList, Welcome};
 use alibi_protocol::{Dismissal, Down, Rejection, notice_wait};
 use parking_lot::Mutex;
 use rand::CryptoRng;
@@ -123,7 +123,8 @@ impl Reception {
                     if hello.carries_payload {
                         self.peers.pulse.lock().opened(hello.link);
                     }
-                    Decision::Accept { data, welcome: self.services.0.clone() }
+                    let record = data.sender.as_ref().map_or(0, |sender| sender.record);
+                    Decision::Accept { data, welcome: Welcome { record, services: self.services.clone() }.encode() }
                 }
                 Err(dismissal) => {
                     // A binding is random, and so are keys.

@@ -106,7 +106,12 @@ async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Opt
 
 async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd) -> io::Result<()> {
     let mut message = Vec::new();
-    if let Some(upload) = crowd.wait(READ_TIMEOUT, hear(&mut connection, &mut message)).await? {
+    let heard = crowd.wait(READ_TIMEOUT, hear(&mut connection, &mut message)).await;
+    // Nothing was asked, as by an endpoint that only looks whether the inbox is up.
+    if message.is_empty() {
+        return Ok(());
+    }
+    if let Some(upload) = heard? {
         // Its sender ends it by a reset, and asks again for whatever had no answer.
         drop(take_upload(connection, upload, store, crowd).await);
         return Ok(());
@@ -114,12 +119,9 @@ async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd) -
     if message.len() as u64 > MAX_REQUEST_BYTES {
         return Err(io::Error::other("it is longer than a message may be"));
     }
-    if !message.is_empty() {
-        let reply = tokio::task::spawn_blocking(move || store.keep_message(&message)).await??;
-        connection.write_all(reply.as_bytes()).await?;
-        set_socket_linger(&connection, None)?;
-    }
-    Ok(())
+    let reply = tokio::task::spawn_blocking(move || store.keep_message(&message)).await??;
+    connection.write_all(reply.as_bytes()).await?;
+    Ok(set_socket_linger(&connection, None)?)
 }
 
 async fn take_upload(

@@ -6,7 +6,7 @@ use alibi_base::{Peer, PublicKey, Stamp};
 use alibi_onion::RELAYS;
 use alibi_onion::client::Route;
 use alibi_protocol::advice::{Answer, Cause};
-use alibi_protocol::service::{Reply, Request, Step};
+use alibi_protocol::service::{Reply, Request, Step, UPLOAD_PORT};
 use alibi_records::snapshot::Entry;
 use alibi_stream::EXPIRY;
 
@@ -37,13 +37,17 @@ pub struct OpenStreams {
     /// The time of each one's latest step.
     steps: foldhash::HashMap<u64, Stamp>,
     endpoint: Option<PublicKey>,
+    /// Those that carry a program's connection, which no other instance can take over.
+    programs: foldhash::HashSet<u64>,
+    /// She has gone back to their instance, and nothing has left for it since.
+    has_returned: bool,
 }
 
 impl OpenStreams {
     pub fn leaving(&mut self, request: &Request, endpoint: PublicKey, now: Stamp) {
         if let Request::Stream { id, step: Step::Open { .. } | Step::Exchange(_) } = request {
             self.steps.insert(*id, now);
-            self.endpoint = Some(endpoint);
+            (self.endpoint, self.has_returned) = (Some(endpoint), false);
         }
     }
 
@@ -51,12 +55,15 @@ impl OpenStreams {
     pub fn offered(&mut self, request: &Request, now: Stamp) {
         if let Request::Stream { id, step: Step::Close { .. } } = request {
             self.steps.retain(|open, at| open != id && now < *at + EXPIRY);
+            self.programs.retain(|open| self.steps.contains_key(open));
         }
     }
 
     pub fn replied(&mut self, request: &Request, reply: &Reply) {
-        if let (Request::Stream { id, step: Step::Open { .. } }, Reply::Failed(_)) = (request, reply) {
-            self.steps.remove(id);
+        let Request::Stream { id, step: Step::Open { port, .. } } = request else { return };
+        match reply {
+            Reply::Failed(_) => _ = self.steps.remove(id),
+            _ => self.programs.extend(Some(*id).filter(|_| *port != UPLOAD_PORT)),
         }
     }
 
@@ -112,6 +119,21 @@ impl Core {
                 Some(&best) if best != current => _ = self.turn_to(best, turn),
                 _ => {}
             }
+        }
+    }
+
+    /// Gives the instance that has her programs' connections one more try, once she has a circuit to another. Its
+    /// silence may have been the way's, and the first step to reach the other would end them.
+    pub(super) fn return_to_streams(&mut self, turn: &mut Turn) {
+        let Some(theirs) = self.streams.endpoint.filter(|_| !self.streams.programs.is_empty()) else { return };
+        if !self.streams.has_returned
+            && self.in_role(Role::Active).is_some_and(|index| self.circuits[index].endpoint != theirs)
+            && !self.gives_no_lease(theirs)
+            && self.prospects.try_again(theirs)
+        {
+            self.streams.has_returned = true;
+            self.turn_to(theirs, turn);
+            turn.after(Duration::ZERO);
         }
     }
 

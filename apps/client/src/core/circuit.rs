@@ -9,11 +9,11 @@ use alibi_onion::client::{Crossings, Route, Trip};
 use alibi_onion::{ClientCircuit, LinkId, RELAYS};
 use alibi_proof::{Reason, Terms, Timings, Verdict};
 use alibi_protocol::{Hello, Up};
-use alibi_records::snapshot::{CircuitKey, Entry};
+use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
 
 use super::allowance::Allowance;
-use super::flight::Flight;
+use super::flight::{Flight, Memory};
 use super::health::Health;
 use super::lease::Leases;
 use super::outbox::Sealed;
@@ -74,8 +74,7 @@ pub struct Prover {
     pub flights: HashMap<Trip, Flight>,
     pub cells_per_s: u32,
     pub choice: Choice,
-    /// The circuit key of the endpoint's process, which is new at each start.
-    pub process: CircuitKey,
+    pub memory: Memory,
     pub service: Service,
     pub slowness: Slowness,
     /// The cells of its latest reply.
@@ -99,7 +98,7 @@ impl Prover {
             flights: HashMap::default(),
             cells_per_s,
             choice,
-            process: nodes[RELAYS].circuit_key,
+            memory: Memory { process: nodes[RELAYS].circuit_key, record: 0 },
             service: Service::default(),
             slowness: Slowness::default(),
             reply_cells: 1,

@@ -9,7 +9,7 @@ use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
 use alibi_proof::Timings;
 use alibi_protocol::advice::Answer;
-use alibi_protocol::service::ServiceList;
+use alibi_protocol::service::Welcome;
 use alibi_protocol::{Dismissal, Down, Up};
 use alibi_records::receipts::NotSaved;
 
@@ -56,7 +56,9 @@ impl Core {
         let circuit = &mut self.circuits[index];
         match event {
             WireEvent::Ready { welcome } => {
-                self.prospects.welcomed(circuit.endpoint, ServiceList(welcome));
+                let Welcome { record, services } = Welcome::decode(&welcome);
+                circuit.prover.iter_mut().for_each(|prover| prover.memory.record = record);
+                self.prospects.welcomed(circuit.endpoint, services);
                 self.dialer.connected(turn);
                 self.lateness.opened(circuit.rtt());
                 let (endpoint, date) = (circuit.endpoint, circuit.date(turn.now));

@@ -29,8 +29,17 @@ pub struct Attempt {
 pub struct Earlier {
     count: u8,
     first_left: Stamp,
-    /// Only the endpoint process with this key knows whether they arrived.
+    /// Only this knows whether they arrived.
+    memory: Memory,
+}
+
+/// What an endpoint remembers of her messages.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Memory {
+    /// The circuit key of its process, which is new at each start.
     pub process: CircuitKey,
+    /// From the circuit's welcome.
+    pub record: u64,
 }
 
 /// An attempt that a circuit has taken. Until a cell has left, it can still go by another.
@@ -60,9 +69,14 @@ impl Attempt {
         matches!(self.offer.request, Request::Message { .. })
     }
 
-    /// The next attempt, if there may be one, after this one left for `process` and got no reply.
-    pub fn again(mut self, left: Stamp, process: CircuitKey, now: Stamp) -> Option<Self> {
-        let earlier = self.earlier.get_or_insert(Earlier { count: 0, first_left: left, process });
+    /// Whether it may leave for this `memory` now. She may have slept or been paused for any time since the last.
+    pub fn may_leave(&self, memory: Memory, now: Stamp) -> bool {
+        self.earlier.is_none_or(|it| it.memory == memory && now.at_most_since(it.first_left) < RETRY_WITHIN)
+    }
+
+    /// The next attempt, if there may be one, after this one left for `memory` and got no reply.
+    pub fn again(mut self, left: Stamp, memory: Memory, now: Stamp) -> Option<Self> {
+        let earlier = self.earlier.get_or_insert(Earlier { count: 0, first_left: left, memory });
         earlier.count += 1;
         let in_time = now.at_most_since(earlier.first_left) + PATIENCE < RETRY_WITHIN;
         let allowed = earlier.count < MOST_ATTEMPTS && in_time && self.is_message();

@@ -183,7 +183,7 @@ impl Core {
         }
 
         let wanted = replied.is_none() && !self.abandoned;
-        let again = attempt.again(first_payload, prover.process, turn.now).filter(|_| wanted);
+        let again = attempt.again(first_payload, prover.memory, turn.now).filter(|_| wanted);
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
         turn.tell(Event::Ended { tag, id, verdict, timings: measured.ok(), last_payload, cells, retry });
         again.into_iter().for_each(|attempt| self.wait_again(attempt));

@@ -140,6 +140,7 @@ impl Core {
     /// Sends or refuses the offers that wait. Returns whether any was sent.
     pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
         self.open_session(turn.now);
+        self.return_to_streams(turn);
         let bar = self.bar(turn);
         let clearance = bar.clone().map_or_else(|| self.clearance(turn), Err);
         self.report(&clearance, bar.is_some(), turn);
@@ -190,7 +191,7 @@ impl Core {
         });
         let circuit = &mut self.circuits[index];
         let prover = circuit.prover.as_mut().expect("payload is cleared only where there is a prover");
-        if attempt.earlier.is_some_and(|earlier| earlier.process != prover.process) {
+        if !attempt.may_leave(prover.memory, turn.now) {
             return Some((attempt, Refusal::BureauChanged));
         }
         if attempt.is_message() && !self.allowance.allows_message(turn) {

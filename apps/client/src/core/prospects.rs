@@ -225,6 +225,11 @@ impl Prospects {
         next.and_then(|next| self.get_mut(next)).map(|next| next.passed_until = Stamp::default()).is_some()
     }
 
+    /// Stops passing one over, until it is silent once more. Returns whether it is still allowed.
+    pub fn try_again(&mut self, key: PublicKey) -> bool {
+        self.get_mut(key).map(|it| (it.passed_until, it.silences) = (Stamp::default(), 1)).is_some()
+    }
+
     /// Takes word that she leaves a silent instance. Returns whether she has not just left another.
     pub fn is_first_move(&mut self, now: Stamp) -> bool {
         std::mem::replace(&mut self.moved_until, now + PASSED_FOR) <= now

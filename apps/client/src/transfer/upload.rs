@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use alibi_base::{BadInput, Hash, files};
 use alibi_inbox::upload::{Answer, Ask, MAX_FILE_BYTES, Manifest, frame, greeting, measure, read_frame};
-use alibi_protocol::service::{Failure, Reply, Request};
+use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
 use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
 use parking_lot::Mutex;
@@ -132,7 +132,7 @@ impl Upload {
     async fn try_once(&self, line: &Line, told: &watch::Sender<Progress>) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
         let carrier = Recorded { line: line.clone(), account: self.account.clone() };
-        let stream = Stream::open(carrier, &self.service, 0).await?;
+        let stream = Stream::open(carrier, &self.service, UPLOAD_PORT).await?;
         if let Some(bureau) = line.client().last_bureau().filter(|_| self.account.lock().bureau.is_none()) {
             line.client().keep_to(bureau.clone());
             let recorded = self.account.lock().begin_at(bureau, &line.tally().borrow());

@@ -28,6 +28,8 @@ pub struct Bureau {
     pub instead: Option<Answer>,
     pub routes: Vec<[u8; 3]>,
     pub snapshot: u64,
+    /// The number of its record of her messages.
+    pub record: u64,
     /// When it last read the directory, if it no longer can.
     pub cut_off_since: Option<Stamp>,
     /// The older snapshot that it gives to a request that does not insist on a new read.

@@ -14,6 +14,7 @@ use alibi_onion::survey::Load;
 use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_protocol::Contacts;
+use alibi_protocol::service::Welcome;
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -297,7 +298,9 @@ impl Sim {
                 }
                 CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
                 ENDPOINT => {
-                    self.endpoint.receive(far_now.unwrap(), packet, |_| Decision::Accept { data: (), welcome: vec![] });
+                    let welcome = || Welcome { record: self.bureau.record, ..Welcome::default() }.encode();
+                    self.endpoint
+                        .receive(far_now.unwrap(), packet, |_| Decision::Accept { data: (), welcome: welcome() });
                 }
                 relay => _ = self.relays[relay].receive(now, packet, &mut sent),
             }

@@ -8,7 +8,7 @@ use alibi_proof::Reason;
 use alibi_records::snapshot::Kind;
 
 use super::history::Trip;
-use super::sim::{ENDPOINT, RELAYS, Sim, place};
+use super::sim::{CLIENT, ENDPOINT, RELAYS, Sim, place};
 use super::{RTT, ask_twice, working, working_with};
 use crate::{Offer, Refusal};
 
@@ -133,6 +133,20 @@ fn a_retry_never_goes_to_another_process_than_its_first_attempt() {
     assert!(sim.try_one().refused.is_none());
     let retry = sim.history()[&tag].retry.unwrap();
     assert_eq!(sim.history()[&retry].refused, Some(Refusal::BureauChanged));
+}
+
+#[test]
+fn a_retry_never_goes_to_an_endpoint_that_has_forgotten_her_while_her_clocks_stood_still() {
+    let (mut sim, _) = settled(251);
+    sim.detour = Box::new(|_, to, _| (to != CLIENT).then_some(Duration::ZERO));
+    let tag = sim.offer();
+    sim.run(Duration::from_millis(5));
+    sim.stop_clocks(Duration::from_secs(260));
+    (sim.bureau.record, sim.detour) = (1, Box::new(|_, _, _| Some(Duration::ZERO)));
+    sim.run_s(40);
+    let retry = sim.history()[&tag].retry.unwrap();
+    assert_eq!(sim.history()[&retry].refused, Some(Refusal::BureauChanged));
+    assert!(sim.try_one().is_proved());
 }
 
 #[test]
