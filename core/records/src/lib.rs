@@ -3,6 +3,7 @@
 //! It opens no socket. [`receipts`] has what names these snapshots.
 
 mod confirmation;
+pub mod inquiry;
 pub mod merkle;
 mod network;
 pub mod receipts;

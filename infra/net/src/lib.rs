@@ -4,6 +4,7 @@
 //! Encryption, retries and framing are left to the callers.
 
 pub mod clock;
+pub mod links;
 pub mod memory;
 pub mod quic;
 pub mod seam;

@@ -5,13 +5,15 @@
 //!
 //! A replica gives tickets only while it is in touch with a majority, and no standing that a majority has not confirmed.
 
+use std::collections::HashSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::{Hash, Identity, codec};
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
+use alibi_records::inquiry::Inquiry;
 use alibi_records::registration::{Answer, Request, Standing, Ticket};
 use alibi_replica::{Group, Replica};
 use aws_lc_rs::{constant_time, hmac};
@@ -27,6 +29,25 @@ const BATCH: usize = 2048;
 /// How often a volunteer that has not registered since a restore is asked to.
 const REMIND_EVERY: Duration = Duration::from_millis(500);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Inquiries make it go through all the relays no more often than this.
+const INDEX_EVERY: Duration = Duration::from_millis(250);
+
+/// Where the nodes of one view are listed, and when that was worked out.
+#[derive(Default)]
+struct Addresses {
+    made: Option<(u64, Instant)>,
+    listed: HashSet<SocketAddr>,
+}
+
+impl Addresses {
+    fn lists(&mut self, state: &State, address: SocketAddr) -> bool {
+        if self.made.is_none_or(|(position, at)| position != state.view.position && at.elapsed() > INDEX_EVERY) {
+            self.listed = state.view.entries.values().map(|entry| entry.address).collect();
+            self.made = Some((state.view.position, Instant::now()));
+        }
+        self.listed.contains(&address)
+    }
+}
 
 struct Waiting {
     from: SocketAddr,
@@ -80,13 +101,19 @@ pub fn start(
     let seal_key = hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0);
     let registry = Registry { seal_key, replica, waiting };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
-        let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+        let (mut inbox, mut outbox, mut addresses) = (Inbox::default(), Outbox::default(), Addresses::default());
         loop {
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
             if !registry.replica.status().has_quorum {
                 continue;
             }
             for datagram in inbox.datagrams() {
+                if let Some(inquiry) = Inquiry::decode(datagram.bytes) {
+                    let reply = |state: &State| inquiry.reply(datagram.peer.ip(), |it| addresses.lists(state, it));
+                    if let Ok(reply) = registry.replica.local(reply) {
+                        outbox.push(datagram.peer, datagram.local, 0, &reply.encode());
+                    }
+                }
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
                 if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
                     outbox.push(datagram.peer, datagram.local, 0, &codec::encode(&answer));

@@ -53,6 +53,9 @@ impl<H: Hook> Carrier<H> {
         self.uplink.now = now;
         self.uplink.count(packet.bytes);
         if packet.bytes.len() != CELL_BYTES && self.registrar.is_registry(packet.from) {
+            if self.uplink.neighbourhood.as_mut().is_some_and(|near| near.receive(now, packet.from, packet.bytes)) {
+                return None;
+            }
             let Some(registration) = self.registrar.handle(packet.from, packet.bytes, now) else {
                 return Some(Heard::Standing);
             };
@@ -78,7 +81,10 @@ impl<H: Hook> Carrier<H> {
         self.relay.tick(now);
         self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
         let requests = self.registrar.poll(now);
-        requests.iter().for_each(|(registry, request)| self.uplink.push(*registry, 0, request));
+        for (registry, request) in &requests {
+            let inquiries = Vec::from_iter(self.uplink.neighbourhood.iter().flat_map(|near| near.refresh(now)));
+            inquiries.iter().chain([request]).for_each(|datagram| self.uplink.push(*registry, 0, datagram));
+        }
         !requests.is_empty()
     }
 

@@ -1,5 +1,7 @@
 //! The seam at which a test makes a relay misbehave. The product's own relay passes everything through.
 
+use std::net::SocketAddr;
+
 use alibi_base::Stamp;
 use alibi_onion::relay::{Application, Host, Passing};
 use alibi_onion::survey::Load;
@@ -67,6 +69,10 @@ pub(crate) struct Hooked<'a, H> {
 impl<H: Hook> Host for Hooked<'_, H> {
     fn send(&mut self, packet: Outgoing<'_>) {
         self.hook.outgoing(self.uplink.now, packet, &mut |packet| self.uplink.send(packet));
+    }
+
+    fn must_wait(&mut self, now: Stamp, next: SocketAddr) -> bool {
+        self.uplink.must_wait(now, next)
     }
 
     fn admit(&mut self, now: Stamp, application: &Application) -> Result<(), Cause> {

@@ -9,6 +9,7 @@ mod config;
 mod hook;
 mod ipv6;
 mod month;
+mod neighbourhood;
 mod node;
 mod pages;
 mod status;

@@ -4,16 +4,17 @@ use std::net::Ipv6Addr;
 use std::time::Duration;
 
 use alibi_base::{Home, PublicKey, Stamp, codec};
-use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Socket};
+use alibi_net::{clock, links};
 use alibi_onion::Incoming;
 use alibi_onion::relay::Host;
-use alibi_records::Network;
 use alibi_records::registration::Standing;
+use alibi_records::{Network, Scope};
 use anyhow::Context;
 
 use crate::carrier::{Carrier, Heard};
 use crate::month::Month;
+use crate::neighbourhood::Neighbourhood;
 use crate::status::{self, MonthStatus, UNHEARD_S};
 use crate::{Config, Hook, Status, Survey, ipv6};
 
@@ -51,7 +52,10 @@ impl<H: Hook> Node<H> {
         };
         let socket = socket.with_context(|| format!("cannot listen on UDP {}", config.listen))?;
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
-        let carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
+        let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
+        if carrier.uplink.scope == Scope::Public {
+            carrier.uplink.neighbourhood = Some(Neighbourhood::new(&network, links::addresses, rand::random()));
+        }
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
         let mut node = Self {
             socket,

@@ -9,12 +9,13 @@ use alibi_net::udp::Outbox;
 use alibi_onion::client::Cause;
 use alibi_onion::relay::{Application, Host};
 use alibi_onion::survey::Load;
-use alibi_onion::{Outgoing, Pacer};
+use alibi_onion::{Outgoing, Pacer, Purpose};
 use alibi_records::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::config::HEADER_BYTES;
+use crate::neighbourhood::Neighbourhood;
 
 /// The rate cap counts in units of this size, rounded up.
 const UNIT_BYTES: usize = 96;
@@ -55,6 +56,8 @@ pub struct Uplink {
     pub offered_per_s: u32,
     rate: Option<Pacer>,
     pub scope: Scope,
+    /// On a machine of a public network.
+    pub neighbourhood: Option<Neighbourhood>,
 }
 
 impl Uplink {
@@ -75,6 +78,7 @@ impl Uplink {
             offered_per_s: config.offered_per_s(),
             rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
             scope,
+            neighbourhood: None,
         }
     }
 
@@ -106,9 +110,19 @@ impl Host for Uplink {
         }
     }
 
+    fn must_wait(&mut self, now: Stamp, next: SocketAddr) -> bool {
+        let Some(near) = self.neighbourhood.as_mut().filter(|_| self.scope.allows(next)) else { return false };
+        let is_unknown = near.allows(now, next).is_none();
+        if let Some((to, inquiry)) = near.inquire(now, next) {
+            self.send(Outgoing { to, bytes: &inquiry, tag: 0, purpose: Purpose::Setup });
+        }
+        is_unknown
+    }
+
     /// A circuit without payload is light, and a client needs one to find any other, so load never bars it.
     fn admit(&mut self, now: Stamp, application: &Application) -> Result<(), Cause> {
-        if !self.scope.allows(application.next) {
+        let is_safe = |near: &mut Neighbourhood| near.allows(now, application.next) == Some(true);
+        if !self.scope.allows(application.next) || !self.neighbourhood.as_mut().is_none_or(is_safe) {
             return Err(Cause::ForbiddenAddress);
         }
         self.meter();

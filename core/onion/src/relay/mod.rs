@@ -28,6 +28,11 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 pub trait Host {
     fn send(&mut self, packet: Outgoing<'_>);
 
+    /// Whether it cannot say yet if a circuit may go on to this address. The create is dropped, and will come again.
+    fn must_wait(&mut self, _now: Stamp, _next: SocketAddr) -> bool {
+        false
+    }
+
     fn admit(&mut self, now: Stamp, application: &Application) -> Result<(), Cause>;
 
     /// What to tell a surveyor. The relay fills in the count of circuits.
@@ -215,6 +220,9 @@ impl Relay {
             .ok()?;
         let orders: RelayOrders = get(&opened.payload[..ORDERS_BYTES])?;
         let RelayOrders { next, carries_payload, tolerant, .. } = orders;
+        if host.must_wait(now, next) {
+            return None;
+        }
         let application = Application { next, carries_payload, tolerant, beside: self.circuits.len() };
         let mut circuit = Circuit::new(now, create, self.gate.link(create, &orders.link_secret), &orders, opened)?;
         let taken = self.onward.contains_key(&circuit.onward_id());

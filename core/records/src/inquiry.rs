@@ -1,0 +1,83 @@
+//! How a relay asks the directory where it is seen from, and whether a node is listed at an address near its own.
+//!
+//! Both datagrams have fixed lengths, which no other of the registry's has. The reply is the shorter.
+
+use std::net::{IpAddr, SocketAddr};
+
+use alibi_base::codec;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const INQUIRY_BYTES: usize = 96;
+const REPLY_BYTES: usize = 80;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// Echoed in the reply, so that only someone on the path could forge one.
+    pub nonce: u64,
+    pub about: Option<SocketAddr>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub inquiry: Inquiry,
+    /// Where the inquiry came from, which behind NAT is the router's address.
+    pub seen_at: IpAddr,
+    pub is_listed: bool,
+}
+
+/// The addresses that start with the same bits as one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Prefix(pub IpAddr, pub u32);
+
+impl Prefix {
+    /// Of this many bits in IPv4, and twice as many in IPv6.
+    pub fn around(ip: IpAddr, bits: u32) -> Self {
+        let ip = ip.to_canonical();
+        Self(ip, if ip.is_ipv4() { bits } else { 2 * bits })
+    }
+
+    pub fn contains(self, ip: IpAddr) -> bool {
+        match (self.0, ip.to_canonical()) {
+            (IpAddr::V4(ours), IpAddr::V4(it)) => (ours.to_bits() ^ it.to_bits()).leading_zeros() >= self.1,
+            (IpAddr::V6(ours), IpAddr::V6(it)) => (ours.to_bits() ^ it.to_bits()).leading_zeros() >= self.1,
+            _ => false,
+        }
+    }
+}
+
+impl Inquiry {
+    pub fn encode(&self) -> Vec<u8> {
+        padded(self, INQUIRY_BYTES)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        unpadded(bytes, INQUIRY_BYTES)
+    }
+
+    /// Only its neighbours are told of a node, so that no stranger can search the Internet for the relays.
+    pub fn reply(self, from: IpAddr, is_listed: impl FnOnce(SocketAddr) -> bool) -> Reply {
+        let about = self.about.filter(|about| Prefix::around(from, 16).contains(about.ip()));
+        Reply { inquiry: self, seen_at: from, is_listed: about.is_some_and(is_listed) }
+    }
+}
+
+impl Reply {
+    pub fn encode(&self) -> Vec<u8> {
+        padded(self, REPLY_BYTES)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        unpadded(bytes, REPLY_BYTES)
+    }
+}
+
+fn padded(message: &impl Serialize, length: usize) -> Vec<u8> {
+    let mut bytes = codec::encode(message);
+    bytes.resize(length, 0);
+    bytes
+}
+
+fn unpadded<T: DeserializeOwned>(bytes: &[u8], length: usize) -> Option<T> {
+    (bytes.len() == length).then(|| Some(codec::decode_prefix(bytes).ok()?.0))?
+}
