@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_base::Hash;
+use alibi_base::{Hash, Shares};
 use alibi_directory::Follower;
+use alibi_net::clock;
 use alibi_records::receipts::{Circuit, Circuits, Context, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
 use alibi_records::snapshot::SnapshotId;
 use foldhash::HashMap;
@@ -21,6 +22,8 @@ const MOST_AHEAD: u64 = 16;
 pub const IN_TOUCH: Duration = Duration::from_secs(5);
 /// Any one replica of the directory can give a snapshot, even during an election, and all are soon asked.
 const SLOWEST_FETCH: Duration = Duration::from_secs(1);
+/// What a circuit's geometry may cost before it counts against its client's share.
+const ORDINARY_COST: Duration = Duration::from_millis(1);
 
 /// A run that passed, with its verdicts.
 pub struct Judged {
@@ -48,6 +51,7 @@ pub struct Checker {
     shard: u16,
     directory: Follower,
     circuits: Circuits,
+    shares: Shares,
     old: Arc<OldSnapshots>,
 }
 
@@ -61,7 +65,7 @@ struct OldSnapshots {
 impl Checker {
     pub fn new(shard: u16, directory: Follower) -> Self {
         let old = Arc::new(OldSnapshots { fetching: Mutex::default(), fetched: Cache::new(4 * MOST_FETCHES) });
-        Self { shard, directory, circuits: Circuits::default(), old }
+        Self { shard, directory, circuits: Circuits::default(), shares: Shares::default(), old }
     }
 
     pub fn enter_period(&self, period: u32) {
@@ -83,7 +87,7 @@ impl Checker {
     pub fn check(&self, contexts: &[Arc<Context>], runs: Vec<Run>) -> Checked {
         let admit = |context: &Arc<Context>| {
             let admitted = self.admits(context, &self.directory.view().roster);
-            (context.hash(), admitted.and_then(|()| self.circuits.add(context)))
+            (context.hash(), admitted.and_then(|()| within_share(&self.circuits, &self.shares, context)))
         };
         let offered: HashMap<Hash, _> = contexts.iter().map(admit).collect();
         let circuit = |run: &Run| match offered.get(&run.context) {
@@ -165,4 +169,15 @@ impl Checker {
         }
         Known::NotYet
     }
+}
+
+/// A context's circuit. A client who has had her share keeps her runs, and sends them again.
+pub(crate) fn within_share(circuits: &Circuits, shares: &Shares, context: &Context) -> Result<Arc<Circuit>, NotSaved> {
+    let client = context.session.client;
+    if shares.is_spent(&client, clock::now()) {
+        return circuits.get(&context.hash()).ok_or(NotSaved::Busy);
+    }
+    let (circuit, cost) = clock::cost_of(|| circuits.add(context));
+    shares.charge(client, clock::now(), cost.saturating_sub(ORDINARY_COST));
+    circuit
 }

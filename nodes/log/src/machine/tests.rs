@@ -467,3 +467,12 @@ fn only_idle_circuits_are_forgotten() {
     assert!(forgotten.upgrade().is_none() && circuits.get(&idle).is_none());
     assert_eq!(circuits.add(&context(4, 0)).unwrap().hash(), idle);
 }
+
+#[test]
+fn a_client_past_her_share_waits_only_with_new_circuits_and_holds_up_nobody() {
+    let (circuits, shares) = (alibi_records::receipts::Circuits::default(), alibi_base::Shares::default());
+    let add = |context| crate::check::within_share(&circuits, &shares, &context).map(drop);
+    assert_eq!(add(context(1, 1)), Ok(()));
+    shares.charge(context(1, 1).session.client, alibi_net::clock::now(), 20 * alibi_base::Shares::BURST);
+    assert_eq!([context(1, 1), context(1, 2), context(2, 2)].map(add), [Ok(()), Err(NotSaved::Busy), Ok(())]);
+}
