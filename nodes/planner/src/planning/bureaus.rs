@@ -19,8 +19,9 @@ const SHUFFLE: f32 = 2.0;
 impl Planning {
     /// A client who is refused by one bureau after another gets the same ranking each time.
     pub(super) fn other_bureaus(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Vec<String> {
-        let Request { goal, pings, jitter_us, ipv6_only, .. } = request;
-        let key = Hash::of("alibi plan bureaus", &(&goal.client, &goal.policy, pings, jitter_us, ipv6_only));
+        let Request { goal, pings, jitter_us, ipv6_only, any_bureau, .. } = request;
+        let key =
+            Hash::of("alibi plan bureaus", &(&goal.client, &goal.policy, pings, jitter_us, ipv6_only, any_bureau));
         let key = (key, map.now_s() / REFUSAL_KEPT_S);
         let ranked = self.bureaus.get(&key).unwrap_or_else(|| self.ranked_bureaus(map, request, random));
         if !map.is_sparse() {
@@ -30,8 +31,9 @@ impl Planning {
         ranked.into_iter().filter(|name| Some(name.as_str()) != asked).take(MOST_NAMED).collect()
     }
 
-    /// Those that are safe come first, roughly by nearness, and then the others by their slack. It counts on the
-    /// client finding a first link that is faster than most, as a few pings usually do.
+    /// Those that are safe come first, roughly by nearness, and then the others by their slack. A client who tries them by herself,
+    /// or has pinged nothing, is expected to find a first link that is faster than most, as a few pings usually do. One who
+    /// is only told of them gets none without a route.
     fn ranked_bureaus(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Vec<String> {
         let client = Spot::from(request.goal.client.centre);
         let mut bureaus: Vec<&Node> = map.endpoints().filter(|node| node.missed_by.is_empty()).collect();
@@ -39,12 +41,16 @@ impl Planning {
         bureaus.dedup_by_key(|node| node.entry.endpoint_name());
         bureaus.sort_by_cached_key(|node| (client.floor_us(&node.spot) * random.random_range(1.0..SHUFFLE)) as u32);
 
+        let outlook = if request.any_bureau || request.pings.is_empty() { Outlook::Hopeful } else { Outlook::Sure };
         let (mut first, mut named) = (None, Vec::new());
         for endpoint in bureaus.into_iter().take(MOST_TRIED) {
             let Ok(setting) = Setting::new(self, Traffic::Present, map, request, endpoint) else { continue };
-            let first = first.get_or_insert_with(|| setting.first_links(Outlook::Hopeful));
-            let slack = Search::new(&Scene::from(&setting, Outlook::Sure, first.clone())).promise();
-            named.extend(endpoint.entry.endpoint_name().filter(|_| slack >= LEAST_SLACK).map(|name| (slack, name)));
+            let first = first.get_or_insert_with(|| setting.first_links(outlook));
+            let scene = Scene::from(&setting, Outlook::Sure, first.clone());
+            let search = Search::new(&scene);
+            let slack = search.promise();
+            let works = slack >= LEAST_SLACK && (request.any_bureau || !search.routes(LEAST_SLACK, random).is_empty());
+            named.extend(endpoint.entry.endpoint_name().filter(|_| works).map(|name| (slack, name)));
             if named.iter().filter(|(slack, _)| *slack >= SAFE_SLACK).count() == MOST_NAMED {
                 break;
             }

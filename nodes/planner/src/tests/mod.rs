@@ -130,3 +130,17 @@ fn a_client_with_only_ipv6_is_told_when_no_entry_has_it() {
     let answer = Iberia::new(|_, _| ()).answer(&request);
     assert_eq!(answer, Answer::Refused(alibi_protocol::advice::Cause::NoIpv6Entry.into()));
 }
+
+#[test]
+fn a_refusal_names_no_bureau_to_which_there_is_no_route() {
+    let named = |change: fn(u32, &mut Entry)| {
+        let mut network = Iberia::new(change);
+        network.map.list(&endpoint(ENDPOINT + 1, "madrid", MADRID));
+        match network.answer(&Request::new(goal(LISBON, &["FR"], false))) {
+            Answer::Refused(refusal) => refusal.bureaus,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(named(|_, _| ()), ["madrid"]);
+    assert_eq!(named(|_, relay| relay.operator = key(0)), [""; 0]);
+}
