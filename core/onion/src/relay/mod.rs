@@ -95,6 +95,8 @@ pub struct Relay {
     circuits: HashMap<LinkId, Box<Circuit>>,
     /// From ids toward the endpoint to those toward the client.
     onward: HashMap<LinkId, LinkId>,
+    /// From the aliases by which warnings name its links to endpoints, to their ids.
+    aliases: HashMap<LinkId, LinkId>,
     waiting: WaitingRoom,
     next_sweep: Stamp,
 }
@@ -106,6 +108,7 @@ impl Relay {
             limits,
             circuits: HashMap::default(),
             onward: HashMap::default(),
+            aliases: HashMap::default(),
             waiting: WaitingRoom::default(),
             next_sweep: Stamp::default(),
         }
@@ -154,8 +157,11 @@ impl Relay {
                 self.visit_onward(now, id, host, |circuit, cx| circuit.rejected(cx, from, cause?));
             }
             (Kind::Warning, Err(_)) => {
-                watch::warned(bytes)
-                    .for_each(|id| self.visit_onward(now, id, host, |circuit, cx| circuit.warned(cx.host)));
+                for alias in watch::warned(bytes) {
+                    if let Some(&id) = self.aliases.get(&alias) {
+                        self.visit_onward(now, id, host, |circuit, cx| circuit.warned(cx.host));
+                    }
+                }
             }
             (Kind::Challenge, Err(_)) => {
                 let load = || Load { circuits: self.circuits.len() as u32, ..host.load(now) };
@@ -184,6 +190,7 @@ impl Relay {
     pub fn clear(&mut self) {
         self.circuits.clear();
         self.onward.clear();
+        self.aliases.clear();
     }
 
     /// When to call [`Self::tick`]. A relay with no circuits needs no timer.
@@ -204,6 +211,7 @@ impl Relay {
         for (_, circuit) in self.circuits.extract_if(|_, circuit| circuit.expires() <= now) {
             self.onward.remove(&circuit.onward_id());
         }
+        self.aliases.retain(|_, id| self.onward.contains_key(id));
     }
 
     fn create(&mut self, now: Stamp, create: &Create<'_>, tag: u64, host: &mut impl Host) {
@@ -228,6 +236,9 @@ impl Relay {
         let taken = self.onward.contains_key(&circuit.onward_id());
         if let Err(cause) = if taken { Err(Cause::Busy) } else { host.admit(now, &application) } {
             return circuit.refuse(host, Note::Refused(cause));
+        }
+        if carries_payload && create.depth + 1 == RELAYS {
+            self.aliases.insert(watch::alias(circuit.onward_id()), circuit.onward_id());
         }
         self.onward.insert(circuit.onward_id(), create.id);
         self.circuits.insert(create.id, Box::new(circuit));

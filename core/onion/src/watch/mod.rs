@@ -2,14 +2,15 @@
 //!
 //! A request that leaves for a dead instance may never go to another, so it is lost. Each instance therefore sends a
 //! [`Pulse`] of beats to one other of its bureau, and the beats name its circuits' last links. If they stop, that one's
-//! [`Vigil`] sends each exit the ids of those links, and the exit passes the warning on to their clients.
+//! [`Vigil`] sends each exit an alias of each of those links, and the exit passes the warning on to their clients.
 //!
 //! ```text
 //! beat:     kind, start of the sender's circuit key | number | round, links | tag
-//! warning:  kind, link id | more link ids
+//! warning:  kind, alias | more aliases
 //! ```
 //!
-//! A warning is advice, and costs a client one probe. As with a reject, the link id is all that vouches for it.
+//! A warning is advice, and costs a client one probe. The alias is all that vouches for it. That is a hash of the link's
+//! id, since whoever learns the id itself can end the circuit.
 
 mod pulse;
 #[cfg(test)]
@@ -60,14 +61,20 @@ fn channel(keys: &NodeKeys, other: &Run, sends: Direction) -> Option<Channel> {
     Some(Channel::new(&Hash::of("alibi beat 1", &(shared, ends)).0, sends))
 }
 
+pub(crate) fn alias(id: LinkId) -> LinkId {
+    LinkId(u64::from_be_bytes(
+        *Hash::of("alibi warning 1", &id.0).0.first_chunk().expect("a hash is longer than an id"),
+    ))
+}
+
 fn warning(links: &[LastLink]) -> Vec<u8> {
     let mut datagram = vec![0; HEADER_BYTES];
-    write_header(&mut datagram, Kind::Warning, links[0].id);
-    datagram.extend(links[1..].iter().flat_map(|link| link.id.0.to_be_bytes()));
+    write_header(&mut datagram, Kind::Warning, alias(links[0].id));
+    datagram.extend(links[1..].iter().flat_map(|link| alias(link.id).0.to_be_bytes()));
     datagram
 }
 
-/// The ids in a datagram whose kind is that of a warning.
+/// The aliases in a datagram whose kind is that of a warning.
 pub(crate) fn warned(datagram: &[u8]) -> impl Iterator<Item = LinkId> {
     datagram[1..].as_chunks().0.iter().take(IDS_IN_A_WARNING).map(|id| LinkId(u64::from_be_bytes(*id)))
 }

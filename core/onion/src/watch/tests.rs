@@ -65,7 +65,7 @@ fn each_exit_hears_of_its_own_open_links_once_within_a_tenth_of_a_second() {
     pair.pulse.opened(link(1_000));
     pair.run(20, [true, true]);
     pair.run(75, [false, true]);
-    let mut open = Vec::from_iter((1..=1_000).map(link));
+    let mut open = Vec::from_iter((1..=1_000).map(link).map(|it| LastLink { id: alias(it.id), ..it }));
     open.sort();
     pair.warned.sort();
     assert_eq!(pair.warned, open);
@@ -107,4 +107,11 @@ fn no_beat_is_taken_twice_altered_cut_short_or_from_a_stranger() {
         assert!(!fresh.receive(now, &mut altered) && !fresh.receive(now, &mut beats[0].clone()[..at]));
     }
     assert!(!third.receive(now, &mut beats[0].clone()) && fresh.receive(now, &mut beats[0].clone()));
+}
+
+#[test]
+fn a_warning_shows_no_link_id() {
+    let mut pair = Pair::new(100);
+    assert_eq!(pair.run(75, [false, true]), 100);
+    assert!((0..100).all(|number| !pair.warned.contains(&link(number))));
 }
