@@ -76,6 +76,8 @@ pub enum Dismissal {
     AnchorGone,
     #[error("the bureau {0}")]
     Version(Mismatch),
+    #[error("this key has more circuits or unfinished messages at the bureau than its share; try again with fewer")]
+    OverShare,
 }
 
 /// What an endpoint sends in place of a welcome.

@@ -109,21 +109,28 @@ fn stands((at, is_listed): (Stamp, bool), now: Stamp) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use alibi_base::PublicKey;
+    use alibi_base::{Identity, Peer, PublicKey};
+    use alibi_onion::client::Route;
+    use alibi_onion::{ClientCircuit, Incoming};
     use alibi_records::DirectoryReplica;
 
     use super::*;
+    use crate::Carrier;
+    use crate::hook::Honest;
 
     fn at(address: &str) -> SocketAddr {
         address.parse().unwrap()
     }
 
     fn relay(registries: &[&str], links: Links) -> Neighbourhood {
+        Neighbourhood::new(&network(registries), links, 7)
+    }
+
+    fn network(registries: &[&str]) -> Network {
         let replica = |it: &&str| DirectoryReplica { key: PublicKey([0; 32]), address: at(it), registry: at(it) };
         let (directory, (operator_keys, snapshot_keys, log_keys)) =
             (registries.iter().map(replica).collect(), Default::default());
-        let network = Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys, directory };
-        Neighbourhood::new(&network, links, 7)
+        Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys, directory }
     }
 
     fn home() -> io::Result<Vec<(IpAddr, u32)>> {
@@ -189,5 +196,31 @@ mod tests {
     fn nothing_is_taken_for_far_while_its_own_addresses_cannot_be_read() {
         let mut relay = relay(&["192.0.2.1:7001"], || Err(io::ErrorKind::PermissionDenied.into()));
         assert_eq!(relay.allows(Stamp::default(), at("198.51.100.1:53")), None);
+    }
+
+    #[test]
+    fn a_relay_passes_no_create_to_its_own_machine_but_for_a_listed_node() {
+        let (now, identity, network) = (Stamp::default(), Identity::from_seed([1; 32]), network(&["192.0.2.1:7001"]));
+        let config =
+            toml::from_str("listen = '0.0.0.0:7400'\nposition = { lat = 1.0, lon = 2.0 }\ncapacity = 400").unwrap();
+        let circuits = |next: &str| {
+            let mut relay = Carrier::new(&config, &identity, &network, Honest, &mut rand::rng());
+            relay.uplink.neighbourhood = Some(Neighbourhood::new(&network, home, 7));
+            let route = Route::new([Peer { key: identity.public(), address: at(next) }.into(); 4]);
+            let (mut client, mut create) =
+                (ClientCircuit::new(now, &mut rand::rng(), &route, |_| Vec::new()).unwrap(), Vec::new());
+            client.transmit(now, &mut |packet| create = packet.bytes.to_vec());
+            let reply =
+                Inquiry { nonce: 7, about: Some(at(next)) }.reply([203, 0, 113, 10].into(), |it| it.port() == 7401);
+            let stranger = ("198.51.100.9:1", create);
+            [stranger.clone(), ("192.0.2.1:7001", reply.encode()), stranger].map(|(from, mut bytes)| {
+                relay.receive(now, Incoming { from: at(from), bytes: &mut bytes, tag: 0 });
+                relay.relay.circuit_count()
+            })
+        };
+        assert_eq!(
+            ["198.51.100.1:53", "203.0.113.10:53", "203.0.113.10:7401"].map(circuits),
+            [[1; 3], [0; 3], [0, 0, 1]]
+        );
     }
 }

@@ -267,6 +267,11 @@ impl<T> Endpoint<T> {
         self.buffered_bytes
     }
 
+    /// The same for each circuit.
+    pub fn buffers(&self) -> impl Iterator<Item = (&T, usize)> {
+        self.entries.values().map(|entry| (&entry.data, entry.circuit.buffered_bytes()))
+    }
+
     /// Hands out every packet that is due, which the caller sends after `now`, and closes idle circuits.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         for (to, bytes, purpose) in self.loose.0.drain(..) {
