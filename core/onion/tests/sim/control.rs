@@ -118,10 +118,12 @@ fn only_an_exit_passes_a_warning_on_and_only_once_for_each_cell_of_its_client() 
     for _ in 0..2 {
         net.log.clear();
         net.trip(400, 400).unwrap();
-        // A warning is any cell's header with another kind, so this is what someone who watches every link can forge.
+        // A warning is a kind and a link id's hash, so this is what someone who watches every link can forge.
         let mut warnings = Vec::from_iter(net.log.drain(..).filter(|packet| packet.purpose == Purpose::Backward));
         for warning in &mut warnings {
-            warning.bytes = [&[warning.bytes[0] & 0xf0 | 8], &warning.bytes[1..9]].concat();
+            let alias =
+                alibi_base::Hash::of("alibi warning 1", &u64::from_be_bytes(warning.bytes[1..9].try_into().unwrap()));
+            warning.bytes = [&[warning.bytes[0] & 0xf0 | 8], &alias.0[..8]].concat();
         }
         warnings.retain(|warning| warning.to != CLIENT);
         warnings.iter().cycle().take(30).for_each(|warning| net.deliver(warning.clone()));
