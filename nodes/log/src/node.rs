@@ -124,7 +124,7 @@ impl Server {
                 enrolment.await?
             }
         };
-        let node = early.filter(|node| node.peer() == own).map_or_else(|| bind(home, own), Ok)?;
+        let node = early.filter(|(bound, _)| *bound == own).map_or_else(|| bind(home, own), |(_, node)| Ok(node))?;
         let replica = Replica::start(&node, Options { data: home.data(), members, operator }, Limits::FORMAT_1).await?;
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
@@ -157,12 +157,14 @@ fn bind(home: &Home, own: Peer) -> anyhow::Result<Node> {
     Ok(node)
 }
 
-/// A restore is run just when the directory is down, and must hear of a sound disk. That has this replica's address.
-fn answer_early(home: &Home, operator: PublicKey) -> Option<Node> {
+/// A restore is run just when the directory is down, and must hear of a sound disk. That has this replica's address,
+/// which behind NAT is not the one that the node listens on.
+fn answer_early(home: &Home, operator: PublicKey) -> Option<(Peer, Node)> {
     let (disk, key) = (alibi_replica::examine(&home.data()).ok()?, home.identity().ok()?.public());
-    let node = bind(home, *disk.members.iter().find(|peer| peer.key == key)?).ok()?;
+    let own = *disk.members.iter().find(|peer| peer.key == key)?;
+    let node = bind(home, own).ok()?;
     alibi_replica::answer_while_waiting(&node, disk, operator);
-    Some(node)
+    Some((own, node))
 }
 
 fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
