@@ -4,7 +4,7 @@ use alibi_base::Hash;
 use rand::Rng;
 
 use super::scene::Scene;
-use super::score::{LEAST_SLACK, SAFE_SLACK};
+use super::score::{FAIR_SLACK, LEAST_SLACK, SAFE_SLACK};
 use super::search::Search;
 use super::setting::Setting;
 use super::{Planning, REFUSAL_KEPT_S};
@@ -49,7 +49,12 @@ impl Planning {
             let scene = Scene::from(&setting, Outlook::Sure, first.clone());
             let search = Search::new(&scene);
             let slack = search.promise();
-            let works = slack >= LEAST_SLACK && (request.any_bureau || !search.routes(LEAST_SLACK, random).is_empty());
+            let mut has_route = || {
+                let hopeful = || Scene::from(&setting, Outlook::Hopeful, first.clone());
+                !search.routes(LEAST_SLACK, random).is_empty()
+                    || map.is_sparse() && !Search::new(&hopeful()).routes(FAIR_SLACK, random).is_empty()
+            };
+            let works = slack >= LEAST_SLACK && (request.any_bureau || has_route());
             named.extend(endpoint.entry.endpoint_name().filter(|_| works).map(|name| (slack, name)));
             if named.iter().filter(|(slack, _)| *slack >= SAFE_SLACK).count() == MOST_NAMED {
                 break;

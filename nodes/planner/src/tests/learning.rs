@@ -116,7 +116,7 @@ fn a_plan_is_small_and_keeps_the_guards() {
 fn refusals_name_their_cause_and_a_bureau_that_works() {
     let mut network = Iberia::new(|_, _| {});
     network.map.list(&endpoint(300, "lisbon", LISBON));
-    network.map.list(&volunteer(301, LISBON));
+    (301..304).for_each(|number| network.map.list(&volunteer(number, LISBON)));
     let mut refuse = |goal| refusal(network.answer(&Request::new(goal)));
     let code = |code: &str| vec![code.parse().unwrap()];
     assert_eq!(refuse(goal(LISBON, &["PT", "CN"], false)).cause, Cause::ClientInside(code("PT")));
@@ -205,7 +205,7 @@ fn tiny_relays_are_drawn_only_when_no_others_fit() {
 fn a_busy_planner_names_other_bureaus_only_to_those_who_can_move() {
     let mut network = Iberia::new(|_, _| {});
     network.map.list(&endpoint(300, "lisbon", LISBON));
-    network.map.list(&volunteer(301, LISBON));
+    (301..304).for_each(|number| network.map.list(&volunteer(number, LISBON)));
     let request = Request::new(goal((38.6, -8.9), &["FR"], false));
     let told = (0..100).filter(|_| !refusal(network.answer(&request)).bureaus.is_empty()).count();
     assert!((1..50).contains(&told), "{told}");

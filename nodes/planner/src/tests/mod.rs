@@ -133,14 +133,12 @@ fn a_client_with_only_ipv6_is_told_when_no_entry_has_it() {
 
 #[test]
 fn a_refusal_names_no_bureau_to_which_there_is_no_route() {
-    let named = |change: fn(u32, &mut Entry)| {
-        let mut network = Iberia::new(change);
-        network.map.list(&endpoint(ENDPOINT + 1, "madrid", MADRID));
-        match network.answer(&Request::new(goal(LISBON, &["FR"], false))) {
-            Answer::Refused(refusal) => refusal.bureaus,
-            other => panic!("{other:?}"),
-        }
-    };
-    assert_eq!(named(|_, _| ()), ["madrid"]);
-    assert_eq!(named(|_, relay| relay.operator = key(0)), [""; 0]);
+    for (relays, works) in [(1, false), (3, true)] {
+        let (mut network, goal) = (Iberia::new(|_, _| ()), goal((38.6, -8.9), &["FR"], false));
+        network.map.list(&endpoint(300, "lisbon", LISBON));
+        (0..relays).for_each(|number| network.map.list(&volunteer(301 + number, LISBON)));
+        let there = network.answer(&Request::new(Goal { endpoint: key(300), ..goal.clone() }));
+        let Answer::Refused(refusal) = network.answer(&Request::new(goal)) else { panic!("Paris is in France") };
+        assert_eq!((matches!(there, Answer::Plan(_)), refusal.bureaus == ["lisbon"]), (works, works), "{there:?}");
+    }
 }
