@@ -16,6 +16,7 @@ mod once;
 mod peers;
 mod reception;
 mod services;
+mod shares;
 mod summary;
 mod worker;
 

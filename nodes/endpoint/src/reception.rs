@@ -21,6 +21,7 @@ use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
 use crate::once::{Progress, Sender, Senders};
 use crate::peers::Peers;
+use crate::shares::Shares;
 
 /// Answers that may wait for a data cell fall due on this grid, so that many share a wake-up. Most have left by then.
 const GRID_NS: u64 = 8_000_000;
@@ -62,6 +63,7 @@ pub struct Reception {
     checked_under: Hash,
     senders: Senders,
     peers: Peers,
+    shares: Shares,
     /// The numbered messages that services have, and the retries that wait for one of those.
     running: HashMap<Asker, (Sender, u64)>,
     retries: Vec<(Asker, Sender, MessageId)>,
@@ -81,6 +83,7 @@ impl Reception {
             checked_under: Hash::ZERO,
             senders,
             peers,
+            shares: Shares::default(),
             running,
             retries,
             look_at,
@@ -116,9 +119,9 @@ impl Reception {
         }
         let decide = |hello: Hello<'_>| {
             let (read, view) = (directory.read_begun(), directory.view());
-            match Caller::admit(&hello, &self.key, &view, &self.senders)
-                .map_err(|why| as_far_as_known(why, read, arrived))
-            {
+            let caller = Caller::admit(&hello, &self.key, &view, &self.senders);
+            let within_share = |it: Caller| self.shares.open(it.key).then_some(it).ok_or(Dismissal::OverShare);
+            match caller.map_err(|why| as_far_as_known(why, read, arrived)).and_then(within_share) {
                 Ok(data) => {
                     if hello.carries_payload {
                         self.peers.pulse.lock().opened(hello.link);
@@ -134,7 +137,29 @@ impl Reception {
                 }
             }
         };
-        self.circuits.receive(arrived, packet, decide)
+        let is_taken = self.circuits.receive(arrived, packet, decide);
+        self.keep_to_shares();
+        is_taken
+    }
+
+    fn keep_to_shares(&mut self) {
+        let buffers = self.circuits.buffers().map(|(caller, bytes)| (caller.key, bytes));
+        let greedy = self.shares.greedy(self.circuits.buffered_bytes(), buffers);
+        for client in &greedy {
+            tracing::warn!(%client, "a reporter held more than her share of memory, and has lost her circuits");
+        }
+        if !greedy.is_empty() {
+            self.dismiss(|_, caller| greedy.contains(&caller.key).then_some(Dismissal::OverShare));
+        }
+    }
+
+    fn dismiss(&mut self, why: impl Fn(&PublicKey, &Caller) -> Option<Dismissal>) {
+        let dismiss = |(circuit, caller): (Handle, &Caller)| Some((circuit, why(&self.key, caller)?));
+        let mut dismissed: Vec<_> = self.circuits.circuits().filter_map(dismiss).collect();
+        dismissed.sort_unstable_by_key(|(circuit, _)| *circuit);
+        for (circuit, dismissal) in dismissed {
+            self.circuits.close(circuit, codec::encode(&dismissal));
+        }
     }
 
     /// Answers the messages that have arrived, up to the first that it cannot answer by itself.
@@ -145,6 +170,7 @@ impl Reception {
                 Event::Control { circuit, message } => self.control(circuit, &message, now, directory),
                 Event::Closed { data, .. } => {
                     self.peers.pulse.lock().closed(&data.link);
+                    self.shares.close(&data.key);
                     None
                 }
             };
@@ -159,6 +185,7 @@ impl Reception {
         let reply = codec::encode(reply);
         self.running.remove(&asker).into_iter().for_each(|(sender, number)| sender.finish(number, &reply));
         let _lost = self.circuits.reply(circuit, trip, reply);
+        self.keep_to_shares();
     }
 
     pub fn answer(&mut self, waiting: Waiting, answer: &Down) {
@@ -185,12 +212,7 @@ impl Reception {
         }
         self.checked_under = view.anchors.root();
         self.peers.follow(&self.key, view);
-        let dismiss = |(circuit, caller): (Handle, &Caller)| Some((circuit, caller.may_stay(&self.key, view).err()?));
-        let mut dismissed: Vec<_> = self.circuits.circuits().filter_map(dismiss).collect();
-        dismissed.sort_unstable_by_key(|(circuit, _)| *circuit);
-        for (circuit, dismissal) in dismissed {
-            self.circuits.close(circuit, codec::encode(&dismissal));
-        }
+        self.dismiss(|endpoint, caller| caller.may_stay(endpoint, view).err());
         true
     }
 
@@ -268,4 +290,16 @@ impl Reception {
 fn as_far_as_known(dismissal: Dismissal, read: Option<Stamp>, now: Stamp) -> Dismissal {
     let is_in_touch = read.is_some_and(|begun| now.at_most_since(begun) < IN_TOUCH);
     if dismissal == Dismissal::NotEnrolled && !is_in_touch { Dismissal::NotReady } else { dismissal }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fresh_roster_calls_a_key_unknown() {
+        let (begun, unknown) = (Stamp::default(), Dismissal::NotEnrolled);
+        let told = [3, 6].map(|age_s| as_far_as_known(unknown, Some(begun), begun + Duration::from_secs(age_s)));
+        assert_eq!(told, [unknown, Dismissal::NotReady]);
+    }
 }
