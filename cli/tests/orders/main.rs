@@ -5,6 +5,7 @@ mod common;
 mod killed;
 mod restored;
 mod shards;
+mod status;
 mod together;
 
 use std::fs;

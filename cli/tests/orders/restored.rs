@@ -8,9 +8,28 @@ use alibi_log::calls::{FindPrunable, Retain};
 use alibi_records::receipts::Day;
 
 use crate::FOLDER;
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
+use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, VOLUNTEERS, eventually};
 
 impl Network {
+    /// Does something, and then puts the directory's replicas on their disks from before. Returns their names.
+    fn go_back_to_before(&mut self, lost: impl FnOnce(&mut Self)) -> [String; 3] {
+        let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
+        replicas.iter().for_each(|name| self.kill(name));
+        for name in &replicas {
+            let (data, old) = (self.home_of(name).join("data"), self.path(name));
+            assert!(Command::new("cp").arg("-r").args([data, old]).status().unwrap().success());
+            self.start_node(name);
+        }
+        lost(self);
+        replicas.iter().for_each(|name| self.kill(name));
+        for name in &replicas {
+            let data = self.home_of(name).join("data");
+            fs::remove_dir_all(&data).and_then(|()| fs::rename(self.path(name), &data)).unwrap();
+            self.start_node(name);
+        }
+        replicas
+    }
+
     fn restore(&mut self, replicas: &[String], source: &str) {
         replicas.iter().for_each(|name| self.kill(name));
         let told = self.say(&format!("admin restore {source}")).ok();
@@ -22,22 +41,8 @@ impl Network {
 fn old_disks_that_have_counted_past_a_revocation_do_not_undo_it() {
     let mut network = Network::start();
     ["eve", "fay", "gil"].iter().for_each(|name| network.add_editor(name));
-    let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
-    replicas.iter().for_each(|name| network.kill(name));
-    for name in &replicas {
-        let (data, old) = (network.home_of(name).join("data"), network.path(name));
-        assert!(Command::new("cp").arg("-r").args([data, old]).status().unwrap().success());
-        network.start_node(name);
-    }
     let older_folder = network.copy_folder();
-    network.say("admin revoke eve").ok();
-
-    replicas.iter().for_each(|name| network.kill(name));
-    for name in &replicas {
-        let data = network.home_of(name).join("data");
-        fs::remove_dir_all(&data).and_then(|()| fs::rename(network.path(name), &data)).unwrap();
-        network.start_node(name);
-    }
+    let replicas = network.go_back_to_before(|network| drop(network.say("admin revoke eve").ok()));
     for order in ["stories eve --story a", "stories gil --story a", "stories gil --story b", "revoke fay"] {
         network.say(&format!("admin {order} --home {older_folder}")).ok();
     }
@@ -46,6 +51,21 @@ fn old_disks_that_have_counted_past_a_revocation_do_not_undo_it() {
     eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
     assert_eq!([network.called("eve"), network.called("fay")].concat(), [""; 0]);
     assert!(network.called("gil")[0].ends_with("editor of b"));
+}
+
+#[test]
+fn a_folder_that_saw_a_lost_snapshot_accepts_the_restored_directory() {
+    let mut network = Network::start();
+    let older_folder = network.copy_folder();
+    let replicas = network.go_back_to_before(|network| {
+        network.start_volunteer(VOLUNTEERS);
+        network.await_status("7 volunteer relays");
+    });
+    // The old disks then publish another snapshot of that number.
+    let status = format!("status --home {older_folder}");
+    eventually("the anchors are suspended", || network.say(&status).out.find("0 endpoints").ok_or(()));
+    network.restore(&replicas, network.home_of(&replicas[0]).to_str().unwrap());
+    eventually("the directory is back", || network.say("admin members").out.find("tower").ok_or(()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -68,7 +88,7 @@ async fn a_pruning_that_nobody_heard_of_stands_and_a_later_hold_does_not_undo_it
 
     let [log, directory] = [("log", LOG_PORTS), ("directory", DIRECTORY_PORTS)]
         .map(|(program, ports)| ports.map(|port| format!("{program}-{port}")));
-    network.restore(&[log, directory].concat(), "backup");
+    network.restore(&[log, directory].concat(), "backup --group directory --group log-0");
     assert!(network.say("retention show").ok().contains("no receipts"));
     assert!(network.called("bo")[0].ends_with("reporter"));
 }

@@ -183,6 +183,7 @@ fn no_order_needs_a_tidy_folder_or_a_listed_relay_and_no_hold_the_directory() {
     network.say("admin change-keys").ok();
     let (old, member) = (network.address(7100), network.address(7101));
     network.say(&format!("admin replace-replica {old} --new {member}")).fails(2, "already");
+    network.say(&format!("admin add-replica {old} --new {member} --wait-s {}", u64::MAX)).fails(2, "--wait-s");
 
     // A banned relay is not listed, and nor is one that is down.
     let ban = format!("admin ban {:.12}", network.key_in("volunteer-0"));

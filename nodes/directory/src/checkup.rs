@@ -18,7 +18,7 @@ pub struct Examine {
 }
 
 impl Call for Examine {
-    const NAME: &'static str = "directory.examine";
+    const NAME: &'static str = "directory.checkup";
     type Reply = Result<Option<Checkup>, Unavailable>;
 }
 
@@ -31,8 +31,10 @@ pub struct Checkup {
     pub reads_directory: bool,
     /// For each shard, whether a write went all the way to a majority's disks.
     pub shards: Vec<Result<(), NotSaved>>,
-    /// The replicas, of the directory and the log, that it cannot reach directly.
+    /// The planners, and the replicas of the directory and the log, that it cannot reach directly.
     pub unreached: Vec<SocketAddr>,
+    /// Whether it lists an inbox that takes no connection.
+    pub inbox_down: bool,
 }
 
 impl Examine {

@@ -27,7 +27,7 @@ pub struct Instance {
     /// The shards to which its write went through.
     saves_to: Vec<u16>,
     #[serde(skip)]
-    checkup: Option<Checkup>,
+    pub(super) checkup: Option<Checkup>,
     #[serde(skip)]
     unlisted: Option<(Cause, String)>,
 }
@@ -63,7 +63,7 @@ impl Session {
 }
 
 impl Instance {
-    fn subject(&self) -> String {
+    pub(super) fn subject(&self) -> String {
         format!("bureau {} ({:?})", self.name, self.key)
     }
 

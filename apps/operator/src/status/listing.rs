@@ -12,7 +12,7 @@ use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
 use serde::Serialize;
 
-use super::{Cause, Problem, TIMEOUT, landmarks};
+use super::{Cause, Instance, Problem, TIMEOUT, landmarks};
 use crate::Session;
 
 const RELAYS_IN_A_CIRCUIT: usize = 3;
@@ -113,6 +113,34 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
 }
 
 impl Listing {
+    fn lacks_relays(&self) -> bool {
+        self.volunteers == 0 || self.volunteers + self.landmarks < RELAYS_IN_A_CIRCUIT
+    }
+
+    /// What keeps reporters from sending, though every node may run. A network that has none yet is still being set up.
+    pub fn obstacles(&self, bureaus: &[Instance]) -> Vec<Problem> {
+        let lacking = [
+            (self.lacks_relays(), "nobody can send until three relays are listed, one of them a volunteer's"),
+            (self.planners.is_empty(), "no planner is enrolled, so no reporter gets a new plan: add one"),
+            (bureaus.is_empty(), "no endpoint is enrolled, so nobody can send: add one"),
+        ];
+        let lacking = lacking.into_iter().filter(|(lacks, _)| *lacks && self.reporters > 0);
+        let mut problems = Vec::from_iter(lacking.map(|(_, why)| Cause::NobodyCanSend.of("the network", why)));
+        for (bureau, checkup) in bureaus.iter().filter_map(|bureau| Some((bureau.subject(), bureau.checkup.as_ref()?)))
+        {
+            for Planner { address, .. } in
+                self.planners.iter().filter(|it| it.up && checkup.unreached.contains(&it.address))
+            {
+                problems
+                    .push(Cause::CutOffFromBureau.of(format!("planner {address}"), format!("cut off from {bureau}")));
+            }
+            if checkup.inbox_down && self.reporters > 0 {
+                problems.push(Cause::InboxDown.of(bureau, "its inbox takes no connection, so no message is stored"));
+            }
+        }
+        problems
+    }
+
     pub fn problems(&self) -> impl Iterator<Item = Problem> {
         let down = self.planners.iter().filter(|planner| !planner.up);
         let down =
@@ -134,8 +162,8 @@ impl fmt::Display for Listing {
             f,
             "snapshot {snapshot}: {volunteers} volunteer relays, {landmarks} landmarks, {endpoints} endpoints"
         )?;
-        if volunteers == 0 || volunteers + landmarks < RELAYS_IN_A_CIRCUIT {
-            writeln!(f, "  nobody can send until three relays are listed, one of them a volunteer's")?;
+        if self.lacks_relays() && self.reporters == 0 {
+            writeln!(f, "  reporters can join once three relays are listed, one of them a volunteer's")?;
         }
         writeln!(f, "  not listed: {silent} silent, {contradicted} contradicted by timings, {banned} banned")?;
         for shard in &self.full_shards {

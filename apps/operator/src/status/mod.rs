@@ -62,6 +62,7 @@ impl Session {
         problems.extend(groups.iter().flat_map(GroupState::problems));
         problems.extend(bureaus.iter().flat_map(|instance| instance.problems(groups)));
         problems.extend(listing.iter().flat_map(Listing::problems));
+        problems.extend(listing.iter().flat_map(|listing| listing.obstacles(bureaus)));
         status.healthy = status.problems.is_empty();
         status
     }

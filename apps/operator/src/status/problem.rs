@@ -35,6 +35,8 @@ pub enum Cause {
     LandmarkDown,
     VolunteersUnheard,
     PlannerDown,
+    InboxDown,
+    NobodyCanSend,
 }
 
 impl Cause {
