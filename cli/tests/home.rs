@@ -190,6 +190,17 @@ fn nohup_is_heeded_and_so_is_ctrl_c_while_a_landmark_is_asked() {
     assert_eq!(send.wait().unwrap().signal(), Some(Signal::INT.as_raw()));
 }
 
+#[test]
+fn the_doctor_names_a_log_that_is_down() {
+    let mut network = Network::start();
+    network.join("ana");
+    ana(&network, &["doctor"]).ok();
+    LOG_PORTS.iter().for_each(|port| network.kill(&format!("log-{port}")));
+    // A trial's outcome stands for a moment.
+    std::thread::sleep(Duration::from_millis(300));
+    ana(&network, &["doctor"]).fails(1, "Problem:  nothing is sent until the log");
+}
+
 /// Only an instance of a bureau names others.
 #[test]
 #[should_panic(expected = "a known issue")]

@@ -150,6 +150,11 @@ impl Driver {
         self.seats[client.0 as usize].home = Some(Follower::new(reporter).into());
     }
 
+    /// Call it before the first [`Self::poll`]. See [`Core::try_log`].
+    pub(crate) fn try_log(&mut self, client: ClientId) {
+        self.seats[client.0 as usize].core.try_log();
+    }
+
     /// The claims of such clients that have reached the disk since the last call.
     pub(crate) fn kept_claims(&mut self) -> impl Iterator<Item = KeptClaim> {
         self.keeping.take(self.store.durable())

@@ -124,7 +124,20 @@ enum Order {
 }
 
 impl Client {
-    pub fn start(reporter: &Reporter, mut profile: Profile) -> anyhow::Result<Self> {
+    pub fn start(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
+        Self::start_with(reporter, profile, |_, _| {})
+    }
+
+    /// As [`Self::start`], but it is ready only once the log too has passed a trial, which stores nothing.
+    pub fn examine(reporter: &Reporter, profile: Profile) -> anyhow::Result<Self> {
+        Self::start_with(reporter, profile, Driver::try_log)
+    }
+
+    fn start_with(
+        reporter: &Reporter,
+        mut profile: Profile,
+        set_up: fn(&mut Driver, ClientId),
+    ) -> anyhow::Result<Self> {
         // She may have typed, hashed a file or slept for long since the profile was made.
         profile.position = reporter.position()?.0;
         profile.contacts.an_address().context("no relay is known; join with a new invitation")?;
@@ -140,6 +153,7 @@ impl Client {
         let ((orders, inbox), (told, status)) = (mpsc::channel(), watch::channel(Status::Starting));
         let (waker, id) = (driver.waker()?, driver.add(profile));
         driver.follow(id, reporter.clone());
+        set_up(&mut driver, id);
         let bells = broadcast::Sender::new(BELLS_QUEUED);
         let (sent_to, last_bureau) = watch::channel(None);
         let worker = Worker { sent_to, driver, id, waiters: HashMap::default(), bells: bells.clone() };

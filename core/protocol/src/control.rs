@@ -23,6 +23,8 @@ pub enum Up {
     Contacts,
     /// Only on a circuit whose hello was an invitation's.
     Redeem(Redemption),
+    /// Asks whether the log would save a claim now. Nothing is stored.
+    TryLog,
 }
 
 /// From the endpoint.
@@ -54,6 +56,7 @@ pub enum Down {
     Bell {
         stream: u64,
     },
+    LogTried(Result<(), NotSaved>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,7 @@ pub enum Question {
         context: Arc<Context>,
         run: Run,
     },
+    TryLog,
 }
 
 /// An answer, and how long after its question it may wait for a data cell to ride on.
@@ -65,6 +66,7 @@ pub(crate) fn answer(
         Up::Lease(request) => lease(endpoint, directory, caller, request, now),
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(feedback)),
+        Up::TryLog => later(caller, 0, Question::TryLog),
         Up::Claims(claims) => save(directory, caller, claims),
     }
 }

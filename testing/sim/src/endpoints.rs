@@ -157,6 +157,7 @@ impl Endpoint {
                 return self.reception.answer(waiting, &Down::Contacts(contacts));
             }
             Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),
+            Question::TryLog => unreachable!("no world runs a doctor"),
             Question::Lease(request) => match directory.group.call(self.id, network) {
                 Some(time) => (time, Input::Read(waiting, request, directory.read(now))),
                 None if now < asked + READ_PATIENCE => (RETRY, Input::Again(waiting, Question::Lease(request), asked)),

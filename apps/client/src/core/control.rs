@@ -176,6 +176,7 @@ impl Core {
                 }
                 self.outbox.not_saved(run, why, turn);
             }
+            Down::LogTried(outcome) => self.log_tried(outcome),
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
             Down::Contacts(contacts) if contacts.suffice() => {
                 turn.keep(Slot::Contacts, &contacts);

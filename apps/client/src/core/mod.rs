@@ -34,6 +34,7 @@ mod slowness;
 mod standby;
 #[cfg(test)]
 mod tests;
+mod trial;
 mod turn;
 mod witness;
 
@@ -71,6 +72,7 @@ pub struct Core {
     outbox: Outbox,
     /// It starts with the first payload circuit, since it names a log shard.
     session: Option<Session>,
+    trial: Option<trial::Trial>,
     counts: counts::Counts,
     own_link: service::OwnLink,
     /// When any circuit last took a datagram.
@@ -144,6 +146,7 @@ impl Core {
             listed: listed::Listed::default(),
             outbox: Outbox::new(kept),
             session: None,
+            trial: None,
             counts: counts::Counts::new(&profile),
             own_link: service::OwnLink::default(),
             last_heard: now,
@@ -343,6 +346,7 @@ impl Core {
             riding |= self.dispatch(turn);
             riding |= self.settle_claims(riding, turn);
             self.renew_lease(riding, turn);
+            self.ask_for_trial(turn);
             self.keep_control(turn);
             if !self.drain(turn) {
                 break;

@@ -120,6 +120,9 @@ impl Core {
         if !self.waiting.is_empty() && !self.session.as_ref().is_some_and(|session| session.is_open(now)) {
             return Err(Refusal::NotOpened(self.outbox.trouble()));
         }
+        if let Some(trial) = &self.trial {
+            return Err(Refusal::NotOpened(trial.trouble));
+        }
         self.outbox.full().map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
     }
 

@@ -50,7 +50,7 @@ fn line(json: &Json, name: &str, text: &str) -> std::io::Result<()> {
 }
 
 async fn examine(reporter: &Reporter, profile: Profile, json: &Json) -> anyhow::Result<ExitCode> {
-    let started = Client::start(reporter, profile);
+    let started = Client::examine(reporter, profile);
     if let Some(cause) = started.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refusal>) {
         line(json, "Problem", &cause.to_string())?;
     }

@@ -112,16 +112,22 @@ impl Lines {
 
     /// The best line to a shard that is not down, and is full only if the open ones that this endpoint uses are down.
     fn usable(&self, own: &Line) -> Option<Arc<Line>> {
+        self.choices(own).find(|line| !line.is_down.load(Relaxed))
+    }
+
+    /// The lines that may take the runs of `own`, the best first.
+    pub(super) fn choices(&self, own: &Line) -> impl Iterator<Item = Arc<Line>> {
         let roster = self.directory.view().roster.clone();
-        let best = |mut shards: Vec<u16>, most| {
+        let best = move |mut shards: Vec<u16>, most| {
             shards.sort_by_key(|&shard| (shard != own.shard, self.ranking.hash_one(shard)));
             shards.into_iter().take(most)
         };
-        let is_full = |shard: &u16| roster.has_started(*shard) && !roster.open_shards().contains(shard);
-        let full = std::iter::once_with(|| best((0..roster.log_shards()).filter(is_full).collect(), STAND_INS));
-        let shards = best(roster.open_shards(), 1 + STAND_INS).chain(full.flatten());
-        let mut lines = shards.filter_map(|shard| self.open(shard, true).ok());
-        lines.find(|line| !line.is_down.load(Relaxed))
+        let open = best(roster.open_shards(), 1 + STAND_INS);
+        let full = std::iter::once_with(move || {
+            let is_full = |shard: &u16| roster.has_started(*shard) && !roster.open_shards().contains(shard);
+            best((0..roster.log_shards()).filter(is_full).collect(), STAND_INS)
+        });
+        open.chain(full.flatten()).filter_map(|shard| self.open(shard, true).ok())
     }
 }
 

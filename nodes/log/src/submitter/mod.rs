@@ -26,6 +26,8 @@ const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::fro
 /// The waits before each new try while the log lags the directory.
 const LAG_WAITS_MS: [u64; 12] = [10, 30, 100, 100, 200, 200, 200, 200, 200, 200, 300, 300];
 const TRIAL_PAUSE: Duration = Duration::from_millis(200);
+/// How long a client's trial may take.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Batches runs for each shard's leader, and tries again through changes of leader. Clones share their queues.
 #[derive(Clone)]
@@ -35,7 +37,11 @@ pub struct Submitter {
     lines: Arc<Lines>,
     /// By the shard that the runs should go to.
     queues: Arc<Mutex<HashMap<u16, Arc<Queue>>>>,
+    last_trial: Arc<tokio::sync::Mutex<Option<Tried>>>,
 }
+
+/// When a trial ended, and how.
+type Tried = (Instant, Result<(), NotSaved>);
 
 struct Queue {
     runs: Batcher<Waiting>,
@@ -55,6 +61,7 @@ impl Submitter {
             directory: directory.clone(),
             lines: Arc::new(Lines::new(node, directory)),
             queues: Arc::default(),
+            last_trial: Arc::default(),
         }
     }
 
@@ -89,6 +96,31 @@ impl Submitter {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Finds out whether any shard that this endpoint uses would save a claim. All who ask at once share one trial.
+    pub async fn would_save(&self) -> Result<(), NotSaved> {
+        let mut last = self.last_trial.lock().await;
+        match *last {
+            Some((ended, outcome)) if ended.elapsed() < TRIAL_PAUSE => outcome,
+            _ => {
+                let outcome = self.try_all().await;
+                last.insert((Instant::now(), outcome)).1
+            }
+        }
+    }
+
+    async fn try_all(&self) -> Result<(), NotSaved> {
+        let roster = self.directory.view().roster.clone();
+        let own = self.lines.to(roster.shard_for(&self.instance, roster.open_shards().first().copied().unwrap_or(0)))?;
+        let trials = self.lines.choices(&own).map(|line| async move { line.trial(TRIAL_PATIENCE).await });
+        let (mut trials, mut outcome) = (tokio::task::JoinSet::from_iter(trials), Err(NotSaved::Unreachable));
+        while outcome.is_err()
+            && let Some(Ok(next)) = trials.join_next().await
+        {
+            outcome = next;
+        }
+        outcome
     }
 
     fn queue(&self, number: u16) -> Result<Arc<Queue>, NotSaved> {
