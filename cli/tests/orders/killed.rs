@@ -170,3 +170,16 @@ fn orders_about_replicas() {
         }
     });
 }
+
+#[test]
+fn orders_about_a_shard_that_never_started() {
+    let network = Network::start();
+    network.at_each_write(|write| {
+        network.say(&network.shard(7110)).ok();
+        let moved = network.survives(write, &format!("{} --instead-of log-1", network.shard(7110)), None);
+        network.check_folder();
+        network.survives(write, "admin remove-shard log-1", Some("there is no log-1")) || moved
+    });
+    network.check_folder();
+    assert!(!network.home_of("log-7110").exists());
+}
