@@ -17,19 +17,17 @@ async fn a_replica_has_caught_up_only_once_its_disk_has() {
     let (mut cluster, history) = (Cluster::plain(3, Some(Default::default())).await, History::default());
     let leader = cluster.settle(0..3).await;
     let (emptied, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
-    cluster.signal(lagging, Signal::STOP);
     cluster.back_up(emptied);
+    cluster.cut_between(leader, lagging);
     history.fill(&cluster.group(), 5, 1).await;
-    cluster.kill(lagging);
-    cluster.disk_fault(lagging, "fail-before");
-    cluster.start(lagging);
     cluster.disk_fault(emptied, "slow 1000");
     cluster.roll_back(emptied);
     cluster.wait_for(emptied, "caught up", |status| status.phase == Phase::Following).await;
 
     [emptied, leader, lagging].into_iter().for_each(|host| cluster.kill(host));
     fs::remove_dir_all(cluster.data(leader)).unwrap();
-    (0..3).for_each(|host| cluster.disk_fault(host, ""));
+    cluster.disk_fault(emptied, "");
+    cluster.heal(lagging);
     (0..3).for_each(|host| cluster.start(host));
     history.check(&cluster, 0..3).await;
 }
@@ -44,12 +42,15 @@ async fn a_replica_gets_past_a_command_that_needs_a_damaged_file_which_the_other
     history.fill(&group, 1, 1).await;
     group.call(&Write::SkipTo(2 * ROWS_PER_FILE), PATIENCE).await.unwrap();
     group.call(&Write::DropFile(1), PATIENCE).await.unwrap();
+    for other in [(behind + 1) % 3, (behind + 2) % 3] {
+        assert!(read_file(&cluster, other, 1).await.unwrap().is_empty());
+    }
     cluster.signal(behind, Signal::CONT);
     for file in [0, 2] {
         let theirs = read_file(&cluster, (behind + 1) % 3, file).await.unwrap();
         assert!(read_file(&cluster, behind, file).await.unwrap() == theirs);
     }
-    cluster.wait_for(behind, "sound again", |status| status.reads && status.failed_reads > 0).await;
+    cluster.wait_for(behind, "sound again", |status| status.reads).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

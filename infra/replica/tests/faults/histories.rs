@@ -7,8 +7,8 @@ use alibi_replica::{AdminError, Phase, create, examine, restore};
 
 use crate::cluster::{Cluster, PATIENCE};
 use crate::disks::filled;
-use crate::history::History;
-use crate::table::{Count, Write};
+use crate::history::{History, read_file};
+use crate::table::{ROW_BYTES, Write};
 
 /// Far above any term that a test's group reaches.
 const HIGH: u64 = 1 << 40;
@@ -22,11 +22,6 @@ impl Cluster {
             restore(source, &self.data(host), &self.hints, start, &[(); 0]).await.unwrap();
             self.start(host);
         }
-    }
-
-    async fn rows(&self, host: usize) -> u64 {
-        self.settle([0, 1, 2]).await;
-        self.node.call(self.peers[host], &Count { confirmed: true }, PATIENCE).await.unwrap().unwrap()
     }
 }
 
@@ -54,7 +49,7 @@ async fn a_restore_takes_effect_only_on_a_majority_whatever_its_term() {
         let held = cluster.status(2).await.unwrap();
         cluster.put_on(&backup, start, &[0, 1]).await;
         cluster.wait_for(2, "taken along", |status| status.history != held.history).await;
-        assert!(cluster.rows(2).await < history.seen());
+        assert!(read_file(&cluster, 2, 0).await.unwrap().len() < ROW_BYTES * history.seen() as usize);
         assert!(examine(&cluster.data(2).join(aside)).unwrap().entries >= held.applied);
     }
 }
