@@ -10,6 +10,6 @@ Case: `transfer/many-downloads-collapse`.
 
 **Fix.** Room for bytes that the service has not announced has a window of its own. Past it, an exchange has room for one cell, and the rest is fetched at the pace. A nudge waits for the exchanges in flight.
 
-**Tests.** `nudges_do_not_pile_up_exchanges_and_none_is_forgotten`. Only the case shows the window.
+**Tests.** `nudges_do_not_pile_up_exchanges_and_none_is_forgotten`, `many_streams_at_once_leave_room_for_about_one_window`.
 
 **Cost.** In such a crowd a reply of over 1 kB takes one more round trip.

@@ -41,6 +41,19 @@ struct Flow {
     spare_cells: usize,
 }
 
+impl Flow {
+    fn new() -> Self {
+        Self { pace: Pace::new(Instant::now()), size: Size::default(), cells_in_flight: 0, spare_cells: 0 }
+    }
+
+    /// Grants all of these cells or none.
+    fn spare(&mut self, cells: usize) -> usize {
+        let granted = if self.spare_cells < self.pace.window() { cells } else { 0 };
+        self.spare_cells += granted;
+        granted
+    }
+}
+
 /// A place in the window, held until the reply has come.
 pub struct Turn {
     line: Line,
@@ -54,12 +67,7 @@ impl Line {
         let line = Self(Arc::new(State {
             client,
             gate: Mutex::new(Instant::now()),
-            flow: watch::Sender::new(Flow {
-                pace: Pace::new(Instant::now()),
-                size: Size::default(),
-                cells_in_flight: 0,
-                spare_cells: 0,
-            }),
+            flow: watch::Sender::new(Flow::new()),
             tally: watch::Sender::default(),
             followed: watch::Sender::default(),
         }));
@@ -110,13 +118,7 @@ impl Line {
     /// A piece, unless many replies could then come in one burst. One cell is enough to learn what waits.
     pub(crate) fn spare_room(&self, turn: &mut Turn) -> usize {
         let piece_bytes = self.piece_bytes();
-        self.0.flow.send_if_modified(|flow| {
-            if flow.spare_cells < flow.pace.window() {
-                turn.spare_cells = cells(piece_bytes as u64);
-                flow.spare_cells += turn.spare_cells;
-            }
-            false
-        });
+        self.0.flow.send_modify(|flow| turn.spare_cells = flow.spare(cells(piece_bytes as u64)));
         if turn.spare_cells > 0 { piece_bytes } else { CELL_BYTES - ENVELOPE_BYTES }
     }
 
@@ -238,5 +240,17 @@ impl Drop for Turn {
             flow.cells_in_flight -= self.cells;
             flow.spare_cells -= self.spare_cells;
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_streams_at_once_leave_room_for_about_one_window() {
+        let mut flow = Flow::new();
+        let (window, granted) = (flow.pace.window(), (0..500).map(|_| flow.spare(32)).sum::<usize>());
+        assert!((window..window + 32).contains(&granted), "{granted} cells");
     }
 }
