@@ -324,3 +324,13 @@ fn silent_connections_make_room_for_a_message() {
     assert!(inbox.call(b"urgent").unwrap().starts_with(b"Stored as "));
     assert!(began.elapsed() < Duration::from_secs(19), "it waited for them to time out");
 }
+
+#[test]
+fn an_upload_that_began_before_there_were_tags_resumes() {
+    let folder = tempfile::tempdir().unwrap();
+    let (inbox, manifest) = (Inbox::start(folder.path()), manifest("a", &[1; 40_000]));
+    alibi_base::files::write_toml(&abandon(&inbox, folder.path(), "a", 2).join("manifest.toml"), &manifest).unwrap();
+    assert!(matches!(inbox.offer(&manifest), Answer::Missing { held_bytes: PIECE_BYTES, begun_by: 0, .. }));
+    assert_eq!(inbox.piece(&manifest, 1, &[1; 7360]), Answer::Taken);
+    stored(inbox.offer(&manifest));
+}
