@@ -169,7 +169,9 @@ impl Roll {
     }
 
     pub fn excuse(&self, dead: PublicKey) {
-        self.known.write().excused.insert(dead);
+        let mut known = self.known.write();
+        known.excused.insert(dead);
+        known.waiting_for.retain(|peer| peer.key != dead);
     }
 
     /// What the survey under way is waiting for.
