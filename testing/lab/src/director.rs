@@ -279,7 +279,11 @@ impl<'a> Director<'a> {
                 disks::copy(&data, &backup)?;
                 processes.set_paused(id, was_paused)?;
             }
-            Action::Clock { step_ms, slew_ppm, .. } if is_client => {
+            Action::Clock { step_ms, slew_ppm, stop_ms, .. } if is_client => {
+                anyhow::ensure!(
+                    stop_ms == 0.0,
+                    "clients share their runner's clocks, so stopping one's needs `lab sim`"
+                );
                 self.crews.adjust_clock(id, step_ms as i64, slew_ppm as i64);
             }
             Action::Clock { step_ms, slew_ppm, stop_ms, .. } => {

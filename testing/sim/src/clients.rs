@@ -133,7 +133,10 @@ impl Client {
         for action in std::mem::take(&mut simulation.shared.actions) {
             match action {
                 Action::Tell(_, event) => {
-                    let what = simulation.homes[self.index].reporter.news(event);
+                    let mut what = simulation.homes[self.index].reporter.news(event);
+                    if let Some(What::Ended { last_payload_ns, .. }) = &mut what {
+                        *last_payload_ns = simulation.hosts[self.id as usize].clock.first_read_at(*last_payload_ns);
+                    }
                     what.into_iter().for_each(|what| simulation.tell(self.index, what));
                 }
                 Action::Listen(_) | Action::Forget(_) => {}

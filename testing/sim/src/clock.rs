@@ -6,11 +6,18 @@ use alibi_base::Stamp;
 pub struct Clock {
     /// How much faster than true time the raw clock runs.
     drift_ppm: f64,
-    /// When the latest stop began, its length, and the length of all before it.
-    stop_ns: (u64, u64, u64),
+    stops: Vec<Stop>,
     slew_ppm: f64,
     /// When that slew began, and what earlier ones had added by then.
     slewed: (u64, i64),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stop {
+    since_ns: u64,
+    for_ns: u64,
+    /// The length of all before it.
+    earlier_ns: u64,
 }
 
 impl Clock {
@@ -38,11 +45,17 @@ impl Clock {
 
     /// Has both clocks stand still for a while, and never catch up.
     pub fn stop(&mut self, true_ns: u64, for_ns: u64) {
-        self.stop_ns = (true_ns, for_ns, self.stopped_ns(true_ns));
+        self.stops.push(Stop { since_ns: true_ns, for_ns, earlier_ns: self.stopped_ns(true_ns) });
+    }
+
+    /// The first true time at which a raw clock without drift gave this reading.
+    pub fn first_read_at(&self, raw_ns: u64) -> u64 {
+        let next = self.stops.iter().find(|stop| raw_ns <= stop.since_ns - stop.earlier_ns);
+        raw_ns + next.map_or_else(|| self.stopped_ns(u64::MAX), |stop| stop.earlier_ns)
     }
 
     fn stopped_ns(&self, true_ns: u64) -> u64 {
-        let (since_ns, for_ns, earlier_ns) = self.stop_ns;
+        let Stop { since_ns, for_ns, earlier_ns } = self.stops.last().copied().unwrap_or_default();
         earlier_ns + (true_ns - since_ns).min(for_ns)
     }
 

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Instant;
 
 use alibi_judge::WholeRun;
-use alibi_world::{Action, Event, Hijack, Options, World, WorldError};
+use alibi_world::{Action, Event, Hijack, Node, Options, Policy, World, WorldError};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -19,6 +19,9 @@ const SCALES: [f64; 3] = [0.005, 0.01, 0.02];
 const OFFERED_AS_AT_SCALE: f64 = 0.1;
 const DURATION_S: f64 = 60.0;
 const FLUTTER_EVERY_S: f64 = 0.02;
+/// Most stops of a clock are about as long as a detour, and a few are as long as a lease.
+const STOPS_MS: [f64; 8] = [3.0, 6.0, 10.0, 15.0, 25.0, 40.0, 80.0, 200.0];
+const LONG_STOP_MS: (f64, f64) = (0.002, 35_000.0);
 
 /// The world that a seed stands for, and its kind.
 fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
@@ -43,6 +46,13 @@ fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
     if random.random() {
         flutter(&mut world, random);
     }
+    match random.random_range(0..4) {
+        0 => stop_clients(&mut world, random),
+        1 => stop_endpoints(&mut world, random),
+        _ => {}
+    }
+    // A hijack's links follow from its place in the list, and reading a written world sorts that.
+    world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     Ok((kind, world))
 }
 
@@ -60,8 +70,36 @@ fn flutter(world: &mut World, random: &mut StdRng) {
         let hijack = Hijack { country, share: 0.3, for_s, within_km, from: None, to: None };
         world.events.push(Event { at_s: f64::from(beat) * FLUTTER_EVERY_S, action: Action::Hijack(hijack) });
     }
-    // A hijack's links follow from its place in the list, and reading a written world sorts that.
-    world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+}
+
+fn stop_clients(world: &mut World, random: &mut StdRng) {
+    stutter((0..world.clients.len()).map(Node::Client), world, random);
+}
+
+fn stop_endpoints(world: &mut World, random: &mut StdRng) {
+    world.settings.infrastructure.steady_share = 0.0;
+    // What an endpoint times is the exit leg.
+    for client in world.clients.iter_mut().filter(|_| random.random()) {
+        client.policy = Policy { never: Default::default(), never_twice: true };
+    }
+    stutter((0..world.endpoints.len()).map(Node::Endpoint), world, random);
+}
+
+/// Stops each of these nodes and all its clocks, again and again. They are all at one end, since nothing can see both stop.
+fn stutter(nodes: impl Iterator<Item = Node>, world: &mut World, random: &mut StdRng) {
+    for node in nodes {
+        let (longest_gap_s, mut at_s) = (one_of(&[0.3, 2.0, 10.0], random), 0.0);
+        while at_s < DURATION_S {
+            at_s += random.random_range(0.001..longest_gap_s);
+            let stop_ms = if random.random_bool(LONG_STOP_MS.0) { LONG_STOP_MS.1 } else { one_of(&STOPS_MS, random) };
+            let (stop, until_s) = (Action::Clock { node, step_ms: 0.0, slew_ppm: 0.0, stop_ms }, at_s + stop_ms / 1e3);
+            if until_s < DURATION_S {
+                let events = [(at_s, stop), (at_s, Action::Pause(node)), (until_s, Action::Resume(node))];
+                world.events.extend(events.map(|(at_s, action)| Event { at_s, action }));
+                at_s = until_s;
+            }
+        }
+    }
 }
 
 fn one_of<T: Copy>(choices: &[T], random: &mut StdRng) -> T {
@@ -125,4 +163,33 @@ fn try_seed(seed: u64, out: &Path) -> anyhow::Result<(WholeRun, bool)> {
     }
     println!("{text}");
     Ok((counts, broken.is_empty()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn detours_with(stop: fn(&mut World, &mut StdRng), seed: u64) {
+        let options = Options { scale: 0.005, load: 6.0, seed, duration_s: Some(15.0), ..Options::default() };
+        let (mut world, random) =
+            (alibi_world::generate("flicker", &options).unwrap(), &mut StdRng::seed_from_u64(seed));
+        flutter(&mut world, random);
+        stop(&mut world, random);
+        world.events.retain(|event| event.at_s < 15.0);
+        world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        let findings = crate::simulate(&world, None).unwrap();
+        let (counts, proved) = (findings.summary.whole_run(), findings.report(&world).unwrap().proved_saved);
+        assert_eq!(findings.summary.broken_promises(), [""; 0], "{counts}");
+        assert!(counts.detoured > 20 && proved > 200, "{counts}; {proved} Proved");
+    }
+
+    #[test]
+    fn no_stop_of_a_clients_clocks_hides_a_detour() {
+        detours_with(stop_clients, 1);
+    }
+
+    #[test]
+    fn no_stop_of_an_endpoints_clocks_hides_a_detour() {
+        detours_with(stop_endpoints, 1);
+    }
 }

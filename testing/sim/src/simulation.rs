@@ -303,7 +303,7 @@ impl<'a> Simulation<'a> {
     }
 }
 
-/// A client's raw clock keeps true time, since the history has readings of it. Every other is fast or slow.
+/// A client's raw clock does not drift, since the history has readings of it. Every other is fast or slow.
 fn clock(part: Part, random: &mut StdRng) -> Clock {
     let drift_ppm = if random.random() { DRIFT_PPM } else { -DRIFT_PPM };
     Clock::new(if matches!(part, Part::Client(_)) { 0.0 } else { drift_ppm })

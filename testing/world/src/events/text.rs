@@ -104,7 +104,7 @@ impl<'a> Names<'a> {
         {
             return Err(format!("`{action}` applies to a whole endpoint, and not to one instance"));
         }
-        if args.text("stop_ms").is_some_and(|ms| ms != "0") {
+        if args.text("stop_ms").is_some_and(|ms| ms != "0") && !matches!(node()?, Node::Client(_) | Node::Endpoint(_)) {
             relay()?;
         }
         Ok(match action {
