@@ -239,3 +239,32 @@ fn with_her_shard_down_she_sends_on_another_and_the_audit_finds_everything() {
     network.run(&["audit", "--home", "editor", "--story", "harbour", "--never", FAR, "--export", "all.jsonl"]).ok();
     assert_eq!(fs::read_to_string(network.path("all.jsonl")).unwrap().lines().count(), 2);
 }
+
+/// As if her date had gone twenty hours ahead before she confirmed, and her machine had then stood still for as long.
+#[test]
+fn a_date_that_no_bureau_has_borne_out_does_not_make_her_position_younger() {
+    let network = Network::start();
+    network.join("ana");
+    let set_back_the_last_date_heard = || {
+        let path = network.path("ana/date.toml");
+        let mut heard: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        heard["date_s"] = (heard["date_s"].as_integer().unwrap() - 20 * 3600).into();
+        fs::write(path, heard.to_string()).unwrap();
+    };
+    set_back_the_last_date_heard();
+    network.signal("endpoint-7400", rustix::process::Signal::STOP);
+    ana(&network, &["position", PLACE]).ok();
+    network.signal("endpoint-7400", rustix::process::Signal::CONT);
+    network.await_status("1 endpoint");
+    eventually("she is told to confirm", || match network.send("ana", "harbour", "hello") {
+        Ran { code: Some(0), .. } => panic!("she was Proved from a disc that had not grown"),
+        Ran { err, .. } if err.contains("you may have travelled") => Ok(()),
+        other => Err(other),
+    });
+
+    // With a bureau in reach, one confirmation is enough.
+    eventually("she sends", || {
+        ana(&network, &["confirm"]).ok();
+        Some(network.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or("refused")
+    });
+}

@@ -3,6 +3,8 @@
 //! Whichever command sees it expire renames its file after the cause, which takes no room on the disk. Only her next
 //! confirmation writes the file again.
 
+pub(crate) mod dating;
+
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -61,27 +63,30 @@ impl Confirmation {
 impl Reporter {
     /// Records her word that she is in this disc now. `name` is only for showing back to her.
     pub fn set_position(&self, disc: Disc, name: String, fixed: bool) -> anyhow::Result<()> {
+        let date_leads = self.date_leads(disc.centre, fixed)?;
         let _alone = self.lock()?;
-        self.write_position(disc, name, fixed)
+        self.write_position(disc, name, fixed, date_leads)
     }
 
     /// Records her word that she is still where she last said. A fixed position stays so.
     pub fn confirm(&self, fixed: bool) -> anyhow::Result<()> {
+        // A call on a bureau must keep no other command waiting for the lock.
+        let (last, _) = self.confirmation()?;
+        let date_leads = self.date_leads(last.disc.centre, last.fixed || fixed)?;
         let _alone = self.lock()?;
         let (last, _) = self.confirmation()?;
-        self.write_position(last.disc, last.name, last.fixed || fixed)
+        self.write_position(last.disc, last.name, last.fixed || fixed, date_leads)
     }
 
-    fn write_position(&self, disc: Disc, name: String, fixed: bool) -> anyhow::Result<()> {
+    fn write_position(&self, disc: Disc, name: String, fixed: bool, date_leads: DateLeads) -> anyhow::Result<()> {
         let link = machine::settled_link(&self.contacts).context("this machine's routes cannot be read")?;
         anyhow::ensure!(link.source.is_some(), "this machine is offline; set your position once it is connected");
-        let date_leads = store::peek(&self.home.data(), self.identity.public(), Slot::DateLeads)?;
         let confirmation = Confirmation {
             name,
             fixed,
             serial: rand::random(),
             date_s: Some(clock::wall().as_secs()),
-            date_leads: date_leads.and_then(|leads| codec::decode(&leads).ok()).unwrap_or_default(),
+            date_leads,
             disc,
             link,
             uptime: Uptime::now()?,

@@ -8,12 +8,14 @@ use alibi_base::{BadInput, Home, Identity, PublicKey, files};
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::LinkId;
-use alibi_protocol::{Contact, Contacts, Dismissal, Invitation, Redemption};
+use alibi_proof::Point;
+use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
+use crate::confirmation::dating::Sighting;
 use crate::core::{DriverState, Knock};
 use crate::reporter::{make_folder, read, write};
 use crate::{Refusal, Reporter, Settings, machine};
@@ -55,7 +57,7 @@ fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
         Identity::generate().write(&home.identity_path())?;
     }
     let identity = home.identity()?;
-    redeem(&identity, invitation, &invitation.contacts)?;
+    redeem(&home, &identity, invitation, &invitation.contacts)?;
     files::write_toml(&home.network_path(), &invitation.network)?;
     write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
     let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
@@ -87,7 +89,7 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
         Ok(()) => reporter.start_from(&contacts)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
-            redeem(&reporter.identity, invitation, &contacts)?
+            redeem(&home, &reporter.identity, invitation, &contacts)?
         }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
         Err(cause) => return Err(cause.into()),
@@ -95,14 +97,15 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     Ok(reporter)
 }
 
-fn redeem(identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
+fn redeem(home: &Home, identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
     let guest = invitation.identity();
     let redemption = Redemption::new(identity, &guest.public());
-    let outcome = match knock(contacts, guest, Some(redemption))?.0 {
+    let (outcome, Knock { date, .. }) = match knock(contacts, guest, Some(redemption))? {
         // An earlier try may have spent it, and lost the answer.
-        Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => knock(contacts, identity.clone(), None)?.0,
-        outcome => outcome,
+        (Err(Refusal::Dismissed(Dismissal::NotEnrolled)), _) => knock(contacts, identity.clone(), None)?,
+        called => called,
     };
+    date.map(|told| Sighting::keep(home, told)).transpose()?;
     if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {
         anyhow::bail!("the invitation was already used, or was revoked; ask the operator for a new one");
     }
@@ -119,7 +122,7 @@ fn joined_path(home: &Home) -> PathBuf {
 pub fn find_volunteers(contacts: &Contacts) -> anyhow::Result<Contacts> {
     let entries = Contacts { volunteers: contacts.landmarks.clone(), landmarks: Vec::new(), ..contacts.clone() };
     match knock(&entries, Identity::generate(), None)? {
-        (_, volunteers) if !volunteers.is_empty() => Ok(Contacts { volunteers, ..contacts.clone() }),
+        (_, Knock { volunteers, .. }) if !volunteers.is_empty() => Ok(Contacts { volunteers, ..contacts.clone() }),
         (Err(Refusal::NoRelayAnswers), _) => {
             anyhow::bail!("no landmark answers either, so this network is down or blocks UDP; try another")
         }
@@ -140,24 +143,47 @@ impl Reporter {
     }
 }
 
-/// Returns whether the key was let in, and the volunteers that were named if it was not.
+/// An endpoint and its date, if one answers in time.
+pub(crate) fn ask_date(
+    reporter: &Reporter,
+    from: Point,
+    first: Option<PublicKey>,
+    patience: Duration,
+) -> anyhow::Result<Option<(PublicKey, Duration)>> {
+    let mut knock = prepare(&reporter.all_contacts()?, reporter.identity.clone(), None, patience)?;
+    (knock.from, knock.policy, knock.first) = (Some(from), reporter.settings.policy.clone().unwrap_or_default(), first);
+    Ok(run(knock)?.1.date)
+}
+
+/// Returns whether the key was let in, and what else was learned.
 fn knock(
     contacts: &Contacts,
     identity: Identity,
     redemption: Option<Redemption>,
-) -> anyhow::Result<(Result<(), Refusal>, Vec<Contact>)> {
+) -> anyhow::Result<(Result<(), Refusal>, Knock)> {
+    run(prepare(contacts, identity, redemption, PATIENCE)?)
+}
+
+fn prepare(
+    contacts: &Contacts,
+    identity: Identity,
+    redemption: Option<Redemption>,
+    patience: Duration,
+) -> anyhow::Result<Knock> {
     let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
-    let (socket, link) = (Socket::bind_everywhere(0)?, machine::link(machine::toward(relay))?);
-    let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+    let ipv6_only = machine::link(machine::toward(relay))?.is_ipv6();
+    Ok(Knock::new(identity, Arc::new(contacts.clone()), redemption, ipv6_only, clock::now() + patience))
+}
+
+fn run(mut knock: Knock) -> anyhow::Result<(Result<(), Refusal>, Knock)> {
+    let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
     let mut shared = DriverState::new(Vec::new(), StdRng::from_os_rng());
-    let mut knock =
-        Knock::new(identity, Arc::new(contacts.clone()), redemption, link.is_ipv6(), clock::now() + PATIENCE);
     loop {
         let now = clock::now();
         let due = knock.advance(now, &mut shared, &mut |packet| outbox.push(packet.to, None, 0, packet.bytes));
         socket.send(&mut outbox);
         if let Some(outcome) = knock.outcome.take() {
-            return Ok((outcome, knock.volunteers));
+            return Ok((outcome, knock));
         }
         socket.receive(&mut inbox, Some(due.at_least_since(now)))?;
         let now = clock::now();

@@ -52,8 +52,22 @@ pub struct DateLeads(Vec<(PublicKey, i64)>);
 
 impl DateLeads {
     /// One that she has not met is taken to agree with the others, or else with her.
-    fn of(&self, endpoint: PublicKey) -> i64 {
+    pub(crate) fn of(&self, endpoint: PublicKey) -> i64 {
         self.0.iter().find(|(key, _)| *key == endpoint).or(self.0.first()).map_or(0, |(_, lead_s)| *lead_s)
+    }
+
+    pub(crate) fn latest(&self) -> Option<PublicKey> {
+        self.0.first().map(|(key, _)| *key)
+    }
+
+    /// The same, if her own date has moved so that this endpoint's leads it by so much.
+    pub(crate) fn shifted_to(mut self, endpoint: PublicKey, lead_s: i64) -> Self {
+        let by_s = lead_s - self.of(endpoint);
+        if self.0.is_empty() {
+            self.0.push((endpoint, 0));
+        }
+        self.0.iter_mut().for_each(|(_, known_s)| *known_s += by_s);
+        self
     }
 
     /// Returns whether it is news, beyond rounding and a cell's way.

@@ -1,12 +1,13 @@
-//! A single call on any bureau: to redeem an invitation, to see whether a key is let in, or to hear of volunteers.
+//! A single call on any bureau: to redeem an invitation, to see whether a key is let in, or to hear of volunteers
+//! or of the date.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Identity, Stamp, codec};
+use alibi_base::{Identity, PublicKey, Stamp, codec};
 use alibi_onion::client::Event;
 use alibi_onion::{LinkId, Outgoing};
-use alibi_proof::Policy;
+use alibi_proof::{Point, Policy};
 use alibi_protocol::{Contact, Contacts, Dismissal, Down, Redemption, Up};
 
 use super::circuit::{Circuit, Role};
@@ -30,6 +31,12 @@ pub struct Knock {
     dismissals: u32,
     /// Those that a bureau named when it turned the key away.
     pub volunteers: Vec<Contact>,
+    /// Where she is, what her relays should avoid, and whom to try first, as far as those are known.
+    pub from: Option<Point>,
+    pub policy: Policy,
+    pub first: Option<PublicKey>,
+    /// The latest endpoint to open a circuit, and its date then.
+    pub date: Option<(PublicKey, Duration)>,
     pub outcome: Option<Result<(), Refusal>>,
 }
 
@@ -51,6 +58,10 @@ impl Knock {
             until,
             dismissals: 0,
             volunteers: Vec::new(),
+            from: None,
+            policy: Policy::default(),
+            first: None,
+            date: None,
             outcome: dialer.out_of_reach(ipv6_only).map(Err),
             dialer,
         }
@@ -71,7 +82,12 @@ impl Knock {
             circuit.wire.tick(now);
             while let Some(event) = circuit.wire.next_event() {
                 match event {
-                    Event::Ready { .. } if self.redemption.is_none() => self.outcome = Some(Ok(())),
+                    Event::Ready { .. } => {
+                        self.date = circuit.date(now).map(|date| (circuit.endpoint, date));
+                        if self.redemption.is_none() {
+                            self.outcome = Some(Ok(()));
+                        }
+                    }
                     Event::Control(bytes) => {
                         if let Ok(Down::Redeemed { accepted }) = codec::decode(&bytes) {
                             self.outcome.get_or_insert(accepted.then_some(()).ok_or(not_enrolled.clone()));
@@ -104,9 +120,9 @@ impl Knock {
             }
         } else {
             let call = Call {
-                from: None,
-                policy: &Policy::default(),
-                bureaus: &[],
+                from: self.from,
+                policy: &self.policy,
+                bureaus: self.first.as_slice(),
                 ipv6_only: self.ipv6_only,
                 suspects: None,
             };

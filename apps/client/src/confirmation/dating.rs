@@ -1,0 +1,90 @@
+//! What the network's date is as she confirms her position, at the earliest.
+//!
+//! Her position's age is also taken from endpoints' dates, since her own clocks may stop. Her wall clock says what their
+//! date is at her confirmation, but it may have gone ahead since she last heard one, and would then hide as much of a later
+//! stop. So it is believed only as far as her raw clock bears it out. Beyond that she asks a bureau.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use alibi_base::{Home, PublicKey, codec};
+use alibi_net::clock;
+use alibi_proof::Point;
+use serde::{Deserialize, Serialize};
+
+use crate::machine::Uptime;
+use crate::position::DateLeads;
+use crate::reporter::{read, write};
+use crate::store::{self, Slot};
+use crate::{Reporter, join};
+
+/// A position that starts this much older is not worth a call.
+const NEGLIGIBLE_S: u64 = 10;
+/// Without an answer she is only asked to confirm again later.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A raw clock gains at most one part in this many.
+const DRIFT_PART: u64 = 5_000;
+
+/// A bureau's date, and the state of the machine after that was told.
+#[derive(Serialize, Deserialize)]
+pub struct Sighting {
+    endpoint: PublicKey,
+    date_s: u64,
+    uptime: Uptime,
+}
+
+impl Sighting {
+    pub fn keep(home: &Home, (endpoint, date): (PublicKey, Duration)) -> anyhow::Result<Self> {
+        let sighting = Self { endpoint, date_s: date.as_secs(), uptime: Uptime::now()? };
+        write(&path(home), &sighting).map(|()| sighting)
+    }
+
+    /// The least that the date has become, whatever stops and restarts lie between.
+    fn earliest_s(&self, now: &Uptime) -> u64 {
+        let steady_s = |uptime: &Uptime| uptime.raw_s.map_or(0, |raw_s| raw_s + uptime.asleep_s);
+        let since_s = if now.boot == self.uptime.boot { steady_s(&self.uptime) } else { 0 };
+        let passed_s = steady_s(now).saturating_sub(since_s);
+        self.date_s + passed_s - passed_s / DRIFT_PART
+    }
+}
+
+fn path(home: &Home) -> PathBuf {
+    home.path().join("date.toml")
+}
+
+impl Reporter {
+    /// How far endpoints' dates are ahead of this machine's, at the least. The age of a `fixed` position decides nothing.
+    pub(crate) fn date_leads(&self, place: Point, fixed: bool) -> anyhow::Result<DateLeads> {
+        let heard = store::peek(&self.home.data(), self.identity.public(), Slot::DateLeads)?;
+        let leads: DateLeads = heard.and_then(|leads| codec::decode(&leads).ok()).unwrap_or_default();
+        if fixed {
+            return Ok(leads);
+        }
+        let least = |sighting: Option<Sighting>| -> std::io::Result<_> {
+            let now = Uptime::now()?;
+            // With no word at all, the position is as old as can be once a date is heard.
+            let (endpoint, date_s) = sighting.map_or((PublicKey([0; 32]), 0), |it| (it.endpoint, it.earliest_s(&now)));
+            Ok((endpoint, date_s as i64 - clock::wall().as_secs() as i64))
+        };
+        let (mut endpoint, mut lead_s) = least(read(&path(&self.home)).ok())?;
+        if leads.of(endpoint).abs_diff(lead_s) > NEGLIGIBLE_S
+            && let Some(told) = join::ask_date(self, place, leads.latest(), PATIENCE)?
+        {
+            (endpoint, lead_s) = least(Some(Sighting::keep(&self.home, told)?))?;
+        }
+        Ok(leads.shifted_to(endpoint, lead_s))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_goes_on_by_no_more_than_the_machine_has_certainly_run() {
+        let at = |boot: &str, raw_s, asleep_s| Uptime { boot: boot.into(), up_s: 90_000, asleep_s, raw_s: Some(raw_s) };
+        let sighting = Sighting { endpoint: PublicKey([1; 32]), date_s: 1_000_000, uptime: at("first", 500, 100) };
+        let later = [at("first", 500, 100), at("first", 9_500, 1_100), at("second", 40, 0)];
+        assert_eq!(later.map(|now| sighting.earliest_s(&now)), [1_000_000, 1_009_998, 1_000_040]);
+    }
+}
