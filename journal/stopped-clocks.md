@@ -1,5 +1,7 @@
 # A host that stops all of a client's clocks
 
+The sections up to [One rule](#one-rule-in-place-of-the-guesses) are of 0.4.0 and 0.5.0.
+
 ## The problem
 
 A virtual machine's raw, boot-time and wall clocks can all stand still while its host sleeps or migrates it. For hours, that
@@ -45,3 +47,42 @@ With no stop, so that every one seen is wrong:
 
 Hostile relays can mimic a stop by moving delay from one way to the other. That makes round trips Unproved, as delay alone can.
 Stops themselves were tried only on virtual time, in the client's tests, and never on a real virtual machine.
+
+## One rule in place of the guesses
+
+Independent tests of 0.5.0 found ten ways past those heuristics, and two in which they accused sound round trips. Each heuristic wiped the others' evidence, and none looked at the endpoint's clock.
+0.6.0 detects nothing. It bounds each time by both ends' clocks, and signs the longer, once. [proof.md](../docs/proof.md#stopped-clocks) has the argument.
+
+The table above passed over the endpoint's clock because it would count two more crossings against the limit. It need not: each payload crossing is paired with one payload-free crossing, and each pair meets the usual bound by itself.
+
+### What the rule costs
+
+Simulated at scale 0.02 for 40 s with the default seed, once each. The simulator has no processor time, so this leaves out what the extra packets cost a full machine.
+
+| | `fenwater`, 0.5.0 | With the rule | `fenwater-internet`, 0.5.0 | With the rule |
+|---|---|---|---|---|
+| Never-once, % of offers Proved | 80.9 | 80.6 | 23.7 | 23.7 |
+| Never-twice, likewise | 59.5 | 58.0 | 5.3 | 5.2 |
+| % of those sent | 99.2 | 98.8 | 97.2 | 98.0 |
+| Packets a round trip, without the survey | 12.3 | 16.8 | 13.4 | 18.0 |
+| Reply overhead at p99, in ms | 1.8 | 68 | 3.0 | 144 |
+
+The tail is of requests that wait one RTT for a question and its answer, on a circuit that was idle for longer than its slack allows. A lone message's receipt is saved one RTT later.
+A round trip whose circuit dies within an RTT and 250 ms of its reply is Unproved. On a busy machine, never-twice loses more than this, since a stall anywhere on the way is added to the legs.
+
+### What was tried
+
+- **Adding the excess to a steady endpoint's leg too, and leaving it out of the probes.** Never-twice fell to 54.4% on `fenwater`, with twice as many changes of circuit. Exit legs often have only a millisecond to spare.
+- **Letting the claim be the later cell.** That costs no packet, but a claim that comes late must be signed again. Not built.
+- **Waiting for the next request however long.** It would save most of the packets, but each death of a circuit would cost every round trip that waited. Not built.
+- **Her hold by the shorter of her two clocks.** The hold may be seconds long, so a slew of 8% would swamp any limit. It is by the raw clock, as landmarks' stamps are.
+
+### What stays open
+
+**Both ends stop.** If both clocks lose the same time, every reading at either end is that of a sound round trip. Only a third clock could tell, and a client has no way to one but through the same relays.
+With a steady endpoint no second clock stops, and with a steady landmark the round trip's own time is safe. The test `both_ends_stopping_at_once_hides_no_detour` is expected to fail.
+
+**Never-twice, with delay in reserve.** A leg's limit says nothing of the middle, so the other clock can bound a stop only by how much longer a pair took than it *could* have. The rule takes that from the circuit's quickest pair.
+Relays that always add delay can drop it from one direction and add it to the other as a clock stops, and every reading is again that of a sound round trip. Taking light's time in place of the quickest pair closes that, and nothing less can.
+Worked out from the receipts of the two 0.5.0 runs above, it would leave 223 of 4,693 never-twice proofs on `fenwater` and 3 of 299 on `fenwater-internet`; with endpoints that are not steady, 8 and none. That would end never-twice, so it was not done.
+The test `delay_that_changes_sides_hides_no_stop_on_a_leg` is expected to fail.
