@@ -33,6 +33,7 @@ pub struct CircuitState {
     pub time_legs: bool,
     pub stamping: [bool; STAMPERS],
     pub payload_stopped: bool,
+    pub payload_held: bool,
     pub queries_held: bool,
     /// Smoothed figures. They set timers only.
     pub usual_rtt: Duration,
@@ -178,7 +179,11 @@ impl Flight {
         matches!(self.cargo, Cargo::Probe)
     }
 
-    pub fn has_unsent(&self) -> bool {
+    pub fn may_send(&self, shared: &CircuitState) -> bool {
+        self.has_unsent() && (self.is_probe() || !shared.payload_held)
+    }
+
+    fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
     }
 
@@ -191,7 +196,11 @@ impl Flight {
     }
 
     fn may_ask(&self, shared: &CircuitState) -> bool {
-        self.ask.is_some() && !(self.has_query() && shared.queries_held)
+        match self.ask {
+            Some(Ask::Query) => !shared.queries_held,
+            Some(Ask::Resend) => !shared.payload_held,
+            None => false,
+        }
     }
 
     pub fn deadline(&self, shared: &CircuitState) -> Stamp {

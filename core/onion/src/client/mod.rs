@@ -91,6 +91,7 @@ impl ClientCircuit {
             time_legs: route.time_legs,
             stamping: route.stamping,
             payload_stopped: !route.carries_payload(),
+            payload_held: false,
             queries_held: false,
             usual_rtt: route.expected_rtt,
             usual_jitter: Duration::ZERO,
@@ -230,6 +231,11 @@ impl ClientCircuit {
         self.each_flight(Flight::stop_payload);
     }
 
+    /// While payload is held none leaves, and none is asked for again.
+    pub fn hold_payload(&mut self, held: bool) {
+        self.shared.payload_held = held;
+    }
+
     /// Whether it is about to ask after a reply that is overdue.
     pub fn has_query(&self) -> bool {
         self.flights.iter().any(Flight::has_query)
@@ -262,11 +268,12 @@ impl ClientCircuit {
             State::Closed => None,
             State::Open if self.leg.is_rung() || self.pings.iter().any(|ping| ping.wanted) => Some(at_once),
             State::Open => {
-                let flights = self.flights.iter().map(|flight| match (flight.has_unsent(), flight.is_probe()) {
-                    (true, true) => at_once,
-                    (true, false) => flight.deadline(&self.shared).min(self.pacer.ready_at()),
-                    (false, _) => flight.deadline(&self.shared),
-                });
+                let flights =
+                    self.flights.iter().map(|flight| match (flight.may_send(&self.shared), flight.is_probe()) {
+                        (true, true) => at_once,
+                        (true, false) => flight.deadline(&self.shared).min(self.pacer.ready_at()),
+                        (false, _) => flight.deadline(&self.shared),
+                    });
                 let others = [self.outbound.deadline(), self.confirm_by, self.shared.dates.due, Some(self.idle_at())];
                 flights.chain(others.into_iter().flatten()).min()
             }

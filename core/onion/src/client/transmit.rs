@@ -59,7 +59,7 @@ impl ClientCircuit {
     fn send_requests(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         let gap_us = self.pacer.gap.as_micros() as u16;
         for at in 0..self.flights.len() {
-            while self.flights[at].has_unsent() && (self.flights[at].is_probe() || self.pacer.take(now)) {
+            while self.flights[at].may_send(&self.shared) && (self.flights[at].is_probe() || self.pacer.take(now)) {
                 let (mut draft, trip) = (self.draft(), self.flights[at].trip);
                 let Some((frame, tag)) = self.flights[at].next_cell(now, gap_us, &mut self.shared) else { break };
                 draft.push(&frame);

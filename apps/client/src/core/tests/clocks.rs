@@ -168,13 +168,13 @@ fn a_round_trip_that_no_endpoint_bears_out_is_unproved() {
 fn a_verdict_is_signed_once_whatever_her_clocks_do_after_it() {
     for stop_ms in [0, 20, 100, 5_000] {
         let mut sim = working(68);
+        sim.core.see_date(HOUR, sim.own_now());
         let (early, receipts) = (leave(&mut sim), sim.bureau.receipts.len());
         while sim.bureau.receipts.len() == receipts {
             sim.run(ms(1));
         }
         sim.detour = Box::new(|_, to, _| (to != CLIENT).then_some(Duration::ZERO));
         sim.stop_clocks(ms(stop_ms));
-        sim.core.see_date(HOUR, sim.own_now());
         sim.core.see_date(2 * HOUR, sim.own_now());
         sim.run(ms(200));
         straighten(&mut sim);
@@ -232,6 +232,17 @@ fn a_stop_of_the_endpoint_does_not_prolong_a_lease() {
 
 #[test]
 fn a_stop_at_any_moment_before_her_first_message_does_not_prolong_her_lease() {
+    // A circuit that is being built outlasts this one.
+    for links in 0..40 {
+        let mut sim = Sim::new(71, |_| {});
+        sim.offer();
+        sim.run(LINK * links);
+        let cut = sim.now;
+        sim.bureau.cut_off_since = Some(cut);
+        sim.stop_clocks(Duration::from_secs(27));
+        sim.run_s(4);
+        assert!(!sim.try_one().is_proved(), "{links}");
+    }
     for links in 0..40 {
         let mut sim = Sim::new(71, |_| {});
         let tag = sim.offer();
@@ -295,6 +306,62 @@ fn payload_waits_while_a_withheld_ack_may_yet_pass_the_count() {
         sim.run(ms(60));
     }
     assert!(sim.payload_cells.len() <= cells + 3, "an ack is overdue one time-out after the reply");
+}
+
+#[test]
+fn the_rest_of_a_request_waits_while_its_circuit_is_unfit() {
+    let mut sim = working(75);
+    sim.core.set_pace(ms(20));
+    sim.diversion = ms(35);
+    sim.offer();
+    sim.run(LINK);
+    (sim.diversion, sim.request_bytes) = (Duration::ZERO, 60_000);
+    sim.offer();
+    // The late reply leaves the circuit unfit, and its probes are lost.
+    sim.run(RTT + ms(35) - LINK - LINK / 2);
+    sim.detour = Box::new(|from, _, is_payload| (from != CLIENT || is_payload).then_some(Duration::ZERO));
+    sim.run(LINK);
+    let cells = sim.payload_cells.len();
+    sim.run(ms(200));
+    assert!(cells < 60 && sim.payload_cells.len() == cells, "{cells}, and then {}", sim.payload_cells.len());
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn both_ends_stopping_at_once_hides_no_detour() {
+    let mut sim = working(76);
+    sim.diversion = FAR;
+    let caught = leave(&mut sim);
+    sim.run(LINK);
+    sim.stop_both_ends_clocks(FAR);
+    sim.run_s(8);
+    assert!(is_unproved(&sim.history()[&caught]), "a known issue");
+}
+
+/// The way to the middle relay has always had delay to spare. It moves to the way back as her clocks stop.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn delay_that_changes_sides_hides_no_stop_on_a_leg() {
+    let in_reserve = |outward: bool| -> Detour {
+        let (entry, middle) = (|node| node < RELAYS && node % 3 == 0, |node| node < RELAYS && node % 3 == 1);
+        Box::new(move |from, to, _| {
+            Some(FAR * u32::from(if outward { entry(from) && middle(to) } else { middle(from) && entry(to) }))
+        })
+    };
+    let mut sim = Sim::new(77, |profile| {
+        ask_twice(profile, true);
+        profile.policy.never.clear();
+    });
+    sim.detour = in_reserve(true);
+    assert!(sim.try_one().is_proved());
+    leave(&mut sim);
+    sim.run_s(1);
+    (sim.detour, sim.diversion) = (in_reserve(false), FAR);
+    let caught = leave(&mut sim);
+    sim.run(LINK);
+    sim.stop_clocks(FAR);
+    sim.run_s(8);
+    assert!(is_unproved(&sim.history()[&caught]), "a known issue");
 }
 
 #[test]

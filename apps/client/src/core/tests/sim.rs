@@ -225,6 +225,11 @@ impl Sim {
         self.run(time);
     }
 
+    pub fn stop_both_ends_clocks(&mut self, time: Duration) {
+        self.far_stopped = (self.far_stopped.0 + time, self.now + time);
+        self.stop_clocks(time);
+    }
+
     /// Kills the client, and starts it on whatever is on its disk.
     pub fn restart(&mut self) {
         self.core =
