@@ -10,4 +10,4 @@
 
 **Tests.** `stops_of_a_landmark_s_clock_cost_only_that_landmark_however_many_they_are`. It replaces a test that asked for a second short time to cost both.
 
-**Cost.** None beyond the trial.
+**Cost.** The trials. In that world the survey's packets rose from 1.7 to 2.7 for each round trip. It keeps its bureaus, and 81.9% of offers prove, against 68.3% in 0.5.0.

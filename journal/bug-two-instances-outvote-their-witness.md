@@ -13,6 +13,8 @@ A charge lasts until its own anchor is surveyed. It suspends, unless the other a
 
 The anchor's side is `lookout.rs`. Its first short time stops it at once, and is written to its disk until the directory has it. It goes on timing the others while it is unlisted.
 
+An instance that was down meanwhile has no charge, and the witness may be dead by the time that it starts. So an anchor at a suspended one's site must first time one of that one's witnesses.
+
 **Tests.** `two_instances_that_moved_together_go_with_their_only_witness`, `an_anchor_stops_on_its_first_short_time_before_the_directory_knows`, and the tests of `charges.rs`.
 
 **Cost.** The directory's state has a new format. The first witness of a move is unlisted for a second or two, until a second site has spoken. Where a site has one witness, both stay out,

@@ -27,7 +27,17 @@ fn a_witness_that_never_got_listed_has_an_anchor_suspended_and_its_death_and_sur
     let more = format!("[[landmark]]\nname = \"mast\"\naddress = \"{}\"\nplace = \"{warsaw}\"", network.address(MAST));
     fs::write(network.path("more.toml"), more).unwrap();
     network.run(&["admin", "add", "more.toml"]).ok();
+    network.kill("endpoint-7400");
     // Nothing delays its packets, so either it is in Paris, or the two that are surveyed there are in Warsaw.
+    network.start_node("relay-7301");
+    network.await_relays("too fast", 2);
+
+    // The bureau was down, and so has not been timed. It may not start without the witness against its site.
+    network.kill("relay-7301");
+    network.start_node("endpoint-7400");
+    eventually("its wait", || {
+        network.log_of("endpoint-7400").contains("contradicted it are silent").then_some(()).ok_or(())
+    });
     network.start_node("relay-7301");
     network.await_relays("too fast", 3);
 

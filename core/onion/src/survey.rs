@@ -20,6 +20,8 @@ pub struct Load {
     pub circuits: u32,
     /// For an anchor: the least that its own times to the anchors around it have risen.
     pub rise_us: u32,
+    /// For a landmark: its raw clock, by which steady anchors check theirs. It is 0 from any other node.
+    pub clock_us: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -176,6 +176,8 @@ pub enum Standing {
     Unchecked,
     /// It was a landmark or endpoint, and its host is the cooperative's.
     Revoked,
+    /// A landmark or endpoint that is called steady, and whose clock has stopped.
+    Unsteady,
 }
 
 impl Standing {
@@ -205,6 +207,10 @@ impl std::fmt::Display for Standing {
             Self::Strayed => {
                 "suspended: it has started on another machine, or an anchor that found it farther away is gone; check \
                  its place and run `alibi admin resurvey`"
+            }
+            Self::Unsteady => {
+                "suspended: it is called steady, but its clock has stood still, as a virtual machine's can; run \
+                 `alibi admin resurvey` with `--steady false`"
             }
             Self::Unchecked => "not listed: it is enrolled as a landmark, and has yet to check its place",
             Self::Revoked => "not listed: the network's operator revoked it, so stop it",
@@ -283,6 +289,10 @@ impl Registrar {
         self.confirmation.as_ref().is_some_and(|confirmation| !confirmation.is_confirmed(now))
     }
 
+    pub fn is_anchor(&self) -> bool {
+        self.confirmation.is_some()
+    }
+
     /// See [`Confirmation::rise_us`]. A volunteer has none.
     pub fn rise_us(&self) -> u32 {
         self.confirmation.as_ref().map_or(0, Confirmation::rise_us)
@@ -333,7 +343,7 @@ impl Registrar {
                 self.asking = false;
                 self.tried.push(from);
                 let registration =
-                    Registration::signed(&self.identity, self.descriptor.clone(), ticket, self.confirmation.is_some());
+                    Registration::signed(&self.identity, self.descriptor.clone(), ticket, self.is_anchor());
                 Some(Request { nonce, registration: Some(registration) }.encode())
             }
             Answer::Standing { nonce, standing } if nonce == self.nonce => {

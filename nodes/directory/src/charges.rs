@@ -16,9 +16,9 @@ use alibi_records::registration::Standing;
 use alibi_records::roster::Roster;
 use serde::{Deserialize, Serialize};
 
-use crate::sites::sites_of;
+use crate::sites::{same_site, sites_of};
 
-/// An anchor's word that another answered it too soon.
+/// An anchor's word that another answered it too soon. One that names the anchor itself says that its clock has stopped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sighting {
     pub target: PublicKey,
@@ -44,6 +44,8 @@ pub struct Case {
     /// Why it is suspended, if it is.
     pub suspended: Option<Standing>,
     pub disputes: Vec<(Peer, Dispute)>,
+    /// Those that have had another anchor at its site suspended. It may not start without timing one of them.
+    pub to_time: Vec<Peer>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub struct Charges {
     convicted: BTreeSet<PublicKey>,
     /// Those that may have moved, though no answer came too soon.
     strayed: BTreeSet<PublicKey>,
+    /// Those that are called steady, and whose clocks have stopped.
+    unsteady: BTreeSet<PublicKey>,
     /// Where those that reported answer challenges. One that is caught as it starts never registers.
     addresses: BTreeMap<PublicKey, SocketAddr>,
     /// The position of the view after each anchor's last survey.
@@ -69,12 +73,19 @@ struct Charge {
     firm: bool,
     /// Whether the other has not been surveyed since.
     current: bool,
+    /// That of the sighting which made it.
+    position: u64,
 }
 
 impl Charges {
     pub fn suspension(&self, anchor: &PublicKey) -> Option<Standing> {
         let contradicted = self.blamed.contains(anchor) || self.convicted.contains(anchor);
-        contradicted.then_some(Standing::Contradicted).or(self.strayed.contains(anchor).then_some(Standing::Strayed))
+        let reasons = [
+            (self.unsteady.contains(anchor), Standing::Unsteady),
+            (contradicted, Standing::Contradicted),
+            (self.strayed.contains(anchor), Standing::Strayed),
+        ];
+        reasons.into_iter().find_map(|(holds, standing)| holds.then_some(standing))
     }
 
     /// Takes the sightings of the anchor that timed them. Returns whether any was news.
@@ -85,19 +96,23 @@ impl Charges {
         sightings: &[Sighting],
         roster: &Roster,
     ) -> bool {
-        let before = self.against.clone();
+        let before = (self.against.clone(), self.unsteady.len());
         for &Sighting { target, firm, position } in sightings {
             let place = |key| roster.surveyed(key).filter(|_| self.surveyed_at.get(key) <= Some(&position));
             let (Some(own), Some(other)) = (place(&timer), place(&target)) else { continue };
+            if target == timer {
+                self.unsteady.insert(timer);
+                continue;
+            }
             let firm = firm || self.current(&target, &timer).is_some();
-            self.charge(timer, target, other.centre, firm);
+            self.charge(timer, target, other.centre, firm, position);
             if firm {
-                self.charge(target, timer, own.centre, true);
+                self.charge(target, timer, own.centre, true, position);
             }
             self.addresses.extend(address.map(|address| (timer, address)));
         }
         self.blame();
-        self.against != before
+        (&self.against, self.unsteady.len()) != (&before.0, before.1)
     }
 
     /// Suspends an anchor that may have moved. Returns whether that is news.
@@ -119,33 +134,57 @@ impl Charges {
         self.against.retain(|other, charges| other != anchor && !charges.is_empty());
         self.convicted.remove(anchor);
         self.strayed.remove(anchor);
+        self.unsteady.remove(anchor);
         self.addresses.remove(anchor);
         self.surveyed_at.insert(*anchor, position);
         self.blame();
     }
 
     /// `registered` gives the address from which an anchor last registered.
-    pub fn case(&self, anchor: &PublicKey, registered: impl Fn(&PublicKey) -> Option<SocketAddr>) -> Case {
-        let charged = self.against.get(anchor).into_iter().flat_map(BTreeMap::keys);
-        let dispute = |&key: &PublicKey| {
-            let dispute = match self.current(anchor, &key) {
+    pub fn case(
+        &self,
+        anchor: &PublicKey,
+        roster: &Roster,
+        registered: impl Fn(&PublicKey) -> Option<SocketAddr>,
+    ) -> Case {
+        let peer =
+            |&key: &PublicKey| Some(Peer { key, address: registered(&key).or(self.addresses.get(&key).copied())? });
+        let dispute = |other: &PublicKey| {
+            let dispute = match self.current(anchor, other) {
                 Some(charge) if charge.firm => Dispute::Firm,
                 Some(_) => Dispute::Accusing,
-                None => self.current(&key, anchor).map(|_| Dispute::Accused)?,
+                None => self.current(other, anchor).map(|_| Dispute::Accused)?,
             };
-            Some((Peer { key, address: self.addresses.get(&key).copied().or_else(|| registered(&key))? }, dispute))
+            Some((peer(other)?, dispute))
         };
-        let others: BTreeSet<_> = charged.chain(self.against.keys()).collect();
-        Case { suspended: self.suspension(anchor), disputes: others.into_iter().filter_map(dispute).collect() }
+        let charged = self.against.get(anchor).into_iter().flat_map(BTreeMap::keys);
+        let disputes =
+            BTreeSet::from_iter(charged.chain(self.against.keys())).into_iter().filter_map(dispute).collect();
+        let to_time = self.against_its_site(anchor, roster).into_iter().filter_map(peer).collect();
+        Case { suspended: self.suspension(anchor), disputes, to_time }
+    }
+
+    /// The anchors whose firm charges suspend another at this one's site, and are newer than its own survey.
+    fn against_its_site(&self, anchor: &PublicKey, roster: &Roster) -> BTreeSet<&PublicKey> {
+        let place = |key| roster.surveyed(key).map(|disc| disc.centre);
+        let is_beside = |other| place(anchor).zip(place(other)).is_some_and(|(own, other)| same_site(own, other));
+        let beside =
+            self.against.iter().filter(|&(it, _)| it != anchor && self.suspension(it).is_some() && is_beside(it));
+        let counts = |&(witness, charge): &(&PublicKey, &Charge)| {
+            let is_news = self.surveyed_at.get(anchor) <= Some(&charge.position);
+            charge.firm && is_news && witness != anchor && roster.surveyed(witness).is_some()
+        };
+        beside.flat_map(|(_, charges)| charges).filter(counts).map(|(witness, _)| witness).collect()
     }
 
     fn current(&self, anchor: &PublicKey, other: &PublicKey) -> Option<&Charge> {
         self.against.get(anchor)?.get(other).filter(|charge| charge.current)
     }
 
-    fn charge(&mut self, anchor: PublicKey, other: PublicKey, place: Point, firm: bool) {
-        let firm = firm || self.current(&anchor, &other).is_some_and(|charge| charge.firm);
-        self.against.entry(anchor).or_default().insert(other, Charge { place, firm, current: true });
+    fn charge(&mut self, anchor: PublicKey, other: PublicKey, place: Point, firm: bool, position: u64) {
+        if self.current(&anchor, &other).is_none_or(|charge| firm && !charge.firm) {
+            self.against.entry(anchor).or_default().insert(other, Charge { place, firm, current: true, position });
+        }
     }
 
     /// Takes those that most sites contradict first, until every charge is answered for by one of its two anchors.

@@ -109,8 +109,8 @@ impl Listing {
         self.change_charges().hear(by, at, sightings, roster)
     }
 
-    pub fn case(&self, anchor: &PublicKey) -> Case {
-        self.bars.charges.case(anchor, |key| Some(self.last_run(key)?.0))
+    pub fn case(&self, anchor: &PublicKey, roster: &Roster) -> Case {
+        self.bars.charges.case(anchor, roster, |key| Some(self.last_run(key)?.0))
     }
 
     pub(crate) fn doubts(&self) -> &Doubts {

@@ -281,7 +281,7 @@ impl Server {
             let address = self.node.connected(anchor).map(|caller| SocketAddr::new(caller.address.ip(), port));
             self.replica.propose(&Command::Accuse { anchor, address, sightings }).await?;
         }
-        self.replica.local(|state| state.listing.case(&anchor))
+        self.replica.local(|state| state.listing.case(&anchor, &state.view.roster))
     }
 
     async fn hear(self, anchor: PublicKey, Testify { testimony, lost }: Testify) -> Result<bool, Unavailable> {

@@ -64,6 +64,7 @@ impl<H: Hook> Carrier<H> {
         }
         if packet.bytes.len() == SURVEY_BYTES {
             self.uplink.rise_us = self.registrar.rise_us();
+            self.uplink.clock_us = if self.registrar.is_anchor() { now.raw_ns / 1_000 } else { 0 };
         } else if self.registrar.is_held(now) {
             return None;
         }

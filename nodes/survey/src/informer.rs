@@ -31,7 +31,9 @@ pub(crate) struct Informer {
     /// With the sightings that it reports.
     call: Option<(Vec<Sighting>, JoinHandle<Option<Case>>)>,
     called: Stamp,
+    /// What it last logged: its doubt, and how many anchors firmly contradict it.
     doubt: Option<Standing>,
+    contradicted: usize,
 }
 
 impl Informer {
@@ -39,13 +41,27 @@ impl Informer {
         let note = Note::new(home, FILE, runtime.clone());
         let noted: Vec<Sighting> = note.read().unwrap_or_default();
         let lookout = Lookout::new(key, hold.claimed, &noted, &mut rand::rng());
-        let (port, confirmation, (call, called, doubt)) = (hold.port, hold.confirmation.clone(), Default::default());
-        Self { lookout, port, confirmation, directory, runtime, note, noted, outdated: true, call, called, doubt }
+        let (port, confirmation, (call, called, doubt, contradicted)) =
+            (hold.port, hold.confirmation.clone(), Default::default());
+        Self {
+            lookout,
+            port,
+            confirmation,
+            directory,
+            runtime,
+            note,
+            noted,
+            outdated: true,
+            call,
+            called,
+            doubt,
+            contradicted,
+        }
     }
 
     /// Stops the anchor, or lets it go on. Call this after anything that the lookout was told.
     pub fn enforce(&mut self) {
-        let doubt = self.lookout.suspension().or(self.lookout.is_in_doubt().then_some(Standing::Contradicted));
+        let doubt = self.lookout.doubt();
         self.confirmation.set_doubt(doubt);
         match doubt {
             _ if doubt == self.doubt => {}
@@ -65,7 +81,7 @@ impl Informer {
             match self.runtime.block_on(call) {
                 Ok(Some(case)) => {
                     let contradicted = case.disputes.iter().filter(|(_, dispute)| *dispute == Dispute::Firm).count();
-                    if contradicted > 0 {
+                    if std::mem::replace(&mut self.contradicted, contradicted) < contradicted {
                         tracing::warn!(
                             contradicted,
                             "the directory has on record anchors that are too near to this node"

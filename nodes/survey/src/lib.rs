@@ -18,6 +18,7 @@ mod schedule;
 mod surveyor;
 mod targets;
 mod testifier;
+mod timekeeping;
 mod vetting;
 mod witness;
 

@@ -3,13 +3,15 @@
 //! One such answer puts this anchor in doubt at once, until the directory has recorded it and said who is to blame. It
 //! counts against the other anchor too if a stop of this one's clock cannot explain it: this one is steady, or several
 //! answers in a row are too soon, or the other's own clock shows the same. So each of the two puts the other on trial.
+//!
+//! A steady anchor also looks out for a stop of its own clock.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_directory::{Case, Dispute, Sighting, View};
+use alibi_directory::{Case, Dispute, Sighting, View, holds, same_site};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_proof::Point;
 use alibi_records::registration::Standing;
@@ -19,6 +21,7 @@ use rand::rngs::StdRng;
 use rand::{CryptoRng, Rng, SeedableRng};
 
 use crate::places::{Timed, longest_too_soon_us};
+use crate::timekeeping::Timekeeping;
 
 /// So many short times in a row would each need a stop of its own, since their flights do not overlap.
 const FIRM_STREAK: u32 = 5;
@@ -28,8 +31,10 @@ const LOOK: u32 = 3;
 const SPACING: Duration = Duration::from_millis(100);
 /// The accused waits this long. A plain error is firm by then, and its honest witnesses need not doubt themselves.
 const ACCUSED_WAITS: Duration = Duration::from_secs(3);
-/// An unlisted anchor takes no part in the survey, but still times the listed ones this often.
+/// An unlisted anchor takes no part in the survey, but still times the listed ones this often, and those at a site that it
+/// contradicts that often.
 const UNLISTED_PERIOD: Duration = Duration::from_secs(30);
+const DISPUTED_PERIOD: Duration = Duration::from_secs(2);
 /// No later answer is too soon from anywhere.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,6 +50,7 @@ pub struct Lookout {
     waiting: VecDeque<(u64, PublicKey, Stamp)>,
     unreported: BTreeMap<PublicKey, Sighting>,
     suspended: Option<Standing>,
+    timekeeping: Timekeeping,
     random: StdRng,
 }
 
@@ -53,6 +59,7 @@ struct Other {
     address: Option<SocketAddr>,
     /// The run of it that is listed at its surveyed place.
     listed: Option<CircuitKey>,
+    place: Option<Point>,
     too_soon_us: Option<u32>,
     dispute: Option<Dispute>,
     /// The challenges that it is still to get, when the next is due, and whether they are a trial.
@@ -86,16 +93,16 @@ impl Other {
 impl Lookout {
     /// `unreported` are the sightings that an earlier run could not report.
     pub fn new(own: PublicKey, claimed: Point, unreported: &[Sighting], random: &mut impl CryptoRng) -> Self {
-        let (steady, listed, position, others, waiting, suspended) = Default::default();
+        let (steady, listed, position, others, waiting, suspended, timekeeping) = Default::default();
         let unreported = unreported.iter().map(|sighting| (sighting.target, *sighting)).collect();
         let random = StdRng::from_rng(random);
-        Self { own, claimed, steady, listed, position, others, waiting, unreported, suspended, random }
+        Self { own, claimed, steady, listed, position, others, waiting, unreported, suspended, timekeeping, random }
     }
 
     /// Call this whenever the roster or the listed anchors have changed.
     pub fn follow(&mut self, now: Stamp, view: &View) {
         // One that says that it is elsewhere is not listed, and its times show nothing of its survey.
-        let own = view.roster.surveyed(&self.own).filter(|disc| alibi_directory::holds(*disc, self.claimed));
+        let own = view.roster.surveyed(&self.own).filter(|disc| holds(*disc, self.claimed));
         self.steady = view.roster.role(&self.own).is_some_and(Role::is_steady);
         self.listed = view.anchors.get(&self.own).is_some();
         self.position = view.position;
@@ -110,17 +117,19 @@ impl Lookout {
                 other.ask(now, LOOK);
             }
             other.address = entry.map(|entry| entry.address).or(other.address);
-            self.others.insert(member.key, Other { listed, too_soon_us, ..other });
+            self.others.insert(member.key, Other { listed, place: Some(surveyed.centre), too_soon_us, ..other });
         }
     }
 
     /// Whether the anchor must carry no payload.
     pub fn is_in_doubt(&self) -> bool {
-        self.suspended.is_some() || !self.unreported.is_empty()
+        self.doubt().is_some()
     }
 
-    pub fn suspension(&self) -> Option<Standing> {
-        self.suspended
+    /// Why it is in doubt, if it is.
+    pub fn doubt(&self) -> Option<Standing> {
+        let reason = |target: &PublicKey| if *target == self.own { Standing::Unsteady } else { Standing::Contradicted };
+        self.suspended.or(self.unreported.keys().next().map(reason))
     }
 
     pub fn unreported(&self) -> Vec<Sighting> {
@@ -162,12 +171,21 @@ impl Lookout {
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
         while self.waiting.pop_front_if(|(_, _, sent)| *sent + TIMEOUT <= now).is_some() {}
         let due = self.others.iter().filter(|(_, other)| other.due <= now && self.is_wanted(other));
-        let mut challenges = Vec::new();
+        let disputed = self.others.values().filter(|other| other.dispute == Some(Dispute::Firm));
+        let (disputed, mut challenges) = (Vec::from_iter(disputed.filter_map(|other| other.place)), Vec::new());
         for node in Vec::from_iter(due.map(|(key, _)| *key)) {
             let (nonce, other) = (self.random.random(), self.others.get_mut(&node).expect("it was just found"));
             other.owed = other.owed.saturating_sub(1);
             other.on_trial &= other.owed > 0;
-            other.due = now + if other.owed > 0 { SPACING } else { UNLISTED_PERIOD };
+            let is_disputed = || other.place.is_some_and(|place| disputed.iter().any(|&it| same_site(it, place)));
+            other.due = now
+                + if other.owed > 0 {
+                    SPACING
+                } else if is_disputed() {
+                    DISPUTED_PERIOD
+                } else {
+                    UNLISTED_PERIOD
+                };
             self.waiting.push_back((nonce, node, now));
             challenges.extend(other.address.map(|address| (address, Challenge { node, nonce })));
         }
@@ -198,6 +216,16 @@ impl Lookout {
     /// The same, whichever run answered.
     pub(crate) fn weigh(&mut self, timed: Timed) {
         let Some(other) = self.others.get_mut(&timed.key) else { return };
+        if self.steady
+            && other.place.is_some_and(|place| self.timekeeping.has_stopped(timed, place))
+            && self.suspended != Some(Standing::Unsteady)
+        {
+            self.unreported.entry(self.own).or_insert(Sighting {
+                target: self.own,
+                firm: true,
+                position: self.position,
+            });
+        }
         if other.too_soon_us < Some(timed.rtt_us()) {
             other.streak = 0;
             return;

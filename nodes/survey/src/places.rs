@@ -29,11 +29,12 @@ pub struct Timed {
     pub(crate) run: CircuitKey,
     pub(crate) sent: Stamp,
     pub(crate) arrived: Stamp,
+    pub(crate) clock_us: u64,
 }
 
 impl Timed {
     pub(crate) fn new(key: PublicKey, sent: Stamp, arrived: Stamp, answer: &Answer) -> Self {
-        Self { key, run: CircuitKey(answer.circuit_key), sent, arrived }
+        Self { key, run: CircuitKey(answer.circuit_key), sent, arrived, clock_us: answer.load.clock_us }
     }
 
     /// Rounded up.

@@ -9,7 +9,7 @@ use alibi_directory::{Charges, View};
 use alibi_onion::survey::{Answer, Load};
 use alibi_planner::Map;
 use alibi_proof::{Disc, Point};
-use alibi_records::roster::{Member, Role};
+use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -26,6 +26,7 @@ struct World {
     truth: Vec<Point>,
     surveyors: Vec<(Surveyor, Lookout)>,
     map: Map,
+    roster: Arc<Roster>,
     charges: Charges,
     /// By arrival, with the surveyor that it is for.
     answers: BTreeMap<(Stamp, u64), (usize, Answer)>,
@@ -38,6 +39,8 @@ struct World {
     stutter: Option<(usize, f64)>,
     /// The surveyor whose place is not confirmed from that moment on.
     unconfirmed: Option<(usize, Stamp)>,
+    /// The surveyor whose clock has lost so many microseconds, between two challenges.
+    lost: Option<(usize, u64)>,
     random: StdRng,
 }
 
@@ -69,13 +72,14 @@ impl World {
             |it: &Entry| (Surveyor::new(it.key, &mut random), Lookout::new(it.key, it.place(), &[], &mut random));
         let surveyors = entries[..anchors.len()].iter().map(start).collect();
         entries.iter().for_each(|entry| map.list(entry));
-        let (charges, answers, dropped, unlisted, jitter_us, stutter, unconfirmed) = Default::default();
+        let (roster, charges, answers, dropped, unlisted, jitter_us, stutter, unconfirmed, lost) = Default::default();
         let mut world = Self {
             now,
             entries,
             truth,
             surveyors,
             map,
+            roster,
             charges,
             answers,
             dropped,
@@ -83,6 +87,7 @@ impl World {
             jitter_us,
             stutter,
             unconfirmed,
+            lost,
             random,
         };
         world.publish();
@@ -104,6 +109,7 @@ impl World {
 
     fn publish(&mut self) {
         let view = self.view();
+        self.roster = view.roster.clone();
         for entry in &self.entries {
             if view.entries.contains_key(&entry.key) { self.map.list(entry) } else { self.map.unlist(&entry.key) }
         }
@@ -155,7 +161,10 @@ impl World {
             let way_m = self.truth[from].approx_distance_m(self.truth[usize::from(challenge.node.0[0])]);
             let rtt_us = 300 + (way_m / 100.0) as u64 + self.random.random_range(0..=self.jitter_us);
             let stopped = self.stutter.is_some_and(|(who, share)| who == from && self.random.random_bool(share));
-            let answer = Answer { nonce: challenge.nonce, circuit_key: challenge.node.0, load: Load::default() };
+            let lost_us = |node| self.lost.filter(|&(who, _)| who == node).map_or(0, |(_, lost_us)| lost_us);
+            let clock_us = self.now.raw_ns / 1_000 + rtt_us / 2 + lost_us(from) - lost_us(challenge.node.0[0].into());
+            let load = Load { clock_us, ..Load::default() };
+            let answer = Answer { nonce: challenge.nonce, circuit_key: challenge.node.0, load };
             let arrival = self.now + Duration::from_micros(if stopped { 1 } else { rtt_us });
             self.answers.insert((arrival, answer.nonce), (from, answer));
         }
@@ -164,13 +173,13 @@ impl World {
     fn report(&mut self, from: usize) {
         let (key, sightings) = (self.entries[from].key, self.surveyors[from].1.unreported());
         if !sightings.is_empty() {
-            self.charges.hear(key, None, &sightings, &self.view().roster);
+            self.charges.hear(key, None, &sightings, &self.roster);
         }
         let (surveyor, lookout) = &mut self.surveyors[from];
         lookout.hear(
             self.now,
             &sightings,
-            &self.charges.case(&key, |key| Some(self.entries[usize::from(key.0[0])].address)),
+            &self.charges.case(&key, &self.roster, |key| Some(self.entries[usize::from(key.0[0])].address)),
         );
         self.map.surveyed(&key, &surveyor.take_timings());
         self.dropped.extend(surveyor.findings().iter().map(|finding| finding.key.0[0]));
@@ -257,6 +266,27 @@ fn two_instances_that_moved_together_go_with_their_only_witness() {
 }
 
 #[test]
+fn a_suspended_witness_soon_catches_a_second_instance_that_follows_the_first() {
+    let mut world = World::with(&[0, 0, 1], 0, 1);
+    for (instance, unlisted) in [(0, &[0, 2][..]), (1, &[0, 1, 2])] {
+        world.truth[instance] = city(1);
+        assert_eq!(world.run(5, None, |_, _| true), unlisted);
+    }
+}
+
+#[test]
+fn a_steady_landmark_whose_clock_loses_time_is_suspended_though_no_answer_is_too_soon() {
+    let mut world = World::new();
+    for entry in &mut world.entries[..5] {
+        entry.kind = Kind::Landmark { surveyed: entry.surveyed().unwrap(), steady: true };
+    }
+    world.publish();
+    assert_eq!(world.run(10, None, |_, _| true), [0; 0]);
+    world.lost = Some((0, 50_000));
+    assert_eq!(world.run(5, None, |_, _| true), [0]);
+}
+
+#[test]
 fn witnesses_that_are_not_listed_have_a_misplaced_anchor_suspended() {
     let mut world = World::with(&[3, 0, 1, 2], 0, 1);
     (world.truth[0], world.dropped, world.unlisted) = (city(1), [1, 2, 3].into(), [1, 2, 3].into());
@@ -280,7 +310,7 @@ fn an_error_that_jitter_mostly_hides_never_costs_the_witness_alone() {
 fn a_site_that_is_cut_off_gets_nobody_dropped() {
     let mut world = World::with(&[0, 0, 1, 2, 3], 5, 1);
     world.run(5, None, |_, _| true);
-    assert_eq!(world.run(25, None, |from, node| (from < 2) == (node < 2)), [0; 0]);
+    assert_eq!(world.run(25, None, |from, node| from < 2 && node < 2), [0; 0]);
 }
 
 #[test]

@@ -7,7 +7,8 @@ use std::io;
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey, Stamp};
-use alibi_directory::{Follower, holds, sites_of};
+use alibi_directory::calls::Accuse;
+use alibi_directory::{Case, Follower, holds, sites_of};
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_onion::survey::{Answer, Challenge};
@@ -35,6 +36,8 @@ pub(crate) struct Vetting {
     others: Vec<(Peer, Disc)>,
     /// The site of each of `others`. A dead site's many instances must not outnumber the living.
     sites: Vec<usize>,
+    /// It must hear from one of these. Emptied once it has.
+    needed: Vec<PublicKey>,
     volleys: u32,
     /// By nonce: which of `others` was asked, and when.
     waiting: HashMap<u64, (usize, Stamp)>,
@@ -44,10 +47,10 @@ pub(crate) struct Vetting {
 }
 
 impl Vetting {
-    pub fn new(own: Disc, others: Vec<(Peer, Disc)>) -> Self {
+    pub fn new(own: Disc, others: Vec<(Peer, Disc)>, needed: Vec<PublicKey>) -> Self {
         let (waiting, answered, too_soon) = Default::default();
         let sites = sites_of(others.iter().map(|(_, disc)| disc.centre));
-        Self { own, others, sites, volleys: 0, waiting, answered, too_soon }
+        Self { own, others, sites, needed, volleys: 0, waiting, answered, too_soon }
     }
 
     /// The next challenges, which must leave after `now`, or `None` once enough has been heard.
@@ -70,12 +73,15 @@ impl Vetting {
             let (other, disc) = self.others[index];
             let timed = Timed::new(other.key, sent, now, answer);
             self.answered.insert(self.sites[index]);
+            if self.needed.contains(&other.key) {
+                self.needed.clear();
+            }
             self.too_soon.extend(beats_light(self.own.distance(disc), timed.rtt_us()).then_some(timed));
         }
     }
 
     fn heard_enough(&self) -> bool {
-        self.sites.iter().all(|&site| site < 2 * self.answered.len())
+        self.needed.is_empty() && self.sites.iter().all(|&site| site < 2 * self.answered.len())
     }
 
     /// When to stop waiting for a volley that left at `sent`. Once enough have answered, only an answer that could
@@ -103,7 +109,8 @@ impl Vetting {
     }
 }
 
-/// Returns once half of the listed anchors' sites have answered. The informer then has any answer that came too soon.
+/// Returns once half of the listed anchors' sites have answered, and a witness against any suspended anchor at its own
+/// site. The informer then has any answer that came too soon.
 pub(crate) fn vet(
     key: PublicKey,
     hold: &Hold,
@@ -115,16 +122,26 @@ pub(crate) fn vet(
     runtime.block_on(directory.ready());
     let mut warned = false;
     loop {
+        let case = runtime.block_on(directory.accuse(&Accuse { port: hold.port, sightings: Vec::new() }));
         let view = directory.view();
         // Enrolling it later is the operator's word that it has just been surveyed.
         let Some(surveyed) = view.roster.surveyed(&key) else {
             return Ok(());
         };
+        let Ok(Case { to_time, .. }) = case else {
+            tracing::warn!("cannot ask the directory what stands against this node's site");
+            drop(view);
+            std::thread::sleep(LEAST_WAIT);
+            continue;
+        };
         // The directory lists it only if its claim is in the surveyed disc, all of which this disc then holds.
         let own = Disc::new(hold.claimed, surveyed.radius_m.saturating_mul(2));
-        let others = view.anchors.entries().filter(|entry| entry.key != key);
-        let mut vetting =
-            Vetting::new(own, others.filter_map(|entry| Some((entry.peer(), entry.surveyed()?))).collect());
+        let listed = view.anchors.entries().filter(|entry| entry.key != key);
+        let listed = listed.filter_map(|entry| Some((entry.peer(), entry.surveyed()?)));
+        let unlisted = to_time.iter().filter(|witness| view.anchors.get(&witness.key).is_none());
+        let unlisted = unlisted.filter_map(|&witness| Some((witness, view.roster.surveyed(&witness.key)?)));
+        let needed = to_time.iter().map(|witness| witness.key).collect();
+        let mut vetting = Vetting::new(own, listed.chain(unlisted).collect(), needed);
         informer.lookout.follow(clock::now(), &view);
         drop(view);
 
@@ -132,7 +149,12 @@ pub(crate) fn vet(
         vetting.too_soon.iter().for_each(|&timed| informer.lookout.weigh(timed));
         informer.enforce();
         informer.confer(clock::now());
-        if !vetting.heard_enough() {
+        if !vetting.needed.is_empty() {
+            tracing::warn!(
+                "another anchor at this node's site is suspended, and those that contradicted it are silent; check both \
+                 places, and `resurvey` them"
+            );
+        } else if !vetting.heard_enough() {
             tracing::warn!("most listed anchors are silent, so this node's place cannot be checked; revoke any dead");
         } else if vetting.too_soon.is_empty() || holds(surveyed, hold.claimed) {
             return Ok(());
@@ -156,7 +178,7 @@ mod tests {
         let disc = |place: &str| Disc::new(place.parse().unwrap(), 1000);
         let peer = |number| Peer { key: PublicKey([number as u8; 32]), address: ([127, 0, 0, 1], 1).into() };
         let others = (0..N).map(|number| (peer(number), disc(["40.4,-3.7", "52.2,21.0", "40.7,-74.0"][number.min(2)])));
-        let (mut vetting, now) = (Vetting::new(disc("48.9,2.4"), others.collect()), Stamp::default());
+        let (mut vetting, now) = (Vetting::new(disc("48.9,2.4"), others.collect(), Vec::new()), Stamp::default());
         while let Some(challenges) = vetting.volley(now) {
             for ((_, Challenge { nonce, .. }), rtt_ms) in challenges.into_iter().zip(rtts_ms) {
                 let answer = Answer { nonce, circuit_key: [0; 32], load: Default::default() };

@@ -92,7 +92,7 @@ impl Directory {
         if !sightings.is_empty() {
             self.cases += u64::from(self.listing.accuse(key, None, sightings, &self.view.roster));
         }
-        Some(self.listing.case(&key))
+        Some(self.listing.case(&key, &self.view.roster))
     }
 
     /// Signs a snapshot, if the list should change.

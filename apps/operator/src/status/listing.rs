@@ -105,9 +105,13 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
             "suspended, by timings that contradict its place or by a restore: check its place, and `resurvey` it"
                 .to_owned(),
         ),
-        Some(standing @ (Standing::Unconfirmed | Standing::NeedsSurvey | Standing::Forgotten | Standing::Strayed)) => {
-            (Cause::PlaceUnconfirmed, standing.to_string())
-        }
+        Some(
+            standing @ (Standing::Unconfirmed
+            | Standing::NeedsSurvey
+            | Standing::Forgotten
+            | Standing::Strayed
+            | Standing::Unsteady),
+        ) => (Cause::PlaceUnconfirmed, standing.to_string()),
         Some(standing) => (Cause::AnchorUnlisted, standing.to_string()),
     })
 }

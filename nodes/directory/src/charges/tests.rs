@@ -13,15 +13,19 @@ fn key(number: u8) -> PublicKey {
     PublicKey([number; 32])
 }
 
+fn roster() -> Roster {
+    let mut roster = Roster::default();
+    for (number, place) in (0..).zip(PLACES) {
+        let role = Role::Landmark { surveyed: Disc::new(place.parse().unwrap(), 1000), steady: false };
+        roster.insert(Member { key: key(number), name: String::new(), role });
+    }
+    roster
+}
+
 impl Charges {
     fn sight(&mut self, timer: u8, target: u8, firm: bool, position: u64) -> Vec<u8> {
-        let mut roster = Roster::default();
-        for (number, place) in (0..).zip(PLACES) {
-            let role = Role::Landmark { surveyed: Disc::new(place.parse().unwrap(), 1000), steady: false };
-            roster.insert(Member { key: key(number), name: String::new(), role });
-        }
         let address = Some(([127, 0, 0, timer], 1).into());
-        self.hear(key(timer), address, &[Sighting { target: key(target), firm, position }], &roster);
+        self.hear(key(timer), address, &[Sighting { target: key(target), firm, position }], &roster());
         self.suspended()
     }
 
@@ -72,7 +76,28 @@ fn a_clock_that_may_have_stopped_convicts_nobody_else_and_excuses_nobody() {
         assert_eq!(charges.sight(ROME, target, false, 0), [ROME]);
     }
     assert_eq!(charges.sight(ATHENS, LONDON[1], false, 0), [ROME, ATHENS]);
-    let told = charges.case(&key(LONDON[0]), |_| None).disputes;
+    let told = charges.case(&key(LONDON[0]), &roster(), |_| None).disputes;
     assert_eq!(told, [(Peer { key: key(ROME), address: ([127, 0, 0, ROME], 1).into() }, Dispute::Accused)]);
     assert_eq!(charges.sight(LONDON[0], ROME, false, 0), [LONDON[0], ROME, ATHENS], "both clocks have shown it");
+}
+
+#[test]
+fn an_anchor_at_a_suspended_one_s_site_must_time_its_witness_until_either_is_surveyed() {
+    for surveyed in LONDON {
+        let mut charges = Charges::default();
+        let to_time =
+            |charges: &Charges| [LONDON[1], ATHENS].map(|it| charges.case(&key(it), &roster(), |_| None).to_time.len());
+        charges.sight(ROME, LONDON[0], true, 0);
+        assert_eq!(to_time(&charges), [1, 0]);
+        charges.survey(surveyed, 1);
+        assert_eq!(to_time(&charges), [0, 0]);
+    }
+}
+
+#[test]
+fn a_stopped_clock_suspends_its_own_anchor_until_its_survey() {
+    let mut charges = Charges::default();
+    assert_eq!(charges.sight(ROME, ROME, true, 0), [ROME]);
+    assert_eq!(charges.suspension(&key(ROME)), Some(Standing::Unsteady));
+    assert_eq!(charges.survey(ROME, 1), [0; 0]);
 }

@@ -1,0 +1,17 @@
+# Nothing noticed a stop of a steady anchor's clock
+
+**Found by** the simulator's hand-made worlds, as [simulator.md](simulator.md) records.
+
+**It showed** with a landmark that was wrongly called steady, and whose clock stopped for 4 ms in every 40. Of 688 detoured round trips, 428 were Proved, and it went on.
+
+**Cause.** `steady` was the operator's word alone.
+
+**Fix.** In part. A landmark's answers carry its raw clock, so each brackets the gap between the two clocks. Delay can only widen a bracket. When the clocks of two sites have both gained on a steady anchor's by more than drift allows, it stops,
+and is suspended with a standing that says what to do (`timekeeping.rs`). That catches a stutter within seconds, and any one pause that is longer than the round trip to its neighbours.
+
+**Tests.** `a_steady_landmark_whose_clock_loses_time_is_suspended_though_no_answer_is_too_soon`, and those of `timekeeping.rs`.
+
+**Cost.** Eight bytes of an answer's padding.
+
+**Still open.** Round trips in flight at the stop, and until the next challenges, are judged by the faulty clock. A lone stop that is shorter than the way to its neighbours is never seen, since delay that changes sides looks the same:
+`a_stop_shorter_than_the_way_to_its_neighbours_is_seen` is expected to fail. Asking the processor whether it runs under a hypervisor was passed over, since a host can hide that, and physical machines often have one too.
