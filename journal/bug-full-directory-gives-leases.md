@@ -13,6 +13,6 @@ Asking each replica about its free space would not. Other readers are still serv
 
 An anchor also [stops itself](bug-two-instances-outvote-their-witness.md) on its first short time.
 
-**Tests.** `a_directory_that_cannot_record_gives_no_lease` in `outages`.
+**Tests.** `a_directory_that_cannot_record_gives_no_lease_and_a_slow_one_does` in `outages`.
 
 **Cost.** One empty entry every 2 s for each replica that an endpoint follows. Nobody can send while the directory cannot write.

@@ -9,7 +9,7 @@ Case: `proof/two-instances-outvote-their-witness`.
 **Cause.** Each surveyor kept its own conflicts, counted them by key, and reported a verdict. Rome had two, so it reported itself. The instances forgot theirs as soon as Rome was dropped.
 
 **Fix.** Anchors report what they saw, and the directory decides (`charges.rs`). A short time is a *charge* against the anchor that timed it, and against both once it is firm, which means that no stop of a clock explains it.
-A charge lasts until its own anchor is surveyed. It suspends, unless the other anchor is firmly contradicted from two or more sites, and from more than this one is.
+A charge lasts until its own anchor is surveyed. It suspends, unless the other anchor is firmly contradicted from two or more sites [at about the same time](bug-old-charge-excuses-moved-bureau.md), and from more than this one is.
 
 The anchor's side is `lookout.rs`. Its first short time stops it at once, and is written to its disk until the directory has it. It goes on timing the others while it is unlisted.
 

@@ -53,14 +53,14 @@ fn a_witness_that_never_got_listed_has_an_anchor_suspended_and_its_death_and_sur
 }
 
 #[test]
-fn a_directory_that_cannot_record_gives_no_lease() {
+fn a_directory_that_cannot_record_gives_no_lease_and_a_slow_one_does() {
     let (network, _) = start();
     let set = |fault| DIRECTORY_PORTS.map(|port| fs::write(network.path(&format!("faults-{port}")), fault).unwrap());
     set("full");
     // Its last write counts for 5 s, and a read that was waiting for news takes one more.
     std::thread::sleep(Duration::from_secs(8));
     assert_ne!(network.send("ana", "harbour", "on a frozen snapshot").code, Some(0));
-    set("");
+    set("slow 2200");
     eventually("a send", || Some(network.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
 }
 

@@ -4,11 +4,13 @@
 //! So it is a charge against the one that timed it, and against both once it is *firm*: no stop can explain it. A charge
 //! lasts until its own anchor is surveyed, whoever dies, restarts or is listed meanwhile.
 //!
-//! A charge suspends, with one exception. An anchor that is firmly contradicted from two or more sites, and from more
-//! than its witness is, takes the blame alone. Otherwise one move would stop every anchor that saw it.
+//! A charge suspends, with one exception. An anchor that is firmly contradicted from two sites in one *episode* of a few
+//! seconds, or from three in all, and from more than its witness is, takes the blame alone. Otherwise one move would stop
+//! every anchor that saw it. Whoever is to blame when an episode ends stays so, since a later charge is another matter.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_proof::Point;
@@ -17,6 +19,20 @@ use alibi_records::roster::Roster;
 use serde::{Deserialize, Serialize};
 
 use crate::sites::{same_site, sites_of};
+
+/// The first witness of a move has the mover look for others, which takes a second or two.
+const EPISODE: Duration = Duration::from_secs(8);
+
+/// One anchor's report.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Accusation {
+    pub timer: PublicKey,
+    /// Where it answers challenges.
+    pub address: Option<SocketAddr>,
+    pub sightings: Vec<Sighting>,
+    /// The leader's. A wrong one can only end an episode early.
+    pub date: Duration,
+}
 
 /// An anchor's word that another answered it too soon. One that names the anchor itself says that its clock has stopped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,8 +68,8 @@ pub struct Case {
 pub struct Charges {
     /// By the anchor that is charged, then by the other.
     against: BTreeMap<PublicKey, BTreeMap<PublicKey, Charge>>,
-    /// Those that were suspended when the other anchor of a charge was surveyed or removed. Nothing excuses them.
-    convicted: BTreeSet<PublicKey>,
+    /// Those that were to blame when an episode ended, and whether each took it alone. Nothing excuses them.
+    convicted: BTreeMap<PublicKey, bool>,
     /// Those that may have moved, though no answer came too soon.
     strayed: BTreeSet<PublicKey>,
     /// Those that are called steady, and whose clocks have stopped.
@@ -62,8 +78,9 @@ pub struct Charges {
     addresses: BTreeMap<PublicKey, SocketAddr>,
     /// The position of the view after each anchor's last survey.
     surveyed_at: BTreeMap<PublicKey, u64>,
-    /// Whom the charges suspend.
-    blamed: BTreeSet<PublicKey>,
+    /// When the open episode began, and whom its charges suspend so far, as in `convicted`.
+    episode: Option<Duration>,
+    blamed: BTreeMap<PublicKey, bool>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -73,13 +90,15 @@ struct Charge {
     firm: bool,
     /// Whether the other has not been surveyed since.
     current: bool,
+    /// Whether it is of the open episode.
+    open: bool,
     /// That of the sighting which made it.
     position: u64,
 }
 
 impl Charges {
     pub fn suspension(&self, anchor: &PublicKey) -> Option<Standing> {
-        let contradicted = self.blamed.contains(anchor) || self.convicted.contains(anchor);
+        let contradicted = self.blamed.contains_key(anchor) || self.convicted.contains_key(anchor);
         let reasons = [
             (self.unsteady.contains(anchor), Standing::Unsteady),
             (contradicted, Standing::Contradicted),
@@ -88,14 +107,11 @@ impl Charges {
         reasons.into_iter().find_map(|(holds, standing)| holds.then_some(standing))
     }
 
-    /// Takes the sightings of the anchor that timed them. Returns whether any was news.
-    pub fn hear(
-        &mut self,
-        timer: PublicKey,
-        address: Option<SocketAddr>,
-        sightings: &[Sighting],
-        roster: &Roster,
-    ) -> bool {
+    /// Returns whether any of its sightings was news.
+    pub fn hear(&mut self, &Accusation { timer, address, ref sightings, date }: &Accusation, roster: &Roster) -> bool {
+        if self.episode.is_some_and(|began| !(began..began + EPISODE).contains(&date)) {
+            self.end_episode();
+        }
         let before = (self.against.clone(), self.unsteady.len());
         for &Sighting { target, firm, position } in sightings {
             let place = |key| roster.surveyed(key).filter(|_| self.surveyed_at.get(key) <= Some(&position));
@@ -112,7 +128,9 @@ impl Charges {
             self.addresses.extend(address.map(|address| (timer, address)));
         }
         self.blame();
-        (&self.against, self.unsteady.len()) != (&before.0, before.1)
+        let is_news = (&self.against, self.unsteady.len()) != (&before.0, before.1);
+        self.episode = self.episode.or(is_news.then_some(date));
+        is_news
     }
 
     /// Suspends an anchor that may have moved. Returns whether that is news.
@@ -122,12 +140,10 @@ impl Charges {
 
     /// Clears one anchor, which was surveyed or removed. Any other that is suspended stays so.
     pub fn surveyed(&mut self, anchor: &PublicKey, position: u64) {
+        self.end_episode();
         for (other, charges) in &mut self.against {
             match charges.get_mut(anchor) {
-                Some(charge) if self.blamed.contains(other) => {
-                    charge.current = false;
-                    self.convicted.insert(*other);
-                }
+                Some(charge) if self.convicted.contains_key(other) => charge.current = false,
                 _ => drop(charges.remove(anchor)),
             }
         }
@@ -137,7 +153,6 @@ impl Charges {
         self.unsteady.remove(anchor);
         self.addresses.remove(anchor);
         self.surveyed_at.insert(*anchor, position);
-        self.blame();
     }
 
     /// `registered` gives the address from which an anchor last registered.
@@ -183,27 +198,41 @@ impl Charges {
 
     fn charge(&mut self, anchor: PublicKey, other: PublicKey, place: Point, firm: bool, position: u64) {
         if self.current(&anchor, &other).is_none_or(|charge| firm && !charge.firm) {
-            self.against.entry(anchor).or_default().insert(other, Charge { place, firm, current: true, position });
+            self.against
+                .entry(anchor)
+                .or_default()
+                .insert(other, Charge { place, firm, current: true, open: true, position });
         }
     }
 
-    /// Takes those that most sites contradict first, until every charge is answered for by one of its two anchors.
+    fn end_episode(&mut self) {
+        for (anchor, alone) in std::mem::take(&mut self.blamed) {
+            *self.convicted.entry(anchor).or_default() |= alone;
+        }
+        self.against.values_mut().flat_map(BTreeMap::values_mut).for_each(|charge| charge.open = false);
+        self.episode = None;
+    }
+
+    /// Takes those that most sites contradict first, until every open charge is answered for by one of its two anchors.
     fn blame(&mut self) {
-        let mut culprits = BTreeSet::new();
         self.blamed.clear();
         loop {
+            let answers =
+                |other: PublicKey| [&self.blamed, &self.convicted].iter().any(|all| all.get(&other) == Some(&true));
             let weigh = |(&anchor, charges): (&PublicKey, &BTreeMap<PublicKey, Charge>)| {
-                let mut open = charges.iter().filter(|(other, _)| !culprits.contains(*other)).peekable();
-                open.peek().filter(|_| !self.blamed.contains(&anchor))?;
-                let sites = sites_of(open.filter(|(_, charge)| charge.firm).map(|(_, charge)| charge.place));
-                Some((anchor, BTreeSet::from_iter(sites).len()))
+                let standing =
+                    || charges.iter().filter(|(other, it)| it.current && !answers(**other)).map(|(_, it)| it);
+                standing().find(|charge| charge.open).filter(|_| !self.blamed.contains_key(&anchor))?;
+                let [lately, in_all] = [false, true].map(|all| {
+                    let firm = standing().filter(|charge| charge.firm && (charge.open || all));
+                    BTreeSet::from_iter(sites_of(firm.map(|charge| charge.place))).len()
+                });
+                Some((anchor, if in_all >= 3 { in_all } else { lately }))
             };
             let weights: Vec<_> = self.against.iter().filter_map(weigh).collect();
             let Some(most) = weights.iter().map(|&(_, sites)| sites).max() else { return };
-            for (anchor, _) in weights.into_iter().filter(|&(_, sites)| sites == most) {
-                self.blamed.insert(anchor);
-                culprits.extend((most >= 2).then_some(anchor));
-            }
+            let worst = weights.into_iter().filter(|&(_, sites)| sites == most);
+            self.blamed.extend(worst.map(|(anchor, _)| (anchor, most >= 2)));
         }
     }
 }

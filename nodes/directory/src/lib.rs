@@ -24,7 +24,7 @@ mod view;
 
 pub use admin::{Admin, log_shards};
 pub use alibi_replica::GroupError as Error;
-pub use charges::{Case, Charges, Dispute, Sighting};
+pub use charges::{Accusation, Case, Charges, Dispute, Sighting};
 pub use checkup::{Checkup, Examine};
 pub use doubts::Testimony;
 pub use follower::{Follower, Read, Update};

@@ -12,7 +12,7 @@ use alibi_records::{Scope, merkle};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
-use crate::charges::{Case, Charges, Sighting};
+use crate::charges::{Accusation, Case, Charges};
 use crate::doubts::Doubts;
 
 /// Anyone may register, so the table is bounded, and one machine cannot fill it.
@@ -104,9 +104,9 @@ impl Listing {
         &mut self.bars.charges
     }
 
-    /// Records the answers that came too soon for an anchor, which is at that address. Returns whether any was news.
-    pub fn accuse(&mut self, by: PublicKey, at: Option<SocketAddr>, sightings: &[Sighting], roster: &Roster) -> bool {
-        self.change_charges().hear(by, at, sightings, roster)
+    /// Records the answers that came too soon for an anchor. Returns whether any was news.
+    pub fn accuse(&mut self, accusation: &Accusation, roster: &Roster) -> bool {
+        self.change_charges().hear(accusation, roster)
     }
 
     pub fn case(&self, anchor: &PublicKey, roster: &Roster) -> Case {
@@ -129,6 +129,13 @@ impl Listing {
     /// Clears the charges against an anchor that was surveyed or removed, which brought the view to this position.
     pub(crate) fn acquit(&mut self, anchor: &PublicKey, position: u64) {
         self.bars.charges.surveyed(anchor, position);
+    }
+
+    /// Has every volunteer that was found misplaced timed afresh, once it registers again.
+    pub(crate) fn pardon_volunteers(&mut self, roster: &Roster) {
+        for (_, record) in self.records.iter_mut().filter(|(key, _)| !roster.is_node(key)) {
+            record.fault = record.fault.map(|fault| if fault == Fault::Contradicted { Fault::Silent } else { fault });
+        }
     }
 
     pub(crate) fn restored(&mut self, roster: &Roster) {

@@ -16,6 +16,7 @@ use crate::calls::{
     Accuse, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember,
     Report, SetFull, Testify, WriteNothing,
 };
+use crate::charges::Accusation;
 use crate::checkup::Examine;
 use crate::history::History;
 use crate::ledger::Order;
@@ -279,7 +280,14 @@ impl Server {
     async fn accuse(self, anchor: PublicKey, Accuse { port, sightings }: Accuse) -> Result<Case, Unavailable> {
         if !sightings.is_empty() {
             let address = self.node.connected(anchor).map(|caller| SocketAddr::new(caller.address.ip(), port));
-            self.replica.propose(&Command::Accuse { anchor, address, sightings }).await?;
+            self.replica
+                .propose(&Command::Accuse(Accusation {
+                    timer: anchor,
+                    address,
+                    sightings,
+                    date: alibi_net::clock::wall(),
+                }))
+                .await?;
         }
         self.replica.local(|state| state.listing.case(&anchor, &state.view.roster))
     }

@@ -15,6 +15,8 @@ use crate::state::State;
 /// A write is tried again once the last is this old, and callers wait for it once the last is that old.
 const WRITE_EVERY: Duration = Duration::from_secs(2);
 const WRITE_GOOD_FOR: Duration = Duration::from_secs(5);
+/// As long as any command may take, so that slow disks still count.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Reads {
@@ -22,7 +24,7 @@ pub struct Reads {
     writes: Shared,
 }
 
-/// When the latest try that succeeded began, and the turn to make another.
+/// The moment that the latest try to succeed vouches for, and the turn to make another.
 #[derive(Default)]
 struct Shared {
     succeeded: parking_lot::Mutex<Option<Instant>>,
@@ -33,19 +35,23 @@ struct Shared {
 impl Reads {
     /// Returns once the replica holds everything that was committed before `arrived`.
     pub async fn confirm(&self, replica: &Replica<State>, arrived: Instant) -> Result<(), Unavailable> {
-        self.reads.ensure(|begun| begun > arrived, replica.read(|_| ())).await
+        let read = async {
+            let begun = Instant::now();
+            replica.read(|_| begun).await
+        };
+        self.reads.ensure(|begun| begun > arrived, read).await
     }
 
     /// Returns once the group has lately recorded something. One that cannot would keep listing what it should drop,
     /// so its newest snapshot is not fresh.
     pub async fn confirm_writes(self: &Arc<Self>, group: &Group) -> Result<(), Unavailable> {
-        let within = |age| move |begun: Instant| begun.elapsed() < age;
+        let within = |age| move |ended: Instant| ended.elapsed() < age;
         if self.writes.holds(within(WRITE_EVERY)) {
             return Ok(());
         }
         let (this, group) = (self.clone(), group.clone());
         let write = async move {
-            group.call(&WriteNothing, WRITE_EVERY).await.map_err(|error| match error {
+            group.call(&WriteNothing, WRITE_TIMEOUT).await.map(|()| Instant::now()).map_err(|error| match error {
                 GroupError::Unavailable(why) => why,
                 GroupError::Rpc(_) => Unavailable::NoQuorum,
             })
@@ -63,7 +69,7 @@ impl Shared {
     async fn ensure(
         &self,
         is_recent: impl Fn(Instant) -> bool + Copy,
-        attempt: impl Future<Output = Result<(), Unavailable>>,
+        attempt: impl Future<Output = Result<Instant, Unavailable>>,
     ) -> Result<(), Unavailable> {
         if self.holds(is_recent) {
             return Ok(());
@@ -76,8 +82,8 @@ impl Shared {
             _ => {}
         }
         let begun = Instant::now();
-        attempt.await.inspect_err(|why| *failure = Some((begun, why.clone())))?;
-        *self.succeeded.lock() = Some(begun);
+        let vouched = attempt.await.inspect_err(|why| *failure = Some((begun, why.clone())))?;
+        *self.succeeded.lock() = Some(vouched);
         Ok(())
     }
 }

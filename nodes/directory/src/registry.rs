@@ -144,8 +144,14 @@ impl Registry {
         if is_anchor && !registration.checks_place {
             return registration.is_signed().then_some(Answer::Standing { nonce, standing: Standing::Unchecked });
         }
+        let checks_place = registration.checks_place;
         let descriptor = registration.descriptor.clone();
         let application = Application { key: registration.key, ip: from.ip(), descriptor, ticket_position: position };
+        // It takes itself for an anchor, so it is no volunteer, even if a restore has lost its revocation.
+        if checks_place && !is_anchor {
+            let standing = self.replica.local(|state| state.listing.settled(&application, &state.view.roster)).ok()?;
+            standing.filter(|standing| *standing == Standing::Revoked)?;
+        }
         let place = self.waiting.try_reserve().ok()?;
         if registration.is_signed() {
             place.send(Waiting { from, local, nonce, application });

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use alibi_base::{Peer, PublicKey, codec};
@@ -20,8 +19,8 @@ use crate::memory::{Marks, Memory};
 use crate::restoring::RosterPart;
 use crate::tidemarks::{SetTidemark, Tidemarks};
 use crate::view::Event;
+use crate::{Accusation, Word, same_site};
 use crate::{Fault, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
-use crate::{Sighting, Word, same_site};
 
 /// Format 4 lacks the ledger, bars, marks and tidemarks, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
 const FORMAT: u8 = 5;
@@ -88,11 +87,7 @@ pub enum Command {
     Order(Order),
     /// Written by a restore, before [`Command::Recall`]: the ids of orders that were carried out.
     RecallOrders(Vec<u64>),
-    Accuse {
-        anchor: PublicKey,
-        address: Option<SocketAddr>,
-        sightings: Vec<Sighting>,
-    },
+    Accuse(Accusation),
     Word {
         anchor: PublicKey,
         epoch: u64,
@@ -167,8 +162,8 @@ impl Machine for State {
                 self.memory.learn(anchor, false, learned);
             }
             Command::Remember { .. } => {}
-            Command::Accuse { anchor, address, sightings } => {
-                if self.listing.accuse(anchor, address, &sightings, &self.view.roster) {
+            Command::Accuse(accusation) => {
+                if self.listing.accuse(&accusation, &self.view.roster) {
                     self.have_anchors_ask();
                 }
             }
@@ -293,6 +288,10 @@ impl State {
                 .surveyed(anchor, stayed)
                 .into_iter()
                 .for_each(|other| _ = self.listing.change_charges().stray(other));
+        }
+        // Any of them may have been the surveyor, and wrongly placed itself.
+        if !surveys.is_empty() {
+            self.listing.pardon_volunteers(&self.view.roster);
         }
         surveys.into_iter().for_each(|(anchor, ..)| self.listing.acquit(anchor, self.view.position + 1));
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_directory::{Charges, View};
+use alibi_directory::{Accusation, Charges, View};
 use alibi_onion::survey::{Answer, Load};
 use alibi_planner::Map;
 use alibi_proof::{Disc, Point};
@@ -173,7 +173,9 @@ impl World {
     fn report(&mut self, from: usize) {
         let (key, sightings) = (self.entries[from].key, self.surveyors[from].1.unreported());
         if !sightings.is_empty() {
-            self.charges.hear(key, None, &sightings, &self.roster);
+            let date = Duration::from_nanos(self.now.raw_ns);
+            self.charges
+                .hear(&Accusation { timer: key, address: None, sightings: sightings.clone(), date }, &self.roster);
         }
         let (surveyor, lookout) = &mut self.surveyors[from];
         lookout.hear(

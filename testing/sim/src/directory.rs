@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use alibi_base::{Identity, PublicKey, Stamp, codec};
-use alibi_directory::{Application, Case, Event, FOLLOW_WAIT, Finding, Listing, Sighting, VOLUNTEERS_INTERVAL, View};
+use alibi_directory::{
+    Accusation, Application, Case, Event, FOLLOW_WAIT, Finding, Listing, Sighting, VOLUNTEERS_INTERVAL, View,
+};
 use alibi_earth::NodeId;
 use alibi_lab::parts::{SNAPSHOT_KEY, Scenery};
 use alibi_net::seam::Frame;
@@ -90,7 +92,9 @@ impl Directory {
     ) -> Option<Case> {
         self.group.call(id, network)?;
         if !sightings.is_empty() {
-            self.cases += u64::from(self.listing.accuse(key, None, sightings, &self.view.roster));
+            let date = std::time::Duration::from_nanos(network.queue.now_ns);
+            let accusation = Accusation { timer: key, address: None, sightings: sightings.into(), date };
+            self.cases += u64::from(self.listing.accuse(&accusation, &self.view.roster));
         }
         Some(self.listing.case(&key, &self.view.roster))
     }

@@ -24,8 +24,17 @@ fn roster() -> Roster {
 
 impl Charges {
     fn sight(&mut self, timer: u8, target: u8, firm: bool, position: u64) -> Vec<u8> {
+        self.sight_at(0, timer, Sighting { target: key(target), firm, position })
+    }
+
+    fn firm_at(&mut self, second: u64, timer: u8, target: u8) -> Vec<u8> {
+        self.sight_at(second, timer, Sighting { target: key(target), firm: true, position: second })
+    }
+
+    fn sight_at(&mut self, second: u64, timer: u8, sighting: Sighting) -> Vec<u8> {
         let address = Some(([127, 0, 0, timer], 1).into());
-        self.hear(key(timer), address, &[Sighting { target: key(target), firm, position }], &roster());
+        let date = Duration::from_secs(second);
+        self.hear(&Accusation { timer: key(timer), address, sightings: vec![sighting], date }, &roster());
         self.suspended()
     }
 
@@ -100,4 +109,29 @@ fn a_stopped_clock_suspends_its_own_anchor_until_its_survey() {
     assert_eq!(charges.sight(ROME, ROME, true, 0), [ROME]);
     assert_eq!(charges.suspension(&key(ROME)), Some(Standing::Unsteady));
     assert_eq!(charges.survey(ROME, 1), [0; 0]);
+}
+
+#[test]
+fn an_earlier_dispute_of_its_witness_excuses_no_anchor_and_a_later_one_frees_none() {
+    for is_surveyed in [false, true] {
+        let mut charges = Charges::default();
+        charges.firm_at(0, ROME, ALGIERS);
+        if is_surveyed {
+            charges.survey(ALGIERS, 1);
+        }
+        assert!(charges.firm_at(if is_surveyed { 1 } else { 10 }, ROME, LONDON[0]).starts_with(&[LONDON[0], ROME]));
+    }
+    let mut charges = Charges::default();
+    charges.firm_at(0, ROME, LONDON[0]);
+    charges.firm_at(10, ROME, ATHENS);
+    assert_eq!(charges.firm_at(11, ROME, ALGIERS), [LONDON[0], ROME]);
+}
+
+#[test]
+fn a_third_site_is_enough_however_late_it_speaks() {
+    let mut charges = Charges::default();
+    for (second, witness) in [(0, ROME), (100, ATHENS), (200, ALGIERS)] {
+        charges.firm_at(second, witness, LONDON[0]);
+    }
+    assert_eq!(charges.suspended(), [LONDON[0], ROME, ATHENS]);
 }

@@ -107,6 +107,19 @@ fn a_moved_or_contradicted_landmark_is_no_anchor_until_it_is_surveyed_again() {
 }
 
 #[test]
+fn a_pardon_lets_a_volunteer_back_in_without_a_restart_and_no_anchor() {
+    let mut directory = Directory::default();
+    directory.enrol(1, landmark(PARIS));
+    for number in [1, 2] {
+        directory.register(number, 1, PARIS);
+        directory.find(number, 1, Fault::Contradicted);
+    }
+    directory.listing.pardon_volunteers(&directory.view.roster);
+    let standings = [1, 2].map(|number| directory.register(number, 1, PARIS).unwrap());
+    assert_eq!(standings, [Standing::Contradicted, Standing::Volunteer]);
+}
+
+#[test]
 fn a_revoked_landmark_never_returns_as_a_volunteer() {
     let (mut directory, key) = (Directory::default(), node(1).public());
     directory.enrol(1, landmark(PARIS));
