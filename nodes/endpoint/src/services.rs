@@ -12,7 +12,7 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::config::{Protocol, Service};
 
@@ -125,9 +125,18 @@ async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
     tokio::try_join!(write, reader.read_to_end(&mut reply)).map_err(|_| Failure::NoReply)?;
     match reply.len() {
         0 => Err(Failure::Unanswered),
-        1..=MAX_BODY_BYTES => Ok(reply),
+        1..=MAX_BODY_BYTES => was_taken(&connection).await.then_some(reply).ok_or(Failure::NoReply),
         _ => Err(Failure::ReplyTooLarge),
     }
+}
+
+/// Waits until a connection that both sides have ended is over, which it usually is already. A service that answered
+/// and closed before the message reached it resets it instead of acknowledging that.
+async fn was_taken(connection: &TcpStream) -> bool {
+    while connection.peer_addr().is_ok() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    matches!(connection.take_error(), Ok(None))
 }
 
 #[cfg(test)]
@@ -211,5 +220,19 @@ mod tests {
             connection
         };
         assert_eq!(tokio::join!(call_plain(&address, b"news"), turn_away).0, Err(Failure::Unanswered));
+    }
+
+    #[tokio::test]
+    async fn the_answer_of_a_service_that_closes_without_reading_is_not_a_reply() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            listener.incoming().flatten().for_each(|mut it| _ = io::Write::write(&mut it, b"busy"))
+        });
+        // Its end and the message must cross, which over a distance they always do.
+        for _ in 0..2000 {
+            let reply = call_plain(&address, b"news").await;
+            assert!(reply.is_err(), "{reply:?}");
+        }
     }
 }
