@@ -112,6 +112,27 @@ fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_dis
     network.await_status("3 landmarks");
 }
 
+/// The directory is lost before a second site has spoken, so nothing says which of the two is misplaced.
+#[test]
+fn witnesses_that_were_out_with_an_anchor_when_the_directory_was_lost_return_by_their_own_surveys() {
+    let (mut network, switch) = with_mast();
+    network.start_node("relay-7301");
+    network.await_status("2 landmarks");
+    network.run(&["admin", "backup", "backup"]).ok();
+    switch.delay(MAST, 0);
+    network.await_log("relay-7301", "contradicted=2");
+    switch.delay(MAST, FROM_WARSAW_MS);
+    // The directory publishes that, and the anchors note it, within a second.
+    std::thread::sleep(Duration::from_secs(2));
+
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    network.await_suspended(&["mast", "tower", "paris"]);
+    ["tower", "paris"].iter().for_each(|name| drop(network.run(&["admin", "resurvey", name, PLACE]).ok()));
+    network.await_suspended(&["mast"]);
+    network.send("ana", "harbour", "the bureau is back").ok();
+}
+
 #[test]
 fn times_that_the_copy_lacks_still_show_a_later_move() {
     let (mut network, switch) = with_mast();
