@@ -294,8 +294,22 @@ impl Core {
         }
     }
 
+    /// Whether a circuit that may carry payload needs a lease that its endpoint's clock can date.
+    fn lacks_dated_lease(&self, now: Stamp) -> bool {
+        self.circuits.iter().any(|it| it.is_chosen() && it.is_open() && !self.leases.is_dated_on(it, now))
+    }
+
     pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
-        let Some(control) = self.control() else { return };
+        let undated = self.lacks_dated_lease(turn.now);
+        // The endpoint that gave the last lease needs no new read of the directory, and a new circuit's may be cut off.
+        let gave_last = |it: &Circuit| {
+            undated
+                && it.is_open()
+                && !it.health.is_silent()
+                && self.leases.is_from(it.endpoint)
+                && !self.gives_no_lease(it.endpoint)
+        };
+        let Some(control) = self.circuits.iter().position(gave_last).or(self.control()) else { return };
         let chosen = || self.circuits.iter().filter(|circuit| circuit.is_chosen());
         let provers = || chosen().filter_map(|circuit| circuit.prover.as_ref());
         let for_payload = self.progress.goal().is_some() && self.progress.refusal.is_none();
@@ -310,7 +324,7 @@ impl Core {
         let all_asked = provers().map(|prover| prover.vouched(&self.leases).is_some()).min() == Some(true);
         let unchecked = !self.relays_in_use().all(|relay| self.is_listed(relay))
             || self.leases.is_behind() && self.has_round_trips()
-            || chosen().any(|circuit| circuit.is_open() && !self.leases.is_dated_on(circuit, turn.now));
+            || undated;
         if !due && all_asked && !unchecked && self.progress.drawn().is_empty() {
             return self.leases.suffices();
         }
@@ -371,7 +385,9 @@ impl Core {
         if self.gives_no_lease(self.circuits[control].endpoint) && !self.others_to_ask(turn.now).is_empty() {
             return self.dial(&self.others_to_ask(turn.now), turn);
         }
-        let answers_due = self.leases.is_asking() || self.dialer.stale && self.contacts_due > turn.now;
+        let answers_due = self.leases.is_asking()
+            || self.lacks_dated_lease(turn.now)
+            || self.dialer.stale && self.contacts_due > turn.now;
         for (_, circuit) in self.circuits.iter_mut().enumerate().filter(|(index, _)| *index != control) {
             let awaited = circuit.is_open() && (answers_due || self.outbox.awaits(circuit.id()));
             if circuit.role == Role::Spare && !circuit.has_flights() && !awaited {

@@ -259,6 +259,11 @@ impl Leases {
         self.doubted = true;
     }
 
+    /// Whether this endpoint can renew the lease without a new read of the directory.
+    pub fn is_from(&self, endpoint: PublicKey) -> bool {
+        self.read.is_some_and(|read| read.endpoint == endpoint)
+    }
+
     pub fn is_doubted(&self) -> bool {
         self.doubted
     }
