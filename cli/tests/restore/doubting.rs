@@ -158,3 +158,26 @@ fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
     switch.cut(&[COMMANDS], &others);
     assert_eq!(network.audit("harbour").1, 1);
 }
+
+/// A known gap: the directory's marks are the only record of how far a shard has come.
+#[test]
+#[should_panic(expected = "Audit passed")]
+fn an_audit_fails_after_a_shard_and_the_directory_both_go_back() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "harbour", "kept").ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.send("ana", "harbour", "lost").ok();
+    network.stop("directory");
+    let replicas = network.stop("log");
+    network.restore(&["backup", "--group", "directory"]);
+    // A backup is what an old disk would hold.
+    for name in &replicas {
+        let data = network.home_of(name).join("data");
+        fs::remove_dir_all(&data).unwrap();
+        network.copy(&network.path("backup/log-0"), data.to_str().unwrap());
+        network.start_node(name);
+    }
+    network.await_status("receipts: 1 Proved");
+    network.audit("harbour").0.fails(1, "may have lost receipts");
+}
