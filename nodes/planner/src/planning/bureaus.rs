@@ -33,7 +33,7 @@ impl Planning {
 
     /// Those that are safe come first, roughly by nearness, and then the others by their slack. A client who tries them by herself,
     /// or has pinged nothing, is expected to find a first link that is faster than most, as a few pings usually do. One who
-    /// is only told of them gets none without a route.
+    /// is only told of them gets none without a route, and no close call, which her next pings may reverse, beside a safe one.
     fn ranked_bureaus(&self, map: &Map, request: &Request, random: &mut impl Rng) -> Vec<String> {
         let client = Spot::from(request.goal.client.centre);
         let mut bureaus: Vec<&Node> = map.endpoints().filter(|node| node.missed_by.is_empty()).collect();
@@ -48,17 +48,24 @@ impl Planning {
             let first = first.get_or_insert_with(|| setting.first_links(outlook));
             let scene = Scene::from(&setting, Outlook::Sure, first.clone());
             let search = Search::new(&scene);
-            let slack = search.promise();
-            let mut has_route = || {
-                let hopeful = || Scene::from(&setting, Outlook::Hopeful, first.clone());
-                !search.routes(LEAST_SLACK, random).is_empty()
-                    || map.is_sparse() && !Search::new(&hopeful()).routes(FAIR_SLACK, random).is_empty()
-            };
-            let works = slack >= LEAST_SLACK && (request.any_bureau || has_route());
-            named.extend(endpoint.entry.endpoint_name().filter(|_| works).map(|name| (slack, name)));
+            let mut slack = search.promise();
+            if slack >= LEAST_SLACK && !request.any_bureau {
+                slack = match search.routes(LEAST_SLACK, random).iter().map(|route| route.weighed_slack).max() {
+                    Some(best) => best.min(slack),
+                    None if map.is_sparse() => {
+                        let hopeful = Scene::from(&setting, Outlook::Hopeful, first.clone());
+                        if Search::new(&hopeful).routes(FAIR_SLACK, random).is_empty() { i32::MIN } else { LEAST_SLACK }
+                    }
+                    None => i32::MIN,
+                };
+            }
+            named.extend(endpoint.entry.endpoint_name().filter(|_| slack >= LEAST_SLACK).map(|name| (slack, name)));
             if named.iter().filter(|(slack, _)| *slack >= SAFE_SLACK).count() == MOST_NAMED {
                 break;
             }
+        }
+        if !request.any_bureau && named.iter().any(|(slack, _)| *slack >= SAFE_SLACK) {
+            named.retain(|(slack, _)| *slack >= SAFE_SLACK);
         }
         named.sort_by_key(|&(slack, _)| -slack.min(SAFE_SLACK));
         named.into_iter().take(MOST_NAMED + 1).map(|(_, name)| name.to_owned()).collect()
