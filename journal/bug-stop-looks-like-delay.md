@@ -14,4 +14,4 @@ Case: `clocks/known-05-stop-looks-like-delay`.
 
 **Cost.** It shares [the rule's cost](stopped-clocks.md#what-the-rule-costs).
 
-**Still open.** [Both ends' clocks stopping](stopped-clocks.md#what-stays-open) within half a minute.
+**Still open.** [Both ends' clocks stopping](stopped-clocks.md#what-stays-open) around one round trip.

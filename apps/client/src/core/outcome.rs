@@ -1,5 +1,6 @@
 //! What becomes of a round trip that has left: its reply, its claim, and what it counts for.
 
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{PublicKey, Stamp, codec};
 use alibi_onion::client::{Crossings, Flaw, Trip};
 use alibi_proof::{Reason, Timings, Verdict};
@@ -137,7 +138,8 @@ impl Core {
             Ok(Some(slack_us)) if !circuit.health.slack.is_surprise(slack_us) => prover.service.narrow += 1,
             _ => {
                 prover.service.unexplained += 1;
-                if matches!(circuit.role, Role::Active | Role::Standby) {
+                // The planted bug sends on through a detour, which probes would stop as well as the count does.
+                if matches!(circuit.role, Role::Active | Role::Standby) && !planted(Fault::PayloadAfterCount) {
                     circuit.health.doubt(turn);
                 }
             }

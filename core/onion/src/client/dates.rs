@@ -19,6 +19,8 @@ use crate::timing::{drift_apart_us, far_rtt_us, pair_rtt_us, steady_us};
 
 /// A quick cell is preferred to later ones for at most this long, since a stop of the far clock makes it seem quicker.
 const PREFERRED: Duration = Duration::from_secs(10);
+/// One way is taken to have become quicker, or a clock to have stopped, when it seems so by more than this.
+const SHIFT_US: i64 = 1_000;
 /// The questions whose answers are still taken.
 const MOST_QUESTIONS: usize = 8;
 /// A landmark's reading is compared only over a time in which it cannot have wrapped.
@@ -76,7 +78,8 @@ impl FarTimes {
         let (span_us, stamped_us) = (out.date_us - back.date_us, out.stamp_us.wrapping_sub(back.stamp_us));
         let stage_span_us = if span_us < UNWRAPPED_US { i64::from(stamped_us) + 1 } else { span_us };
         let [rtt_us, first_stage_us] = [span_us, stage_span_us].map(|us| far_rtt_us(us, out.own, back.own));
-        Self { rtt_us, first_stage_us }
+        // If they took no time at all, the endpoint's clock has stopped, and bears nothing out.
+        Self { rtt_us: if rtt_us == 0 { u32::MAX } else { rtt_us }, first_stage_us }
     }
 
     fn max(self, other: Self) -> Self {
@@ -86,7 +89,10 @@ impl FarTimes {
     /// Later stages are timed by steady landmarks alone.
     fn raise(self, own: Timings) -> Timings {
         let mut stages = own.stages.to_vec();
-        stages.iter_mut().take(1).for_each(|first_us| *first_us = self.first_stage_us.max(*first_us));
+        stages
+            .iter_mut()
+            .take(usize::from(!super::planted::weakens_first_stage()))
+            .for_each(|first_us| *first_us = self.first_stage_us.max(*first_us));
         Timings { rtt_us: own.rtt_us.max(self.rtt_us), stages: StageTimes::new(&stages), ..own }
     }
 }
@@ -105,8 +111,6 @@ pub struct Crossings {
     /// The worst of the request's cells.
     request: FarTimes,
     reply: Vec<Crossing>,
-    /// The cell that brought the exit leg's time.
-    trailer: Option<Crossing>,
     /// How many of the endpoint's cells had come by its end.
     heard: u64,
 }
@@ -118,10 +122,6 @@ impl Crossings {
 
     pub(super) fn add_reply(&mut self, back: Crossing) {
         self.reply.push(back);
-    }
-
-    pub(super) fn add_trailer(&mut self, back: Crossing) {
-        self.trailer = Some(back);
     }
 
     /// Her `own` times, raised to what the far clock shows of the way out. `None` if no cell had come before it.
@@ -139,7 +139,8 @@ struct Question {
 /// What a circuit has seen of its endpoint's clock.
 #[derive(Default)]
 pub struct Dates {
-    /// Whether cells wait for tokens. Only those that do not are then fit to compare clocks by.
+    /// If legs are timed, only questions and their answers are fit to compare clocks by. Other cells may wait for tokens,
+    /// or be quicker than any pair that `quickest_us` knows of, and so hide a stop.
     time_legs: bool,
     /// Whether the endpoint's clock is known never to stop.
     is_steady: bool,
@@ -150,6 +151,8 @@ pub struct Dates {
     /// The latest cell each way that is fit, and the quickest of late.
     back: Option<(Crossing, Crossing)>,
     out: Option<(Crossing, Crossing)>,
+    /// The answer to the latest question.
+    answer: Option<Crossing>,
     /// The quickest pair that a question was in, by either clock, and the latest question and its answer.
     quickest_us: Option<u32>,
     latest_us: u32,
@@ -172,24 +175,27 @@ impl Dates {
     }
 
     /// Takes a cell from the endpoint.
-    pub(super) fn came(&mut self, now: Stamp, date_us: i64, stamp_us: u32, waited: bool) -> Crossing {
+    pub(super) fn came(&mut self, now: Stamp, date_us: i64, stamp_us: u32) -> Crossing {
         self.heard += 1;
         let back = Crossing { own: now, date_us, stamp_us, heard: self.heard };
         self.note_stop(self.out.map(|(latest, _)| latest), back);
         self.told = Some(back);
-        if !waited {
-            let kept =
-                self.back.map(|(_, best)| best).filter(|best| best.outdoes(&back, best.lead_us() - back.lead_us()));
-            self.back = Some((back, kept.unwrap_or(back)));
+        if !self.time_legs {
+            self.came_fit(back);
         }
         back
+    }
+
+    fn came_fit(&mut self, back: Crossing) {
+        let kept = self.back.map(|(_, best)| best).filter(|best| best.outdoes(&back, best.lead_us() - back.lead_us()));
+        self.back = Some((back, kept.unwrap_or(back)));
     }
 
     /// Takes the `answer` to the first cell of a request or probe.
     pub(super) fn answered(&mut self, out: Crossing, answer: Crossing) {
         self.note_stop(Some(out), answer);
         if !self.time_legs {
-            self.went(out);
+            self.went(out, answer);
         }
     }
 
@@ -199,7 +205,14 @@ impl Dates {
         }
     }
 
-    fn went(&mut self, out: Crossing) {
+    fn went(&mut self, out: Crossing, answer: Crossing) {
+        // A stop makes one way seem quicker, and the other way's earlier cells with it. They must not hide the next stop.
+        if self.out.is_some_and(|(_, best)| out.lead_us() + SHIFT_US < best.lead_us()) {
+            self.back = Some((answer, answer));
+        }
+        if self.time_legs && self.back.is_some_and(|(_, best)| answer.lead_us() > best.lead_us() + SHIFT_US) {
+            self.out = self.out.map(|(latest, _)| if latest.own > out.own { (latest, latest) } else { (out, out) });
+        }
         if self.out.is_none_or(|(latest, _)| (latest.heard, latest.own) <= (out.heard, out.own)) {
             let kept = self.out.map(|(_, best)| best).filter(|best| best.outdoes(&out, out.lead_us() - best.lead_us()));
             self.out = Some((out, kept.unwrap_or(out)));
@@ -241,8 +254,13 @@ impl Dates {
         let Question { left, back_before, .. } = self.questions.remove(index)?;
         let out = left.arrived(answer, held, stamper);
         self.note_stop(Some(out), answer);
-        self.went(out);
-        self.latest_us = own_rtt_us(out, answer)?;
+        self.went(out, answer);
+        self.came_fit(answer);
+        if self.out.is_some_and(|(latest, _)| latest == out) {
+            self.answer = Some(answer);
+        }
+        // An exchange in which her clock stopped says nothing of how quick its cells were, so they may have been any quicker.
+        self.latest_us = own_rtt_us(out, answer).unwrap_or(0);
         let far_us = back_before.map(|back| FarTimes::of(back, out).rtt_us);
         self.quickest_us = [self.quickest_us, far_us, Some(self.latest_us)].into_iter().flatten().min();
         Some(())
@@ -272,11 +290,8 @@ impl Dates {
         if !self.time_legs {
             return Some(timings);
         }
-        let (before, trailer) = (crossings.out_before?, crossings.trailer?);
-        let since_trailer = self.back.map(|(latest, _)| latest).filter(|back| back.date_us > trailer.date_us);
-        let around_exit_us =
-            since_trailer.into_iter().chain([trailer]).filter_map(|back| own_rtt_us(before, back)).min();
-        self.raise_legs(timings, FarTimes::of(crossings.back_before?, after).rtt_us, around_exit_us.unwrap_or(0))
+        let around_exit_us = own_rtt_us(crossings.out_before?, self.answer?).unwrap_or(0);
+        self.raise_legs(timings, FarTimes::of(crossings.back_before?, after).rtt_us, around_exit_us)
     }
 
     /// Only one clock times each leg. It lost no more than the other clock saw a pair of cells around that leg's exchanges

@@ -252,10 +252,7 @@ impl Flight {
                 self.has_holds = true;
             }
             Frame::Trailer { exit_rtt_us: None, .. } => self.spoil(Flaw::NoToken, shared),
-            Frame::Trailer { exit_rtt_us, .. } => {
-                self.exit_rtt_us = self.exit_rtt_us.max(exit_rtt_us);
-                self.crossings.add_trailer(cell.crossing);
-            }
+            Frame::Trailer { exit_rtt_us, .. } => self.exit_rtt_us = self.exit_rtt_us.max(exit_rtt_us),
             Frame::Status { received, replied, .. } if self.awaiting == Awaiting::Status => {
                 self.status(cell.now, received, replied, shared);
             }

@@ -360,7 +360,7 @@ impl ClientCircuit {
                 }
                 Frame::Date(left) => {
                     let stamp_us = stamper.map_or(0, |hop| stamps[hop]);
-                    back = Some(self.shared.dates.came(now, left.us(), stamp_us, leg_us.is_some()));
+                    back = Some(self.shared.dates.came(now, left.us(), stamp_us));
                 }
                 Frame::Then { number, held } => _ = self.shared.dates.told_date(number, back?, held, stamper),
                 _ => {}

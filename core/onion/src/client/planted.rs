@@ -6,6 +6,12 @@ use crate::stamping::STAMPERS;
 
 type Stages = [u32; STAMPERS + 1];
 
+/// Whether the first stage goes by her clock alone. The landmark's would otherwise make up for the bug.
+#[inline]
+pub fn weakens_first_stage() -> bool {
+    planted(Fault::WorstPairByRtt) || planted(Fault::NoDrift)
+}
+
 /// What a weakened client would make of one pair's stage times. `worst` is what the earlier pairs have shown.
 #[inline]
 pub fn weaken(mut stages: Stages, worst: &mut Stages, is_slowest: bool, hold_us: u32) -> Stages {

@@ -327,6 +327,51 @@ fn the_rest_of_a_request_waits_while_its_circuit_is_unfit() {
 }
 
 #[test]
+fn an_earlier_stop_of_the_endpoint_does_not_hide_hers() {
+    for stop_ms in [15, 300] {
+        let mut sim = working_with(79, |profile| profile.max_unproved = Some(100));
+        sim.load(1, 5.0);
+        sim.run_s(3);
+        sim.stop_endpoints_clocks(ms(stop_ms));
+        for _ in 0..3 {
+            leave(&mut sim);
+            sim.run_s(1);
+        }
+        sim.diversion = ms(35);
+        let caught = leave(&mut sim);
+        sim.run(LINK);
+        sim.stop_clocks(ms(35));
+        sim.run_s(8);
+        assert!(is_unproved(&sim.history()[&caught]), "{stop_ms}");
+    }
+}
+
+/// The way back has always had delay to spare, and one cell that answers no question comes without it.
+#[test]
+fn one_quick_cell_hides_no_stop_on_a_leg() {
+    let in_reserve =
+        || -> Detour { Box::new(|from, to, _| Some(FAR * u32::from(from % 3 == 2 && to % 3 == 1 && to < RELAYS))) };
+    let mut sim = Sim::new(78, |profile| {
+        ask_twice(profile, true);
+        profile.policy.never.clear();
+    });
+    sim.detour = in_reserve();
+    assert!(sim.try_one().is_proved());
+    let (_, receipts) = (leave(&mut sim), sim.bureau.receipts.len());
+    while sim.bureau.receipts.len() == receipts {
+        sim.run(ms(1));
+    }
+    straighten(&mut sim);
+    sim.run(ms(100));
+    (sim.detour, sim.diversion) = (in_reserve(), FAR);
+    let caught = leave(&mut sim);
+    sim.run(LINK);
+    sim.stop_clocks(FAR);
+    sim.run_s(8);
+    assert!(is_unproved(&sim.history()[&caught]));
+}
+
+#[test]
 #[should_panic(expected = "a known issue")]
 fn both_ends_stopping_at_once_hides_no_detour() {
     let mut sim = working(76);
