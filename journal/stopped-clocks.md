@@ -53,6 +53,8 @@ Stops themselves were tried only on virtual time, in the client's tests, and nev
 Independent tests of 0.5.0 found ten ways past those heuristics, and two in which they accused sound round trips. Each heuristic wiped the others' evidence, and none looked at the endpoint's clock.
 0.6.0 detects nothing. It bounds each time by both ends' clocks, and signs the longer, once. [proof.md](../docs/proof.md#stopped-clocks) has the argument.
 
+The simulator's search stops either end's clocks in half of its worlds. Before the rule, seeds 2 to 27 gave 4 false proofs, in seeds 5 and 15. With it, seeds 0 to 5 and 15 gave none.
+
 The table above passed over the endpoint's clock because it would count two more crossings against the limit. It need not: each payload crossing is paired with one payload-free crossing, and each pair meets the usual bound by itself.
 
 ### What the rule costs
@@ -69,6 +71,9 @@ Simulated at scale 0.02 for 40 s with the default seed, once each. The simulator
 
 The tail is of requests that wait one RTT for a question and its answer, on a circuit that was idle for longer than its slack allows. A lone message's receipt is saved one RTT later.
 A round trip whose circuit dies within an RTT and 250 ms of its reply is Unproved. On a busy machine, never-twice loses more than this, since a stall anywhere on the way is added to the legs.
+
+The tests' limits on packets for each round trip rose with it: from 24 to 27 at 0.1 a second and from 11.5 to 18 at 1 a second, and under never-twice from 35, 21.5 and 18.5 to 45, 29 and 20 at 0.1, 1 and 20 a second.
+A busy client's control packets rose from under 0.64 to 1.2. A stop of either end's clocks can cost the next round trip or two, though they were sound, and under never-twice the circuit.
 
 ### What was tried
 

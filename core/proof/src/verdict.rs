@@ -101,7 +101,7 @@ reasons! {
     TooFast "too_fast" "the round trip was too fast for the declared positions, so one of them is wrong",
     StaleLease "stale_lease" "the directory lease had run out",
     LostCell "lost_cell" "a cell was lost or sent again, so its path was not timed",
-    TimedOut "timed_out" "no reply came in time",
+    TimedOut "timed_out" "its reply or its timing did not come in time",
     MissingLegTime "missing_leg_time" "the time of the entry or exit leg never came",
     PositionExpired "position_expired" "the client's position had expired",
     AnchorsNotInSnapshot "anchors_not_in_snapshot" "the snapshot does not list the endpoint or a landmark as claimed",

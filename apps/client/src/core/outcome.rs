@@ -113,7 +113,13 @@ impl Core {
                     Ok(_) | Err(Flaw::TimedOut | Flaw::Closed) => &mut prover.service.unexplained,
                     Err(_) => &mut prover.service.lost,
                 } += u32::from(counted.is_none());
-                self.claim(index, flight, own, turn);
+                // Too fast by her clock alone is a stop of that clock.
+                self.claim(
+                    index,
+                    flight,
+                    if too_fast.is_some() && !contradicts { Err(Reason::Suspended) } else { own },
+                    turn,
+                );
             }
         }
         queue.into_iter().for_each(|queue| self.queued(queue, turn.now));

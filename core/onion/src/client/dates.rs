@@ -61,7 +61,9 @@ impl Crossing {
 
     /// Whether it is worth keeping in place of a `later` one, whose way was slower by this much.
     fn outdoes(&self, later: &Self, slower_us: i64) -> bool {
-        later.own.at_most_since(self.own) < PREFERRED && slower_us > drift_apart_us(later.own, self.own)
+        !later.own.slept_since(self.own)
+            && later.own.at_most_since(self.own) < PREFERRED
+            && slower_us > drift_apart_us(later.own, self.own)
     }
 }
 
@@ -180,7 +182,11 @@ impl Dates {
         let back = Crossing { own: now, date_us, stamp_us, heard: self.heard };
         self.note_stop(self.out.map(|(latest, _)| latest), back);
         self.told = Some(back);
-        if !self.time_legs {
+        // A late notice must not stand in for a question, and so make the next round trip late.
+        let is_late = |(_, best): (Crossing, Crossing)| {
+            best.lead_us() - back.lead_us() > SHIFT_US + drift_apart_us(now, best.own)
+        };
+        if !self.time_legs && !self.back.is_some_and(is_late) {
             self.came_fit(back);
         }
         back
@@ -196,6 +202,7 @@ impl Dates {
         self.note_stop(Some(out), answer);
         if !self.time_legs {
             self.went(out, answer);
+            self.came_fit(answer);
         }
     }
 

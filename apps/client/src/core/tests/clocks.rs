@@ -76,15 +76,33 @@ fn no_stop_of_either_end_hides_a_detour_at_any_moment_whichever_way_it_goes_and_
 }
 
 #[test]
-fn a_stop_that_outlasts_the_limit_is_unproved_however_long_and_she_proves_again() {
-    for (seed, stop_ms) in (50..).zip([100, 1_000, 20_000, 170_000, 200_000, 8 * 3_600_000]) {
-        for (eighths, never_twice) in [(1, false), (4, false), (7, true), (7, false)] {
+fn a_stop_at_any_moment_of_a_flight_is_unproved_however_long_and_whatever_detour_it_hides() {
+    for (seed, stop_ms) in (50..).zip([25, 100, 1_000, 20_000, 170_000, 200_000, 8 * 3_600_000]) {
+        for (eighths, back, never_twice) in [(1, false, false), (4, true, false), (7, false, true), (7, true, false)] {
             let mut sim = working_with(seed, |profile| ask_twice(profile, never_twice));
+            // The entry's own acknowledgement would give away a detour on a timed leg.
+            let detour = if never_twice { Duration::ZERO } else { ms(stop_ms.min(100)) };
+            *if back { &mut sim.diversion_back } else { &mut sim.diversion } = detour;
             let caught = leave(&mut sim);
             sim.run(RTT * eighths / 8);
             sim.stop_clocks(ms(stop_ms));
+            sim.run(RTT);
+            (sim.diversion, sim.diversion_back) = Default::default();
             sim.run_s(10);
-            assert!(is_unproved(&sim.history()[&caught]), "{stop_ms} ms at {eighths}/8");
+            let (claim, verdict) = sim.bureau.receipts[&sim.history()[&caught].sent.unwrap().id];
+            let reason = verdict.reason();
+            let is_named = match reason {
+                Some(Reason::Suspended) => true,
+                // A relay saw it, or delay could mimic it.
+                Some(Reason::LegTooSlow) => never_twice,
+                Some(Reason::TooSlow) => stop_ms == 25,
+                // The circuit is gone, so no clock can tell.
+                Some(Reason::TimedOut) => stop_ms >= 200_000,
+                // The shortest detour is within the limit, and must then count in full.
+                None => stop_ms == 25 && claim.measured.unwrap().rtt_us > (RTT + ms(25)).as_micros() as u32,
+                _ => false,
+            };
+            assert!(is_named, "{reason:?} for {stop_ms} ms at {eighths}/8");
             assert!(sim.try_one().is_proved() || sim.try_one().is_proved());
         }
     }
@@ -125,18 +143,43 @@ fn a_stop_that_was_seen_does_not_hide_the_next() {
 
 #[test]
 fn a_stop_in_a_stream_of_round_trips_costs_only_those_around_it() {
-    let mut sim = working_with(60, |profile| profile.max_unproved = Some(100));
-    sim.load(10, 20.0);
-    let caught = leave(&mut sim);
-    sim.run(RTT / 2);
-    let at = sim.own_now();
-    sim.stop_clocks(ms(500));
-    sim.load(10, 20.0);
-    sim.run_s(3);
-    let trips = sim.history();
-    assert_eq!(trips[&caught].verdict(), SUSPENDED);
-    let is_near = |sent: Stamp| sent < at + 2 * RTT && at < sent + ms(300);
-    assert!(trips.values().all(|trip| trip.is_proved() || trip.sent.is_some_and(|sent| is_near(sent.at))));
+    for stop_ms in [8, 500] {
+        let mut sim = working(60);
+        sim.load(10, 20.0);
+        let caught = leave(&mut sim);
+        sim.run(RTT / 2);
+        let at = sim.own_now();
+        sim.stop_clocks(ms(stop_ms));
+        sim.load(10, 20.0);
+        sim.run_s(3);
+        let trips = sim.history();
+        let (claim, verdict) = sim.bureau.receipts[&trips[&caught].sent.unwrap().id];
+        let counts_in_full = claim.measured.is_ok_and(|timings| timings.rtt_us > RTT.as_micros() as u32);
+        assert!(Some(verdict) == SUSPENDED || stop_ms == 8 && counts_in_full, "{claim:?}");
+        let is_near = |sent: Stamp| sent < at + 2 * RTT && at < sent + ms(300);
+        assert!(trips.values().all(|trip| trip.is_proved() || trip.sent.is_some_and(|sent| is_near(sent.at))));
+    }
+}
+
+#[test]
+fn neither_a_nap_nor_a_late_lease_while_she_is_idle_costs_a_proof() {
+    for never_twice in [false, true] {
+        let mut sim = working_with(80, |profile| ask_twice(profile, never_twice));
+        sim.load(1, 5.0);
+        sim.run_s(3);
+        // Her raw clock alone misses a sleep.
+        sim.nap(ms(2_000));
+        sim.load(3, 3.0);
+        sim.run_s(3);
+        // A renewal is all that passes meanwhile.
+        sim.detour = detour(CLIENT, false, true, FAR);
+        sim.run_s(20);
+        straighten(&mut sim);
+        sim.load(2, 3.0);
+        sim.run_s(4);
+        let verdicts = Vec::from_iter(sim.history().values().map(Trip::verdict));
+        assert!(verdicts.iter().all(|verdict| verdict.is_some_and(Verdict::is_proved)), "{never_twice}: {verdicts:?}");
+    }
 }
 
 /// Whatever her own date does, and whichever command sends the claim, on whichever boot.

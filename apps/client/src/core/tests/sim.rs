@@ -118,7 +118,9 @@ pub struct Sim {
     wake: Stamp,
     /// How long the client's clocks have been stopped in all, and when they last went on.
     stopped: (Duration, Stamp),
-    /// The same for the endpoint's.
+    /// The part of that for which her machine knew that it slept.
+    napped: Duration,
+    /// The same as `stopped`, for the endpoint's.
     far_stopped: (Duration, Stamp),
     offered: u64,
 }
@@ -197,6 +199,7 @@ impl Sim {
             storing: None,
             wake: now,
             stopped: Default::default(),
+            napped: Duration::ZERO,
             far_stopped: Default::default(),
             offered: 0,
         }
@@ -204,7 +207,8 @@ impl Sim {
 
     /// What the client's clocks show.
     pub fn own_now(&self) -> Stamp {
-        self.less(self.stopped.0)
+        let (stamp, napped_ns) = (self.less(self.stopped.0), self.napped.as_nanos() as u64);
+        Stamp { boot_ns: stamp.boot_ns + napped_ns, asleep_ns: stamp.asleep_ns + napped_ns, ..stamp }
     }
 
     fn less(&self, stopped: Duration) -> Stamp {
@@ -223,6 +227,12 @@ impl Sim {
     pub fn stop_endpoints_clocks(&mut self, time: Duration) {
         self.far_stopped = (self.far_stopped.0 + time, self.now + time);
         self.run(time);
+    }
+
+    /// Suspends her machine.
+    pub fn nap(&mut self, time: Duration) {
+        self.napped += time;
+        self.stop_clocks(time);
     }
 
     pub fn stop_both_ends_clocks(&mut self, time: Duration) {
