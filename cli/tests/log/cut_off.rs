@@ -182,3 +182,44 @@ async fn after_the_directory_goes_back_in_time_only_those_read_whom_both_rosters
     assert_eq!(revoked.records(replica, "secret").await, Err(Error::CutOff));
     assert!(matches!(before.records(replica, "secret").await, Err(Error::Denied | Error::NotReady)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_cut_off_shard_takes_no_receipt_of_a_revoked_reporter() {
+    let mut room = Newsroom::start().await;
+    let client = room.rig.enrol("reporter", Role::Client).await.unwrap();
+    let board = Switchboard::install(&mut room.rig).await;
+    let session = || room.session(client.clone(), 0, "secret", never(&["RU"]));
+    room.save_session(session(), 1).await;
+    // Whichever of them leads has then heard of her, and of the snapshot.
+    for replica in [0, 1, 2].map(|number| room.rig.log_peer(0, number).unwrap()) {
+        assert_eq!(Reader::new(&room.editor, replica).records(replica, "secret").await, Ok(Ok(2)));
+    }
+
+    (0..REPLICAS).for_each(|number| board.set_cut(number, true));
+    room.rig.admin().remove(vec![client.public()]).await.unwrap();
+    let (submitter, Signed { context, run, .. }) = (room.submitter.clone(), session().open());
+    let attempt = async move || submitter.submit(context.clone(), run.clone()).await.ok();
+    assert!(eventually("a run to be saved", attempt).await.is_err(), "a known issue");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_cut_off_planner_takes_no_timings_of_a_revoked_node() {
+    let mut room = Newsroom::start().await;
+    let address = SocketAddr::new(room.rig.network.directory[0].address.ip(), 7999);
+    let planner = room.rig.enrol("planner", Role::Planner { address }).await.unwrap();
+    let board = Switchboard::install(&mut room.rig).await;
+    room.rig.home("planner", &planner).unwrap();
+    let mut command = tokio::process::Command::from(room.rig.command());
+    let _planner = command.args(["planner", "--home", "planner"]).kill_on_drop(true).spawn().unwrap();
+    let (node, directory) = (Node::caller(&room.endpoint.0, address).unwrap(), room.rig.directory.clone());
+    let is_heard = async move || {
+        alibi_planner::Planners::new(node.clone(), directory.clone()).survey(Vec::new()).await.then_some(())
+    };
+    eventually("the planner's answer", is_heard.clone()).await.unwrap();
+
+    board.callers.lock().unwrap()[1..].iter_mut().for_each(|line| line.is_cut = true);
+    room.rig.admin().remove(vec![room.endpoint.0.public()]).await.unwrap();
+    assert!(eventually("the planner's answer", is_heard).await.is_err(), "a known issue");
+}

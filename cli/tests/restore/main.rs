@@ -5,6 +5,7 @@ mod common;
 mod dates;
 mod doubting;
 mod forgetting;
+mod known_issues;
 #[path = "../outages/switch.rs"]
 mod switch;
 

@@ -6,6 +6,7 @@ mod common;
 mod ends;
 mod files;
 mod json;
+mod known_issues;
 mod programs;
 mod proxy;
 

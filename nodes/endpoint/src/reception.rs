@@ -302,4 +302,12 @@ mod tests {
         let told = [3, 6].map(|age_s| as_far_as_known(unknown, Some(begun), begun + Duration::from_secs(age_s)));
         assert_eq!(told, [unknown, Dismissal::NotReady]);
     }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_roster_from_just_before_a_cut_calls_no_key_unknown() {
+        let begun = Stamp::default();
+        let told = as_far_as_known(Dismissal::NotEnrolled, Some(begun), begun + Duration::from_secs(4));
+        assert_eq!(told, Dismissal::NotReady, "a known issue");
+    }
 }

@@ -132,3 +132,25 @@ fn only_an_exit_passes_a_warning_on_and_only_once_for_each_cell_of_its_client() 
         assert_eq!((&net.events[..], net.log.len()), (&[Event::Warned][..], 3));
     }
 }
+
+/// An entry that knows when each instance died can then tell which is hers.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_entry_cannot_tell_that_its_client_is_warned() {
+    let [calm, warned] = [false, true].map(|is_warned| {
+        let mut net = Network::open(5, false);
+        net.log.clear();
+        net.trip(400, 400).unwrap();
+        let mut warning = net.log.drain(..).find(|packet| packet.from == ENDPOINT).unwrap();
+        let alias =
+            alibi_base::Hash::of("alibi warning 1", &u64::from_be_bytes(warning.bytes[1..9].try_into().unwrap()));
+        warning.bytes = [&[warning.bytes[0] & 0xf0 | 8], &alias.0[..8]].concat();
+        if is_warned {
+            net.deliver(warning);
+        }
+        net.run(ms(100));
+        assert_eq!(net.events.contains(&Event::Warned), is_warned);
+        net.log.iter().filter(|packet| packet.to == CLIENT).count()
+    });
+    assert_eq!(warned, calm, "a known issue");
+}

@@ -5,6 +5,7 @@ mod disks;
 mod failing;
 mod histories;
 mod history;
+mod known_issues;
 mod measure;
 mod network;
 mod operator;

@@ -159,3 +159,14 @@ fn a_public_relay_is_listed_with_an_ipv6_address_only_if_that_is_public_too() {
         assert_eq!(listed.is_some(), address.starts_with("2001"), "{address}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_relay_is_listed_at_no_ipv6_address_that_it_has_not_shown_to_be_its_own() {
+    let mut directory = Directory::default();
+    let mut application = directory.application(1, 1, PARIS);
+    application.descriptor.ipv6 = "2001:db8::53".parse().ok();
+    directory.listing.register(application, &directory.view.roster);
+    directory.publish();
+    assert_eq!(directory.view.entries[&node(1).public()].as_entry(true), None, "a known issue");
+}

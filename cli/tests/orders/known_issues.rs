@@ -1,0 +1,44 @@
+//! Open bugs of the operator's commands. Each test asks for what should hold, and is expected to fail.
+
+use std::fs;
+use std::net::TcpListener;
+
+use alibi_base::Home;
+
+use crate::common::{FAR, Network, eventually, own_ip};
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_second_copy_of_the_folder_hands_out_no_outdated_keys() {
+    let network = Network::start();
+    let copy = network.copy_folder();
+    network.say("admin change-keys").ok();
+    network.say(&format!("admin add-editor eve --all-stories --out eve --home {copy}")).ok();
+    let hers = alibi_records::Network::of(&Home::new(network.path("eve"))).unwrap();
+    assert_eq!(hers.log_keys, network.keys().log_keys, "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_status_sees_an_inbox_that_accepts_and_hangs() {
+    let hung = TcpListener::bind((own_ip(), 7800)).unwrap();
+    let network = Network::with_services(&format!("services.inbox.address = \"{}\"", hung.local_addr().unwrap()));
+    network.join("ana");
+    let status = eventually("no other problem", || {
+        let ran = network.say("status --json");
+        if ran.code == Some(0) || ran.out.contains("inbox_down") { Ok(ran) } else { Err(ran) }
+    });
+    assert_eq!(status.code, Some(1), "a known issue: {}", status.out);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_settings_shows_where_a_saved_area_lies() {
+    let network = Network::start();
+    network.join("ana");
+    let ring = "[[[-172,-14],[-171,-14],[-171,-13],[-172,-14]]]";
+    fs::write(network.path("area"), format!(r#"{{"type":"Polygon","coordinates":{ring}}}"#)).unwrap();
+    network.say(&format!("settings --home ana --never {FAR} --never-area area")).ok();
+    let shown = network.say("settings --home ana").ok();
+    assert!(shown.contains("°S"), "a known issue: {shown}");
+}
