@@ -50,7 +50,9 @@ impl Client {
 
     /// Follows the chooser to its next circuit, or to a refusal.
     fn build(&mut self) -> Result<Choice, Cause> {
+        let deadline = self.now + Duration::from_secs(3_600);
         loop {
+            assert!(self.now < deadline, "it waits without end");
             match self.chooser.next(self.now, self.standpoint) {
                 Step::Ask(request) => {
                     let answer = self.planner_answers.then(|| self.plan(&request));
@@ -93,7 +95,7 @@ fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
     let mut used = BTreeSet::new();
     // So many failures earn waits, after each of which it tries again.
     let not_a_wait = |built: &Result<_, Cause>| *built != Err(Cause::ProbesFail);
-    while let Some(Ok(choice)) = std::iter::repeat_with(|| client.build()).find(not_a_wait) {
+    while let Some(Ok(choice)) = std::iter::repeat_with(|| client.build()).take(1_000).find(not_a_wait) {
         assert!(used.insert(RelayId::of_circuit(choice.relays)));
         client.chooser.ended(client.now, &choice, DIVERTED);
     }

@@ -136,6 +136,7 @@ fn any_party_can_close_a_circuit_and_every_table_empties() {
         net.trip(4, 0).unwrap();
         net.refusing = Some(2);
         while net.client.is_open() {
+            assert!(net.time < ms(60_000), "a shed circuit stays open");
             net.send(request(4, 0), 1);
             net.run(ms(1_000));
         }

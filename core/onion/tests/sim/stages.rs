@@ -107,3 +107,24 @@ fn a_landmark_forgets_a_circuit_on_any_suspend() {
         assert_eq!(net.ending(), Some(&Ending::Hop { hop: 2, cause: Cause::Forgotten }));
     }
 }
+
+/// The room for the middle's stamp passes the exit unread, whether the middle stamps or not.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_hostile_middle_cannot_signal_to_the_endpoint() {
+    const SIGNAL: [u8; 16] = *b"the entry is r17";
+    let (mut net, passed_on) = (Network::open(2, false), Rc::new(RefCell::new(Vec::new())));
+    let by_the_exit = passed_on.clone();
+    net.plot = Box::new(move |cell| {
+        (cell.node > 1 && cell.direction == Direction::Forward).then_some(())?;
+        let mut cell = cell.clone();
+        let room = cell.layers.last_chunk_mut().unwrap();
+        match cell.node {
+            2 => *room = SIGNAL,
+            _ => by_the_exit.borrow_mut().push(*room),
+        }
+        Some(vec![cell])
+    });
+    assert!(net.trip(400, 400).is_ok());
+    assert!(!passed_on.borrow().contains(&SIGNAL), "a known issue");
+}

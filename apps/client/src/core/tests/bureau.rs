@@ -24,6 +24,8 @@ pub struct Bureau {
     pub planned: Vec<Entry>,
     /// The entries from which it makes a plan's proof, if it lies.
     pub claimed: Option<Vec<Entry>>,
+    /// The entries from which it draws contacts, if it lies.
+    pub named: Option<Vec<Entry>>,
     /// What it answers in place of every plan.
     pub instead: Option<Answer>,
     pub routes: Vec<[u8; 3]>,
@@ -82,7 +84,11 @@ impl Bureau {
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
-            Up::Contacts => (Down::Contacts(Contacts::sample(self.listed.iter(), 0)), Duration::ZERO, 0),
+            Up::Contacts => (
+                Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),
+                Duration::ZERO,
+                0,
+            ),
             _ => return,
         };
         self.answers.push((now + delay, circuit, answer, now + Duration::from_millis(within_ms.into())));

@@ -8,11 +8,11 @@ use super::history::Trip;
 use super::sim::{ENDPOINT, Sim};
 use super::working;
 
-const USUAL_PER_S: f64 = 5.0;
+pub(super) const USUAL_PER_S: f64 = 5.0;
 /// A cell crosses four links, and so does its answer.
-const PACKETS_A_CELL: u64 = 8;
+pub(super) const PACKETS_A_CELL: u64 = 8;
 
-fn usual(seed: u64) -> Sim {
+pub(super) fn usual(seed: u64) -> Sim {
     let mut sim = working(seed);
     sim.load(40, USUAL_PER_S);
     sim

@@ -24,7 +24,7 @@ fn slowed(seed: u64, ms: RangeInclusive<u64>) -> Sim {
     sim
 }
 
-fn offer_each_half_second(sim: &mut Sim, count: usize) {
+pub(super) fn offer_each_half_second(sim: &mut Sim, count: usize) {
     for _ in 0..count {
         sim.offer();
         sim.run(Duration::from_millis(500));
@@ -32,7 +32,7 @@ fn offer_each_half_second(sim: &mut Sim, count: usize) {
 }
 
 /// How many circuits carried payload, and how many round trips were sent and not Proved.
-fn cost(sim: &mut Sim) -> (usize, usize) {
+pub(super) fn cost(sim: &mut Sim) -> (usize, usize) {
     sim.run_s(5);
     let trips = sim.history();
     let circuits: BTreeSet<_> = trips.values().filter_map(Trip::circuit).collect();
