@@ -253,6 +253,8 @@ impl Rig {
                 Role::Landmark { surveyed, steady: false }
             };
             let identity = self.enrol(name.unwrap_or("landmark"), role).await?;
+            let is_enrolled = async || self.directory.view().roster.surveyed(&identity.public()).map(drop);
+            eventually("the anchor's enrolment", is_enrolled).await?;
             self.register(&identity, place).await?;
             identities.push(identity);
         }
@@ -269,7 +271,10 @@ impl Rig {
         let descriptor = Descriptor { port, ipv6: None, circuit_key, claimed, capacity: 1000, endorsement };
         let (mut registrar, mut answer) =
             (Registrar::new(&self.network, identity.clone(), descriptor, &mut rand::rng()), [0; 512]);
-        registrar.hold().confirmation.confirm_until(Stamp::default() + Duration::MAX);
+        // Only an anchor says that it checks its place. The directory lists no volunteer that does.
+        if self.directory.view().roster.surveyed(&identity.public()).is_some() {
+            registrar.hold().confirmation.confirm_until(Stamp::default() + Duration::MAX);
+        }
         let attempt = async || {
             let (registry, mut request) = registrar.poll(registrar.deadline()).pop()?;
             loop {
