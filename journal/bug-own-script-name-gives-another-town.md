@@ -13,3 +13,5 @@ Found by the independent test of 0.5.0's typed policies and places. Cases: `inpu
 **Cost.** The table of cities grows from 2.6 to 4.9 MB.
 
 The independent test of this fix found two faults that it had caused. `input/own-script-name-hides-namesake`: GeoNames often gives the native spelling to only one of two namesakes, so `विजयपुरा` chose the smaller. A country's towns of the same own name stand against it, which `a_place_with_two_readings_names_both` shows. `input/georgian-names-refused`: Georgian names were dropped as transliterations for having no capital. They are kept, which `a_name_in_its_own_script_finds_its_own_town` shows.
+
+That in turn refused `Washington DC` (`input/washington-dc-refused`). A name that adds to the town's own brings in no namesakes.

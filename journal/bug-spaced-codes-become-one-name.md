@@ -13,3 +13,5 @@ Found by the independent test of 0.5.0's typed policies and places. Cases: `inpu
 Every triple would be 700 million lists for each separator. A longer list can only go wrong where its items join into a name, which is what the cuts cover. No cost.
 
 The independent test of this fix found that `PE-RU` and `PE.RU` were still Peru. They are refused.
+
+So are `PE(RU)` and `PE'RU`, which a second test found.

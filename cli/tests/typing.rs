@@ -19,15 +19,19 @@ fn a_stray_word_is_never_sent_in_place_of_the_note() {
     {
         send(typed, "/dev/null").fails(2, "the rest of the list");
     }
-    send("--story harbour strike", "note").fails(2, "the file on standard input");
+    send("--story harbour strike", "note").fails(2, "on standard input");
 
     send("--never Samoa Korea", "/dev/null").fails(2, "the rest of the list");
     fs::write(network.path("area"), r#"{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,0]]]}"#).unwrap();
     send("--never-area area note", "/dev/null").fails(2, "another area's file");
-    let (pipe, mut writer) = std::io::pipe().unwrap();
-    std::io::Write::write_all(&mut writer, b"the note").unwrap();
-    let piped = network.command(&["send", "--home", "ana", "--never", FAR, "Rusia"]).stdin(pipe).output();
+    // The note is slow to come.
+    let (pipe, _writer) = std::io::pipe().unwrap();
+    let piped = network.command(&["send", "--home", "ana", "--never", FAR, "South Koria"]).stdin(pipe).output();
     Ran::from(piped.unwrap()).fails(2, "standard input");
+    let empty = std::io::pipe().unwrap().0;
+    let piped =
+        network.command(&["send", "--home", "ana", "--service", "echo", "--never", FAR, "hello"]).stdin(empty).output();
+    assert_eq!(Ran::from(piped.unwrap()).ok(), "hello");
     assert_eq!(send("-- -", "note").ok(), "-");
 
     send("--story harbouu\u{8}r hello", "/dev/null").fails(2, "control character");

@@ -130,7 +130,12 @@ pub(crate) fn meaning(name: &str) -> Option<&'static [Country]> {
     let folded = fold(name);
     let (spellings, members) = NAMES.get(&folded)?;
     // Folding joins words, but `PE RU` is no way to write `Peru`, nor `us a` to write `USA`.
-    let parts = |word: &str| word.split(['-', '_', '.', '‐', '‑', '–']).filter(|part| part.len() > 1).count().max(1);
+    let parts = |word: &str| {
+        word.split(|c: char| c.is_ascii_punctuation() || "‐‑–’‘".contains(c))
+            .filter(|part| part.len() > 1)
+            .count()
+            .max(1)
+    };
     let words: usize = name.split_whitespace().filter(|word| !word.eq_ignore_ascii_case("the")).map(parts).sum();
     let fits = |known: &&str| {
         words <= known.split(|c: char| !c.is_alphanumeric() && c != '&').filter(|word| !word.is_empty()).count()

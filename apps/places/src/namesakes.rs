@@ -67,8 +67,11 @@ impl Namesakes {
     /// Those that the name may mean within each of these countries or provinces. None, unless a city is among them.
     pub fn within(&self, parts: &[&str]) -> Vec<&'static City> {
         let mut found = self.places.to_vec();
-        // The gazetteer may give a spelling to only one of a country's towns that have the same name.
-        for &(city, _) in self.places.iter().filter(|&&(_, fit)| fit == Fit::OtherName) {
+        // The gazetteer may give a spelling to only one of a country's towns that have the same name. A name
+        // that adds to the town's own, as `Washington DC` does, is no such spelling.
+        let is_spelling =
+            |&&(city, fit): &&Fitting| fit == Fit::OtherName && !words(&self.name).starts_with(&words(city.name));
+        for &(city, _) in self.places.iter().filter(is_spelling) {
             for &(twin, fit) in Self::of(city.name).places {
                 let is_twin = twin.country == city.country && matches!(fit, Fit::OwnName | Fit::Village);
                 if is_twin && !found.iter().any(|(place, _)| std::ptr::eq(*place, twin)) {

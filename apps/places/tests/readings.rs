@@ -72,7 +72,7 @@ fn no_items_that_spell_a_name_are_read_as_that_name() {
             assert!(parse_countries(&list).ok().is_none_or(|read| read == each), "{list:?}");
         }
     }
-    assert!(["PE-RU", "PE.RU", "pe_ru"].iter().all(|list| parse_countries(list).is_err()));
+    assert!(["PE-RU", "PE.RU", "PE(RU)", "PE'RU", "pe_ru"].iter().all(|list| parse_countries(list).is_err()));
     assert_eq!(parse_countries("PE RU"), parse_countries("Peru, Russia"));
 }
 
@@ -151,6 +151,7 @@ fn a_far_smaller_namesake_is_never_taken_for_the_city() {
 #[test]
 fn a_name_in_its_own_script_finds_its_own_town() {
     for (typed, name) in [
+        ("Washington DC", "Washington, US"),
         ("Сарни", "Sarny, UA"),
         ("თბილისი", "Tbilisi, GE"),
         ("舞鶴", "Maizuru, JP"),

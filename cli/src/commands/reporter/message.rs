@@ -13,8 +13,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::commands::explain::PolicyArgs;
 
-/// Time for the program before this one in a pipeline to begin writing.
-const PIPE_PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+/// Time for a program that has nothing for the pipe to close it.
+const PIPE_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 pub fn read(typed: Option<&str>, policy: &PolicyArgs) -> Result<Vec<u8>, BadInput> {
     let arguments: Vec<String> = std::env::args_os().map(|argument| argument.to_string_lossy().into()).collect();
@@ -44,11 +44,13 @@ fn refuse_a_stray_word(text: &str, before: &[&str], policy: &PolicyArgs) -> Resu
         !possible_meanings(text).is_empty() || parse_countries(text).is_ok_and(|named| !named.is_empty());
     let may_go_on =
         |list: &&&str| names_countries || list.ends_with(',') || parse_countries(&format!("{list} {text}")).is_ok();
-    let may_be_policy = (follows_an_area || !lists.is_empty()) && !text.contains(char::is_whitespace);
+    let may_be_policy = follows_an_area || !lists.is_empty();
     let other = match lists.iter().find(may_go_on) {
         Some(list) => format!("{text:?} may be the rest of the list {list:?}"),
         None if follows_an_area && Path::new(text).is_file() => format!("{text:?} may be another area's file"),
-        None if has_input(may_be_policy).map_err(BadInput::new)? => "it may be the file on standard input".into(),
+        None if has_input(may_be_policy).map_err(BadInput::new)? => {
+            "it may be the file or pipe on standard input".into()
+        }
         None => return Ok(()),
     };
     Err(BadInput(format!(
@@ -56,14 +58,15 @@ fn refuse_a_stray_word(text: &str, before: &[&str], policy: &PolicyArgs) -> Resu
     )))
 }
 
-/// A pipe, or a file that has been read from, may be feeding a loop around this command. So a pipe counts only if asked.
+/// A pipe, or a file that has been read from, may be feeding a loop around this command. So a pipe counts only if asked,
+/// and then unless it has ended with nothing in it.
 fn has_input(even_in_a_pipe: bool) -> std::io::Result<bool> {
     let mut input = File::from(stdin().as_fd().try_clone_to_owned()?);
     let about = input.metadata()?;
     if about.file_type().is_fifo() && even_in_a_pipe {
         let mut waiting = [PollFd::new(&input, PollFlags::IN)];
         poll(&mut waiting, Some(&PIPE_PATIENCE))?;
-        return Ok(waiting[0].revents().contains(PollFlags::IN));
+        return Ok(waiting[0].revents() != PollFlags::HUP);
     }
     Ok(about.is_file() && about.len() > 0 && input.stream_position()? == 0)
 }
