@@ -12,7 +12,7 @@ where each step had read every held segment again.
 
 **Test.** `a_dated_hold_keeps_all_that_an_audit_of_its_dates_reads`, in `nodes/log/src/machine/tests.rs`.
 
-**Cost.** Such a hold keeps other stories' receipts of its days. A part of a held session that lies in a stand-in shard, on a day outside the hold, is
-not followed, and the audit then reports a gap.
+**Cost.** Such a hold keeps other stories' receipts of its days. It followed a session only within one shard: see
+[bug-held-session-pruned-in-other-shard.md](bug-held-session-pruned-in-other-shard.md).
 
 **Passed over.** Keeping every segment for a hold with no last day would end all pruning.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_log::calls::{FindPrunable, Refusal, Reply, Retain, Retained};
+use alibi_log::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
 use alibi_log::{Filter, Hold, Pruned};
 use alibi_records::receipts::Day;
 use alibi_replica::Group;
@@ -132,6 +132,23 @@ impl Retention<'_> {
         Ok(())
     }
 
+    /// A session goes on in another shard when its own is full or silent, so every shard has a say.
+    async fn prunable(&self, shard: usize, age: &FindPrunable, holds: &Holds) -> anyhow::Result<Vec<Doomed>> {
+        let mut doomed = self.call(shard, age).await?;
+        let holds = Vec::from_iter(holds.values().filter_map(|hold| hold.filter.clone()));
+        for other in (0..self.shards.len()).filter(|other| *other != shard) {
+            let (mut after, mut has_more) = (None, true);
+            while has_more && !doomed.is_empty() {
+                let held = self.call(other, &HeldSessions { holds: holds.clone(), after }).await?;
+                (after, has_more) = (held.last().copied(), held.len() == HeldSessions::MOST);
+                if !held.is_empty() {
+                    doomed = self.call(shard, &Spare { sessions: held.into_iter().collect(), doomed }).await?;
+                }
+            }
+        }
+        Ok(doomed)
+    }
+
     /// Returns false if it stopped because a hold has changed.
     async fn prune_shard(
         &self,
@@ -140,9 +157,10 @@ impl Retention<'_> {
         done: &mut impl FnMut(&Pruned),
     ) -> anyhow::Result<bool> {
         let (_, holds) = self.spread().await?;
-        for doomed in self.call(shard, age).await? {
-            // A hold that was placed without the directory may not have reached a new shard.
-            if shard > 0 && self.call(0, &Retain::Look).await?.holds != holds {
+        for doomed in self.prunable(shard, age, &holds).await? {
+            // The other shards were asked about these holds only. And one that was placed without the directory may
+            // not have reached a new shard.
+            if self.shards.len() > 1 && self.call(0, &Retain::Look).await?.holds != holds {
                 return Ok(false);
             }
             let start = doomed.leaves.start;

@@ -1,7 +1,10 @@
 //! What an operator does to a log that is in use.
 
+use std::process::Command;
+use std::time::SystemTime;
+
 use alibi_base::files;
-use alibi_logbench::REPLICAS;
+use alibi_logbench::{Process, REPLICAS};
 use alibi_operator::Folder;
 use alibi_records::receipts::Day;
 
@@ -17,7 +20,7 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     room.save_session(room.session(reporter.identity.clone(), 1, "sued", never(&["RU"])), 3).await;
     assert_says(&room.alibi("audit --home editor --export all.jsonl", 0), "5 Proved");
 
-    let tomorrow = Day(Day::of(std::time::SystemTime::now()).0 + 1);
+    let tomorrow = Day(Day::of(SystemTime::now()).0 + 1);
     room.alibi("retention prune --home operator --before 2140-01-01", 2);
     room.alibi("retention prune --home editor --keep-days 30", 2);
     room.alibi("retention hold case-7 --home operator --story other", 2);
@@ -26,7 +29,8 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     let (operator, mut pruned) = (operator.retention().await.unwrap(), Vec::new());
     // By a date that is 31 days ahead of the replicas', `--keep-days 30` would come to this.
     operator.prune(tomorrow, Some(30), |gone| panic!("{gone}")).await.unwrap();
-    assert!(operator.prune(Day(tomorrow.0 + 2), None, |gone| panic!("{gone}")).await.is_err());
+    let refused = operator.prune(Day(tomorrow.0 + 2), None, |gone| panic!("{gone}")).await.unwrap_err();
+    assert!(matches!(refused.downcast_ref(), Some(alibi_log::calls::Refusal::InTheFuture { .. })), "{refused:#}");
     operator.prune(tomorrow, None, |gone| pruned.push((gone.shard, gone.receipts))).await.unwrap();
     assert_eq!(pruned, [(0, 2)]);
 
@@ -45,6 +49,57 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     room.alibi("retention release case-7 --home operator", 2);
     operator.prune(tomorrow, None, |_| ()).await.unwrap();
     assert_says(&room.alibi("retention show --home operator", 0), "shard 1: 0.0 MB, no receipts");
+}
+
+impl Newsroom {
+    /// Stops the log, and starts those shards with a date that many days ahead.
+    async fn only_shards(&mut self, shards: &[u16], days_ahead: u16) {
+        self.rig.logs.clear();
+        for &shard in shards {
+            for number in 0..REPLICAS {
+                let (mut command, home) = (self.rig.command(), self.rig.log_home(shard, number));
+                command.args(["log", "--home"]).arg(home.path());
+                command.env("LD_PRELOAD", self.rig.path().join("date.so")).env("DAYS_AHEAD", days_ahead.to_string());
+                let process = Process::start(&mut command, &home.path().join("output")).unwrap();
+                self.rig.logs.insert((shard, number), process);
+            }
+            self.rig.leader(shard).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prune_keeps_the_rest_of_a_held_session_in_a_shard_that_stood_in() {
+    let mut room = Newsroom::start().await;
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/log/date.c");
+    let built =
+        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([room.rig.path().join("date.so"), source]).status();
+    assert!(built.unwrap().success());
+    room.rig.home("operator", &room.rig.operator).unwrap();
+    room.rig.add_shard(1).await.unwrap();
+    room.submitter = room.rig.submitter(&room.endpoint.0).await.unwrap();
+
+    // Midnight may pass during the test.
+    let today = Day::of(SystemTime::now());
+    let dates = format!("--story sued --from {today} --to {}", Day(today.0 + 1));
+    let mut reporter = room.reporter("sued", never(&["RU"])).await;
+    room.save(&reporter.open()).await;
+    room.save(&reporter.run(room.snapshot, [true; 2])).await;
+    room.only_shards(&[1], 2).await;
+    room.save(&reporter.run(room.snapshot, [true; 3])).await;
+    room.save(&reporter.close()).await;
+    room.only_shards(&[0, 1], 5).await;
+    room.save_session(room.session(reporter.identity.clone(), 1, "sued", never(&["RU"])), 7).await;
+
+    let audit = format!("audit --home editor {dates}");
+    assert_says(&room.alibi(&audit, 0), "5 Proved");
+    room.alibi(&format!("retention hold case --home operator {dates}"), 0);
+    room.only_shards(&[0, 1], 9).await;
+    let operator = Folder::open(&room.rig.path().join("operator")).unwrap();
+    let (operator, mut pruned) = (alibi_operator::Session::open(operator).unwrap(), 0);
+    operator.retention().await.unwrap().prune(Day(today.0 + 9), None, |gone| pruned += gone.receipts).await.unwrap();
+    assert_eq!(pruned, 7, "only the later session goes");
+    assert_says(&room.alibi(&audit, 0), "5 Proved");
 }
 
 #[tokio::test(flavor = "multi_thread")]

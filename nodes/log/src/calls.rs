@@ -1,11 +1,13 @@
 //! The calls that a log replica serves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_base::{Hash, Signature};
-use alibi_records::receipts::{Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, Verdicts};
+use alibi_records::receipts::{
+    Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, SessionId, Verdicts,
+};
 use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -217,7 +219,9 @@ impl Call for Retain {
     type Reply = Reply<Retained>;
 }
 
-/// From the operator to the leader: which segments from before this day does no hold need?
+/// From the operator to the leader: which segments from before this day does no hold need, by what this shard has?
+///
+/// A held session may have begun in another shard: see [`Spare`].
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct FindPrunable {
     pub before: Day,
@@ -236,5 +240,38 @@ pub struct Doomed {
 impl Call for FindPrunable {
     const NAME: &'static str = "log.prunable";
     const MAX_REPLY: usize = 16 * MIB;
+    type Reply = Reply<Vec<Doomed>>;
+}
+
+/// From the operator to the leader: the next sessions, in order, that audits of these holds' dates would follow.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HeldSessions {
+    pub holds: Vec<Filter>,
+    pub after: Option<SessionId>,
+}
+
+impl HeldSessions {
+    /// A reply with fewer is the last.
+    pub const MOST: usize = 250_000;
+}
+
+impl Call for HeldSessions {
+    const NAME: &'static str = "log.held";
+    const MAX_REQUEST: usize = 16 * MIB;
+    const MAX_REPLY: usize = 16 * MIB;
+    type Reply = Reply<Vec<SessionId>>;
+}
+
+/// From the operator to the leader: which of these segments have no record of these sessions?
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Spare {
+    pub sessions: BTreeSet<SessionId>,
+    pub doomed: Vec<Doomed>,
+}
+
+impl Call for Spare {
+    const NAME: &'static str = "log.spare";
+    const MAX_REQUEST: usize = HeldSessions::MAX_REPLY + FindPrunable::MAX_REPLY;
+    const MAX_REPLY: usize = FindPrunable::MAX_REPLY;
     type Reply = Reply<Vec<Doomed>>;
 }

@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::Day;
+use alibi_records::receipts::{Day, SessionId};
 use alibi_replica::{Files, Unavailable};
 
 use crate::Filter;
-use crate::calls::{Doomed, FindPrunable, Refusal, Reply, Retain, Retained};
+use crate::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
 use crate::machine::{Command, Log, Outcome};
 use crate::reading::Reading;
 use crate::store::{Dictionaries, Segment};
@@ -41,15 +41,42 @@ pub async fn find_prunable(log: Arc<Reading>, FindPrunable { before, keep_days }
     if before.0.saturating_sub(1) > today.0 {
         return Ok(Err(Refusal::InTheFuture { today }));
     }
-    let now = |state: &Log| (state.files().clone(), state.segments().to_vec(), state.holds(), state.holds_mark());
-    let (files, segments, holds, mark) = log.replica.read(now).await?;
-    let found = tokio::task::spawn_blocking(move || {
+    let holds = |state: &Log| (state.holds(), state.holds_mark());
+    search(&log, holds, move |files, segments, (holds, mark)| {
         let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));
         let doom = |segment: &Segment| Doomed { leaves: segment.leaves.clone(), day: segment.day, holds: mark };
-        Ok(unheld(&files, &segments, &holds, older(&segments, before, today))?.into_iter().map(doom).collect())
-    });
+        Ok(unheld(files, segments, &holds, older(segments, before, today))?.into_iter().map(doom).collect())
+    })
+    .await
+}
+
+pub async fn held_sessions(log: Arc<Reading>, HeldSessions { holds, after }: HeldSessions) -> Reply<Vec<SessionId>> {
+    search(
+        &log,
+        |_| (),
+        move |files, segments, ()| {
+            let later = followed(files, segments, &holds)?.into_iter().filter(|session| Some(*session) > after);
+            Ok(later.take(HeldSessions::MOST).collect())
+        },
+    )
+    .await
+}
+
+pub async fn spare(log: Arc<Reading>, Spare { sessions, doomed }: Spare) -> Reply<Vec<Doomed>> {
+    search(&log, |_| (), move |files, segments, ()| without(files, segments, doomed, &sessions)).await
+}
+
+/// Reads the segments' files, with whatever `also` takes from the same state.
+async fn search<A: Send + 'static, T: Send + 'static>(
+    log: &Reading,
+    also: fn(&Log) -> A,
+    find: impl FnOnce(&Files, &[Segment], A) -> io::Result<T> + Send + 'static,
+) -> Reply<T> {
+    let now = move |state: &Log| (state.files().clone(), state.segments().to_vec(), also(state));
+    let (files, segments, also) = log.replica.read(now).await?;
+    let found = tokio::task::spawn_blocking(move || find(&files, &segments, also));
     match found.await.map_err(io::Error::other).flatten() {
-        Ok(doomed) => Ok(Ok(doomed)),
+        Ok(found) => Ok(Ok(found)),
         Err(why) => {
             tracing::warn!(%why, "cannot tell which segments are held, so none is pruned");
             Err(Unavailable::CatchingUp)
@@ -77,31 +104,59 @@ pub fn unheld<'a>(
     holds: &[Filter],
     candidates: impl Iterator<Item = &'a Segment>,
 ) -> io::Result<Vec<&'a Segment>> {
-    let with_eve = |hold: &Filter| Filter { from: hold.from.map(|day| Day(day.0.saturating_sub(1))), ..hold.clone() };
-    let holds = Vec::from_iter(holds.iter().map(with_eve));
-    let on = |day| holds.iter().filter(move |hold| hold.takes_day(day));
-    let read = |segment| Dictionaries::default().get(files, segment);
+    let widened = Vec::from_iter(holds.iter().map(with_eve));
+    let on = |day| widened.iter().filter(move |hold| hold.takes_day(day));
     let candidates = Vec::from_iter(candidates.filter(|it| !on(it.day).any(|hold| hold.to.is_some())));
     if holds.is_empty() || candidates.is_empty() {
         return Ok(candidates);
     }
-    let mut followed = BTreeSet::new();
-    for segment in segments.iter().filter(|segment| segment.pruned.is_none()) {
-        let dated = Vec::from_iter(on(segment.day).filter(|hold| hold.from.or(hold.to).is_some()).map(Filter::matcher));
-        if !dated.is_empty() {
-            let dictionary = read(segment)?;
-            let held = dictionary.sessions().filter(|session| dated.iter().any(|hold| hold.takes_session(session)));
-            followed.extend(held.map(|session| session.id()));
-        }
-    }
+    let followed = followed(files, segments, holds)?;
     let mut unheld = Vec::new();
     for segment in candidates {
         let of_the_day = Vec::from_iter(on(segment.day).map(Filter::matcher));
         let is_held = |session| of_the_day.iter().any(|hold| hold.takes_session(session));
-        let dictionary = read(segment)?;
+        let dictionary = Dictionaries::default().get(files, segment)?;
         if !dictionary.sessions().any(|session| is_held(session) || followed.contains(&session.id())) {
             unheld.push(segment);
         }
     }
     Ok(unheld)
+}
+
+fn with_eve(hold: &Filter) -> Filter {
+    Filter { from: hold.from.map(|day| Day(day.0.saturating_sub(1))), ..hold.clone() }
+}
+
+/// The sessions of this shard that an audit of a hold's dates follows beyond them, here and in every other shard.
+fn followed(files: &Files, segments: &[Segment], holds: &[Filter]) -> io::Result<BTreeSet<SessionId>> {
+    let dated = Vec::from_iter(holds.iter().filter(|hold| hold.from.or(hold.to).is_some()).map(with_eve));
+    let mut followed = BTreeSet::new();
+    for segment in segments.iter().filter(|segment| segment.pruned.is_none()) {
+        let holds = Vec::from_iter(dated.iter().filter(|hold| hold.takes_day(segment.day)).map(Filter::matcher));
+        if !holds.is_empty() {
+            let dictionary = Dictionaries::default().get(files, segment)?;
+            let held = dictionary.sessions().filter(|session| holds.iter().any(|hold| hold.takes_session(session)));
+            followed.extend(held.map(|session| session.id()));
+        }
+    }
+    Ok(followed)
+}
+
+/// Those of the `doomed` that are still kept, and have no record of those sessions.
+fn without(
+    files: &Files,
+    segments: &[Segment],
+    doomed: Vec<Doomed>,
+    sessions: &BTreeSet<SessionId>,
+) -> io::Result<Vec<Doomed>> {
+    let mut left = Vec::new();
+    for doomed in doomed {
+        let same = |it: &&Segment| it.pruned.is_none() && (&it.leaves, it.day) == (&doomed.leaves, doomed.day);
+        if let Some(segment) = segments.iter().find(same)
+            && !Dictionaries::default().get(files, segment)?.sessions().any(|it| sessions.contains(&it.id()))
+        {
+            left.push(doomed);
+        }
+    }
+    Ok(left)
 }

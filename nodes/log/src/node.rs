@@ -16,7 +16,8 @@ use tokio::time::timeout;
 
 use crate::calendar::Calendar;
 use crate::calls::{
-    AskScope, Consistency, FindPrunable, Followed, GetStatus, Latest, Losses, Read, Retain, Submit, Trial,
+    AskScope, Consistency, FindPrunable, Followed, GetStatus, HeldSessions, Latest, Losses, Read, Retain, Spare,
+    Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
@@ -187,6 +188,10 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(operator.clone(), move |caller, order: Retain| keeping::retain(it.clone(), caller, order));
     let it = log.clone();
     node.serve(operator.clone(), move |_, call: FindPrunable| keeping::find_prunable(it.clone(), call));
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, call: HeldSessions| keeping::held_sessions(it.clone(), call));
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, call: Spare| keeping::spare(it.clone(), call));
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
 }
 
