@@ -29,6 +29,8 @@ pub(crate) struct Orders {
     pub gone: BTreeSet<PublicKey>,
     /// The shard and key of each replica whose removal was begun, by which that can be run again.
     pub removed: BTreeMap<SocketAddr, (Option<u16>, PublicKey)>,
+    /// The old key of each replica that is being replaced at its own address, until the new one votes.
+    pub rebuilding: BTreeMap<SocketAddr, PublicKey>,
 }
 
 impl Orders {

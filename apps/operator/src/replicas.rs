@@ -124,6 +124,7 @@ impl Session {
         self.folder.record(|orders| {
             orders.gone.insert(old.key);
             orders.removed.insert(old.address, (shard, old.key));
+            orders.rebuilding.retain(|address, key| *address != old.address || *key == old.key);
         })?;
         if shard.is_some() {
             self.order(|view| Ok((Change::remove(Vec::from_iter(view.roster.get(&old.key).map(|it| it.key))), ())))
@@ -178,23 +179,34 @@ impl Session {
         Ok(home)
     }
 
-    /// Refuses a replacement that would fail only once the old replica was gone.
-    pub async fn begin_replacement(&self, old: SocketAddr, new: SocketAddr) -> anyhow::Result<()> {
-        let (group, _) = self.find_old_replica(old).await?;
+    /// Takes out the old replica, unless an earlier try did, and returns the address of one that stays.
+    ///
+    /// It refuses a replacement that would fail only once the old replica was gone.
+    pub async fn begin_replacement(&self, old: SocketAddr, new: SocketAddr, force: bool) -> anyhow::Result<SocketAddr> {
+        let (group, found) = self.find_old_replica(old).await?;
         // An earlier try lists the new one only once the old one is gone.
         let is_taken = new != old && group.member_at(old).and(group.member_at(new)).is_some();
         ensure!(!is_taken, BadInput(format!("{new} is already a replica of {group}: give a new address")));
-        let has_others = group.members.iter().any(|peer| peer.address != old);
-        ensure!(has_others, BadInput(format!("{old} is the only replica of {group}: add another first")));
+        let other = group.members.iter().map(|peer| peer.address).find(|address| *address != old);
+        let other = other.ok_or(BadInput(format!("{old} is the only replica of {group}: add another first")))?;
         if group.member_at(new).is_none() {
             let roster = if group.shard.is_some() { self.view().await?.roster } else { Default::default() };
             self.folder.lock()?.check_room(&roster, &group, new)?;
         }
-        Ok(())
+        // Any other key at that address is then the new replica's.
+        if new != old || self.folder.record(|orders| *orders.rebuilding.entry(old).or_insert(found.key))? == found.key {
+            self.remove_replica(old, force).await?;
+        }
+        Ok(other)
     }
 
-    /// Waits for a prepared replica to be started and filled, and gives it its vote.
-    pub async fn admit_replica(&self, address: SocketAddr, patience: Duration) -> anyhow::Result<()> {
+    /// Waits for a prepared replica to be started and filled, gives it its vote, and `tell`s of that.
+    pub async fn admit_replica(
+        &self,
+        address: SocketAddr,
+        patience: Duration,
+        tell: impl FnOnce(),
+    ) -> anyhow::Result<()> {
         let (group, new) = self.find_replica(address).await?;
         let admin = Admin::new(&self.node, &group.members);
         let is_listed = async || anyhow::Ok(self.group(group.shard).await?.members.contains(&new));
@@ -211,7 +223,9 @@ impl Session {
             admin.remove(new.key).await?;
             bail!("another command has removed {address}");
         }
-        Ok(added?)
+        added?;
+        tell();
+        self.folder.record(|orders| _ = orders.rebuilding.remove(&address))
     }
 }
 

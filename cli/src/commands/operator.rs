@@ -239,9 +239,8 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::ReplaceReplica { old, new } => {
             let session = session(folder)?;
-            session.begin_replacement(old.old, new.new).await?;
-            let group = session.remove_replica(old.old, old.force).await?;
-            add_replica(session, group.members[0].address, new).await?;
+            let beside = session.begin_replacement(old.old, new.new, old.force).await?;
+            add_replica(session, beside, new).await?;
         }
         Action::AddReplica { beside, new } => add_replica(session(folder)?, beside, new).await?,
         Action::RemoveReplica(old) => {
@@ -273,9 +272,8 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
 async fn add_replica(session: Session, beside: SocketAddr, new: NewReplica) -> anyhow::Result<()> {
     to_start(&[session.prepare_replica(beside, new.new).await?]);
     println!("Waiting for it. If this is cut short, `alibi admin add-replica {beside} --new {}` goes on.", new.new);
-    session.admit_replica(new.new, Duration::from_secs(new.wait_s.into())).await?;
-    println!("{} has caught up, and votes.", new.new);
-    Ok(())
+    let tell = || println!("{} has caught up, and votes.", new.new);
+    session.admit_replica(new.new, Duration::from_secs(new.wait_s.into()), tell).await
 }
 
 fn shard_number(name: &str) -> Result<u16, &'static str> {

@@ -4,6 +4,7 @@
 mod common;
 mod killed;
 mod known_issues;
+mod replacing;
 mod restored;
 mod shards;
 mod status;
