@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::raft::{self, Entry, LogId, Members};
 use crate::store::blocks;
 use crate::store::disk::{self, Disk};
-use crate::store::manifest::Manifest;
+use crate::store::manifest::{Manifest, RULES};
 use crate::store::segments::Segments;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
@@ -26,7 +26,7 @@ pub(crate) const LEAP: u64 = 1 << 20;
 pub fn create(data: &Path, members: &[Peer]) -> io::Result<()> {
     let applied = Some(raft::log_id(0, 0));
     let members = founders(applied, members)?;
-    Manifest { applied, members, ..Manifest::default() }.write(&*open_empty(data)?)
+    Manifest { applied, members, rules: RULES, ..Manifest::default() }.write(&*open_empty(data)?)
 }
 
 /// Formats one replica of a group that goes on from a backup, or from the folder of a stopped replica.
@@ -59,7 +59,9 @@ pub async fn restore(
 
         let start = start.max(tail.term().max(tail.last().next_index()) + LEAP);
         (save.applied, save.history) = (Some(raft::log_id(start, start)), History::restored_at(start));
-        save.members = founders(save.applied, &members)?;
+        let before = std::mem::replace(&mut save.members, founders(save.applied, &members)?);
+        raft::note_departures(&mut save.departed, &before, &save.members);
+        save.rules = RULES;
         // Commands past the save may have been confirmed, so they stay.
         let kept = tail.range(..).map(|entry| entry.payload.clone()).filter(|it| matches!(it, EntryPayload::Normal(_)));
         let entry = |(index, payload)| Record::Entry(Entry { log_id: raft::log_id(start, index), payload });

@@ -21,6 +21,7 @@ mod raft;
 mod recovery;
 mod rejoining;
 mod replica;
+mod settling;
 mod skipping;
 mod state;
 mod status;

@@ -60,23 +60,24 @@ pub(crate) struct Member {
 impl Member {
     /// Reads the folder. From here on the replica can answer the others' questions.
     pub async fn load(node: &Node, options: Options, tuning: Tuning, opener: Opener) -> io::Result<Self> {
-        let Options { data, members, operator } = options;
-        let alone = members.iter().all(|peer| peer.key == node.peer().key);
-        let (disk, saved, wal) = blocking(move || {
+        let (Options { data, mut members, operator }, own) = (options, node.peer().key);
+        let (disk, saved, wal, members) = blocking(move || {
             let disk = Arc::new(Disk::open(&data)?);
             disk.finish_setting_aside()?;
             // What cannot be read is lost only if there are others to get it from.
-            let forgive = |error| if alone { Err(error) } else { record::forgive(error) };
-            let saved = Manifest::read(&disk.manifest()).or_else(|error| forgive(error).map(|()| None))?;
-            if saved.is_none() && alone {
+            let is_alone = |members: &[Peer]| members.iter().all(|peer| peer.key == own);
+            let forgive = |members: &[Peer], error| if is_alone(members) { Err(error) } else { record::forgive(error) };
+            let saved = Manifest::read(&disk.manifest()).or_else(|error| forgive(&members, error).map(|()| None))?;
+            if saved.is_none() && is_alone(&members) {
                 let why =
                     "holds no sound replica, and there is no other to copy: create the group, or restore a backup";
                 return Err(io::Error::other(format!("{} {why}", data.display())));
             }
             let saved = saved.unwrap_or_default();
+            members.retain(|peer| !saved.departed.contains(&peer.key));
             disk.set_patient(true);
-            let wal = Wal::open(disk.clone(), saved.applied, forgive)?;
-            Ok((disk, saved, wal))
+            let wal = Wal::open(disk.clone(), saved.applied, |error| forgive(&members, error))?;
+            Ok((disk, saved, wal, members))
         })
         .await?;
         let roll = Arc::new(Roll::new(node.peer().key, saved.history(), members));
@@ -172,6 +173,7 @@ impl Member {
         self.wal.write(vec![Record::Vote(raft::spent_vote(term))]).await?;
         *self.floor.lock() = floor;
         self.roll.set_history(Some(history));
+        self.settle(history).await;
         Ok(history)
     }
 
@@ -201,12 +203,14 @@ impl Member {
 
     pub fn report(&self) -> Report {
         let (committed, is_sound) = (self.state.members(), *self.state.applied().borrow() > 0);
-        let suffix = self.wal.suffix();
+        let (saved, suffix) = (self.state.saved(), self.wal.suffix());
         let newest = suffix.range(..).rev().find_map(raft::members_of).unwrap_or_else(|| committed.clone());
         Report {
             history: self.roll.history(),
             term: suffix.term(),
             last: suffix.last(),
+            saved: saved.applied,
+            rules: saved.rules,
             committed,
             newest,
             is_sound,

@@ -1,6 +1,7 @@
 //! openraft's types and timers, as this crate uses them.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
 
@@ -101,6 +102,11 @@ pub(crate) fn weight(entry: &Entry) -> u64 {
 pub(crate) fn members_of(entry: &Entry) -> Option<Members> {
     let EntryPayload::Membership(membership) = &entry.payload else { return None };
     Some(Members::new(Some(entry.log_id), membership.clone()))
+}
+
+pub(crate) fn note_departures(departed: &mut BTreeSet<PublicKey>, before: &Members, after: &Members) {
+    departed.extend(nodes(before).map(|peer| peer.key));
+    departed.retain(|key| after.get_node(key).is_none());
 }
 
 /// Voters and learners.

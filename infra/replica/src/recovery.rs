@@ -28,8 +28,8 @@ use serde::{Deserialize, Serialize};
 use crate::raft::{self, LogId, Members};
 use crate::{History, Phase};
 
-const ASK_TIMEOUT: Duration = Duration::from_secs(1);
-const ASK_AGAIN: Duration = Duration::from_millis(100);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 /// Asks a replica for its [`Report`]. It answers while it is recovering itself, or a whole group could never restart.
 #[derive(Serialize, Deserialize)]
@@ -47,6 +47,9 @@ pub(crate) struct Report {
     pub history: Option<History>,
     pub term: u64,
     pub last: Option<LogId>,
+    /// How far its last save goes, and the rules that it is of.
+    pub saved: Option<LogId>,
+    pub rules: u32,
     pub committed: Members,
     /// The newest membership in its log.
     pub newest: Members,
@@ -172,6 +175,16 @@ impl Roll {
         let mut known = self.known.write();
         known.excused.insert(dead);
         known.waiting_for.retain(|peer| peer.key != dead);
+    }
+
+    /// Notes which other voters are still awaited. Returns whether none is, and this replica is a voter itself.
+    pub fn wait_for_voters_but(&self, done: &[PublicKey]) -> bool {
+        let known = &mut *self.known.write();
+        let Some(lists) = known.history.and_then(|history| known.lists.get(&history)) else { return false };
+        let voters: BTreeSet<_> = raft::voters(&lists.committed).chain(raft::voters(&lists.newest)).collect();
+        let is_awaited = |key| key != self.own && !done.contains(&key) && !known.excused.contains(&key);
+        known.waiting_for = voters.iter().copied().filter(|peer| is_awaited(peer.key)).collect();
+        known.waiting_for.is_empty() && voters.iter().any(|peer| peer.key == self.own)
     }
 
     /// What the survey under way is waiting for.
@@ -306,7 +319,18 @@ mod tests {
             script.send_modify(|it| it.answered += 1);
             let (committed, newest) = Default::default();
             let history = Some(History::default());
-            Report { history, term, last: None, committed, newest, is_sound: true, takes_commands: true, is_fit: true }
+            Report {
+                history,
+                term,
+                last: None,
+                saved: None,
+                rules: 0,
+                committed,
+                newest,
+                is_sound: true,
+                takes_commands: true,
+                is_fit: true,
+            }
         };
         node.serve(|_| true, move |_, Ask| answer(shared.clone()));
         script

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use crate::blocking;
 use crate::history::{History, Within};
 use crate::member::Member;
+use crate::state::Receiving;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::transfer::Copy;
 
@@ -40,7 +41,8 @@ impl Member {
             sleep(LOOK_EVERY).await;
             if self.state.is_stuck() {
                 let saves = join_all(self.roll.others().into_iter().map(ask)).await.into_iter().flatten();
-                let is_past = |(_, save): &(_, Arc<Manifest>)| save.applied > self.state.position();
+                let is_past =
+                    |(_, save): &(_, Arc<Manifest>)| save.applied > self.state.position() && !save.is_of_other_rules();
                 if let Some(found) = saves.filter(is_past).max_by_key(|(_, save)| save.applied)
                     && self.state.is_stuck()
                 {
@@ -53,11 +55,16 @@ impl Member {
     /// Raft must have stopped.
     pub async fn skip_to(&self, from: Peer, save: Arc<Manifest>) -> io::Result<()> {
         let receiving = self.state.receiving().await;
-        if save.applied <= self.state.position() {
+        if save.applied < self.state.position() || save.is_of_other_rules() {
             return Ok(());
         }
-        tracing::warn!(from = %from.address, "this replica cannot apply a command, so it copies a later save");
+        tracing::info!(from = %from.address, "copying another replica's save");
         Copy { node: &self.node, from, disk: &self.disk, save: &save }.files(&self.state.saved()).await?;
+        self.adopt(save, receiving).await
+    }
+
+    /// Goes on from a save whose files are all here.
+    pub async fn adopt(&self, save: Arc<Manifest>, receiving: Receiving) -> io::Result<()> {
         let (state, wal) = (self.state.clone(), self.wal.clone());
         blocking(move || {
             state.adopt(save.clone())?;

@@ -1,12 +1,13 @@
 //! The machine as Raft drives it: applying, saving, and opening from a save.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use alibi_base::codec;
+use alibi_base::{PublicKey, codec};
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 
 use crate::raft::{self, Command, Entry, LogId, Members, Outcome, Types};
 use crate::store::disk::Disk;
-use crate::store::manifest::Manifest;
+use crate::store::manifest::{Manifest, RULES};
 use crate::store::wal::Wal;
 use crate::{Files, Machine, blocking};
 
@@ -55,6 +56,7 @@ struct Kept {
     /// `None` while it is being opened. Its lock also keeps the files and `position` still.
     machine: RwLock<Option<Box<dyn AnyMachine>>>,
     position: Mutex<(Option<LogId>, Members)>,
+    departed: Mutex<BTreeSet<PublicKey>>,
     saved: Mutex<Arc<Manifest>>,
     /// Held while a save is written or the machine is opened.
     saving: Mutex<()>,
@@ -75,6 +77,7 @@ impl State {
         files.reset(&saved);
         let kept = Kept {
             position: (saved.applied, saved.members.clone()).into(),
+            departed: saved.departed.clone().into(),
             saved: Arc::new(saved).into(),
             disk,
             wal,
@@ -162,6 +165,7 @@ impl State {
         save.write(&self.0.disk)?;
         self.0.files.reset(&save);
         *self.0.position.lock() = (save.applied, save.members.clone());
+        self.0.departed.lock().clone_from(&save.departed);
         *self.0.saved.lock() = save;
         self.0.unsaved_bytes.store(0, Relaxed);
         self.0.stuck.store(false, Relaxed);
@@ -183,12 +187,13 @@ impl State {
         let guard = self.0.machine.read();
         let Some(machine) = guard.as_ref() else { return Ok(self.saved()) };
         let (applied, members) = self.0.position.lock().clone();
+        let departed = self.0.departed.lock().clone();
         let (blob, capture) = (Some(machine.blob().into()), self.0.files.capture());
         self.0.unsaved_bytes.store(0, Relaxed);
         drop(guard);
 
         let ((files, removed), history) = (self.0.files.flush(capture)?, self.saved().history);
-        let save = Arc::new(Manifest { applied, members, blob, files, history, removed });
+        let save = Arc::new(Manifest { applied, members, blob, files, history, removed, rules: RULES, departed });
         save.write(&self.0.disk)?;
         *self.0.saved.lock() = save.clone();
         self.0.wal.saved(applied);
@@ -259,6 +264,7 @@ impl State {
         let mut position = self.0.position.lock();
         position.0 = Some(entry.log_id);
         if let Some(members) = raft::members_of(entry) {
+            raft::note_departures(&mut self.0.departed.lock(), &position.1, &members);
             position.1 = members;
         }
         self.0.stuck.store(false, Relaxed);

@@ -60,6 +60,7 @@ impl Member {
             self.stop_raft().await?;
             match later_save {
                 Some((from, save)) => {
+                    tracing::warn!("this replica cannot apply a command, so it takes a later save");
                     if let Err(error) = self.skip_to(from, save).await {
                         tracing::warn!(%error, "the copy failed, and will be tried again");
                     }

@@ -1,9 +1,10 @@
 //! A save: the machine's blob, and how far its files went, at one point of the log. It is also Raft's snapshot.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use alibi_base::codec;
+use alibi_base::{PublicKey, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +14,10 @@ use super::record;
 use crate::History;
 use crate::raft::{self, LogId, Members};
 
-/// Version 1 lacks the history and the removed files.
+/// Version 1 ends with the files.
 const VERSION: u32 = 2;
+/// A release raises this if it changes what any machine does with a command that an earlier one could log.
+pub const RULES: u32 = 1;
 /// The most bytes that a manifest may take on the wire.
 pub const MAX_MANIFEST: usize = 512 << 20;
 
@@ -28,6 +31,10 @@ pub struct Manifest {
     pub history: History,
     /// How the files that the machine has removed ended. A backup drops no others.
     pub removed: Extents,
+    /// The [`RULES`] by which all replicas apply the commands that follow.
+    pub rules: u32,
+    /// The nodes that have left the group. Each replica has a new key, so none of them returns.
+    pub departed: BTreeSet<PublicKey>,
 }
 
 impl Manifest {
@@ -36,7 +43,7 @@ impl Manifest {
         let decode = |version, bytes: &[u8]| match version {
             1 => codec::decode(bytes).map(|(applied, members, blob, files): (Option<LogId>, _, _, _)| {
                 let history = History::of_term(applied.map_or(0, raft::term_of));
-                Self { applied, members, blob, files, history, removed: Extents::new() }
+                Self { applied, members, blob, files, history, ..Self::default() }
             }),
             _ => codec::decode(bytes),
         };
@@ -50,6 +57,11 @@ impl Manifest {
     /// `None` for an empty disk.
     pub fn history(&self) -> Option<History> {
         self.applied.map(|_| self.history)
+    }
+
+    /// Whether a replica must [settle](crate::settling) before it goes on from this save.
+    pub fn is_of_other_rules(&self) -> bool {
+        self.applied.is_some() && self.rules != RULES
     }
 
     /// Replaces the last save. The files' bytes must be durable already.

@@ -85,6 +85,29 @@ async fn a_disk_from_when_the_group_had_one_replica_leads_no_group_of_its_own() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_replica_that_was_moved_does_not_wait_for_the_one_that_it_replaced() {
+    let (mut cluster, history) = (Cluster::new(1).await, History::default());
+    history.fill(&cluster.group(), 1, 1).await;
+    cluster.hints = cluster.peers[..2].into();
+    cluster.start(1);
+    cluster.admin().add(cluster.peers[1], PATIENCE).await.unwrap();
+    cluster.admin().remove(cluster.peers[0].key).await.unwrap();
+    cluster.kill(0);
+    // A backup has it save.
+    cluster.admin().backup(&cluster.path("backup")).await.unwrap();
+    cluster.kill(1);
+    cluster.start(1);
+    history.check(&cluster, 1..2).await;
+
+    // The same after a restore onto a new address.
+    cluster.kill(1);
+    cluster.hints = cluster.peers[..3].into();
+    restore(&cluster.path("backup"), &cluster.data(2), &cluster.peers[2..3], HIGH, &[(); 0]).await.unwrap();
+    cluster.start(2);
+    history.check(&cluster, 2..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_drops_a_file_that_the_machine_removed_and_none_that_a_restore_lost() {
     let (mut cluster, _) = filled().await;
     let (nightly, empty) = (cluster.path("nightly"), cluster.path("empty"));

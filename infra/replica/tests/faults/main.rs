@@ -13,3 +13,4 @@ mod partial;
 mod restarts;
 mod seeded;
 mod table;
+mod upgraded;

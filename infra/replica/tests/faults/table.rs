@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub const SETUP_VARIABLE: &str = "TABLE_SETUP";
 pub const ROW_BYTES: usize = 200;
 pub const ROWS_PER_FILE: u64 = 20_000;
+/// A count that only a save by an earlier release's rules has. It stands for no stored row.
+pub const OLD_ROWS: u64 = u64::MAX;
 
 /// A row is its id, repeated, so that a reader can tell a damaged one.
 pub fn row(id: u64) -> Vec<u8> {
@@ -78,7 +80,7 @@ struct Table {
 impl Table {
     /// Reads the last row, so that opening and applying can both meet damage.
     fn touch(&self) -> io::Result<()> {
-        let Some(last) = self.rows.checked_sub(1) else { return Ok(()) };
+        let Some(last) = self.rows.checked_sub(1).filter(|_| self.rows != OLD_ROWS) else { return Ok(()) };
         self.files.read(&file_name(last / ROWS_PER_FILE), last % ROWS_PER_FILE * ROW_BYTES as u64, ROW_BYTES).map(drop)
     }
 }

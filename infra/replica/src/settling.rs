@@ -1,0 +1,63 @@
+//! Going on from one state after an upgrade that changes what commands do.
+//!
+//! Replicas save at different points. One that applied an earlier release's command by the new rules would part for good
+//! from one that had saved its effect by the old. So the voter with the latest such save declares it the start of the
+//! new [`RULES`], and every other replica takes a save of those rules before it applies anything.
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::Peer;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+
+use crate::history::{History, Within};
+use crate::member::Member;
+use crate::recovery::{ASK_AGAIN, ASK_TIMEOUT, Ask};
+use crate::skipping::LastSave;
+use crate::store::manifest::{Manifest, RULES};
+
+const SAVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Member {
+    /// Returns once the last save, if there is one, is of the present rules. Raft must not be running.
+    pub async fn settle(&self, history: History) {
+        while self.state.saved().is_of_other_rules() {
+            if let Err(error) = self.try_settling(history).await {
+                tracing::warn!(%error, "cannot take the save from which the upgraded group goes on; trying again");
+                tokio::time::sleep(ASK_TIMEOUT).await;
+            }
+            tokio::time::sleep(ASK_AGAIN).await;
+        }
+    }
+
+    async fn try_settling(&self, history: History) -> io::Result<()> {
+        let (own, key) = (self.state.saved(), self.node.peer().key);
+        let ask = async |peer| (peer, self.node.call(peer, &Ask, ASK_TIMEOUT).await);
+        let mut answers: FuturesUnordered<_> = self.roll.others().into_iter().map(ask).collect();
+        let mut behind = Vec::new();
+        while let Some((peer, answer)) = answers.next().await {
+            let Ok(report) = answer else { continue };
+            self.roll.hear(&report);
+            let saved = report.saved.filter(|_| report.history == Some(history));
+            if saved.is_none() || report.rules != RULES && (saved, Reverse(peer.key)) < (own.applied, Reverse(key)) {
+                behind.push(peer.key);
+            } else if report.rules == RULES && saved >= own.applied {
+                return self.take_save_of(peer, history).await;
+            }
+        }
+        if self.roll.wait_for_voters_but(&behind) {
+            tracing::info!("the upgraded group goes on from this replica's save");
+            let receiving = self.state.receiving().await;
+            self.adopt(Arc::new(Manifest { rules: RULES, ..Manifest::clone(&own) }), receiving).await?;
+        }
+        Ok(())
+    }
+
+    async fn take_save_of(&self, from: Peer, history: History) -> io::Result<()> {
+        let save = self.node.call(from, &Within(history, LastSave), SAVE_TIMEOUT).await.map_err(io::Error::other)?;
+        self.skip_to(from, save).await
+    }
+}
