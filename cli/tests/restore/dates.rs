@@ -9,6 +9,16 @@ use crate::common::{LOG_PORTS, Network, Ran, eventually};
 use crate::switch;
 
 impl Network {
+    /// Restarts all of the first shard's replicas on copies of a backup, which is what an old disk would hold.
+    pub fn put_shard_on(&mut self, backup: &str) {
+        for name in self.stop("log") {
+            let data = self.home_of(&name).join("data");
+            std::fs::remove_dir_all(&data).unwrap();
+            self.copy(&self.path(backup), data.to_str().unwrap());
+            self.start_node(&name);
+        }
+    }
+
     /// Audits one day, counted from today.
     fn audit_day(&self, later: u16) -> Ran {
         let day = Day(Day::of(SystemTime::now()).0 + later).to_string();
@@ -50,4 +60,27 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
     for sound in [5, 33].map(|day| network.audit_day(day)) {
         assert!(!sound.out.contains("restored"), "{sound:?}");
     }
+}
+
+#[test]
+fn a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_lost() {
+    let (mut network, switch) = switch::start();
+    network.add_editor("eve");
+    network.send("ana", "harbour", "kept").ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    for _ in 0..2 {
+        LOG_PORTS.iter().for_each(|&port| switch.step_date(port, 3));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        network.send("ana", "harbour", "lost").ok();
+    }
+    // No endpoint bears witness, and the shard is idle while the directory loses its marks.
+    network.stop("endpoint");
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    eventually("the directory", || network.run(&["admin", "members"]).out.find("eve").ok_or(()));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    network.put_shard_on("backup/log-0");
+    eventually("the loss", || network.audit_day(3).out.find("may have lost receipts").ok_or(()));
+    let sound = network.run(&["audit", "--home", "eve", "--to", &Day(Day::of(SystemTime::now()).0 - 3).to_string()]);
+    assert!(!sound.out.contains("may have lost"), "{sound:?}");
 }

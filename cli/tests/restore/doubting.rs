@@ -181,3 +181,19 @@ fn an_audit_fails_after_a_shard_and_the_directory_both_go_back() {
     network.await_status("receipts: 1 Proved");
     network.audit("harbour").0.fails(1, "may have lost receipts");
 }
+
+#[test]
+fn an_old_disk_is_restored_after_all_of_its_shards_hosts_were_replaced() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.send("ana", "harbour", "after the backup").ok();
+    assert_eq!(network.audit("harbour").1, 1);
+    let replicas = network.stop("log");
+    let newest = |name: &&String| alibi_replica::examine(&network.home_of(name).join("data")).unwrap().entries;
+    network.copy(&network.home_of(replicas.iter().max_by_key(newest).unwrap()), "rescued");
+    let moves = LOG_PORTS.map(|old| format!("--replace={}={}", network.address(old), network.address(old + 10)));
+    network.run(&["admin", "restore", "backup", "--group", "log-0", &moves[0], &moves[1], &moves[2]]).ok();
+    network.restore(&["rescued", "--group", "log-0"]);
+    network.await_status("receipts: 1 Proved");
+}

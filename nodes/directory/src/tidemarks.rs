@@ -16,6 +16,8 @@ pub const TIDEMARK_DAYS: usize = 64;
 pub struct Tidemark {
     pub head: TreeHead,
     pub day: Day,
+    /// How many leaves came before that day's. A shard that has fewer has lost earlier days too, marked or not.
+    pub earlier: u64,
     /// How many losses it had recorded, since going back could lose those too.
     pub losses: usize,
 }

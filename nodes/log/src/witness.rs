@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_directory::{SetTidemark, TIDEMARK_DAYS, Tidemark};
+use alibi_directory::{SetTidemark, Tidemark};
 use alibi_records::receipts::tree::Nodes;
 use alibi_replica::Unavailable;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Loss;
 use crate::calls::{Refusal, Reply};
@@ -19,6 +19,8 @@ use crate::reading::Reading;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// The least time between two marks.
 const MARK_EVERY: Duration = Duration::from_millis(500);
+/// How often an idle shard looks whether the directory still has its mark.
+const CHECK_EVERY: Duration = Duration::from_secs(3);
 
 /// How a shard's tree stands to the directory's marks.
 struct Comparison {
@@ -38,9 +40,10 @@ impl Reading {
 
     pub async fn keep_witness(self: Arc<Self>) {
         // The directory's newest mark, and the term in which this replica set it.
-        let mut marked = None;
+        let (mut marked, mut checked) = (None, Instant::now());
         loop {
             sleep(LOOK_EVERY).await;
+            marked = marked.filter(|_| checked.elapsed() < CHECK_EVERY);
             let now = self.replica.leading().and_then(|term| self.replica.local(|log| (log.tidemark(), term)));
             let Some((new, term)) = now.ok().filter(|now| Some(*now) != marked) else { continue };
             let set = match marked {
@@ -51,7 +54,7 @@ impl Reading {
             if let Ok(set) = set
                 && (set.new == set.expected || self.directory.set_tidemark(&set).await == Ok(true))
             {
-                marked = Some((set.new, term));
+                (marked, checked) = (Some((set.new, term)), Instant::now());
             }
             sleep(MARK_EVERY).await;
         }
@@ -81,8 +84,10 @@ impl Reading {
         }
         let mut loss = None;
         if let (Some(first), Some(last)) = (marks.get(kept), marks.last()) {
-            // With none to go by, the loss may reach back beyond the marks.
-            let from = (kept > 0 || marks.len() < TIDEMARK_DAYS).then_some(first.day.min(last.day));
+            // Earlier days may have no mark, or be in a loss whose record is gone too.
+            let (earlier, last_held) = self.replica.local(|log| log.before(first.day))?;
+            let has_earlier_days = earlier >= first.earlier && last.losses <= known.len();
+            let from = if has_earlier_days { Some(first.day) } else { last_held }.map(|from| from.min(last.day));
             let covers = |known: &Loss| known.from <= from && known.to >= last.day;
             loss = (!known.iter().any(covers)).then_some(Loss { from, to: Loss::UNDATED });
         }

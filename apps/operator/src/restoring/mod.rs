@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, Home, files};
+use alibi_base::{BadInput, Home, Peer, files};
 use alibi_records::receipts::Day;
 use alibi_replica::Examined;
 use anyhow::{Context, ensure};
@@ -221,7 +221,11 @@ impl Folder {
             return Ok((groups.into_iter().map(copy).collect::<Result<_, _>>()?, true));
         }
         let held = examine(Some(Home::new(source).data()).filter(|data| data.exists()).unwrap_or(source.into()))?;
-        let group = groups.into_iter().find(|group| group.members.iter().any(|peer| held.1.members.contains(peer)));
+        // All of its members may have been replaced since.
+        let removed = self.orders()?.removed;
+        let was_in = |group: &Group, peer: &Peer| removed.get(&peer.address) == Some(&(group.shard, peer.key));
+        let is_of = |group: &Group| held.1.members.iter().any(|it| group.members.contains(it) || was_in(group, it));
+        let group = groups.into_iter().find(is_of);
         let group = group.ok_or_else(|| files::blame(source, "is of no group of this network"))?;
         Ok((vec![Copy { group, held: Some(held) }], false))
     }

@@ -205,7 +205,14 @@ impl Log {
 
     pub fn tidemark(&self) -> Option<Tidemark> {
         let (day, losses) = (self.state.segments.last().map(|last| last.day), self.state.losses.len());
-        (day.is_some() || losses > 0).then(|| Tidemark { head: self.head(), day: day.unwrap_or_default(), losses })
+        let mark = |day| Tidemark { head: self.head(), day, earlier: self.before(day).0, losses };
+        day.or((losses > 0).then(Day::default)).map(mark)
+    }
+
+    /// How many leaves come before the first of this day or a later one, and the day of the last of those.
+    pub fn before(&self, day: Day) -> (u64, Option<Day>) {
+        let last = self.state.segments.iter().take_while(|segment| segment.day < day).last();
+        last.map_or((0, None), |segment| (segment.leaves.end, Some(segment.day)))
     }
 
     pub fn losses(&self) -> &[Loss] {
