@@ -170,28 +170,41 @@ fn spoiling_honest_circuits_barely_raises_the_share_with_hostile_ends() {
     assert!((50..160).contains(&caught), "{caught} in 10,000, where chance alone gives 100");
 }
 
+/// How often a client asks in ten minutes, if she is always refused.
+fn asks_when_refused(second_ping_us: u32) -> usize {
+    let (mut client, mut asked) = (Client::new(Memory::default(), 1), 0);
+    let scout = Peer { key: client.volunteers[0].key, address: client.volunteers[0].address };
+    while client.now < Stamp::default() + Duration::from_secs(600) {
+        match client.chooser.next(client.now, client.standpoint) {
+            Step::Ask(request) => {
+                let refusal = Answer::Refused(Cause::TooSlow { by_us: 9_000 }.into());
+                let answer = if request.pings.is_empty() { Answer::Scout(vec![scout]) } else { refusal };
+                client.chooser.answered(client.now, Some(answer), client.standpoint);
+                asked += 1;
+            }
+            Step::Scout(_) => {
+                [20_000, second_ping_us].into_iter().for_each(|us| client.chooser.scouted(scout.address, us))
+            }
+            Step::Refuse { until, .. } => client.now = until,
+            other => panic!("{other:?}"),
+        }
+    }
+    asked
+}
+
 #[test]
 fn a_refusal_stands_for_minutes_unless_it_rests_on_pings_that_met_queues() {
     for (second_ping_us, asks) in [(21_000, 4..12), (60_000, 40..100)] {
-        let (mut client, mut asked) = (Client::new(Memory::default(), 1), 0);
-        let scout = Peer { key: client.volunteers[0].key, address: client.volunteers[0].address };
-        while client.now < Stamp::default() + Duration::from_secs(600) {
-            match client.chooser.next(client.now, client.standpoint) {
-                Step::Ask(request) => {
-                    let refusal = Answer::Refused(Cause::TooSlow { by_us: 9_000 }.into());
-                    let answer = if request.pings.is_empty() { Answer::Scout(vec![scout]) } else { refusal };
-                    client.chooser.answered(client.now, Some(answer), client.standpoint);
-                    asked += 1;
-                }
-                Step::Scout(_) => {
-                    [20_000, second_ping_us].into_iter().for_each(|us| client.chooser.scouted(scout.address, us))
-                }
-                Step::Refuse { until, .. } => client.now = until,
-                other => panic!("{other:?}"),
-            }
-        }
+        let asked = asks_when_refused(second_ping_us);
         assert!(asks.contains(&asked), "{asked}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_refused_client_asks_at_most_nine_times_in_ten_minutes() {
+    let asked = asks_when_refused(21_000);
+    assert!(asked <= 9, "a known issue: {asked}");
 }
 
 #[test]
