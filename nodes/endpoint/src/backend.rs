@@ -15,7 +15,7 @@ use alibi_records::registration::Registrar;
 use alibi_stream::Streams;
 use parking_lot::Mutex;
 
-use crate::{Question, READ_PATIENCE, Senders, Summary, lease};
+use crate::{Question, Senders, Summary, lease, read_patience};
 
 pub struct Backend {
     pub key: PublicKey,
@@ -41,10 +41,13 @@ impl Backend {
             Question::Redeem { invitation, client } => {
                 Down::Redeemed { accepted: self.directory.redeem(invitation, client).await.ok()? }
             }
-            Question::Lease(request) => match tokio::time::timeout(READ_PATIENCE, self.directory.refresh()).await {
-                Ok(Ok(())) => lease(&self.key, &self.directory, &request, clock::now()),
-                _ => Down::NoLease { nonce: request.nonce },
-            },
+            Question::Lease(request) => {
+                match tokio::time::timeout(read_patience(&self.directory, clock::now()), self.directory.refresh()).await
+                {
+                    Ok(Ok(())) => lease(&self.key, &self.directory, &request, clock::now()),
+                    _ => Down::NoLease { nonce: request.nonce },
+                }
+            }
             Question::Plan { client, nonce, request } => {
                 Down::Plan { nonce, answer: self.plan(client, &request).await }
             }

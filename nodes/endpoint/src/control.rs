@@ -83,10 +83,6 @@ fn lease(
     }
     caller.watch(request.relays.iter().copied(), &directory.view());
     if request.fresh || directory.view().number() < request.at_least {
-        // A wait for a read that will not come would only keep her from another instance.
-        if directory.read_begun().is_some_and(|begun| now.at_least_since(begun) > leases::OLD_READ) {
-            return Some(Answer::Now(Down::NoLease { nonce: request.nonce }, Duration::ZERO));
-        }
         return later(caller, request.answer_within_ms, Question::Lease(request));
     }
     let within = Duration::from_millis(request.answer_within_ms.into());

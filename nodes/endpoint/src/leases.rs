@@ -8,9 +8,9 @@ use alibi_directory::{Follower, View};
 use alibi_proof::LEASE_MS;
 use alibi_protocol::{Down, Lease, LeaseRequest};
 
-/// How long a client waits to hear that the directory cannot be read.
-pub const READ_PATIENCE: Duration = Duration::from_secs(3);
-/// A read this old shows that the directory is out of reach, and a lease on it is due for renewal as soon as it arrives.
+const READ_PATIENCE: Duration = Duration::from_secs(3);
+const BRIEF_PATIENCE: Duration = Duration::from_millis(250);
+/// A read this old suggests that the directory is out of reach, and a lease on it is due for renewal as soon as it arrives.
 pub(crate) const OLD_READ: Duration = Duration::from_secs(7);
 
 /// An endpoint's copy of the directory.
@@ -34,6 +34,15 @@ impl Directory for Follower {
 /// Whether a client that was revoked a lease ago is sure to be known as such. Her own program need not heed leases.
 pub(crate) fn knows_roster(directory: &impl Directory, now: Stamp) -> bool {
     directory.read_begun().is_some_and(|begun| now.at_most_since(begun) < Duration::from_millis(LEASE_MS.into()))
+}
+
+/// How long a client who `asked` for a new read waits to hear that the directory cannot be read.
+///
+/// A long wait for a read that will not come would keep her from another instance. But the last read is also old when the
+/// endpoint itself has just been kept from running, and a refusal then would cost her the connections that it holds.
+pub fn read_patience(directory: &impl Directory, asked: Stamp) -> Duration {
+    let is_old = directory.read_begun().is_some_and(|begun| asked.at_least_since(begun) > OLD_READ);
+    if is_old { BRIEF_PATIENCE } else { READ_PATIENCE }
 }
 
 /// A lease on the newest read, unless that read is too old to prove anything.

@@ -22,7 +22,7 @@ mod worker;
 
 pub use config::{Config, Protocol, Service};
 pub use control::Question;
-pub use leases::{Directory, READ_PATIENCE, lease};
+pub use leases::{Directory, lease, read_patience};
 pub use node::run;
 pub use once::Senders;
 pub use reception::{Asker, Errand, Reception, Waiting};

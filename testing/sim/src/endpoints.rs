@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_earth::NodeId;
-use alibi_endpoint::{Asker, Errand, Question, READ_PATIENCE, Reception, Summary, Waiting, lease};
+use alibi_endpoint::{Asker, Errand, Question, Reception, Summary, Waiting, lease, read_patience};
 use alibi_lab::parts::{NODE_PORT, point};
 use alibi_net::seam::Frame;
 use alibi_onion::{Incoming, NodeKeys};
@@ -160,7 +160,9 @@ impl Endpoint {
             Question::TryLog => unreachable!("no world runs a doctor"),
             Question::Lease(request) => match directory.group.call(self.id, network) {
                 Some(time) => (time, Input::Read(waiting, request, directory.read(now))),
-                None if now < asked + READ_PATIENCE => (RETRY, Input::Again(waiting, Question::Lease(request), asked)),
+                None if now < asked + read_patience(&self.survey.follower, asked) => {
+                    (RETRY, Input::Again(waiting, Question::Lease(request), asked))
+                }
                 None => return self.reception.answer(waiting, &Down::NoLease { nonce: request.nonce }),
             },
             Question::Plan { nonce, request, .. } => {

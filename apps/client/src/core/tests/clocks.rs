@@ -416,7 +416,7 @@ fn one_quick_cell_hides_no_stop_on_a_leg() {
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn both_ends_stopping_at_once_hides_no_detour() {
+fn known_issue_both_ends_stopping_at_once_hides_no_detour() {
     let mut sim = working(76);
     sim.diversion = FAR;
     let caught = leave(&mut sim);
@@ -429,7 +429,7 @@ fn both_ends_stopping_at_once_hides_no_detour() {
 /// The way to the middle relay has always had delay to spare. It moves to the way back as her clocks stop.
 #[test]
 #[should_panic(expected = "a known issue")]
-fn delay_that_changes_sides_hides_no_stop_on_a_leg() {
+fn known_issue_delay_that_changes_sides_hides_no_stop_on_a_leg() {
     let in_reserve = |outward: bool| -> Detour {
         let (entry, middle) = (|node| node < RELAYS && node % 3 == 0, |node| node < RELAYS && node % 3 == 1);
         Box::new(move |from, to, _| {
