@@ -70,6 +70,15 @@ fn a_folder_that_saw_a_lost_snapshot_accepts_the_restored_directory() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pruning_that_nobody_heard_of_stands_and_a_later_hold_does_not_undo_it() {
+    prune_hold_and_restore(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pruning_stands_through_restores_that_name_no_group() {
+    prune_hold_and_restore(false).await;
+}
+
+async fn prune_hold_and_restore(names_groups: bool) {
     let mut network = Network::start();
     let invitation = network.invite("bo");
     network.join("ana");
@@ -88,7 +97,30 @@ async fn a_pruning_that_nobody_heard_of_stands_and_a_later_hold_does_not_undo_it
 
     let [log, directory] = [("log", LOG_PORTS), ("directory", DIRECTORY_PORTS)]
         .map(|(program, ports)| ports.map(|port| format!("{program}-{port}")));
-    network.restore(&[log, directory].concat(), "backup --group directory --group log-0");
+    if names_groups {
+        let groups = "--group directory --group log-0";
+        [log, directory].concat().iter().for_each(|name| network.kill(name));
+        network.say("admin restore backup").fails(2, groups);
+        let told = network.say(&format!("admin restore backup {groups}")).ok();
+        network.start_listed(&told);
+    } else {
+        // A log replica with no disk answers only once the directory has told it its address.
+        network.restore(&directory, "backup");
+        for name in &log {
+            network.kill(name);
+            let (home, host) = (network.home_of(name), network.path(name));
+            fs::remove_dir_all(home.join("data")).unwrap();
+            assert!(Command::new("cp").arg("-r").args([home, host]).status().unwrap().success());
+            network.spawn(name, &["log", "--home", name]);
+        }
+        let told = eventually("all have said that they are empty", || {
+            let ran = network.say("admin restore backup");
+            if ran.code == Some(0) { Ok(ran.out) } else { Err(ran) }
+        });
+        assert!(told.contains("directory is left alone"), "{told}");
+        log.iter().for_each(|name| network.kill(name));
+        network.start_listed(&told);
+    }
     assert!(network.say("retention show").ok().contains("no receipts"));
     assert!(network.called("bo")[0].ends_with("reporter"));
 }
