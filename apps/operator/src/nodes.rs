@@ -123,7 +123,11 @@ fn unstarted(roster: &Roster, shard: u16) -> anyhow::Result<Vec<Peer>> {
     ensure!(shard < roster.log_shards(), BadInput(format!("there is no log-{shard}")));
     ensure!(
         !roster.has_started(shard),
-        BadInput(format!("log-{shard} has started, and may hold receipts: replace its replicas"))
+        BadInput(format!(
+            "log-{shard} may hold receipts: it has started, or the directory was restored after it was added. Replace \
+             its replicas. If most are gone for good, `alibi admin restore BACKUP --group log-{shard}`, with `--replace \
+             OLD=NEW` for each lost address, gives up what the backup lacks, and audits of those days then fail"
+        ))
     );
     Ok(roster.log_replicas(shard))
 }

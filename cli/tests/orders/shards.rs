@@ -19,6 +19,7 @@ fn a_full_shard_saves_while_no_other_can_and_one_that_never_started_is_taken_bac
     network.send("ana", "harbour", "second").ok();
 
     network.say("admin remove-shard log-0").fails(2, "may hold receipts");
+    network.say("admin remove-shard log-0").fails(2, "restore BACKUP --group log-0");
     network.say("admin remove-shard log-1").fails(2, "--instead-of log-1");
     ["log-3", "log-2"].iter().for_each(|shard| drop(network.say(&format!("admin remove-shard {shard}")).ok()));
     let told = network.say(&format!("{} --instead-of log-1", network.shard(7111))).ok();

@@ -1,0 +1,20 @@
+# After a restore of the directory, a shard that never ran cannot be taken back (open)
+
+Cases: `restore/restore-pins-mistyped-shard`. The independent test of the fixes to orders and holds found it.
+
+**How it shows.** A shard is added at mistyped addresses, and the directory is restored. `remove-shard` and `add --instead-of` then refuse. The one way
+out, a restore of that shard with `--replace`, records a loss of any receipt, so audits of that day and all before it fail.
+
+**Cause.** Only the directory's mark shows that a shard has started, and a restore may lose it. A shard that started after the copy, saved receipts and
+fell silent looks just like one that never ran, so a restore takes every shard for started.
+
+**Done.** The refusal said that the shard had started, and advised a command that cannot work. It names both causes and the command that works. The
+manual says to take such a shard back before a restore. The case still fails.
+
+**Test.** `known_issue_a_shard_that_never_started_is_taken_back_after_a_restore`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
+
+**Passed over, by reasoning alone.**
+
+- Keeping the folder's "not started": the shard may have started since her last command, and audits would pass without its receipts.
+- Dating the loss from the day of `admin add`: that is the operator's date, and the shard files receipts by its own. If hers was ahead, an audit of a
+  day that lost receipts would pass. A date from a majority of another shard, kept with the order, could narrow the loss; it was not tried.
