@@ -177,7 +177,7 @@ def network(bench: Bench) -> None:
         bench.time("join", "Joined", "join", invitation, "--home", "ana", "--at", PLACE, "--fixed", *POLICY, repeats=1)
         bench.time("doctor", "ready", "doctor", "--home", "ana")
         for size in [1, 65_000]:
-            send = ("send", "--home", "ana", "--story", "small", "x" * size)
+            send = ("send", "--home", "ana", "--story", "small", "--", "x" * size)
             bench.time(f"send, {size:,} B", "Proved and saved", *send, repeats=5)
         with bench.running("proxy.log", "proxy", "--home", "ana", "--story", "large", "--listen", f"{ip}:1080"):
             await_words("proxy.log", "Listening")
@@ -192,40 +192,31 @@ def network(bench: Bench) -> None:
 
 
 def distances(bench: Bench) -> None:
-    """A message reaches the service half an RTT after it leaves, which dates its leaving.
-
-    The endpoint logs how long the log took to answer each run of claims, which is the commit.
-    """
-    os.environ["ALIBI_LOG"] = "debug"
+    """A message reaches the service half an RTT after it leaves, which dates its leaving."""
     with socket.create_server(("127.0.0.1", 7800)) as service, bench.running("demo.log", "demo", "--keep"):
         service.settimeout(PATIENCE_S)
         await_words("demo.log", "stays up")
-        del os.environ["ALIBI_LOG"]
         for city, never in [("madrid", "RU"), ("sydney", "CN")]:
             script = next(Path().glob(f"alibi-demo-*/{city}")).resolve()
             doctor = subprocess.check_output([script, "doctor", "--never", never], text=True)
             rtt = float(re.findall(r"takes ([\d.]+) ms", doctor)[0]) / 1000
-            cold, ready, commits = [], [], []
+            cold, ready = [], []
             for _ in range(10):
                 for ledger in script.parent.glob(f"**/*{city}*/**/*.ledger"):
                     ledger.unlink()
                 start = time.monotonic()
-                send = subprocess.Popen([script, "send", "--never", never, "hello"], stderr=subprocess.DEVNULL)
+                send = subprocess.Popen([script, "send", "--never", never, "--", "hello"], stderr=subprocess.DEVNULL)
                 with service.accept()[0] as connection:
                     left = time.monotonic() - rtt / 2
                     while connection.recv(100):
                         pass
+                    connection.sendall(b"\n")
                 if send.wait() == 0:
                     cold.append(time.monotonic() - start)
                     ready.append(time.monotonic() - left)
-                    answers = re.findall(r"answered after_us=(\d+)", (script.parent / "logs/endpoint.log").read_text())
-                    # The claim and the session's count are two runs, and the command waits for both.
-                    commits.append(max(map(int, answers[-2:])) / 1e6)
             note = f"RTT {rtt:.3f} s, {len(cold)} of 10 Proved"
             row(f"send from {city}: cold start to saved", cold, note)
             row(f"send from {city}: leaving to saved", ready, note)
-            row(f"send from {city}: the log's commit", commits, note)
-            row(f"send from {city}: the rest", [whole - commit for whole, commit in zip(ready, commits)], note)
 
 
 def main() -> None:

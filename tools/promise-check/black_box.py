@@ -80,7 +80,7 @@ def report(network: Network, number: int, seed: int, stop: threading.Event) -> l
             shutil.copytree(source, target)
         story, never = f"m{number}-{len(sends)}", draw.choice(POLICIES)
         message = f"{story} {draw.randbytes(draw.choice([10, 150, 150, 150, 2_000, 30_000])).hex()}"
-        command = [str(network.program), "send", "--home", str(home), "--story", story, "--never", never, message]
+        command = [str(network.program), "send", "--home", str(home), "--story", story, "--never", never, "--", message]
         began, cut_short = time.monotonic(), careless and draw.random() < 0.2
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
             try:

@@ -14,6 +14,9 @@ from network import Network, await_true
 
 MESSAGE = "x" * 65_000
 ENDPOINT = "endpoint-7400"
+# `status` connects to a service called inbox, and that connection would be taken for the message's.
+SERVICE = "desk"
+SEND = ["send", "--home", "reporter", "--service", SERVICE, "--", MESSAGE]
 
 
 def slow_listener() -> socket.socket:
@@ -32,7 +35,7 @@ def is_connecting(port: int) -> bool:
 
 
 def kill_while_it_writes(network: Network, listener: socket.socket) -> socket.socket:
-    with subprocess.Popen([network.program, "send", "--home", "reporter", MESSAGE], cwd=network.folder) as send:
+    with subprocess.Popen([network.program, *SEND], cwd=network.folder) as send:
         connection, _ = listener.accept()
         time.sleep(0.5)
         network.kill(ENDPOINT)
@@ -45,7 +48,7 @@ def kill_as_it_connects(network: Network, listener: socket.socket) -> socket.soc
     listener.listen(0)
     with (
         socket.create_connection(listener.getsockname()),
-        subprocess.Popen([network.program, "send", "--home", "reporter", MESSAGE], cwd=network.folder) as send,
+        subprocess.Popen([network.program, *SEND], cwd=network.folder) as send,
     ):
         await_true("the endpoint connects", lambda: is_connecting(listener.getsockname()[1]))
         network.pause(ENDPOINT)
@@ -58,7 +61,7 @@ def kill_as_it_connects(network: Network, listener: socket.socket) -> socket.soc
 
 def check(network: Network, findings: Findings) -> None:
     listener = slow_listener()
-    network.found(listener.getsockname()[1])
+    network.found(listener.getsockname()[1], service=SERVICE)
     network.enrol(["reporter"])
     for kill in (kill_while_it_writes, kill_as_it_connects):
         network.recover()

@@ -117,7 +117,7 @@ def report(network: Network, name: str, stop: threading.Event) -> list[Send]:
     sends = list[Send]()
     while not stop.wait(0.1):
         story, began = f"{name}-{len(sends)}", time.monotonic()
-        ran = network.run("send", "--home", name, "--story", story, f"{story} news")
+        ran = network.run("send", "--home", name, "--story", story, "--", f"{story} news")
         outcome = (ran.returncode, ran.stdout, ran.stderr)
         sends.append(Send(story, name, "WS", f"{story} news", began, time.monotonic(), *outcome, careless=False))
     return sends

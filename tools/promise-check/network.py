@@ -1,5 +1,6 @@
 """A network on loopback, made and run with only the commands of an operator and volunteers."""
 
+import os
 import random
 import shutil
 import signal
@@ -45,6 +46,7 @@ class Network:
         self.homes = folder / "alibi-network" / "hosts" / self.ip
         self.commands: dict[str, list[str]] = {}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.variables: dict[str, dict[str, str]] = {}
         self.crashed: list[str] = []
 
     def run(self, *arguments: str, check: bool = False) -> subprocess.CompletedProcess[str]:
@@ -53,11 +55,11 @@ class Network:
             raise RuntimeError(f"{arguments}: {ran.stderr}")
         return ran
 
-    def found(self, service_port: int, instances: int = 1) -> None:
+    def found(self, service_port: int, instances: int = 1, service: str = "inbox") -> None:
         addresses = [[f"{self.ip}:{port_of(name)}" for name in group] for group in GROUPS]
         bureau = "".join(
             f'[[endpoint]]\nname = "paris"\naddress = "{self.ip}:{port}"\nplace = "{PLACE}"\n'
-            f'services.inbox = {{ address = "127.0.0.1:{service_port}" }}\n'
+            f'services.{service} = {{ address = "127.0.0.1:{service_port}" }}\n'
             for port in range(7400, 7400 + instances)
         )
         (self.folder / "layout.toml").write_text(
@@ -108,8 +110,8 @@ class Network:
 
     def start(self, name: str) -> None:
         with (self.folder / f"{name}.log").open("ab") as log:
-            command = [str(self.program), *self.commands[name]]
-            self.running[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
+            command, env = [str(self.program), *self.commands[name]], os.environ | self.variables.get(name, {})
+            self.running[name] = subprocess.Popen(command, cwd=self.folder, env=env, stdout=log, stderr=log)
 
     def data(self, name: str) -> Path:
         return self.homes / name / "data"

@@ -21,7 +21,8 @@ STORIES = itertools.count()
 
 def sends(network: Network, name: str) -> bool:
     story = f"{name}-{next(STORIES)}"
-    return network.run("send", "--home", name, "--story", story, story).returncode == 0 or story in Service.received
+    sent = network.run("send", "--home", name, "--story", story, "--", story)
+    return sent.returncode == 0 or story in Service.received
 
 
 def reads(network: Network, name: str) -> bool:

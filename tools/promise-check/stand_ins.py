@@ -14,7 +14,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import trial
 from black_box import export
@@ -36,13 +36,16 @@ class Service(socketserver.StreamRequestHandler):
     may_reply = threading.Event()
 
     def handle(self) -> None:
-        self.rfile.read()
-        self.arrived.release()
-        self.may_reply.wait()
+        # `status` connects too, and resets.
+        with suppress(ConnectionError):
+            self.rfile.read()
+            self.arrived.release()
+            self.may_reply.wait()
+            self.wfile.write(b"\n")
 
 
 def begin_sending(network: Network, reporter: str, story: str, never: str = "WS") -> subprocess.Popen[str]:
-    command = [str(network.program), "send", "--home", reporter, "--story", story, "--never", never, story]
+    command = [str(network.program), "send", "--home", reporter, "--story", story, "--never", never, "--", story]
     return subprocess.Popen(command, cwd=network.folder, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
 
 
