@@ -10,7 +10,8 @@ from the bureau.
 **Fix.** In its checkup an endpoint connects to its inbox, resets the connection, and calls each planner. Too few relays, no planner and no endpoint
 are problems too. All but the planner's link count once a reporter is enrolled, since a network that is being set up has no volunteers or inbox yet.
 
-**Test.** `a_dead_inbox_and_a_lack_of_relays_planners_or_bureaus_are_problems`, in `cli/tests/orders/status.rs`. The planner's link has none.
+**Test.** `a_dead_inbox_and_a_lack_of_relays_planners_or_bureaus_are_problems`, in `cli/tests/orders/status.rs`. The planner's link:
+`status_names_a_planner_that_the_bureau_cannot_reach`, in `cli/tests/outages/main.rs`.
 
 **Cost.** Two new causes in `--json`, and one empty connection to the inbox for each `status`. An inbox that takes connections and then hangs is not
 noticed, nor is any other service.

@@ -10,6 +10,6 @@ Cases: `sender/hung-check-waits-for-ever`, `transfer/inbox-host-reboot`, `transf
 
 **Fix.** `Checking` says how far it has read, and progress is any figure above the last (`Headway`). A check that stands still is asked ever less often. The endpoint's connections have TCP keep-alives, and the sender takes a new connection after 45 s with no answer. A session that has stopped ends the upload at once.
 
-**Tests.** `starting_again_makes_progress_and_a_check_that_stands_still_makes_none`, `a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another`. Only the case shows the keep-alives, since it needs root to drop packets.
+**Tests.** `starting_again_makes_progress_and_a_check_that_stands_still_makes_none`, `a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another`, `an_upload_ends_as_soon_as_its_session_has_stopped`. `the_kernel_probes_a_silent_connection_and_gives_it_up_within_two_minutes` reads the socket's keep-alive settings; only the case shows their effect, since it needs root to drop packets.
 
 **Cost.** A probe every 10 s on an idle connection to a service, which is reset after 2 minutes with no answer.

@@ -8,6 +8,6 @@ Cases: `review/11-status-many-instances`. The review of 0.5.0's code found it.
 
 **Fix.** It examines 24 at a time.
 
-**Test.** Only the case, since it needs 40 endpoints.
+**Test.** `more_instances_than_the_directory_takes_calls_for_all_answer_while_a_shard_is_down`, in `cli/tests/orders/status.rs`.
 
 **Cost.** While a shard is down, `status` takes three seconds for each 24 instances.

@@ -6,6 +6,7 @@ mod cut_off;
 mod faults;
 mod operating;
 mod rewinding;
+mod sharing;
 mod tampering;
 mod writing;
 

@@ -2,6 +2,11 @@
 
 use std::fs;
 
+use alibi_base::Home;
+use alibi_directory::{Admin, Order};
+use alibi_records::roster::{Member, Role};
+
+use crate::FOLDER;
 use crate::common::{LOG_PORTS, Network, eventually};
 
 #[test]
@@ -36,4 +41,21 @@ fn a_full_shard_saves_while_no_other_can_and_one_that_never_started_is_taken_bac
 
     network.kill("log-7111");
     network.send("ana", "harbour", "third").ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_with_room_reopens_whichever_replica_is_marked_as_full() {
+    let network = Network::start();
+    let (keys, identity) = (network.keys(), Home::new(network.path(FOLDER)).identity().unwrap());
+    let admin = Admin::new(&alibi_rpc::Node::caller(&identity, keys.directory[0].address).unwrap(), &keys);
+    for port in LOG_PORTS {
+        let (name, key) = (network.address(port), network.key_in(network.home_of(&format!("log-{port}"))));
+        let role = Role::Log { shard: 0, address: name.parse().unwrap(), full: true, started: true };
+        let enrolled = vec![Member { key, name, role }];
+        assert!(admin.order(&Order { id: rand::random(), turn: None, enrolled, removed: Vec::new() }).await.unwrap());
+        eventually("it reopens", || match network.say("admin members").ok() {
+            members if members.contains("which is full") => Err(members),
+            _ => Ok(()),
+        });
+    }
 }

@@ -1,8 +1,12 @@
-//! `status` does not say that all is well while no message could be sent or stored.
+//! `status` does not say that all is well while no message could be sent or stored, and blames nothing that is sound.
 
+use std::fs;
 use std::net::TcpListener;
 
-use crate::common::{BUREAU, Network, VOLUNTEERS, eventually, own_ip};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::common::{BUREAU, LOG_PORTS, Network, PLACE, VOLUNTEERS, eventually, own_ip};
 
 #[test]
 fn a_dead_inbox_and_a_lack_of_relays_planners_or_bureaus_are_problems() {
@@ -24,4 +28,31 @@ fn a_dead_inbox_and_a_lack_of_relays_planners_or_bureaus_are_problems() {
     says("no planner");
     network.say(&format!("admin revoke {BUREAU}")).ok();
     says("no endpoint");
+}
+
+#[test]
+fn more_instances_than_the_directory_takes_calls_for_all_answer_while_a_shard_is_down() {
+    let mut network = Network::start();
+    let instance = |port| {
+        let site = format!("name = \"annex\"\naddress = {:?}\nplace = {PLACE:?}", network.address(port));
+        format!("[[endpoint]]\n{site}\nservices.echo.address = \"{}:7801\"\n", network.ip)
+    };
+    fs::write(network.path("more.toml"), String::from_iter((7401..7440).map(instance))).unwrap();
+    let told = network.say("admin add more.toml").ok();
+    for port in 7401..7440 {
+        let path = network.home_of(&format!("endpoint-{port}")).join("node.toml");
+        fs::write(&path, format!("threads = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    }
+    network.start_listed(&told);
+    let all_answer = |network: &Network| {
+        eventually("40 instances answer", || {
+            let status: Value = serde_json::from_str(&network.say("status --json").out).unwrap();
+            let answering = status["bureaus"].as_array().unwrap().iter().filter(|it| it["answers"] == true).count();
+            (answering == 40).then_some(()).ok_or(answering)
+        })
+    };
+    all_answer(&network);
+    // Each then takes seconds to try the shard.
+    LOG_PORTS.iter().for_each(|port| network.signal(&format!("log-{port}"), Signal::STOP));
+    all_answer(&network);
 }

@@ -12,6 +12,7 @@ use common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, VOLUNTEERS, ech
 use serde_json::Value;
 use switch::start;
 
+const PLANNER: u16 = 7200;
 const LANDMARK: u16 = 7300;
 const ENDPOINT: u16 = 7400;
 
@@ -113,6 +114,13 @@ fn status_names_a_follower_that_is_cut_off_or_lagging_and_a_bureau_that_cannot_s
 
     switch.cut(&[ENDPOINT], &LOG_PORTS);
     await_problem(&network, &["cannot_save", "cut_off_from_bureau"], BUREAU);
+}
+
+#[test]
+fn status_names_a_planner_that_the_bureau_cannot_reach() {
+    let (network, switch) = start();
+    switch.cut(&[ENDPOINT], &[PLANNER]);
+    await_problem(&network, &["cut_off_from_bureau"], &format!("planner {}", network.address(PLANNER)));
 }
 
 #[test]

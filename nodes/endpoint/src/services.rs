@@ -145,6 +145,14 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test]
+    async fn the_kernel_probes_a_silent_connection_and_gives_it_up_within_two_minutes() {
+        let stream = connect(echo().await).await.unwrap();
+        assert!(sockopt::socket_keepalive(&stream).unwrap());
+        let probing = sockopt::tcp_keepintvl(&stream).unwrap() * sockopt::tcp_keepcnt(&stream).unwrap();
+        assert!(sockopt::tcp_keepidle(&stream).unwrap() + probing <= Duration::from_secs(120));
+    }
+
     async fn echo() -> String {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = format!("localhost:{}", listener.local_addr().unwrap().port());
