@@ -16,6 +16,8 @@ const FORMAT: u32 = 1;
 const WRITES_PER_CAP: u64 = 1000;
 const LEAST_ADVANCE_BYTES: u64 = 16 << 10;
 const MONTHS_KEPT: usize = 12;
+/// A relay that runs through midnight sees the new month within this long.
+const NOTICED_WITHIN: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,7 +66,7 @@ impl Month {
     pub fn count(&mut self, bytes: u64, wall: Duration) -> anyhow::Result<()> {
         let turns = !(self.starts..self.ends).contains(&wall);
         if turns {
-            self.turn_to(Record::at(wall)?)?;
+            self.turn_to(wall)?;
         }
         self.used_bytes += if self.is_spent() { 0 } else { bytes };
         if turns || self.used_bytes > self.saved.bytes {
@@ -77,11 +79,12 @@ impl Month {
 
     /// Only a later month that it has not seen starts from nothing. When the date leaps to one that it has, the date
     /// between was probably wrong, so what was used meanwhile counts too.
-    fn turn_to(&mut self, mut next: Record) -> Result<(), jiff::Error> {
+    fn turn_to(&mut self, wall: Duration) -> Result<(), jiff::Error> {
+        let mut next = Record::at(wall)?;
         let ((starts, ends), mut left) = (next.span()?, std::mem::take(&mut self.saved.left));
         let seen = left.iter().position(|&(year, month, _)| (year, month) == (next.year, next.month));
         next.brought = match seen.map(|index| left.remove(index).2) {
-            Some(bytes) if starts == self.ends => bytes,
+            Some(bytes) if (self.ends..self.ends + NOTICED_WITHIN).contains(&wall) => bytes,
             Some(bytes) => bytes.saturating_add(self.used_bytes.saturating_sub(self.saved.brought)),
             None if starts < self.starts => self.used_bytes,
             None => 0,
@@ -148,6 +151,34 @@ mod tests {
             month.count(0, january).unwrap();
             assert!(month.used_bytes < 110_000_000, "{wrong:?}");
         }
+    }
+
+    /// What it carries in all, with a cap of 1 GB, if it is offered 0.3 GB under the first date and plenty under the rest.
+    fn carried(dates: &[&str]) -> u64 {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut month, mut bytes) = (Month::open(folder.path(), 1.0, at(dates[0])).unwrap(), 300_000_000);
+        month.count(bytes, at(dates[0])).unwrap();
+        for date in &dates[1..] {
+            month.count(0, at(date)).unwrap();
+            while !month.is_spent() {
+                month.count(100_000_000, at(date)).unwrap();
+                bytes += 100_000_000;
+            }
+        }
+        bytes
+    }
+
+    #[test]
+    fn what_is_carried_under_a_date_in_the_month_before_counts_once_it_is_put_right() {
+        assert_eq!(carried(&["2032-01-06T12:00:00Z", "2031-12-30T12:00:00Z", "2032-01-06T13:00:00Z"]), 1_000_000_000);
+    }
+
+    /// At that midnight, it looks as if the first date had been the wrong one.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_the_cap_holds_when_a_date_that_fell_behind_runs_into_the_month_again() {
+        let bytes = carried(&["2032-01-06T12:00:00Z", "2031-12-31T12:00:00Z", "2032-01-01T00:00:00Z"]);
+        assert_eq!(bytes, 1_000_000_000, "a known issue");
     }
 
     #[test]

@@ -1,0 +1,20 @@
+# A date in the month before doubled a relay's cap
+
+Case: `nodes/date-a-month-behind-doubles-cap`.
+
+**Found by** the independent test of the fixes to relays and shares.
+
+**It showed** when a capped relay's date fell back into the month before and was put right. It carried its whole cap under each date.
+
+**Cause.** Any move from one month to the next was taken for a true turn, which drops what was used meanwhile.
+
+**Fix.** A return to a month that it has seen is a true turn only within five minutes of that month's first midnight. Any other is a leap, and what was used meanwhile counts.
+
+**Passed over.** Counting it at midnight too would charge a month for the one before, whenever the date had once been ahead.
+
+**Test.** `what_is_carried_under_a_date_in_the_month_before_counts_once_it_is_put_right`.
+
+**Cost.** A relay whose date was once in the next month, and which is off when that month truly starts, counts in it what it used after the date was put right.
+
+**Still open.** A date that falls behind and stays so through its own month's end still drops that count:
+`known_issue_the_cap_holds_when_a_date_that_fell_behind_runs_into_the_month_again`.
