@@ -8,6 +8,8 @@ use alibi_base::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+/// A node's neighbours are within this prefix of it: see [`Prefix::around`].
+pub const NEIGHBOUR_BITS: u32 = 16;
 const INQUIRY_BYTES: usize = 96;
 const REPLY_BYTES: usize = 80;
 
@@ -57,7 +59,7 @@ impl Inquiry {
 
     /// Only its neighbours are told of a node, so that no stranger can search the Internet for the relays.
     pub fn reply(self, from: IpAddr, is_listed: impl FnOnce(SocketAddr) -> bool) -> Reply {
-        let about = self.about.filter(|about| Prefix::around(from, 16).contains(about.ip()));
+        let about = self.about.filter(|about| Prefix::around(from, NEIGHBOUR_BITS).contains(about.ip()));
         Reply { inquiry: self, seen_at: from, is_listed: about.is_some_and(is_listed) }
     }
 }

@@ -11,6 +11,7 @@ use alibi_records::{Network, Scope};
 use rand::CryptoRng;
 
 use crate::hook::{Controls, Hooked};
+use crate::neighbourhood::Neighbourhood;
 use crate::uplink::Uplink;
 use crate::{Config, Hook};
 
@@ -83,9 +84,11 @@ impl<H: Hook> Carrier<H> {
         self.hook.tick(now, &mut Controls { relay: &mut self.relay, uplink: &mut self.uplink });
         let requests = self.registrar.poll(now);
         for (registry, request) in &requests {
-            let inquiries = Vec::from_iter(self.uplink.neighbourhood.iter().flat_map(|near| near.refresh(now)));
-            inquiries.iter().chain([request]).for_each(|datagram| self.uplink.push(*registry, 0, datagram));
+            let inquiry = self.uplink.neighbourhood.as_ref().map(Neighbourhood::whereabouts);
+            inquiry.iter().chain([request]).for_each(|datagram| self.uplink.push(*registry, 0, datagram));
         }
+        let renewals = self.uplink.neighbourhood.as_mut().map(|near| near.renew(now));
+        renewals.into_iter().flatten().for_each(|question| self.uplink.ask(question));
         !requests.is_empty()
     }
 

@@ -10,21 +10,27 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_records::Network;
-use alibi_records::inquiry::{Inquiry, Prefix, Reply};
+use alibi_records::inquiry::{Inquiry, NEIGHBOUR_BITS, Prefix, Reply};
 
 /// A site's other links are mostly within a /24 or a /48 of any of its addresses.
 const SITE_BITS: u32 = 24;
 const READ_EVERY: Duration = Duration::from_secs(1);
-/// While an address is in use, the directory is asked again this often, and no create waits for that.
-const RENEW_AFTER: Duration = Duration::from_secs(20);
+/// The directory is asked again this often about each listed neighbour. No create causes that, or waits for it.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
 const LISTED_FOR: Duration = Duration::from_secs(600);
 /// Long enough for the create to come again, and be refused.
 const UNLISTED_FOR: Duration = Duration::from_secs(5);
 const MOST_UNLISTED: usize = 1024;
-const MOST_REFRESHED: usize = 16;
 
 /// Reads the machine's addresses, with the lengths of their prefixes.
 type Links = fn() -> io::Result<Vec<(IpAddr, u32)>>;
+
+pub struct Question {
+    pub registry: SocketAddr,
+    /// The address that it must leave from, if not the usual one.
+    pub from: Option<IpAddr>,
+    pub bytes: Vec<u8>,
+}
 
 pub struct Neighbourhood {
     links: Links,
@@ -33,7 +39,9 @@ pub struct Neighbourhood {
     seen_at: Option<IpAddr>,
     /// The first is the next to be asked.
     registries: Vec<SocketAddr>,
+    /// An inquiry from a second address has its complement, since the reply does not show the router's address.
     nonce: u64,
+    renewed: Stamp,
     /// When the directory last said whether it lists each.
     told: HashMap<SocketAddr, (Stamp, bool)>,
 }
@@ -41,7 +49,7 @@ pub struct Neighbourhood {
 impl Neighbourhood {
     pub fn new(network: &Network, links: Links, nonce: u64) -> Self {
         let registries = network.directory.iter().map(|replica| replica.registry).collect();
-        Self { links, near: None, seen_at: None, registries, nonce, told: HashMap::new() }
+        Self { links, near: None, seen_at: None, registries, nonce, renewed: Stamp::default(), told: HashMap::new() }
     }
 
     /// Whether a circuit may go on to this address, or `None` if that is not known yet.
@@ -55,22 +63,37 @@ impl Neighbourhood {
         self.told.get(&next).filter(|&&told| stands(told, now)).map(|&(_, is_listed)| is_listed)
     }
 
-    /// Any datagram that a create toward this address calls for. A registry that leaves it unanswered loses its turn.
-    pub fn inquire(&mut self, now: Stamp, next: SocketAddr) -> Option<(SocketAddr, Vec<u8>)> {
-        let is_fresh = self.told.get(&next).is_some_and(|&told| stands(told, now) && now < told.0 + RENEW_AFTER);
-        if is_fresh || !self.is_of_network(next) || !self.is_near(now, next.ip()) {
-            return None;
-        }
-        let registry = self.registries[0];
-        self.registries.rotate_left(1);
-        Some((registry, Inquiry { nonce: self.nonce, about: Some(next) }.encode()))
+    /// What to send instead of a create toward this address, if that must wait.
+    pub fn inquire(&mut self, now: Stamp, next: SocketAddr) -> Option<Question> {
+        self.allows(now, next).is_none().then(|| self.question(next))
     }
 
-    /// What to send beside each request to register: where it is seen from, and whether its idle neighbours are still listed.
-    pub fn refresh(&self, now: Stamp) -> impl Iterator<Item = Vec<u8>> {
-        let idle = self.told.iter().filter(move |(_, (at, is_listed))| *is_listed && now >= *at + RENEW_AFTER);
-        let abouts = [None].into_iter().chain(idle.map(|(address, _)| Some(*address)).take(MOST_REFRESHED));
-        abouts.map(|about| Inquiry { nonce: self.nonce, about }.encode())
+    /// Any questions that are due on whether its neighbours are still listed.
+    pub fn renew(&mut self, now: Stamp) -> Vec<Question> {
+        if now < self.renewed + RENEW_EVERY {
+            return Vec::new();
+        }
+        self.renewed = now;
+        let listed = self.told.iter().filter(|&(_, &told)| told.1 && stands(told, now));
+        let mut listed = Vec::from_iter(listed.map(|(address, _)| *address));
+        listed.retain(|address| self.is_near(now, address.ip()));
+        listed.into_iter().map(|address| self.question(address)).collect()
+    }
+
+    /// What to send beside each request to register, to learn where it is seen from.
+    pub fn whereabouts(&self) -> Vec<u8> {
+        Inquiry { nonce: self.nonce, about: None }.encode()
+    }
+
+    /// The directory tells only a node's neighbours, so this leaves from an address that is one. A registry that leaves
+    /// it unanswered loses its turn.
+    fn question(&mut self, about: SocketAddr) -> Question {
+        let is_neighbour = |own: &IpAddr| Prefix::around(*own, NEIGHBOUR_BITS).contains(about.ip());
+        let mut own = self.near.iter().flat_map(|(_, near)| near).map(|prefix| prefix.0);
+        let from = self.seen_at.filter(|usual| !is_neighbour(usual)).and_then(|_| own.find(is_neighbour));
+        let (registry, nonce) = (self.registries[0], if from.is_some() { !self.nonce } else { self.nonce });
+        self.registries.rotate_left(1);
+        Question { registry, from, bytes: Inquiry { nonce, about: Some(about) }.encode() }
     }
 
     /// Takes a registry's datagram, and returns whether it was a reply to an inquiry.
@@ -78,6 +101,8 @@ impl Neighbourhood {
         let Some(Reply { inquiry, seen_at, is_listed }) = Reply::decode(bytes) else { return false };
         if inquiry.nonce == self.nonce {
             self.seen_at = Some(seen_at);
+        }
+        if [self.nonce, !self.nonce].contains(&inquiry.nonce) {
             self.registries.sort_by_key(|registry| *registry != from);
             self.told.retain(|_, told| stands(*told, now));
             if let Some(about) = inquiry.about.filter(|_| is_listed || self.told.len() < MOST_UNLISTED) {
@@ -92,13 +117,13 @@ impl Neighbourhood {
         self.registries.iter().any(|registry| registry.is_ipv4() == next.is_ipv4())
     }
 
-    /// Every address is, while the machine's own cannot be read.
+    /// Every address is, while the machine's own cannot be read or its router's is not known.
     fn is_near(&mut self, now: Stamp, ip: IpAddr) -> bool {
         if self.near.as_ref().is_none_or(|(read, _)| now >= *read + READ_EVERY) {
             let both = |(own, bits)| [Prefix(own, bits), Prefix::around(own, SITE_BITS)];
             self.near = (self.links)().ok().map(|links| (now, links.into_iter().flat_map(both).collect()));
         }
-        self.seen_at.is_some_and(|own| Prefix::around(own, SITE_BITS).contains(ip))
+        self.seen_at.is_none_or(|own| Prefix::around(own, SITE_BITS).contains(ip))
             || self.near.as_ref().is_none_or(|(_, near)| near.iter().any(|prefix| prefix.contains(ip)))
     }
 }
@@ -140,18 +165,65 @@ mod tests {
     /// What becomes of a create, and of its repeat once a directory that lists only port 7400 has answered.
     fn twice(relay: &mut Neighbourhood, now: Stamp, from: &str, next: &str) -> [Option<bool>; 2] {
         let first = relay.allows(now, at(next));
-        if let Some((registry, inquiry)) = relay.inquire(now, at(next)) {
-            let reply =
-                Inquiry::decode(&inquiry).unwrap().reply(from.parse().unwrap(), |it| it.port() == 7400).encode();
-            assert!(reply.len() < inquiry.len() && relay.receive(now, registry, &reply));
+        if let Some(question) = relay.inquire(now, at(next)) {
+            answer(relay, now, from, question);
         }
         [first, relay.allows(now, at(next))]
     }
 
+    fn answer(relay: &mut Neighbourhood, now: Stamp, usual: &str, Question { registry, from, bytes }: Question) {
+        let from = from.unwrap_or(usual.parse().unwrap());
+        let reply = Inquiry::decode(&bytes).unwrap().reply(from, |it| it.port() == 7400).encode();
+        assert!(reply.len() < bytes.len() && relay.receive(now, registry, &reply));
+    }
+
+    /// Once the directory has answered at its start.
+    fn seen_at(address: &str, mut relay: Neighbourhood) -> Neighbourhood {
+        let question = Question { registry: relay.registries[0], from: None, bytes: relay.whereabouts() };
+        answer(&mut relay, Stamp::default(), address, question);
+        relay
+    }
+
+    #[test]
+    fn nothing_is_taken_for_far_until_the_directory_has_shown_its_routers_address() {
+        for (next, is_allowed) in [("198.51.100.4:53", false), ("203.0.113.1:53", true)] {
+            let mut relay = relay(&["192.0.2.1:7001"], || Ok(vec![([10, 0, 4, 2].into(), 24)]));
+            assert_eq!(twice(&mut relay, Stamp::default(), "198.51.100.4", next), [None, Some(is_allowed)]);
+        }
+    }
+
+    #[test]
+    fn listed_nodes_are_reached_on_a_second_link_and_its_router_stays_near() {
+        let links: Links = || Ok(vec![([10, 0, 4, 2].into(), 24), ([198, 51, 100, 10].into(), 24)]);
+        let mut relay = seen_at("203.0.113.4", relay(&["192.0.2.1:7001"], links));
+        let nexts = ["198.51.100.1:7400", "198.51.100.10:7400", "198.51.100.1:53", "203.0.113.4:53"];
+        assert_eq!(
+            nexts.map(|next| twice(&mut relay, Stamp::default(), "203.0.113.4", next)),
+            [true, true, false, false].map(|is_allowed| [None, Some(is_allowed)])
+        );
+    }
+
+    /// A relay cannot stop whenever the directory is silent, and nothing else tells it of the change.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_its_router_is_near_at_an_address_that_the_directory_has_not_seen_yet() {
+        let mut relay = seen_at("203.0.113.4", relay(&["192.0.2.1:7001"], || Ok(vec![([10, 0, 4, 2].into(), 24)])));
+        let fate = twice(&mut relay, Stamp::default() + LISTED_FOR, "198.51.100.4", "198.51.100.4:53");
+        assert!(!fate.contains(&Some(true)), "a known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_listed_nodes_are_reached_all_over_a_link_that_is_wider_than_a_16() {
+        let mut relay = seen_at("198.18.0.1", relay(&["192.0.2.1:7001"], || Ok(vec![([198, 18, 0, 1].into(), 15)])));
+        let fate = twice(&mut relay, Stamp::default(), "198.18.0.1", "198.19.0.1:7400");
+        assert_eq!(fate[1], Some(true), "a known issue");
+    }
+
     #[test]
     fn only_listed_nodes_are_reached_on_its_own_machine_and_links() {
-        let (now, mut ipv4, mut ipv6) =
-            (Stamp::default(), relay(&["192.0.2.1:7001"], home), relay(&["[2001:db8:9::1]:7001"], home));
+        let (now, mut ipv4) = (Stamp::default(), seen_at("203.0.113.10", relay(&["192.0.2.1:7001"], home)));
+        let mut ipv6 = seen_at("2001:db8:1:1::10", relay(&["[2001:db8:9::1]:7001"], home));
         let mut ipv4 = |next| twice(&mut ipv4, now, "203.0.113.10", next);
         assert_eq!(ipv4("198.51.100.1:53"), [Some(true); 2]);
         assert_eq!(["203.0.113.10:53", "203.0.120.9:53"].map(&mut ipv4), [[None, Some(false)]; 2]);
@@ -169,7 +241,7 @@ mod tests {
     fn its_routers_outer_address_is_near_and_only_the_directory_can_say_otherwise() {
         let (now, registry, router) = (Stamp::default(), at("192.0.2.1:7001"), at("198.51.100.4:53"));
         let mut relay = relay(&["192.0.2.1:7001"], || Ok(vec![([10, 0, 4, 2].into(), 24)]));
-        let reply = Inquiry::decode(&relay.refresh(now).next().unwrap()).unwrap().reply(router.ip(), |_| true);
+        let reply = Inquiry::decode(&relay.whereabouts()).unwrap().reply(router.ip(), |_| true);
         relay.receive(now, registry, &reply.encode());
         let forged = Inquiry { nonce: 8, about: Some(router) }.reply(router.ip(), |_| true);
         relay.receive(now, registry, &forged.encode());
@@ -178,23 +250,26 @@ mod tests {
     }
 
     #[test]
-    fn a_listing_is_renewed_while_in_use_by_whichever_registry_answers() {
+    fn a_listing_is_renewed_by_whichever_registry_answers_and_never_for_a_create() {
         let (mut now, next) = (Stamp::default(), "203.0.113.10:7400");
         let mut relay = relay(&["192.0.2.1:7001", "192.0.2.2:7001"], home);
-        assert_eq!(relay.inquire(now, at(next)).unwrap().0, at("192.0.2.1:7001"));
+        assert_eq!(relay.inquire(now, at(next)).unwrap().registry, at("192.0.2.1:7001"));
         assert_eq!(twice(&mut relay, now, "203.0.113.10", next), [None, Some(true)]);
         for _ in 0..5 {
             now = now + LISTED_FOR / 2;
-            assert_eq!(twice(&mut relay, now, "203.0.113.10", next), [Some(true); 2]);
+            assert!(relay.inquire(now, at(next)).is_none() && relay.allows(now, at(next)) == Some(true));
+            let [question] = relay.renew(now).try_into().ok().unwrap();
+            assert!(relay.renew(now).is_empty());
+            answer(&mut relay, now, "203.0.113.10", question);
         }
-        assert_eq!([now, now + RENEW_AFTER].map(|now| relay.refresh(now).count()), [1, 2]);
-        assert_eq!(relay.inquire(now + LISTED_FOR, at(next)).unwrap().0, at("192.0.2.2:7001"));
+        assert_eq!(relay.inquire(now + LISTED_FOR, at(next)).unwrap().registry, at("192.0.2.2:7001"));
         assert_eq!(relay.allows(now + LISTED_FOR, at(next)), None);
     }
 
     #[test]
     fn nothing_is_taken_for_far_while_its_own_addresses_cannot_be_read() {
-        let mut relay = relay(&["192.0.2.1:7001"], || Err(io::ErrorKind::PermissionDenied.into()));
+        let mut relay =
+            seen_at("203.0.113.10", relay(&["192.0.2.1:7001"], || Err(io::ErrorKind::PermissionDenied.into())));
         assert_eq!(relay.allows(Stamp::default(), at("198.51.100.1:53")), None);
     }
 
@@ -205,7 +280,7 @@ mod tests {
             toml::from_str("listen = '0.0.0.0:7400'\nposition = { lat = 1.0, lon = 2.0 }\ncapacity = 400").unwrap();
         let circuits = |next: &str| {
             let mut relay = Carrier::new(&config, &identity, &network, Honest, &mut rand::rng());
-            relay.uplink.neighbourhood = Some(Neighbourhood::new(&network, home, 7));
+            relay.uplink.neighbourhood = Some(seen_at("203.0.113.10", Neighbourhood::new(&network, home, 7)));
             let route = Route::new([Peer { key: identity.public(), address: at(next) }.into(); 4]);
             let (mut client, mut create) =
                 (ClientCircuit::new(now, &mut rand::rng(), &route, |_| Vec::new()).unwrap(), Vec::new());

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::config::HEADER_BYTES;
-use crate::neighbourhood::Neighbourhood;
+use crate::neighbourhood::{Neighbourhood, Question};
 
 /// The rate cap counts in units of this size, rounded up.
 const UNIT_BYTES: usize = 96;
@@ -93,6 +93,13 @@ impl Uplink {
         self.totals.bytes += (datagram.len() + HEADER_BYTES) as u64;
     }
 
+    /// Where a stranger's create arrived has no say in where this leaves from.
+    pub fn ask(&mut self, Question { registry, from, bytes }: Question) {
+        let local = std::mem::replace(&mut self.local, from);
+        self.send(Outgoing { to: registry, bytes: &bytes, tag: 0, purpose: Purpose::Setup });
+        self.local = local;
+    }
+
     /// Queues a datagram whatever the rate.
     pub fn push(&mut self, to: SocketAddr, tag: u64, bytes: &[u8]) {
         self.totals.packets_sent += 1;
@@ -114,11 +121,7 @@ impl Host for Uplink {
 
     fn must_wait(&mut self, now: Stamp, next: SocketAddr) -> bool {
         let Some(near) = self.neighbourhood.as_mut().filter(|_| self.scope.allows(next)) else { return false };
-        let is_unknown = near.allows(now, next).is_none();
-        if let Some((to, inquiry)) = near.inquire(now, next) {
-            self.send(Outgoing { to, bytes: &inquiry, tag: 0, purpose: Purpose::Setup });
-        }
-        is_unknown
+        near.inquire(now, next).map(|question| self.ask(question)).is_some()
     }
 
     /// A circuit without payload is light, and a client needs one to find any other, so load never bars it.
