@@ -10,6 +10,6 @@ Case: `nodes/cut-off-site-drops-volunteers`.
 
 **Fix.** Answers from anchors at the surveyor's own site do not count, unless the network has no other site.
 
-**Tests.** `a_site_that_is_cut_off_gets_nobody_dropped`.
+**Tests.** `a_site_that_is_cut_off_gets_nobody_dropped`, `a_site_that_is_cut_off_from_a_working_network_gets_nobody_outside_it_dropped`.
 
 **Cost.** None.

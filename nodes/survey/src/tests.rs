@@ -308,6 +308,17 @@ fn an_error_that_jitter_mostly_hides_never_costs_the_witness_alone() {
     }
 }
 
+/// The others take the site for dead. What it found meanwhile counts against nobody, then or once it is back.
+#[test]
+fn a_site_that_is_cut_off_from_a_working_network_gets_nobody_outside_it_dropped() {
+    let mut world = World::with(&[0, 0, 1, 2, 3], 5, 1);
+    world.run(5, None, |_, _| true);
+    let unlisted = world.run(25, None, |from, node| (from < 2) == (node < 2));
+    assert!(unlisted.iter().all(|&node| node < 2), "{unlisted:?}");
+    let unlisted = world.run(25, None, |_, _| true);
+    assert!(unlisted.iter().all(|&node| node < 2), "{unlisted:?}");
+}
+
 #[test]
 fn a_site_that_is_cut_off_gets_nobody_dropped() {
     let mut world = World::with(&[0, 0, 1, 2, 3], 5, 1);
