@@ -37,13 +37,6 @@ impl Shares {
         let paid_at_ns = debts.paid_at_ns.entry(peer).or_default();
         *paid_at_ns = now.raw_ns.max(*paid_at_ns) + price_ns(work);
     }
-
-    /// Takes back what was charged before the work's cost was known.
-    pub fn refund(&self, peer: &PublicKey, work: Duration) {
-        if let Some(paid_at_ns) = self.0.lock().expect("nothing panics under this lock").paid_at_ns.get_mut(peer) {
-            *paid_at_ns = paid_at_ns.saturating_sub(price_ns(work));
-        }
-    }
 }
 
 fn price_ns(work: Duration) -> u64 {

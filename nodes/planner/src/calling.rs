@@ -35,7 +35,10 @@ impl Calling {
     }
 
     pub async fn call_own<C: Call>(&self, planner: Peer, call: &C) -> Option<C::Reply> {
-        let reply = self.node.call(planner, call, TIMEOUT).await.ok();
+        self.note(planner, self.node.call(planner, call, TIMEOUT).await.ok())
+    }
+
+    fn note<R>(&self, planner: Peer, reply: Option<R>) -> Option<R> {
         match reply {
             Some(_) => self.failed_at.lock().remove(&planner.key),
             None => self.failed_at.lock().insert(planner.key, Instant::now()),
@@ -43,17 +46,30 @@ impl Calling {
         reply
     }
 
+    pub async fn call<C: Call>(&self, planners: [Vec<Peer>; 2], stand_in: &StandIn, call: &C) -> Option<C::Reply> {
+        self.call_by(planners, stand_in, |planner| async move { self.node.call(planner, call, TIMEOUT).await.ok() })
+            .await
+    }
+
     /// Tries its own in turn, and then one of the others. If that fails too, later calls try the next.
-    pub async fn call<C: Call>(&self, [own, others]: [Vec<Peer>; 2], stand_in: &StandIn, call: &C) -> Option<C::Reply> {
+    pub async fn call_by<R, F: Future<Output = Option<R>>>(
+        &self,
+        [own, others]: [Vec<Peer>; 2],
+        stand_in: &StandIn,
+        call: impl Fn(Peer) -> F,
+    ) -> Option<R> {
         for planner in own.into_iter().filter(|planner| !self.is_avoided(planner)) {
-            if let Some(reply) = self.call_own(planner, call).await {
+            if let Some(reply) = self.note(planner, call(planner).await) {
                 stand_in.0.store(0, Relaxed);
                 return Some(reply);
             }
         }
         let turn = stand_in.0.load(Relaxed);
-        let reply = self.node.call(others[turn.checked_rem(others.len())?], call, TIMEOUT).await;
-        reply.inspect_err(|_| _ = stand_in.0.compare_exchange(turn, turn + 1, Relaxed, Relaxed)).ok()
+        let reply = call(others[turn.checked_rem(others.len())?]).await;
+        if reply.is_none() {
+            _ = stand_in.0.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+        }
+        reply
     }
 }
 

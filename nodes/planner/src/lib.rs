@@ -3,6 +3,7 @@
 //! A planner keeps nothing on disk. It follows the directory, hears from the surveyors, and can answer any request;
 //! callers split the goals among planners only so that each works out the geometry of its own share.
 
+mod accounts;
 mod calling;
 mod calls;
 mod desk;

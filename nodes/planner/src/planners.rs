@@ -4,21 +4,19 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_base::{Hash, Peer, PublicKey, Shares};
+use alibi_base::{Hash, Peer, PublicKey};
 use alibi_directory::Follower;
-use alibi_net::clock;
-use alibi_protocol::advice::{Answer, Cause, Feedback, Goal, Request, Timing};
+use alibi_protocol::advice::{Answer, Feedback, Goal, Request, Timing};
 use alibi_records::roster::Roster;
 use alibi_rpc::{Call, Node};
 use parking_lot::Mutex;
 
+use crate::accounts::Accounts;
 use crate::calling::{Calling, StandIn};
 use crate::calls::{Ask, Survey, Tell};
 
 const FEEDBACK_EVERY: Duration = Duration::from_millis(250);
 const MOST_WAITING_FEEDBACK: usize = 16_000;
-/// What a request counts for until it is answered, which bounds how many one client has under way.
-const DEPOSIT: Duration = Duration::from_millis(50);
 
 /// An instance shares its goals among this many planners at least, so that a dead one's do not all fall on one.
 const FEWEST_OWN: usize = 3;
@@ -33,7 +31,7 @@ struct State {
     calling: Calling,
     directory: Follower,
     feedback: Mutex<Vec<Feedback>>,
-    shares: Shares,
+    accounts: Accounts,
     for_plans: StandIn,
     for_news: StandIn,
     /// The latest reply to a survey.
@@ -64,25 +62,26 @@ pub fn ranked(goal: &Goal, mut planners: Vec<Peer>) -> Vec<Peer> {
 impl Planners {
     /// Call this inside a tokio runtime.
     pub fn new(node: Node, directory: Follower) -> Self {
-        let (calling, (feedback, shares, for_plans, for_news, starts)) = (Calling::new(node), Default::default());
-        let shared = Arc::new(State { calling, directory, feedback, shares, for_plans, for_news, starts });
+        let (calling, (feedback, accounts, for_plans, for_news, starts)) = (Calling::new(node), Default::default());
+        let shared = Arc::new(State { calling, directory, feedback, accounts, for_plans, for_news, starts });
         tokio::spawn(pass_on_feedback(Arc::downgrade(&shared)));
         Self(shared)
     }
 
     /// `None` if no planner answers, or the goal's is too busy. The client's key goes no further than this.
     pub async fn plan(&self, client: PublicKey, request: &Request) -> Option<Answer> {
-        within_share(&self.0.shares, client, self.ask(request)).await
+        self.0.accounts.within_share(client, self.ask(client, request)).await
     }
 
-    async fn ask(&self, request: &Request) -> Option<(Answer, Duration)> {
+    async fn ask(&self, client: PublicKey, request: &Request) -> Option<Answer> {
         let key = self.0.calling.node.peer().key;
         let [own, mut others] = own_and_others(&self.0.directory.view().roster, &key);
         // Every bureau has an instance with the same planners, and those must not all turn to one stand-in.
         let first = usize::from(key.0[0]) % others.len().max(1);
         others.rotate_left(first);
+        let call = |planner| self.0.accounts.call(client, self.0.calling.node.clone(), planner, Ask(request.clone()));
         // A busy planner's goals are not passed on: the others would have to work out their geometry anew.
-        self.0.calling.call([ranked(&request.goal, own), others], &self.0.for_plans, &Ask(request.clone())).await?
+        self.0.calling.call_by([ranked(&request.goal, own), others], &self.0.for_plans, call).await?
     }
 
     /// Queues clients' feedback for every planner. It is dropped if too much is waiting.
@@ -109,23 +108,6 @@ impl State {
         hubs.rotate_left(first);
         self.calling.call([hubs, others], &self.for_news, call).await
     }
-}
-
-/// Asks, unless the client has had her share of the planners' time.
-async fn within_share(
-    shares: &Shares,
-    client: PublicKey,
-    ask: impl Future<Output = Option<(Answer, Duration)>>,
-) -> Option<Answer> {
-    if shares.is_spent(&client, clock::now()) {
-        return Some(Answer::Refused(Cause::OverShare.into()));
-    }
-    shares.charge(client, clock::now(), DEPOSIT);
-    let answered = ask.await;
-    shares.refund(&client, DEPOSIT);
-    let (answer, cost) = answered?;
-    shares.charge(client, clock::now(), cost);
-    Some(answer)
 }
 
 /// This also calls each avoided planner with nothing to say, and so notices at once when it is back.
@@ -190,21 +172,5 @@ mod tests {
             assert_eq!(after[0], before[usize::from(before[0] == four[3])]);
         }
         assert!(shares.iter().all(|share| (900..1100).contains(share)), "{shares:?}");
-    }
-
-    #[tokio::test]
-    async fn a_client_whose_plans_cost_too_much_is_refused_and_nobody_else_is() {
-        let (shares, answer) = (Shares::default(), Some(Answer::Scout(Vec::new())));
-        let ask = async |client, cost_s| {
-            let answered = answer.clone().map(|answer| (answer, Duration::from_secs(cost_s)));
-            within_share(&shares, PublicKey([client; 32]), async { answered }).await
-        };
-        assert_eq!(
-            [ask(1, 60).await, ask(1, 0).await],
-            [answer.clone(), Some(Answer::Refused(Cause::OverShare.into()))]
-        );
-        for _ in 0..1000 {
-            assert_eq!(ask(2, 0).await, answer);
-        }
     }
 }

@@ -164,6 +164,11 @@ impl Chooser {
 
     /// Takes the answer to a request, or `None` if none came.
     pub fn answered(&mut self, now: Stamp, answer: Option<Answer>, standpoint: Standpoint) {
+        // That refusal is no planner's, and says nothing against the plan in hand.
+        let (answer, silence) = match answer {
+            Some(Answer::Refused(Refusal { cause: cause @ Cause::OverShare, .. })) => (None, cause),
+            answer => (answer, Cause::NoPlanner),
+        };
         let cause = match answer {
             Some(Answer::Plan(plan)) => {
                 (self.memory.plan, self.pings.has_news) = (Some(plan), false);
@@ -180,7 +185,7 @@ impl Chooser {
             }
             // The plan in hand has given one circuit that works, so it is kept.
             Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => return self.refuse(now, refusal),
-            _ if self.usable(standpoint).is_empty() => Cause::NoPlanner,
+            _ if self.usable(standpoint).is_empty() => silence,
             _ => return self.tries_left = TRIES_PER_PLAN,
         };
         // With no planner, the old plan's routes get another turn.

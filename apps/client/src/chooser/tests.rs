@@ -103,6 +103,17 @@ fn stopped_relays_are_never_drawn_together_again_even_with_no_planner() {
 }
 
 #[test]
+fn a_client_past_her_share_of_the_planners_is_refused_only_if_she_has_no_old_plan() {
+    let mut planned = Client::new(Memory::default(), 1);
+    planned.build().unwrap();
+    for (memory, end) in [(planned.chooser.memory().clone(), Ok(())), (Memory::default(), Err(Cause::OverShare))] {
+        let mut client = Client { planner_answers: false, ..Client::new(memory, 2) };
+        client.chooser.answered(client.now, Some(Answer::Refused(Cause::OverShare.into())), client.standpoint);
+        assert_eq!(client.build().map(drop), end);
+    }
+}
+
+#[test]
 fn a_client_keeps_to_three_entries_through_many_failures() {
     let (mut client, mut entries) = (Client::new(Memory::default(), 1), BTreeSet::new());
     for _ in 0..50 {
