@@ -74,7 +74,7 @@ fn a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_los
         network.send("ana", "harbour", "lost").ok();
     }
     // No endpoint bears witness, and the shard is idle while the directory loses its marks.
-    network.stop("endpoint");
+    network.kill("endpoint-7400");
     network.stop("directory");
     network.restore(&["backup", "--group", "directory"]);
     eventually("the directory", || network.run(&["admin", "members"]).out.find("eve").ok_or(()));

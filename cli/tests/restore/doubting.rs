@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::{LOG_PORTS, Network, eventually};
+use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
 use crate::switch;
 
 /// The switch's name for the operator's commands.
@@ -159,26 +159,46 @@ fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
     assert_eq!(network.audit("harbour").1, 1);
 }
 
-/// A known gap: the directory's marks are the only record of how far a shard has come.
+impl Network {
+    /// An endpoint needs a moment to reach a shard that has started again.
+    fn await_loss(&self) {
+        eventually("the loss", || self.audit("harbour").0.out.find("may have lost receipts").ok_or(()));
+        self.audit("harbour").0.fails(1, "may have lost receipts");
+    }
+
+    /// Loses a saved receipt, by a restore of the directory and old disks under the shard.
+    fn take_both_back(&mut self, endpoint_too: bool) {
+        self.join("ana");
+        self.send("ana", "harbour", "kept").ok();
+        self.run(&["admin", "backup", "backup"]).ok();
+        self.send("ana", "harbour", "lost").ok();
+        // The endpoint gets the shard's mark within a second.
+        sleep(Duration::from_secs(2));
+        self.stop("directory");
+        self.kill("endpoint-7400");
+        if endpoint_too {
+            fs::remove_dir_all(self.home_of("endpoint-7400").join("data/marks")).unwrap();
+        }
+        self.put_shard_on("backup/log-0");
+        self.restore(&["backup", "--group", "directory"]);
+        self.start_node("endpoint-7400");
+        self.await_status("receipts: 1 Proved");
+    }
+}
+
 #[test]
-#[should_panic(expected = "Audit passed")]
 fn an_audit_fails_after_a_shard_and_the_directory_both_go_back() {
     let mut network = Network::start();
-    network.join("ana");
-    network.send("ana", "harbour", "kept").ok();
-    network.run(&["admin", "backup", "backup"]).ok();
-    network.send("ana", "harbour", "lost").ok();
-    network.stop("directory");
-    let replicas = network.stop("log");
-    network.restore(&["backup", "--group", "directory"]);
-    // A backup is what an old disk would hold.
-    for name in &replicas {
-        let data = network.home_of(name).join("data");
-        fs::remove_dir_all(&data).unwrap();
-        network.copy(&network.path("backup/log-0"), data.to_str().unwrap());
-        network.start_node(name);
-    }
-    network.await_status("receipts: 1 Proved");
+    network.take_both_back(false);
+    network.await_loss();
+}
+
+/// No disk is left that knows how far the shard had come.
+#[test]
+#[should_panic(expected = "Audit passed")]
+fn known_issue_an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back() {
+    let mut network = Network::start();
+    network.take_both_back(true);
     network.audit("harbour").0.fails(1, "may have lost receipts");
 }
 
@@ -196,4 +216,18 @@ fn an_old_disk_is_restored_after_all_of_its_shards_hosts_were_replaced() {
     network.run(&["admin", "restore", "backup", "--group", "log-0", &moves[0], &moves[1], &moves[2]]).ok();
     network.restore(&["rescued", "--group", "log-0"]);
     network.await_status("receipts: 1 Proved");
+}
+
+#[test]
+fn an_audit_fails_after_a_loss_of_what_was_saved_without_the_directory() {
+    let (mut network, switch) = switch::start();
+    network.send("ana", "harbour", "kept").ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    switch.cut(&LOG_PORTS, &DIRECTORY_PORTS);
+    network.send("ana", "harbour", "lost").ok();
+    sleep(Duration::from_secs(2));
+    network.put_shard_on("backup/log-0");
+    switch.heal();
+    network.await_status("receipts: 1 Proved");
+    network.await_loss();
 }

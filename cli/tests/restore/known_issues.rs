@@ -3,34 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
-use crate::switch;
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_audit_misses_no_loss_of_what_was_saved_without_the_directory() {
-    let (mut network, switch) = switch::start();
-    network.send("ana", "harbour", "kept").ok();
-    let replicas = network.stop("log");
-    for name in &replicas {
-        network.copy(&network.home_of(name).join("data"), name);
-        network.start_node(name);
-    }
-    network.await_status("receipts: 1 Proved");
-    switch.cut(&LOG_PORTS, &DIRECTORY_PORTS);
-    network.send("ana", "harbour", "lost").ok();
-
-    network.stop("log");
-    switch.heal();
-    for name in &replicas {
-        let data = network.home_of(name).join("data");
-        fs::remove_dir_all(&data).and_then(|()| fs::rename(network.path(name), data)).unwrap();
-        network.start_node(name);
-    }
-    let (audit, receipts) = network.audit("harbour");
-    assert_eq!(receipts, 1);
-    assert_ne!(audit.code, Some(0), "a known issue: {}", audit.out);
-}
+use crate::common::{Network, eventually};
 
 #[test]
 #[should_panic(expected = "a known issue")]

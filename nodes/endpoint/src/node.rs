@@ -52,7 +52,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         alibi_survey::start(home, node.clone(), directory.clone(), hold)?;
         let backend = Arc::new(Backend {
             key: identity.public(),
-            log: Submitter::new(node.clone(), directory.clone()),
+            log: Submitter::new(node.clone(), directory.clone(), &home.data()),
             planners: Planners::new(node.clone(), directory.clone()),
             directory,
             streams: Streams::new(Handle::current()),

@@ -24,6 +24,7 @@ use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
 use crate::reading::Reading;
 use crate::store::Limits;
+use crate::witness::Witness;
 use crate::{Status, keeping, upkeep};
 
 /// How long `--create` waits to find itself in the roster.
@@ -177,6 +178,8 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(endpoint(), move |_, call: Submit| it.clone().submit(call));
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
+    let it = log.clone();
+    node.serve(endpoint(), move |_, call: Witness| it.clone().hear_witness(call));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);

@@ -1,7 +1,8 @@
 //! Noticing that all of a shard's disks have gone back, which none of them can tell.
 //!
 //! The leader keeps the directory told of its tree. A shard whose tree does not extend one that the directory knows has
-//! lost receipts, and records that as it does a restore.
+//! lost receipts, and records that as it does a restore. The directory may be down, or go back with the shard, so each
+//! endpoint keeps a mark too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,8 @@ use std::time::Duration;
 use alibi_directory::{SetTidemark, Tidemark};
 use alibi_records::receipts::tree::Nodes;
 use alibi_replica::Unavailable;
+use alibi_rpc::Call;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::Loss;
@@ -22,7 +25,16 @@ const MARK_EVERY: Duration = Duration::from_millis(500);
 /// How often an idle shard looks whether the directory still has its mark.
 const CHECK_EVERY: Duration = Duration::from_secs(3);
 
-/// How a shard's tree stands to the directory's marks.
+/// From an endpoint to the leader: the mark that it last got. The reply is the present one, once any loss is recorded.
+#[derive(Serialize, Deserialize)]
+pub struct Witness(pub Option<Tidemark>);
+
+impl Call for Witness {
+    const NAME: &'static str = "log.witness";
+    type Reply = Result<Option<Tidemark>, Unavailable>;
+}
+
+/// How a shard's tree stands to some marks.
 struct Comparison {
     marks: Vec<Tidemark>,
     /// How many of them it extends.
@@ -34,7 +46,7 @@ struct Comparison {
 impl Reading {
     /// Those that are recorded, and any that the leader has yet to find.
     pub async fn losses(self: Arc<Self>) -> Reply<Vec<Loss>> {
-        let found = self.compare().await?.loss;
+        let found = self.compare_with_directory().await?.loss;
         self.replica.local(|log| Ok(log.losses().iter().copied().chain(found).collect()))
     }
 
@@ -60,18 +72,43 @@ impl Reading {
         }
     }
 
+    pub async fn hear_witness(self: Arc<Self>, Witness(seen): Witness) -> Result<Option<Tidemark>, Unavailable> {
+        if let Some(why) = self.replica.leading().err().filter(|why| *why != Unavailable::DiskFull) {
+            return Err(why);
+        }
+        let now = self.replica.read(Log::tidemark).await?;
+        if let Some(seen) = seen.filter(|seen| Some(*seen) != now)
+            && let Some(loss) = self.compare(vec![seen]).await?.loss
+        {
+            // A restore, or the directory's many marks, may say more closely which days were lost.
+            self.check_marks().await?;
+            let is_recorded = |log: &Log| log.losses().iter().skip(seen.losses).any(|loss| loss.to >= seen.day);
+            if !self.replica.read(is_recorded).await? {
+                self.record(loss).await?;
+            }
+        }
+        Ok(now)
+    }
+
+    async fn record(&self, loss: Loss) -> Result<(), Unavailable> {
+        tracing::error!("this shard has saved more than its disks hold, so audits of those days will fail");
+        self.replica.propose_to_free(&Command::Lost(loss)).await.map(drop)
+    }
+
     /// Records any loss that the marks show. Only then may they be replaced.
     async fn check_marks(&self) -> Result<SetTidemark, Unavailable> {
-        let Comparison { marks, kept, loss } = self.compare().await?;
+        let Comparison { marks, kept, loss } = self.compare_with_directory().await?;
         if let Some(loss) = loss {
-            tracing::error!("this shard has saved more than its disks hold, so audits of those days will fail");
-            self.replica.propose_to_free(&Command::Lost(loss)).await?;
+            self.record(loss).await?;
         }
         Ok(SetTidemark { expected: marks.last().copied(), kept, new: self.replica.read(Log::tidemark).await? })
     }
 
-    async fn compare(&self) -> Result<Comparison, Unavailable> {
-        let marks = self.directory.tidemarks().await.map_err(|_| Unavailable::CatchingUp)?;
+    async fn compare_with_directory(&self) -> Result<Comparison, Unavailable> {
+        self.compare(self.directory.tidemarks().await.map_err(|_| Unavailable::CatchingUp)?).await
+    }
+
+    async fn compare(&self, marks: Vec<Tidemark>) -> Result<Comparison, Unavailable> {
         let known = self.replica.read(|log| log.losses().to_vec()).await?;
         let mut kept = marks.iter().take_while(|mark| mark.losses <= known.len()).count();
         while let Some(&Tidemark { head, .. }) = marks[..kept].last() {

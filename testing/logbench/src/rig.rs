@@ -294,6 +294,7 @@ impl Rig {
     /// What an endpoint with this key would write through.
     pub async fn submitter(&self, endpoint: &Identity) -> anyhow::Result<Submitter> {
         self.directory.refresh().await?;
-        Ok(Submitter::new(Node::caller(endpoint, self.network.directory[0].address)?, self.directory.clone()))
+        let data = self.path().join(format!("endpoint-{}", endpoint.public()));
+        Ok(Submitter::new(Node::caller(endpoint, self.network.directory[0].address)?, self.directory.clone(), &data))
     }
 }

@@ -5,8 +5,8 @@
 
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use alibi_base::{Hash, InUse, Peer};
@@ -17,22 +17,29 @@ use alibi_rpc::Node;
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::marks::Marks;
 use super::{TRIAL_PAUSE, Waiting};
 use crate::calls::{Submit, Trial};
 use crate::intake::IDLE_CIRCUIT;
+use crate::witness::Witness;
 
 /// A shard that has had a batch for this long, and has answered none meanwhile, is down. One that is only slow keeps its runs.
 pub const SHARD_SILENCE: Duration = Duration::from_secs(1);
 /// The other shards that an endpoint may use. With more, a log that is slow everywhere would be sent ever more lines.
 const STAND_INS: usize = 2;
 const CALL_TIME: Duration = Duration::from_secs(8);
+/// The least time between two calls that bear witness, and how much longer an idle line waits.
+const WITNESS_PAUSE: Duration = Duration::from_millis(250);
+const WITNESS_IDLE: Duration = Duration::from_millis(750);
 const REMEMBERED_CONTEXTS: usize = 65_536;
 
 pub struct Lines {
     node: Node,
     directory: Follower,
+    marks: Marks,
     known: Mutex<HashMap<u16, Arc<Line>>>,
     /// Each endpoint ranks the other shards its own way, so that no one of them takes all of a dead one's load.
     ranking: RandomState,
@@ -48,11 +55,22 @@ pub struct Line {
     opened: Instant,
     answered: Mutex<Instant>,
     is_down: AtomicBool,
+    saved: Notify,
 }
 
 impl Lines {
-    pub fn new(node: Node, directory: Follower) -> Self {
-        Self { node, directory, known: Mutex::default(), ranking: RandomState::default() }
+    pub fn new(node: Node, directory: Follower, marks: Marks) -> Self {
+        Self { node, directory, marks, known: Mutex::default(), ranking: RandomState::default() }
+    }
+
+    /// Opens a line to each shard whose mark an earlier run kept, as soon as the roster has that shard.
+    pub async fn reopen(lines: Weak<Self>, mut shards: Vec<u16>) {
+        while !shards.is_empty()
+            && let Some(lines) = lines.upgrade()
+        {
+            shards.retain(|&shard| lines.to(shard).is_err());
+            sleep(WITNESS_PAUSE).await;
+        }
     }
 
     pub fn to(&self, shard: u16) -> Result<Arc<Line>, NotSaved> {
@@ -80,8 +98,10 @@ impl Lines {
             opened: Instant::now(),
             answered: Mutex::new(Instant::now()),
             is_down: AtomicBool::new(false),
+            saved: Notify::new(),
         };
         let line = place.insert(Arc::new(line));
+        tokio::spawn(Line::bear_witness(Arc::downgrade(line), shard, self.marks.clone()));
         if on_trial {
             line.put_on_trial();
         }
@@ -149,6 +169,7 @@ impl Line {
         };
         let added: Vec<_> = batch.iter().map(&mut add).collect();
         let outcomes = self.group().call(&call, CALL_TIME).await.inspect(|_| *self.answered.lock() = Instant::now());
+        self.saved.notify_one();
         let mut outcomes = outcomes.unwrap_or_else(|why| vec![Err(not_saved(&why)); call.runs.len()]).into_iter();
         let settle = |context: Result<Hash, NotSaved>| {
             let (context, outcome) = (context?, outcomes.next().unwrap_or(Err(NotSaved::Unreachable)));
@@ -160,6 +181,20 @@ impl Line {
             outcome
         };
         added.into_iter().map(settle).collect()
+    }
+
+    /// Keeps the shard's newest mark, and shows it to the shard, which thus learns if all of its disks have gone back.
+    async fn bear_witness(line: Weak<Self>, shard: u16, marks: Marks) {
+        let mut mark = marks.read(shard).await;
+        while let Some(line) = line.upgrade() {
+            if let Ok(Some(new)) = line.group().call(&Witness(mark), CALL_TIME).await
+                && mark.replace(new) != Some(new)
+            {
+                marks.write(shard, new).await;
+            }
+            sleep(WITNESS_PAUSE).await;
+            let _ = timeout(WITNESS_IDLE, line.saved.notified()).await;
+        }
     }
 
     /// A write that stores nothing, under the newest snapshot.

@@ -1,8 +1,10 @@
 //! An endpoint's way into the log.
 
 mod lines;
+mod marks;
 
 use std::collections::hash_map::Entry;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use self::lines::Lines;
 pub use self::lines::SHARD_SILENCE;
+use self::marks::Marks;
 use crate::batch::{Batcher, Pace};
 use crate::calls::Submit;
 
@@ -55,14 +58,12 @@ struct Waiting {
 }
 
 impl Submitter {
-    pub fn new(node: Node, directory: Follower) -> Self {
-        Self {
-            instance: node.peer().key,
-            directory: directory.clone(),
-            lines: Arc::new(Lines::new(node, directory)),
-            queues: Arc::default(),
-            last_trial: Arc::default(),
-        }
+    /// It keeps the shards' marks in the endpoint's `data` folder.
+    pub fn new(node: Node, directory: Follower, data: &Path) -> Self {
+        let (instance, marks) = (node.peer().key, Marks(data.join("marks")));
+        let lines = Arc::new(Lines::new(node, directory.clone(), marks.clone()));
+        tokio::spawn(Lines::reopen(Arc::downgrade(&lines), marks.shards()));
+        Self { instance, directory, lines, queues: Arc::default(), last_trial: Arc::default() }
     }
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
