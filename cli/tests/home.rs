@@ -162,6 +162,21 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
 }
 
 #[test]
+fn joining_again_keeps_the_settings_that_were_saved_meanwhile() {
+    let network = Network::start();
+    network.join("ana");
+    let (home, invitation) = (Home::new(network.path("ana")), network.invite("Ana again").parse().unwrap());
+    let change = |saved: &Settings| Ok(Settings { stop_after: Some(7), ..saved.clone() });
+    let meanwhile = |_: &Reporter| {
+        ana(&network, &["settings", "--never", "TO"]).ok();
+        Ok(())
+    };
+    alibi_client::join_with(home.clone(), &invitation, change, meanwhile).unwrap();
+    let Settings { policy, stop_after, .. } = Reporter::open(home).unwrap().settings;
+    assert_eq!((policy, stop_after), (Some(alibi_proof::Policy::new(["TO".parse().unwrap()], false)), Some(7)));
+}
+
+#[test]
 fn nohup_is_heeded_and_so_is_ctrl_c_while_a_landmark_is_asked() {
     let mut network = Network::start();
     ["ana", "bo"].iter().for_each(|name| network.join(name));

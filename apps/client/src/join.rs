@@ -30,23 +30,27 @@ struct Joined {
 
 /// Redeems the invitation, and makes a home. If it is cut short, running it again finishes the job.
 pub fn join(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
-    join_with(home, invitation, |_| Ok(()))
+    join_with(home, invitation, |saved| Ok(saved.clone()), |_| Ok(()))
 }
 
-/// As [`join`]. `set_up` may change the settings and set the position, and the home is complete only after it has.
+/// As [`join`]. `change` is given the saved settings, maybe twice, and returns the new ones. `set_up` may set the
+/// position, and the home is complete only after it has.
 pub fn join_with(
     home: Home,
     invitation: &Invitation,
-    set_up: impl FnOnce(&mut Reporter) -> anyhow::Result<()>,
+    change: impl Fn(&Settings) -> Result<Settings, BadInput>,
+    set_up: impl FnOnce(&Reporter) -> anyhow::Result<()>,
 ) -> anyhow::Result<Reporter> {
     if invitation.contacts.an_address().is_none() || invitation.contacts.bureaus.is_empty() {
         return Err(BadInput::new("the invitation names no relay or no bureau; ask for a new one").into());
     }
     let mut reporter =
         if home.config_path().exists() { join_again(home, invitation)? } else { make_home(home, invitation)? };
-    set_up(&mut reporter)?;
+    // Setting a position may call a bureau, which must keep to her policy.
+    reporter.settings = change(&reporter.saved_settings()?)?;
+    set_up(&reporter)?;
     // The settings come last, since they are what marks the home as complete.
-    reporter.save_settings()?;
+    reporter.change_settings(change)?;
     Ok(reporter)
 }
 

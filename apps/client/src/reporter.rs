@@ -88,8 +88,14 @@ impl Reporter {
         change: impl FnOnce(&Settings) -> Result<Settings, BadInput>,
     ) -> anyhow::Result<()> {
         let _alone = self.lock()?;
-        self.settings = change(&read(&self.home.config_path())?)?;
+        self.settings = change(&self.saved_settings()?)?;
         self.save_settings()
+    }
+
+    /// A home has none until its joining ends.
+    pub(crate) fn saved_settings(&self) -> Result<Settings, BadInput> {
+        let path = self.home.config_path();
+        if path.exists() { read(&path) } else { Ok(Settings::default()) }
     }
 
     /// Keeps other commands from changing what she has said. None that sends ever waits for it.

@@ -74,14 +74,12 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     }
     let home = asked.defaults.home.home()?;
     let was_in_use = home.config_path().exists();
-    let set_up = |reporter: &mut Reporter| {
-        reporter.settings = asked.defaults.settings.given(&reporter.settings)?.over(&reporter.settings);
-        place.clone().map_or(Ok(()), |place| set_position(reporter, place, asked.fixed))
-    };
-    let mut joined = alibi_client::join_with(home.clone(), &invitation, set_up);
+    let change = |saved: &Settings| Ok(asked.defaults.settings.given(saved)?.over(saved));
+    let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place, asked.fixed));
+    let mut joined = alibi_client::join_with(home.clone(), &invitation, change, set_up);
     if asked.way_in.turns_to_landmark(&joined) {
         invitation.contacts = alibi_client::find_volunteers(&invitation.contacts)?;
-        joined = alibi_client::join_with(home, &invitation, set_up);
+        joined = alibi_client::join_with(home, &invitation, change, set_up);
     }
     let reporter = joined?;
     writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;
