@@ -56,7 +56,7 @@ impl Confirmation {
             Some(age) => (!fixed && age >= LIFETIME).then_some(Expiry::TooOld),
         };
         let (disc, age, date_leads) = (self.disc.into(), age.unwrap_or_default(), self.date_leads.clone());
-        Position { disc, fixed, link: self.link, age, date, date_leads, serial: self.serial.into(), expired }
+        Position { disc, fixed, link: self.link.clone(), age, date, date_leads, serial: self.serial.into(), expired }
     }
 }
 
@@ -201,7 +201,7 @@ mod tests {
         let (name, date_leads, link) = (String::new(), DateLeads::default(), Link::default());
         let (disc, uptime) = (Disc::coarse("52.23,21.01".parse().unwrap()), at("first", 30_000));
         let fixed = Confirmation { name, fixed: true, serial: 1, date_s: None, date_leads, disc, link, uptime };
-        let expired = [0, 300].map(|asleep_s| fixed.position(&link, &at("second", asleep_s)).expired);
+        let expired = [0, 300].map(|asleep_s| fixed.position(&fixed.link, &at("second", asleep_s)).expired);
         assert_eq!(expired, [None, Some(Expiry::Suspended)]);
     }
 }

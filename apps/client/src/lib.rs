@@ -33,7 +33,7 @@ pub use driver::{ClientId, Driver};
 pub use event::{Event, Offer, Outlook};
 pub use handle::{Client, NoReply, Status, Trip, Unfinished};
 pub use join::{find_volunteers, join, join_with};
-pub use link::Link;
+pub use link::{Link, Way};
 pub use position::{Expiry, Position};
 pub use profile::{Bureaus, DEFAULT_MAX_UNPROVED, Profile, bureau_names};
 pub use refusal::Refusal;

@@ -5,16 +5,45 @@ use std::net::IpAddr;
 use alibi_base::Private;
 use serde::{Deserialize, Serialize};
 
+type Router = Private<[u8; 6]>;
+
 /// One look at the machine's network. Each part is `None` if it could not be seen.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Link {
     /// The address that its packets leave from, which under a VPN is the tunnel's.
     pub source: Option<Private<IpAddr>>,
     /// The router's hardware address. Two homes often hand out the same private address.
-    pub router: Option<Private<[u8; 6]>>,
-    /// Its own address on the way out, beneath any VPN. Releases before 0.6.0 did not store it.
+    pub router: Option<Router>,
+    /// Its own address on the likeliest way out, beneath any VPN. Releases before 0.6.0 did not store it.
     pub uplink: Option<Private<IpAddr>>,
+    /// Every device that has a route, since nothing says which of them a VPN uses. Nor did those releases store these.
+    #[serde(default)]
+    pub ways: Vec<Way>,
+}
+
+/// The machine's address on one device, and the router there.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Way {
+    pub address: Option<Private<IpAddr>>,
+    pub router: Option<Router>,
+}
+
+impl Way {
+    fn may_be(&self, now: &Self) -> bool {
+        match now.router {
+            None => now.address == self.address,
+            router => {
+                router == self.router && (now.address == self.address || !is_comparable(self.address, now.address))
+            }
+        }
+    }
+}
+
+/// A link that is coming back often has IPv6 first, and then only its router can tell.
+fn is_comparable(then: Option<Private<IpAddr>>, now: Option<Private<IpAddr>>) -> bool {
+    then.zip(now).is_some_and(|(then, now)| then.is_ipv6() == now.is_ipv6())
 }
 
 impl From<IpAddr> for Link {
@@ -29,24 +58,60 @@ impl Link {
         self.source.is_some_and(|source| source.is_ipv6())
     }
 
+    /// Whether packets may leave by any of its ways, since they do not start from the likeliest one's address.
+    fn is_tunnelled(&self) -> bool {
+        self.uplink != self.source && !self.is_local()
+    }
+
     /// Whether `now` shows anything that this does not. Being offline, or having forgotten the router, shows nothing.
     pub fn is_left_for(&self, now: &Self) -> bool {
-        // A link that is coming back often has IPv6 first, and then only its router can tell.
-        let is_comparable = self.uplink.zip(now.uplink).is_some_and(|(then, now)| then.is_ipv6() == now.is_ipv6());
-        let other_uplink = now.uplink.is_some_and(|uplink| Some(uplink) != self.uplink.or(self.source));
-        now.source.is_some() && now.source != self.source
-            || now.router.is_some() && now.router != self.router
-            || other_uplink && (is_comparable || now.router.is_none())
+        // A VPN comes back later than the link beneath it, and until then packets leave from that.
+        let is_new_source = now.source != self.source && now.source != self.uplink;
+        now.source.is_some()
+            && (is_new_source || self.leads_elsewhere(self.router, now) || self.has_way_replaced_in(now))
     }
 
     /// Whether `now` is the same as far as both go. A router that only one of them has seen is passed over.
     pub(crate) fn agrees_with(&self, now: &Self) -> bool {
-        !Self { router: self.router.or(now.router), ..*self }.is_left_for(now)
+        now.source.is_none() || now.source == self.source && !self.leads_elsewhere(self.router.or(now.router), now)
+    }
+
+    /// Whether the likeliest way out is new. A known way that moves up when a better one drops is not.
+    fn leads_elsewhere(&self, router: Option<Router>, now: &Self) -> bool {
+        let is_new_router = now.router != router && self.ways.iter().all(|way| way.router != now.router);
+        let is_new_uplink =
+            now.uplink != self.uplink.or(self.source) && self.ways.iter().all(|way| way.address != now.uplink);
+        now.router.is_some() && is_new_router
+            || now.uplink.is_some() && is_new_uplink && (is_comparable(self.uplink, now.uplink) || now.router.is_none())
+    }
+
+    /// Whether one way has gone and another has come, whatever ways have travelled with the machine.
+    fn has_way_replaced_in(&self, now: &Self) -> bool {
+        if self.ways.is_empty() {
+            return now.is_tunnelled() && now.ways.iter().any(|way| way.router.is_none() || way.router != self.router);
+        }
+        // With no tunnel the router that counts is known, and the others are learned only as they are used.
+        let is_same = |then: &Way, now: &Way| then.may_be(now) || !self.is_tunnelled() && then.address == now.address;
+        self.ways.iter().any(|then| !now.ways.iter().any(|now| is_same(then, now)))
+            && now.ways.iter().any(|now| !self.ways.iter().any(|then| is_same(then, now)))
     }
 
     /// Whether `now` lacks something by which this network is recognised.
     pub(crate) fn is_missed_in(&self, now: &Self) -> bool {
-        self.router.is_some() && now.router.is_none() || self.uplink.is_some() && now.uplink.is_none()
+        self.router.is_some() && now.router != self.router
+            || self.uplink.is_some() && now.uplink.is_none()
+            || !self.keeps_ways(now, |then, now| then.may_be(now) && then.router == now.router)
+    }
+
+    /// Whether `now` has all the addresses and routes of this, so that at most the kernel has forgotten a router.
+    pub(crate) fn is_routed_as(&self, now: &Self) -> bool {
+        self.uplink.is_some()
+            && (now.source, now.uplink) == (self.source, self.uplink)
+            && self.keeps_ways(now, Way::may_be)
+    }
+
+    fn keeps_ways(&self, now: &Self, is_same: impl Fn(&Way, &Way) -> bool) -> bool {
+        !self.is_tunnelled() || self.ways.iter().all(|then| now.ways.iter().any(|now| is_same(then, now)))
     }
 
     /// Whether the relays are on this very machine, so that their packets pass no router.
@@ -68,14 +133,14 @@ mod tests {
     fn a_network_that_cannot_be_recognised_is_another() {
         let (home, modem) = (under_vpn("192.168.1.2", Some(1)), under_vpn("100.64.7.7", None));
         for (then, now) in [
-            (home, modem),
-            (modem, home),
-            (modem, under_vpn("100.64.9.9", None)),
-            (home, under_vpn("2001:db8::", None)),
-            (home, under_vpn("192.168.1.2", Some(2))),
-            (home, under_vpn("192.168.1.3", Some(1))),
-            (under_vpn("192.168.1.2", None), home),
-            (under_vpn("", Some(1)), modem),
+            (&home, modem.clone()),
+            (&modem, home.clone()),
+            (&modem, under_vpn("100.64.9.9", None)),
+            (&home, under_vpn("2001:db8::", None)),
+            (&home, under_vpn("192.168.1.2", Some(2))),
+            (&home, under_vpn("192.168.1.3", Some(1))),
+            (&under_vpn("192.168.1.2", None), home.clone()),
+            (&under_vpn("", Some(1)), modem.clone()),
         ] {
             assert!(then.is_left_for(&now), "{then:?} {now:?}");
         }
@@ -84,8 +149,12 @@ mod tests {
     #[test]
     fn a_link_that_drops_and_comes_back_is_the_same() {
         let home = under_vpn("192.168.1.2", Some(1));
-        let steps = [under_vpn("", None), under_vpn("2001:db8::", Some(1)), under_vpn("192.168.1.2", None), home];
+        let steps =
+            [under_vpn("", None), under_vpn("2001:db8::", Some(1)), under_vpn("192.168.1.2", None), home.clone()];
         assert!(steps.iter().chain([&Link::default()]).all(|now| !home.is_left_for(now)));
-        assert!(!Link { uplink: None, ..home }.is_left_for(&home), "as release 0.5.0 stored it");
+        let untunnelled = |link: Link| Link { source: link.uplink, ..link };
+        assert!(!home.is_left_for(&untunnelled(home.clone())) && !home.agrees_with(&untunnelled(home.clone())));
+        assert!(home.is_left_for(&untunnelled(under_vpn("192.168.1.2", Some(2)))));
+        assert!(!Link { uplink: None, ..home.clone() }.is_left_for(&home), "as release 0.5.0 stored it");
     }
 }

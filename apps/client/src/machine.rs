@@ -4,7 +4,6 @@ use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use alibi_base::Private;
 use alibi_protocol::Contacts;
 use rustix::net::sockopt;
 use rustix::time::{ClockId, clock_gettime};
@@ -25,9 +24,7 @@ pub fn toward(relay: SocketAddr) -> SocketAddr {
 
 /// The network on which packets to `relay` would leave. Nothing is sent.
 pub fn link(relay: SocketAddr) -> io::Result<Link> {
-    let (source, tables) = (source(relay), Tables::read()?);
-    let (router, uplink) = (tables.router().map(Private), tables.uplink(source).map(Private));
-    Ok(Link { source: source.map(Private), router, uplink })
+    Ok(Tables::read()?.link(source(relay)))
 }
 
 /// The network by which to recognise this place later. The kernel knows a router only once a packet has passed it, so

@@ -17,6 +17,8 @@ use crate::Link;
 pub const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A client's disc has 5 km to spare, which is this long by road in a city.
 pub const LONG_SUSPEND: Duration = Duration::from_secs(5 * 60);
+/// So soon after a router was seen, the kernel's forgetting it is no sign of a move. An idle client looks twice as often.
+const RELEARNING: Duration = Duration::from_secs(60);
 const KM_PER_HOUR: u64 = 1_000;
 /// A disc grows by this much at a time, or by an eighth of its growth so far if that is more. Each step costs a new
 /// receipt context, and a day has under 60 of them.
@@ -156,6 +158,8 @@ pub(crate) struct Watch {
     expired: Option<Expiry>,
     /// Since when every look has missed the network that it was confirmed on.
     missed_since: Option<Stamp>,
+    /// When a look last found that network whole.
+    recognised: Option<Stamp>,
 }
 
 impl Watch {
@@ -168,6 +172,7 @@ impl Watch {
             wrong_date: false,
             expired: None,
             missed_since: None,
+            recognised: None,
         }
     }
 
@@ -187,7 +192,12 @@ impl Watch {
     /// Returns whether this is another network. So is one that carries packets, and shows nothing to recognise it by.
     pub fn see_link(&mut self, link: &Link, last_heard: Stamp, now: Stamp) -> bool {
         let home = &self.position.link;
-        self.missed_since = (home.is_missed_in(link) && !home.is_local()).then(|| self.missed_since.unwrap_or(now));
+        let is_missed = home.is_missed_in(link) && !home.is_local();
+        self.recognised = if is_missed { self.recognised } else { Some(now) };
+        // Packets come in without the router's address. The next to go out has the kernel ask for it.
+        let is_relearning =
+            home.is_routed_as(link) && self.recognised.is_some_and(|at| now.at_most_since(at) < RELEARNING);
+        self.missed_since = (is_missed && !is_relearning).then(|| self.missed_since.unwrap_or(now));
         home.is_left_for(link) || self.missed_since.is_some_and(|since| since < last_heard)
     }
 
@@ -278,10 +288,25 @@ mod tests {
     #[test]
     fn a_router_that_is_missed_is_another_network_once_packets_get_through() {
         let (bare, at) = (warsaw().link, |seconds| Stamp::default() + Duration::from_secs(seconds));
-        let link = Link { router: Some([1; 6].into()), ..bare };
-        let mut watch = Watch::new(Position { link, ..warsaw() }, at(0));
-        let looks = [(bare, 1, 2), (bare, 1, 3), (link, 4, 5), (bare, 6, 7), (bare, 8, 9)];
-        let moved = looks.map(|(link, heard, now)| watch.see_link(&link, at(heard), at(now)));
+        let link = Link { router: Some([1; 6].into()), ..bare.clone() };
+        let mut watch = Watch::new(Position { link: link.clone(), ..warsaw() }, at(0));
+        let looks = [(&bare, 1, 2), (&bare, 1, 3), (&link, 4, 5), (&bare, 6, 7), (&bare, 8, 9)];
+        let moved = looks.map(|(link, heard, now)| watch.see_link(link, at(heard), at(now)));
         assert_eq!(moved, [false, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_router_that_was_just_seen_may_be_relearned_while_packets_come_in() {
+        let forgotten = Link { uplink: warsaw().link.source, ..warsaw().link };
+        let [home, other] = [1, 2].map(|byte| Link { router: Some([byte; 6].into()), ..forgotten.clone() });
+        let has_moved = |looks: &[(&Link, u64)]| {
+            let at = |seconds| Stamp::default() + Duration::from_secs(seconds);
+            let mut watch = Watch::new(Position { link: home.clone(), ..warsaw() }, at(0));
+            looks.iter().any(|&(link, now)| watch.see_link(link, at(now), at(now)))
+        };
+        assert!(!has_moved(&[(&home, 1), (&forgotten, 2), (&forgotten, 3), (&home, 4)]));
+        assert!(has_moved(&[(&home, 1), (&forgotten, 2), (&other, 3)]));
+        assert!(has_moved(&[(&home, 1), (&forgotten, 61), (&forgotten, 62)]));
+        assert!(has_moved(&[(&forgotten, 1), (&forgotten, 2)]));
     }
 }

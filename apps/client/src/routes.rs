@@ -1,17 +1,21 @@
 //! The machine's way out, beneath any VPN, from the kernel's routes, addresses and neighbours.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::OwnedFd;
 
+use alibi_base::Private;
 use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::address::{AddressAttribute, AddressMessage, AddressScope};
 use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteNextHopAttribute, RouteType, RouteVia,
+    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteNextHopAttribute, RouteType, RouteVia,
 };
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
+
+use crate::link::{Link, Way};
 
 /// The most that the kernel puts in one datagram of a dump.
 const DATAGRAM_BYTES: usize = 32 << 10;
@@ -31,6 +35,8 @@ struct Route {
     is_bare: bool,
     /// A program is at the device's other end, so its router is a VPN's if there is any other.
     is_tap: bool,
+    /// The device has no carrier, as when its cable is out.
+    is_down: bool,
     gateway: Option<IpAddr>,
     is_default: bool,
     is_main: bool,
@@ -60,30 +66,46 @@ impl Tables {
         Ok(tables)
     }
 
-    /// A VPN's routes say nothing of the place. The way out is the default route that the VPN covers up, or else the
-    /// route to the VPN's own server.
-    fn best(&self, wanted: impl Fn(&Route) -> bool) -> Option<&Route> {
-        let rank = |it: &&Route| (it.is_tap, !it.is_default, !it.has_router(), !it.is_main, it.is_ipv6, it.metric);
-        self.routes.iter().filter(|route| wanted(route)).min_by_key(rank)
-    }
-
-    pub fn has_router(&self) -> bool {
-        self.best(Route::has_router).is_some()
+    fn own(&self, device: u32) -> impl Iterator<Item = IpAddr> {
+        self.addresses.iter().filter(move |(it, _)| *it == device).map(|&(_, address)| address)
     }
 
     /// The router's hardware address, once the kernel has asked for it.
-    pub fn router(&self) -> Option<[u8; 6]> {
-        let route = self.best(Route::has_router)?;
+    fn router(&self, route: &Route) -> Option<Private<[u8; 6]>> {
         let is_it = |(device, address, _): &&(_, _, _)| *device == route.device && Some(*address) == route.gateway;
-        self.neighbours.iter().find(is_it).map(|&(.., hardware)| hardware).filter(|&hardware| hardware != [0; 6])
+        let &(.., hardware) = self.neighbours.iter().find(is_it)?;
+        (route.has_router() && hardware != [0; 6]).then_some(hardware.into())
     }
 
-    /// The machine's address on its way out. Packets leave from `source`, so a bare device with that is the VPN.
-    pub fn uplink(&self, source: Option<IpAddr>) -> Option<IpAddr> {
-        let own = |device| self.addresses.iter().filter(move |(it, _)| *it == device).map(|&(_, address)| address);
-        let is_vpn = |route: &Route| own(route.device).any(|address| Some(address) == source);
-        let route = self.best(|route| route.has_router() || !is_vpn(route))?;
-        own(route.device).filter(|address| address.is_ipv6() == route.is_ipv6).min()
+    pub fn has_router(&self) -> bool {
+        self.routes.iter().any(Route::has_router)
+    }
+
+    /// The network of a machine whose packets leave from `source`.
+    pub fn link(&self, source: Option<IpAddr>) -> Link {
+        let has_source = |route: &Route| self.own(route.device).any(|address| Some(address) == source);
+        let mut routes = Vec::from_iter(self.routes.iter().filter(|it| !it.is_down || it.is_bare || has_source(it)));
+        // A VPN's routes say nothing of the place. The likeliest way out is the default route that the VPN covers up,
+        // or else the route to the VPN's own server.
+        routes.sort_by_key(|it| (it.is_tap, !it.is_default, !it.has_router(), !it.is_main, it.is_ipv6, it.metric));
+        let may_be_vpn = |route: &Route| !route.has_router() && has_source(route);
+        let address = |route: &Route| {
+            if may_be_vpn(route) {
+                // IPsec has no device of its own, and puts the tunnel's address beside the modem's.
+                self.own(route.device).filter(|&address| Some(address) != source).min().map(Private)
+            } else {
+                self.own(route.device).filter(|address| address.is_ipv6() == route.is_ipv6).min().map(Private)
+            }
+        };
+        let mut devices = BTreeSet::new();
+        let ways = routes.iter().filter(|route| devices.insert(route.device));
+        let ways = ways.map(|route| Way { address: address(route), router: self.router(route) });
+        Link {
+            source: source.map(Private),
+            router: routes.iter().find(|route| route.has_router()).and_then(|route| self.router(route)),
+            uplink: routes.iter().find(|route| !may_be_vpn(route)).and_then(|route| address(route)),
+            ways: ways.filter(|way| *way != Way::default()).collect(),
+        }
     }
 
     fn take(&mut self, message: Message) {
@@ -118,6 +140,7 @@ impl Tables {
 
     fn take_route(&mut self, RouteMessage { header, attributes, .. }: &RouteMessage) {
         let mut route = Route {
+            is_down: header.flags.contains(RouteFlags::LinkDown),
             is_default: header.destination_prefix_length == 0,
             is_main: header.table == RouteHeader::RT_TABLE_MAIN,
             is_ipv6: header.address_family == netlink_packet_route::AddressFamily::Inet6,
@@ -192,6 +215,7 @@ mod tests {
     const VPN: u32 = 3;
     const TAP: u32 = 4;
     const MODEM: u32 = 5;
+    const SIDE: u32 = 6;
 
     fn ip(text: &str) -> IpAddr {
         text.parse().unwrap()
@@ -203,6 +227,7 @@ mod tests {
             device,
             is_bare,
             is_tap: device == TAP,
+            is_down: false,
             gateway,
             is_default,
             is_main: true,
@@ -218,7 +243,70 @@ mod tests {
             addresses: addresses.map(|(device, address)| (device, ip(address))).into(),
             neighbours: vec![(WIFI, ip("192.168.1.1"), [4; 6]), (WIFI, ip("fe80::1"), [6; 6])],
         };
-        (tables.router(), tables.uplink(Some(ip("10.8.0.2"))))
+        let Link { router, uplink, .. } = tables.link(Some(ip("10.8.0.2")));
+        (router.map(|it| it.0), uplink.map(|it| it.0))
+    }
+
+    /// A laptop with these routes, whose Wi-Fi or modem has an address and a router that end in these numbers.
+    fn laptop(source: &str, routes: &[Route], address: u8, router: u8) -> Link {
+        let fixed = [(VPN, "10.8.0.2"), (TAP, "10.9.0.2"), (SIDE, "192.168.49.1"), (MODEM, "10.7.0.2")];
+        let changing = [(WIFI, [192, 168, 1, address].into()), (MODEM, [100, 64, 7, address].into())];
+        let neighbours = [(WIFI, "192.168.1.1", router), (SIDE, "192.168.49.2", 49), (TAP, "10.9.0.1", 9)];
+        let tables = Tables {
+            routes: routes.to_vec(),
+            addresses: fixed.map(|(device, address)| (device, ip(address))).into_iter().chain(changing).collect(),
+            neighbours: neighbours.map(|(device, address, it)| (device, ip(address), [it; 6])).into(),
+        };
+        tables.link(source.parse().ok())
+    }
+
+    fn side_routes() -> [Route; 5] {
+        let cable = route(SIDE, "192.168.49.2", true);
+        let containers = Route { is_default: false, ..cable };
+        [containers, cable, Route { is_down: true, ..cable }, route(SIDE, "", false), route(TAP, "10.9.0.1", false)]
+    }
+
+    #[test]
+    fn no_route_that_travels_with_her_hides_a_move() {
+        for (side, is_default) in side_routes().into_iter().flat_map(|side| [(side, false), (side, true)]) {
+            let routes = [side, route(VPN, "", true), route(WIFI, "192.168.1.1", is_default)];
+            let at = |address, router| laptop("10.8.0.2", &routes, address, router);
+            assert!(at(2, 1).is_left_for(&at(3, 1)) && at(2, 1).is_left_for(&at(2, 2)), "{routes:?}");
+            assert!(!at(2, 1).is_left_for(&at(2, 1)) && !at(2, 1).is_missed_in(&at(2, 1)), "{routes:?}");
+            assert!(at(2, 1).is_missed_in(&at(2, 0)), "{routes:?}");
+            assert!(at(2, 1).is_missed_in(&laptop("10.8.0.2", &routes[..2], 2, 1)), "{routes:?}");
+        }
+    }
+
+    #[test]
+    fn ipsec_on_a_modem_hides_no_move() {
+        let at = |address| laptop("10.7.0.2", &[route(MODEM, "", true)], address, 0);
+        assert!(at(2).is_left_for(&at(3)) && !at(2).is_left_for(&at(2)));
+    }
+
+    #[test]
+    fn the_route_that_is_left_while_her_wifi_blinks_is_no_other_network() {
+        let (wifi, vpn) = (route(WIFI, "192.168.1.1", true), route(VPN, "", true));
+        for side in side_routes() {
+            let offline = laptop("", &[side], 2, 1);
+            assert!(!laptop("192.168.1.2", &[wifi, side], 2, 1).is_left_for(&offline), "{side:?}");
+            assert!(!laptop("192.168.1.2", &[wifi], 2, 1).is_left_for(&offline), "{side:?}");
+            let tunnelled = |routes: &[Route]| laptop("10.8.0.2", routes, 2, 1);
+            assert!(!tunnelled(&[wifi, vpn, side]).is_left_for(&tunnelled(&[vpn, side])), "{side:?}");
+        }
+    }
+
+    #[test]
+    fn with_no_vpn_containers_may_come_and_go() {
+        let routes = [route(WIFI, "192.168.1.1", true), side_routes()[0]];
+        let [without, with] = [1, 2].map(|count| laptop("192.168.1.2", &routes[..count], 2, 1));
+        assert!(!without.is_left_for(&with) && !with.is_left_for(&without) && !with.is_missed_in(&without));
+    }
+
+    #[test]
+    fn a_hardware_address_of_zeros_is_no_routers() {
+        let link = laptop("192.168.1.2", &[route(WIFI, "192.168.1.1", true)], 2, 0);
+        assert_eq!((link.router, link.ways[0].router), (None, None));
     }
 
     #[test]

@@ -141,7 +141,7 @@ impl Core {
             key: profile.identity.public(),
             watch: Watch::new(profile.position.clone(), now),
             clocks: clocks::Clocks::new(kept),
-            link,
+            link: link.clone(),
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             listed: listed::Listed::default(),
             outbox: Outbox::new(kept),
@@ -258,7 +258,7 @@ impl Core {
         let expired = position.expired;
         self.watch = Watch::new(position, now);
         expired.into_iter().for_each(|cause| self.expire_position(cause, turn));
-        self.see_link(self.link, now, shared);
+        self.see_link(self.link.clone(), now, shared);
     }
 
     /// Takes the network that the machine is on. Call it between receiving replies and [`Self::advance`].
@@ -269,7 +269,7 @@ impl Core {
             self.progress.restart();
         }
         if link.source.is_some() {
-            self.link = link;
+            self.link.clone_from(&link);
         }
         if self.watch.see_link(&link, self.last_heard, now) {
             self.expire_position(Expiry::NetworkChanged, &mut Turn::new(now, shared));

@@ -12,7 +12,7 @@ fn no_address_position_or_policy_shows_in_what_a_client_or_a_node_holds() {
     let Profile { position, policy, local_ip, identity, .. } = &sim.profile;
     let request = Request::new(Goal { client: position.disc, endpoint: identity.public(), policy: policy.clone() });
     let settings = Settings { policy: Some(policy.clone()), ..Settings::default() };
-    let link = Link { router: Some(Private([201; 6])), ..position.link };
+    let link = Link { router: Some(Private([201; 6])), ..position.link.clone() };
     let printed = format!("{:?}", (&sim.profile, &request, settings, link, &sim.events, &sim.bureau.contexts));
 
     let (address, centre) = (local_ip.unwrap().0.to_string(), format!("{:?}", position.disc.centre));
