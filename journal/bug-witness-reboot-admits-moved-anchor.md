@@ -12,6 +12,6 @@ Case: `proof/witness-reboot-admits-moved-anchor`.
 
 The check of its place had the same mistake: a witness's late answers counted only within one run, so its death and a restart cleared them. The directory keeps these objections too.
 
-**Tests.** `a_witness_that_never_got_listed_has_an_anchor_suspended_and_its_death_and_survey_clear_only_itself` in `outages`, and `an_objection_outlasts_both_the_objector_and_the_run_that_heard_it`.
+**Tests.** `a_witness_that_never_got_listed_has_an_anchor_suspended_and_its_death_and_survey_clear_only_itself` in `outages`, and `an_objection_outlasts_both_the_objector_and_the_run_that_heard_it`. For what an anchor could not yet report, `an_answer_that_came_too_soon_while_the_directory_was_down_outlasts_every_anchors_restart` in `restore`.
 
 **Cost.** A lone witness is suspended with the anchor, since nothing says which of them is wrong.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::common::{Network, PLACE, VOLUNTEERS, eventually};
@@ -211,4 +212,45 @@ fn volunteers_return_at_once_after_a_restore_and_status_names_those_that_have_no
     network.start_volunteer(0);
     network.await_status("7 volunteer relays");
     network.send("ana", "harbour", "through restarted relays").ok();
+}
+
+#[test]
+fn an_answer_that_came_too_soon_while_the_directory_was_down_outlasts_every_anchors_restart() {
+    let (mut network, switch) = with_mast();
+    network.start_node("relay-7301");
+    network.await_status("2 landmarks");
+    let replicas = network.stop("directory");
+    switch.delay(MAST, 0);
+    network.await_log("relay-7301", "came too soon");
+    switch.delay(MAST, FROM_WARSAW_MS);
+    // They note it within a second.
+    std::thread::sleep(Duration::from_secs(2));
+    ["relay-7300", "relay-7301", "endpoint-7400"].iter().for_each(|name| network.restart(name));
+    replicas.iter().for_each(|name| network.start_node(name));
+    eventually("the mast is suspended", || {
+        let status = network.run(&["status"]).out;
+        let is_it = |line: &str| line.contains("landmark mast") && line.contains("suspended");
+        status.lines().any(is_it).then_some(()).ok_or(status.clone())
+    });
+}
+
+#[test]
+fn a_revoked_landmark_is_no_volunteer_to_a_directory_that_was_restored_from_before_its_enrolment() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.add_landmark("mast", MAST, PLACE);
+    network.start_node("relay-7301");
+    network.await_status("2 landmarks");
+    let members = network.run(&["admin", "members"]).ok();
+    let key = &members.lines().find(|line| line.contains("mast: ")).unwrap()[..12];
+    network.signal("relay-7301", Signal::STOP);
+    network.run(&["admin", "revoke", "mast"]).ok();
+
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    network.await_status("1 landmarks");
+    network.signal("relay-7301", Signal::CONT);
+    std::thread::sleep(Duration::from_secs(5));
+    let relays = network.run(&["admin", "relays"]).ok();
+    assert!(!relays.lines().any(|line| line.contains(key) && line.contains("volunteer")), "{relays}");
 }

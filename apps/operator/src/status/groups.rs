@@ -203,3 +203,35 @@ impl fmt::Display for GroupState {
         writeln!(f)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_has_found_no_peer_is_told_what_it_needs() {
+        let peer = Peer { key: alibi_base::PublicKey([1; 32]), address: ([192, 0, 2, 1], 7000).into() };
+        let own = alibi_replica::Status {
+            phase: Phase::Recovering { waiting_for: Vec::new() },
+            term: 0,
+            leader: None,
+            has_quorum: false,
+            voters: Vec::new(),
+            joining: Vec::new(),
+            logged: 0,
+            applied: 0,
+            saved: 0,
+            stored_bytes: 0,
+            free_bytes: 0,
+            takes_commands: true,
+            reads: true,
+            cut_off: false,
+            repaired_reads: 0,
+            failed_reads: 0,
+            history: None,
+            clock: Default::default(),
+        };
+        let (words, _) = describe(peer, &own);
+        assert!(words.contains("the present network.toml"), "{words}");
+    }
+}
