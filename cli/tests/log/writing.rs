@@ -106,6 +106,19 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_trial_passes_only_for_a_client_that_the_log_knows() {
+    let room = Newsroom::start().await;
+    let known = room.reporter("story", never(&["RU"])).await.identity.public();
+    let stranger = Identity::generate().public();
+    eventually("a trial to pass", async || room.submitter.would_save(known).await.ok()).await.unwrap();
+    let refused = async || {
+        let outcome = room.submitter.would_save(stranger).await;
+        matches!(outcome, Ok(()) | Err(NotSaved::NotEnrolled)).then_some(outcome)
+    };
+    assert_eq!(eventually("the log's answer", refused).await.unwrap(), Err(NotSaved::NotEnrolled));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_key_may_do_its_own_job_and_no_other() {
     let room = Newsroom::start().await;
     let given = Role::Editor { stories: Some(vec!["harbour".into()]) };

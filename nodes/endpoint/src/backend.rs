@@ -51,7 +51,7 @@ impl Backend {
             Question::Plan { client, nonce, request } => {
                 Down::Plan { nonce, answer: self.plan(client, &request).await }
             }
-            Question::TryLog => Down::LogTried(self.log.would_save().await),
+            Question::TryLog(client) => Down::LogTried(self.log.would_save(client).await),
             Question::Save { context, run } => {
                 let id = run.id();
                 self.log.submit(context, run).await.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)

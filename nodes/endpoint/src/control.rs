@@ -37,7 +37,7 @@ pub enum Question {
         context: Arc<Context>,
         run: Run,
     },
-    TryLog,
+    TryLog(PublicKey),
 }
 
 /// An answer, and how long after its question it may wait for a data cell to ride on.
@@ -66,7 +66,7 @@ pub(crate) fn answer(
         Up::Lease(request) => lease(endpoint, directory, caller, request, now),
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(feedback)),
-        Up::TryLog => later(caller, 0, Question::TryLog),
+        Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
         Up::Claims(claims) => save(directory, caller, claims),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use alibi_base::{Hash, Signature};
+use alibi_base::{Hash, PublicKey, Signature};
 use alibi_records::receipts::{
     Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, SessionId, Verdicts,
 };
@@ -39,10 +39,14 @@ impl Call for Submit {
 
 /// From an endpoint to the leader: do all that saving a claim under this snapshot takes, but store nothing.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Trial(pub Option<SnapshotId>);
+pub struct Trial {
+    pub snapshot: Option<SnapshotId>,
+    /// Whose claim, if it is to be anyone's in particular.
+    pub client: Option<PublicKey>,
+}
 
 impl Call for Trial {
-    const NAME: &'static str = "log.trial";
+    const NAME: &'static str = "log.try";
     type Reply = Result<Result<(), NotSaved>, Unavailable>;
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_base::{Hash, Shares};
+use alibi_base::{Hash, PublicKey, Shares};
 use alibi_directory::Follower;
 use alibi_net::clock;
 use alibi_records::receipts::{Circuit, Circuits, Context, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
@@ -75,6 +75,10 @@ impl Checker {
     /// Until the roster says so, the operator may take this shard out again.
     pub fn has_started(&self) -> bool {
         self.directory.view().roster.has_started(self.shard)
+    }
+
+    pub fn knows(&self, client: &PublicKey) -> bool {
+        self.directory.view().roster.is_client(client)
     }
 
     /// Whether runs are waiting for the directory, or soon may be.

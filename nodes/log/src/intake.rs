@@ -87,11 +87,14 @@ impl Intake {
         Ok(answers)
     }
 
-    pub async fn try_saving(self, Trial(snapshot): Trial) -> Result<Result<(), NotSaved>, Unavailable> {
+    pub async fn try_saving(self, Trial { snapshot, client }: Trial) -> Result<Result<(), NotSaved>, Unavailable> {
         self.worker.replica.leading()?;
         let checker = &self.worker.checker;
         if !checker.has_started() || snapshot.is_some_and(|id| matches!(checker.snapshot(id), Known::NotYet)) {
             return Ok(Err(NotSaved::Lagging));
+        }
+        if client.is_some_and(|client| !checker.knows(&client)) {
+            return Ok(Err(NotSaved::NotEnrolled));
         }
         self.worker.calendar.today().await?;
         self.worker.replica.commit_nothing().await.map(Ok)

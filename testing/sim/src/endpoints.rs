@@ -157,7 +157,7 @@ impl Endpoint {
                 return self.reception.answer(waiting, &Down::Contacts(contacts));
             }
             Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),
-            Question::TryLog => unreachable!("no world runs a doctor"),
+            Question::TryLog(_) => unreachable!("no world runs a doctor"),
             Question::Lease(request) => match directory.group.call(self.id, network) {
                 Some(time) => (time, Input::Read(waiting, request, directory.read(now))),
                 None if now < asked + read_patience(&self.survey.follower, asked) => {

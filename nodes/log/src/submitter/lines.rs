@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_base::{Hash, InUse, Peer};
+use alibi_base::{Hash, InUse, Peer, PublicKey};
 use alibi_directory::Follower;
 use alibi_records::receipts::{NotSaved, Saved};
 use alibi_replica::{Group, GroupError, Unavailable};
@@ -198,8 +198,8 @@ impl Line {
     }
 
     /// A write that stores nothing, under the newest snapshot.
-    pub async fn trial(&self, patience: Duration) -> Result<(), NotSaved> {
-        let trial = Trial(self.directory.view().snapshot());
+    pub async fn trial(&self, client: Option<PublicKey>, patience: Duration) -> Result<(), NotSaved> {
+        let trial = Trial { snapshot: self.directory.view().snapshot(), client };
         self.group().call(&trial, patience).await.map_err(|why| not_saved(&why))?
     }
 
@@ -222,7 +222,7 @@ impl Line {
         let line = Arc::downgrade(self);
         let trials = async move {
             while let Some(line) = line.upgrade() {
-                if line.trial(SHARD_SILENCE).await.is_ok() {
+                if line.trial(None, SHARD_SILENCE).await.is_ok() {
                     return line.is_down.store(false, Relaxed);
                 }
                 sleep(TRIAL_PAUSE).await;

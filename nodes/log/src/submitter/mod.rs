@@ -43,8 +43,8 @@ pub struct Submitter {
     last_trial: Arc<tokio::sync::Mutex<Option<Tried>>>,
 }
 
-/// When a trial ended, and how.
-type Tried = (Instant, Result<(), NotSaved>);
+/// When a trial ended, for whom, and how.
+type Tried = (Instant, PublicKey, Result<(), NotSaved>);
 
 struct Queue {
     runs: Batcher<Waiting>,
@@ -92,29 +92,35 @@ impl Submitter {
     pub async fn try_saving(&self, shard: u16, patience: Duration) -> Result<(), NotSaved> {
         let (line, deadline) = (self.lines.to(shard)?, Instant::now() + patience);
         loop {
-            match line.trial(deadline - Instant::now()).await {
+            match line.trial(None, deadline - Instant::now()).await {
                 Err(NotSaved::Lagging) if Instant::now() + 2 * TRIAL_PAUSE < deadline => sleep(TRIAL_PAUSE).await,
                 outcome => return outcome,
             }
         }
     }
 
-    /// Finds out whether any shard that this endpoint uses would save a claim. All who ask at once share one trial.
-    pub async fn would_save(&self) -> Result<(), NotSaved> {
+    /// Finds out whether any shard that this endpoint uses would save a claim of this client's. One trial runs at a
+    /// time, and all who ask at once share a failure that is the log's own.
+    pub async fn would_save(&self, client: PublicKey) -> Result<(), NotSaved> {
+        let is_general = |outcome| !matches!(outcome, Ok(()) | Err(NotSaved::NotEnrolled));
         let mut last = self.last_trial.lock().await;
         match *last {
-            Some((ended, outcome)) if ended.elapsed() < TRIAL_PAUSE => outcome,
+            Some((ended, tried, outcome))
+                if ended.elapsed() < TRIAL_PAUSE && (tried == client || is_general(outcome)) =>
+            {
+                outcome
+            }
             _ => {
-                let outcome = self.try_all().await;
-                last.insert((Instant::now(), outcome)).1
+                let outcome = self.try_all(client).await;
+                last.insert((Instant::now(), client, outcome)).2
             }
         }
     }
 
-    async fn try_all(&self) -> Result<(), NotSaved> {
+    async fn try_all(&self, client: PublicKey) -> Result<(), NotSaved> {
         let roster = self.directory.view().roster.clone();
         let own = self.lines.to(roster.shard_for(&self.instance, roster.open_shards().first().copied().unwrap_or(0)))?;
-        let trials = self.lines.choices(&own).map(|line| async move { line.trial(TRIAL_PATIENCE).await });
+        let trials = self.lines.choices(&own).map(|line| async move { line.trial(Some(client), TRIAL_PATIENCE).await });
         let (mut trials, mut outcome) = (tokio::task::JoinSet::from_iter(trials), Err(NotSaved::Unreachable));
         while outcome.is_err()
             && let Some(Ok(next)) = trials.join_next().await
