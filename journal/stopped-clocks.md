@@ -78,6 +78,7 @@ A busy client's control packets rose from under 0.64 to 1.2. A stop of either en
 ### What was tried
 
 - **Adding the excess to a steady endpoint's leg too, and leaving it out of the probes.** Never-twice fell to 54.4% on `fenwater`, with twice as many changes of circuit. Exit legs often have only a millisecond to spare.
+- **Adding the latest question's excess to each probe.** On a busy machine one stall anywhere then failed a probe, which can refuse a client who would prove. A probe takes the best of three, as a round trip does, and a new circuit's takes none.
 - **Letting the claim be the later cell.** That costs no packet, but a claim that comes late must be signed again. Not built.
 - **Waiting for the next request however long.** It would save most of the packets, but each death of a circuit would cost every round trip that waited. Not built.
 - **Her hold by the shorter of her two clocks.** The hold may be seconds long, so a slew of 8% would swamp any limit. It is by the raw clock, as landmarks' stamps are.

@@ -87,7 +87,10 @@ impl Core {
                         .as_ref()
                         .is_none_or(|it| !it.is_too_fast(own) || it.is_too_fast_by_both(*own, &crossings))
                 };
-                let timings = outcome.ok().filter(is_believed).map(|own| circuit.wire.dates().forecast(own));
+                // A new circuit's few questions show only jitter, which must not refuse a client who would prove at times.
+                let forecast =
+                    |own| if circuit.role == Role::Trying { own } else { circuit.wire.dates().forecast(own) };
+                let timings = outcome.ok().filter(is_believed).map(forecast);
                 circuit.health.heard_endpoint(turn.now);
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
                 if let (Some(timings), Some(prover)) = (timings, &circuit.prover) {

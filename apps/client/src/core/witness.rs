@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use alibi_base::Stamp;
-use alibi_onion::client::Crossings;
+use alibi_onion::client::{Crossings, LATER_CELLS};
 use alibi_proof::{Reason, Timings};
 use alibi_protocol::advice::Cause;
 
@@ -23,8 +23,6 @@ pub const DRIFT_PART: u32 = 2_500;
 const SERVES: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(20)];
 /// How long a round trip may wait for the next request to be its later cell. It is Unproved if the circuit dies meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
-/// The later cell may meet a queue that the payload did not, so this many are tried.
-const MOST_ANSWERS: u8 = 3;
 /// Unanswered questions are repeated at times that double this often, and for this long.
 const MOST_DOUBLINGS: u8 = 3;
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -129,7 +127,7 @@ impl Core {
             pending.borne_out = Some(timings);
             let is_answer = witness.edition >= Some(pending.asked);
             pending.answers += u8::from(is_answer);
-            if terms.judge(&timings, 0).is_proved() || pending.answers >= MOST_ANSWERS {
+            if terms.judge(&timings, 0).is_proved() || usize::from(pending.answers) >= LATER_CELLS {
                 return Some(Ok(timings));
             }
             if is_answer {

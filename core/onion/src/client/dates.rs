@@ -21,6 +21,8 @@ use crate::timing::{drift_apart_us, far_rtt_us, pair_rtt_us, steady_us};
 const PREFERRED: Duration = Duration::from_secs(10);
 /// One way is taken to have become quicker, or a clock to have stopped, when it seems so by more than this.
 const SHIFT_US: i64 = 1_000;
+/// The later cell may meet a queue that the payload did not, so a round trip gets this many.
+pub const LATER_CELLS: usize = 3;
 /// The questions whose answers are still taken.
 const MOST_QUESTIONS: usize = 8;
 /// A landmark's reading is compared only over a time in which it cannot have wrapped.
@@ -155,9 +157,9 @@ pub struct Dates {
     out: Option<(Crossing, Crossing)>,
     /// The answer to the latest question.
     answer: Option<Crossing>,
-    /// The quickest pair that a question was in, by either clock, and the latest question and its answer.
+    /// The quickest pair that a question was in, by either clock, and the latest questions and their answers.
     quickest_us: Option<u32>,
-    latest_us: u32,
+    latest_us: [Option<u32>; LATER_CELLS],
     questions: VecDeque<Question>,
     asked: u32,
     /// When a question is to leave.
@@ -267,9 +269,10 @@ impl Dates {
             self.answer = Some(answer);
         }
         // An exchange in which her clock stopped says nothing of how quick its cells were, so they may have been any quicker.
-        self.latest_us = own_rtt_us(out, answer).unwrap_or(0);
+        self.latest_us.rotate_right(1);
+        self.latest_us[0] = Some(own_rtt_us(out, answer).unwrap_or(0));
         let far_us = back_before.map(|back| FarTimes::of(back, out).rtt_us);
-        self.quickest_us = [self.quickest_us, far_us, Some(self.latest_us)].into_iter().flatten().min();
+        self.quickest_us = [self.quickest_us, far_us, self.latest_us[0]].into_iter().flatten().min();
         Some(())
     }
 
@@ -315,7 +318,8 @@ impl Dates {
 
     /// What a round trip with a probe's times is likely to be raised to. It is advice, and never proof.
     pub fn forecast(&self, probe: Timings) -> Timings {
-        self.raise_legs(probe, self.latest_us, self.latest_us).unwrap_or(probe)
+        let best_us = self.latest_us.into_iter().flatten().min();
+        best_us.and_then(|us| self.raise_legs(probe, us, us)).unwrap_or(probe)
     }
 
     /// Whether her clock has certainly stopped since about then. That only names a cause: no proof rests on it.

@@ -15,7 +15,7 @@ use alibi_base::{Stamp, prefetch};
 use rand::prelude::*;
 
 use self::build::Builder;
-pub use self::dates::{Crossings, Dates};
+pub use self::dates::{Crossings, Dates, LATER_CELLS};
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
 use self::flight::{Arrival, Cargo, CircuitState, Flight};
 pub use self::route::{Hop, Route};
