@@ -63,11 +63,11 @@ Simulated at scale 0.02 for 40 s with the default seed, once each. The simulator
 
 | | `fenwater`, 0.5.0 | With the rule | `fenwater-internet`, 0.5.0 | With the rule |
 |---|---|---|---|---|
-| Never-once, % of offers Proved | 80.9 | 80.6 | 23.7 | 23.7 |
-| Never-twice, likewise | 59.5 | 58.0 | 5.3 | 5.2 |
-| % of those sent | 99.2 | 98.8 | 97.2 | 98.0 |
-| Packets a round trip, without the survey | 12.3 | 16.8 | 13.4 | 18.0 |
-| Reply overhead at p99, in ms | 1.8 | 68 | 3.0 | 144 |
+| Never-once, % of offers Proved | 80.9 | 80.7 | 23.7 | 23.8 |
+| Never-twice, likewise | 59.5 | 58.6 | 5.3 | 5.1 |
+| % of those sent | 99.2 | 98.9 | 97.2 | 96.5 |
+| Packets a round trip, without the survey | 12.3 | 16.8 | 13.4 | 18.1 |
+| Reply overhead at p99, in ms | 1.8 | 73 | 3.0 | 178 |
 
 The tail is of requests that wait one RTT for a question and its answer, on a circuit that was idle for longer than its slack allows. A lone message's receipt is saved one RTT later.
 A round trip whose circuit dies within an RTT and 250 ms of its reply is Unproved. On a busy machine, never-twice loses more than this, since a stall anywhere on the way is added to the legs.
