@@ -105,12 +105,12 @@ fn catching_up_in_memory_alone_is_unsafe() {
     let steps = [&two_hold_it[..], &both_lose_it, &[Stand(1), Send(1, 2), Win(1), Send(1, 2), Commit(1)]].concat();
     assert!(Group { waits_for_sync: false, ..UNSYNCED }.loses_by(&steps));
     assert!(!UNSYNCED.loses_by(&steps));
+    assert_breaks(Group { waits_for_sync: false, ..UNSYNCED }, KEEPS_COMMITTED);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn deep_unsynced_entries() {
-    assert_breaks(Group { waits_for_sync: false, ..UNSYNCED }, KEEPS_COMMITTED);
     assert_holds(Group { unsynced: true, restarts: 3, ..THREE });
 }
 
