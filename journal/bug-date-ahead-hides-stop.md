@@ -8,7 +8,7 @@ Cases: `sender/date-ahead-hides-stop`, `sender/date-ahead-hides-stop+connected`.
 
 **Cause.** A confirmation was dated by her wall clock and its last known distance from the endpoints', which may since have changed.
 
-**Fix.** The home keeps the last date that a bureau told to `join`, `position` or `confirm`, in `date.toml`. A confirmation is dated no later than that and her raw clock allow. If her wall clock is over 10 s from it, as after a restart, she asks a bureau.
+**Fix.** The home keeps the last date that a bureau told to `join`, `position` or `confirm`, in `date.toml`, and to any other command in its store. A confirmation is dated no later than that and her raw clock allow. If her wall clock is over 10 s from it, as after a restart, she asks a bureau.
 
 **Tests.** `a_date_that_no_bureau_has_borne_out_does_not_make_her_position_younger`, in `cli/tests/reporter.rs`.
 

@@ -12,6 +12,7 @@ use alibi_net::clock;
 use alibi_proof::Point;
 use serde::{Deserialize, Serialize};
 
+use crate::core::LastDate;
 use crate::machine::Uptime;
 use crate::position::DateLeads;
 use crate::reporter::{read, write};
@@ -37,6 +38,18 @@ impl Sighting {
     pub fn keep(home: &Home, (endpoint, date): (PublicKey, Duration)) -> anyhow::Result<Self> {
         let sighting = Self { endpoint, date_s: date.as_secs(), uptime: Uptime::now()? };
         write(&path(home), &sighting).map(|()| sighting)
+    }
+
+    /// What a command heard. It does not say from whom, and all bureaus are taken to agree.
+    fn of_command(LastDate { date, boot, raw_ns, steady_ns }: LastDate) -> Self {
+        let [raw_s, up_s] = [raw_ns, steady_ns].map(|ns| ns / 1_000_000_000);
+        let uptime = Uptime { boot, up_s, asleep_s: up_s.saturating_sub(raw_s), raw_s: Some(raw_s) };
+        Self { endpoint: PublicKey([0; 32]), date_s: date.as_secs(), uptime }
+    }
+
+    /// Greater for one that was heard later.
+    fn recency(&self, now: &Uptime) -> (Option<u64>, u64) {
+        (self.uptime.raw_s.filter(|_| self.uptime.boot == now.boot), self.date_s)
     }
 
     /// The least that the date has become, whatever stops and restarts lie between.
@@ -66,19 +79,56 @@ impl Reporter {
             let (endpoint, date_s) = sighting.map_or((PublicKey([0; 32]), 0), |it| (it.endpoint, it.earliest_s(&now)));
             Ok((endpoint, date_s as i64 - clock::wall().as_secs() as i64))
         };
-        let (mut endpoint, mut lead_s) = least(read(&path(&self.home)).ok())?;
+        let by_command = store::peek(&self.home.data(), self.identity.public(), Slot::LastDate)?;
+        let by_command = by_command.and_then(|bytes| codec::decode(&bytes).ok()).map(Sighting::of_command);
+        let (sightings, now) = (read(&path(&self.home)).ok().into_iter().chain(by_command), Uptime::now()?);
+        let (mut endpoint, mut lead_s) = least(sightings.max_by_key(|it: &Sighting| it.recency(&now)))?;
         if leads.of(endpoint).abs_diff(lead_s) > NEGLIGIBLE_S
             && let Some(told) = join::ask_date(self, place, leads.latest(), PATIENCE)?
         {
             (endpoint, lead_s) = least(Some(Sighting::keep(&self.home, told)?))?;
         }
-        Ok(leads.shifted_to(endpoint, lead_s))
+        // One lead serves for all. Those of other endpoints are from when her date may have been otherwise.
+        Ok(DateLeads::default().shifted_to(endpoint, lead_s))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Her date went two hours ahead between her commands to two bureaus.
+    #[test]
+    fn a_commands_date_dates_a_confirmation_for_every_bureau_with_no_call() {
+        let folder = tempfile::tempdir().unwrap();
+        let (home, identity) = (Home::new(folder.path()), alibi_base::Identity::generate());
+        let network = alibi_records::Network {
+            format: Default::default(),
+            name: Default::default(),
+            operator_keys: Default::default(),
+            snapshot_keys: Default::default(),
+            log_keys: Default::default(),
+            directory: Default::default(),
+        };
+        let (contacts, settings) = Default::default();
+        let reporter = Reporter { home, identity, network, contacts, settings };
+        let ([paris, desk], wall) = ([1, 2].map(|key| PublicKey([key; 32])), clock::wall());
+        let (date, now, mut leads) = (wall - Duration::from_secs(7200), clock::now(), DateLeads::default());
+        leads.note(paris, wall, wall);
+        leads.note(desk, date, wall);
+        let last = LastDate {
+            date,
+            boot: Uptime::now().unwrap().boot,
+            raw_ns: now.raw_ns,
+            steady_ns: now.raw_ns + now.asleep_ns,
+        };
+        let (mut store, _) = store::Store::open(&reporter.home.data(), || {}).unwrap();
+        store.write(reporter.identity.public(), Slot::DateLeads, Some(codec::encode(&leads)), true);
+        store.write(reporter.identity.public(), Slot::LastDate, Some(codec::encode(&last)), true);
+        store.close().unwrap();
+        let leads = reporter.date_leads("48.86,2.35".parse().unwrap(), false).unwrap();
+        assert!([paris, desk].iter().all(|&key| leads.of(key).abs_diff(-7200) < NEGLIGIBLE_S), "{leads:?}");
+    }
 
     #[test]
     fn a_date_goes_on_by_no_more_than_the_machine_has_certainly_run() {

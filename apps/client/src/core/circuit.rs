@@ -259,7 +259,7 @@ impl Circuit {
         self.wire.hold_queries(!(wanted && allowance.take(turn)));
     }
 
-    /// Sends the probe that is due, and no payload meanwhile. Returns the first hop that does not answer, once it is given up for dead.
+    /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
     pub fn probe(
         &mut self,
         any_heard: Option<Stamp>,
@@ -268,7 +268,6 @@ impl Circuit {
         turn: &mut Turn,
     ) -> Option<usize> {
         self.is_open().then_some(())?;
-        self.wire.hold_payload(!self.health.is_fit());
         let timeout = self.wire.timeout() + lateness;
         if let Some(hop) = self.health.dead_hop(timeout, any_heard, turn) {
             return Some(hop);

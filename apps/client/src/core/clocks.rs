@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
+use serde::{Deserialize, Serialize};
 
 use super::turn::Turn;
 use super::{Core, recall};
@@ -14,8 +15,20 @@ use crate::store::{Kept, Slot};
 /// A time daemon corrects her date by more than this only after a stop, or a mistake.
 const LEAP: Duration = Duration::from_secs(2);
 
+/// An endpoint's date at the earliest, and the machine's clocks then. Her next confirmation is dated by it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastDate {
+    pub date: Duration,
+    pub boot: String,
+    pub raw_ns: u64,
+    /// That and its time asleep.
+    pub steady_ns: u64,
+}
+
 #[derive(Default)]
 pub struct Clocks {
+    /// The date that was last kept, and when.
+    kept: Option<(Duration, Stamp)>,
     own_date: Option<(Duration, Stamp)>,
     /// When her own date last leapt ahead.
     pub leapt: Stamp,
@@ -36,6 +49,16 @@ impl Core {
         let before = self.clocks.own_date.replace((date, now));
         if before.is_some_and(|(then, at)| date > then + now.at_most_since(at) + LEAP) {
             self.clocks.leapt = now;
+        }
+    }
+
+    /// Keeps a circuit's date, unless it is what the last one kept has become.
+    pub(super) fn keep_date(&mut self, index: usize, turn: &mut Turn) {
+        let Some(date) = self.circuits[index].date(turn.now) else { return };
+        if self.clocks.kept.is_none_or(|(then, at)| date.abs_diff(then + turn.now.at_least_since(at)) > LEAP) {
+            self.clocks.kept = Some((date, turn.now));
+            let (Stamp { raw_ns, asleep_ns, .. }, boot) = (turn.now, turn.shared.boot.clone());
+            turn.keep(Slot::LastDate, &LastDate { date, boot, raw_ns, steady_ns: raw_ns + asleep_ns });
         }
     }
 

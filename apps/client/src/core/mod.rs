@@ -46,6 +46,7 @@ use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
 use alibi_protocol::{Contacts, MixedContacts};
 use circuit::{Circuit, Role};
+pub(crate) use clocks::LastDate;
 use dial::Dialer;
 pub use knock::Knock;
 use lease::Leases;
@@ -352,6 +353,9 @@ impl Core {
                 break;
             }
         }
+        // Resends and the rest of a request wait for a fit circuit and a lease, as a new one does.
+        let has_lease = self.leases.allow_payload(now);
+        self.circuits.iter_mut().for_each(|it| it.wire.hold_payload(!has_lease || !it.health.is_fit()));
         self.wake = turn.wake;
     }
 

@@ -99,6 +99,7 @@ impl Core {
                 // A reply is judged by a disc that held her when it had arrived, by this clock too.
                 let endpoint = *endpoint;
                 self.see_endpoint_date(endpoint, date, turn);
+                self.keep_date(index, turn);
             }
             let mut place = 0;
             while place < self.circuits[index].witness.pending.len() {

@@ -97,7 +97,9 @@ impl FarTimes {
             .iter_mut()
             .take(usize::from(!super::planted::weakens_first_stage()))
             .for_each(|first_us| *first_us = self.first_stage_us.max(*first_us));
-        Timings { rtt_us: own.rtt_us.max(self.rtt_us), stages: StageTimes::new(&stages), ..own }
+        // Stages rest on no clock of the endpoint's, so one that has stopped neither bars nor lengthens them.
+        let far_us = if self.rtt_us == u32::MAX && !stages.is_empty() { 0 } else { self.rtt_us };
+        Timings { rtt_us: own.rtt_us.max(far_us), stages: StageTimes::new(&stages), ..own }
     }
 }
 
@@ -348,4 +350,23 @@ impl Dates {
 
 fn date(us: i64) -> Duration {
     Duration::from_micros(us.try_into().unwrap_or(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stopped_endpoint_bars_a_whole_rtt_and_leaves_a_staged_one_as_measured() {
+        let at = |own_ms, date_us, stamp_us| Crossing {
+            own: Stamp::default() + Duration::from_millis(own_ms),
+            date_us,
+            stamp_us,
+            heard: 0,
+        };
+        let far = FarTimes::of(at(0, 0, 0), at(1_000, 754_000, 1_029_000));
+        let whole = Timings { rtt_us: 54_000, entry_rtt_us: None, exit_rtt_us: None, stages: StageTimes::None };
+        let staged = Timings { stages: StageTimes::new(&[29_000, 25_000]), ..whole };
+        assert_eq!([whole, staged].map(|own| far.raise(own).rtt_us), [u32::MAX, 54_000]);
+    }
 }

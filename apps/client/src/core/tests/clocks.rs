@@ -146,7 +146,9 @@ fn a_stop_in_a_stream_of_round_trips_costs_only_those_around_it() {
     for stop_ms in [8, 500] {
         let mut sim = working(60);
         sim.load(10, 20.0);
+        sim.diversion = ms(8);
         let caught = leave(&mut sim);
+        sim.diversion = Duration::ZERO;
         sim.run(RTT / 2);
         let at = sim.own_now();
         sim.stop_clocks(ms(stop_ms));
@@ -154,7 +156,7 @@ fn a_stop_in_a_stream_of_round_trips_costs_only_those_around_it() {
         sim.run_s(3);
         let trips = sim.history();
         let (claim, verdict) = sim.bureau.receipts[&trips[&caught].sent.unwrap().id];
-        let counts_in_full = claim.measured.is_ok_and(|timings| timings.rtt_us > RTT.as_micros() as u32);
+        let counts_in_full = claim.measured.is_ok_and(|timings| timings.rtt_us > (RTT + ms(8)).as_micros() as u32);
         assert!(Some(verdict) == SUSPENDED || stop_ms == 8 && counts_in_full, "{claim:?}");
         let is_near = |sent: Stamp| sent < at + 2 * RTT && at < sent + ms(300);
         assert!(trips.values().all(|trip| trip.is_proved() || trip.sent.is_some_and(|sent| is_near(sent.at))));
@@ -349,6 +351,21 @@ fn payload_waits_while_a_withheld_ack_may_yet_pass_the_count() {
         sim.run(ms(60));
     }
     assert!(sim.payload_cells.len() <= cells + 3, "an ack is overdue one time-out after the reply");
+}
+
+#[test]
+fn the_rest_of_a_request_waits_once_the_lease_has_run_out() {
+    let mut sim = working(81);
+    sim.load(1, 2.0);
+    sim.bureau.cut_off_since = Some(sim.now);
+    sim.core.set_pace(ms(60));
+    sim.load(26, 2.0);
+    sim.request_bytes = 60_000;
+    sim.offer();
+    sim.run(ms(2_100));
+    let cells = sim.payload_cells.len();
+    sim.run_s(2);
+    assert!(sim.history().values().last().unwrap().sent.is_some() && sim.payload_cells.len() == cells);
 }
 
 #[test]
