@@ -7,6 +7,16 @@ use std::fs::{self, File};
 use common::{FAR, Network, Ran};
 
 #[test]
+fn join_reads_an_area_only_once() {
+    let network = Network::start();
+    let (pipe, mut writer) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut writer, br#"{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,0]]]}"#).unwrap();
+    drop(writer);
+    let mut join = network.command(&["join", &network.invite("ana"), "--home", "ana", "--never-area", "/dev/stdin"]);
+    Ran::from(join.stdin(pipe).output().unwrap()).ok();
+}
+
+#[test]
 fn a_stray_word_is_never_sent_in_place_of_the_note() {
     let network = Network::start();
     network.join("ana");
@@ -28,6 +38,10 @@ fn a_stray_word_is_never_sent_in_place_of_the_note() {
     let (pipe, _writer) = std::io::pipe().unwrap();
     let piped = network.command(&["send", "--home", "ana", "--never", FAR, "South Koria"]).stdin(pipe).output();
     Ran::from(piped.unwrap()).fails(2, "standard input");
+    // Some programs join a pipeline with sockets.
+    let (socket, _other) = std::os::unix::net::UnixStream::pair().unwrap();
+    let mut piped = network.command(&["send", "--home", "ana", "--never", FAR, "Rusia"]);
+    Ran::from(piped.stdin(std::os::fd::OwnedFd::from(socket)).output().unwrap()).fails(2, "standard input");
     let empty = std::io::pipe().unwrap().0;
     let piped =
         network.command(&["send", "--home", "ana", "--service", "echo", "--never", FAR, "hello"]).stdin(empty).output();

@@ -62,13 +62,15 @@ impl DateLeads {
         self.0.first().map(|(key, _)| *key)
     }
 
-    /// The same, if her own date has moved so that this endpoint's leads it by so much.
-    pub(crate) fn shifted_to(mut self, endpoint: PublicKey, lead_s: i64) -> Self {
-        let by_s = lead_s - self.of(endpoint);
-        if self.0.is_empty() {
-            self.0.push((endpoint, 0));
-        }
-        self.0.iter_mut().for_each(|(_, known_s)| *known_s += by_s);
+    /// What a confirmation goes by, given that this endpoint's date now leads hers by so much. Where two leads differ,
+    /// either her date or a bureau's was off. The lower makes her position older, so each takes that, as does one unmet.
+    pub(crate) fn lowered_to(mut self, endpoint: PublicKey, lead_s: i64) -> Self {
+        let is_known = self.0.iter().any(|(key, _)| *key == endpoint);
+        let moved_s = lead_s - self.of(endpoint);
+        let moved_s = if is_known { moved_s } else { moved_s.min(0) };
+        self.0.iter_mut().for_each(|(_, known_s)| *known_s = lead_s.min(*known_s + moved_s));
+        self.0.extend((!is_known).then_some((endpoint, lead_s)));
+        self.0.sort_by_key(|&(_, lead_s)| lead_s);
         self
     }
 

@@ -40,7 +40,7 @@ impl Sighting {
         write(&path(home), &sighting).map(|()| sighting)
     }
 
-    /// What a command heard. It does not say from whom, and all bureaus are taken to agree.
+    /// What a command heard. It does not say from whom.
     fn of_command(LastDate { date, boot, raw_ns, steady_ns }: LastDate) -> Self {
         let [raw_s, up_s] = [raw_ns, steady_ns].map(|ns| ns / 1_000_000_000);
         let uptime = Uptime { boot, up_s, asleep_s: up_s.saturating_sub(raw_s), raw_s: Some(raw_s) };
@@ -88,8 +88,7 @@ impl Reporter {
         {
             (endpoint, lead_s) = least(Some(Sighting::keep(&self.home, told)?))?;
         }
-        // One lead serves for all. Those of other endpoints are from when her date may have been otherwise.
-        Ok(DateLeads::default().shifted_to(endpoint, lead_s))
+        Ok(leads.lowered_to(endpoint, lead_s))
     }
 }
 
@@ -97,9 +96,20 @@ impl Reporter {
 mod tests {
     use super::*;
 
-    /// Her date went two hours ahead between her commands to two bureaus.
     #[test]
     fn a_commands_date_dates_a_confirmation_for_every_bureau_with_no_call() {
+        // Her date went two hours ahead between her commands to two bureaus.
+        assert!(leads_after_two_bureaus(-7200).iter().all(|lead_s| lead_s.abs_diff(-7200) < NEGLIGIBLE_S));
+    }
+
+    #[test]
+    fn one_bureaus_fast_date_makes_her_position_no_younger_at_any_other() {
+        let [paris, desk, unmet] = leads_after_two_bureaus(7200);
+        assert!([paris, desk - 7200, unmet].iter().all(|off_s| off_s.unsigned_abs() < NEGLIGIBLE_S), "{paris} {desk}");
+    }
+
+    /// A confirmation's leads for a bureau that agreed with her, a later one that led her by so much, and a third.
+    fn leads_after_two_bureaus(lead_s: i64) -> [i64; 3] {
         let folder = tempfile::tempdir().unwrap();
         let (home, identity) = (Home::new(folder.path()), alibi_base::Identity::generate());
         let network = alibi_records::Network {
@@ -113,7 +123,8 @@ mod tests {
         let (contacts, settings) = Default::default();
         let reporter = Reporter { home, identity, network, contacts, settings };
         let ([paris, desk], wall) = ([1, 2].map(|key| PublicKey([key; 32])), clock::wall());
-        let (date, now, mut leads) = (wall - Duration::from_secs(7200), clock::now(), DateLeads::default());
+        let (date, now, mut leads) =
+            (Duration::from_secs(wall.as_secs().saturating_add_signed(lead_s)), clock::now(), DateLeads::default());
         leads.note(paris, wall, wall);
         leads.note(desk, date, wall);
         let last = LastDate {
@@ -127,7 +138,7 @@ mod tests {
         store.write(reporter.identity.public(), Slot::LastDate, Some(codec::encode(&last)), true);
         store.close().unwrap();
         let leads = reporter.date_leads("48.86,2.35".parse().unwrap(), false).unwrap();
-        assert!([paris, desk].iter().all(|&key| leads.of(key).abs_diff(-7200) < NEGLIGIBLE_S), "{leads:?}");
+        [paris, desk, PublicKey([3; 32])].map(|key| leads.of(key))
     }
 
     #[test]

@@ -63,10 +63,9 @@ fn refuse_a_stray_word(text: &str, before: &[&str], policy: &PolicyArgs) -> Resu
 fn has_input(even_in_a_pipe: bool) -> std::io::Result<bool> {
     let mut input = File::from(stdin().as_fd().try_clone_to_owned()?);
     let about = input.metadata()?;
-    if about.file_type().is_fifo() && even_in_a_pipe {
-        let mut waiting = [PollFd::new(&input, PollFlags::IN)];
-        poll(&mut waiting, Some(&PIPE_PATIENCE))?;
-        return Ok(waiting[0].revents() != PollFlags::HUP);
+    if (about.file_type().is_fifo() || about.file_type().is_socket()) && even_in_a_pipe {
+        let is_ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&PIPE_PATIENCE))? > 0;
+        return Ok(!is_ready || rustix::io::ioctl_fionread(&input)? > 0);
     }
     Ok(about.is_file() && about.len() > 0 && input.stream_position()? == 0)
 }

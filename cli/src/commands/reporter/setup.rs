@@ -74,7 +74,11 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     }
     let home = asked.defaults.home.home()?;
     let was_in_use = home.config_path().exists();
-    let change = |saved: &Settings| Ok(asked.defaults.settings.given(saved)?.over(saved));
+    // An area may come through a pipe, so the options are read again only if a saved policy has parts to keep.
+    let change = |saved: &Settings| match saved.policy {
+        Some(_) => Ok(asked.defaults.settings.given(saved)?.over(saved)),
+        None => Ok(settings.clone().over(saved)),
+    };
     let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place, asked.fixed));
     let mut joined = alibi_client::join_with(home.clone(), &invitation, change, set_up);
     if asked.way_in.turns_to_landmark(&joined) {
