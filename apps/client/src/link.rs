@@ -22,7 +22,7 @@ pub struct Link {
     pub ways: Vec<Way>,
 }
 
-/// The machine's address on one device, and the router there.
+/// One of the machine's addresses on a device, and the router there.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Way {
@@ -59,7 +59,7 @@ impl Link {
     }
 
     /// Whether packets may leave by any of its ways, since they do not start from the likeliest one's address.
-    fn is_tunnelled(&self) -> bool {
+    pub(crate) fn is_tunnelled(&self) -> bool {
         self.uplink != self.source && !self.is_local()
     }
 
@@ -98,7 +98,9 @@ impl Link {
 
     /// Whether `now` lacks something by which this network is recognised.
     pub(crate) fn is_missed_in(&self, now: &Self) -> bool {
-        self.router.is_some() && now.router != self.router
+        // What seems a VPN that is late may be a line that she has left, with a spare link beneath it.
+        now.source.is_some() && now.source != self.source
+            || self.router.is_some() && now.router != self.router
             || self.uplink.is_some() && now.uplink.is_none()
             || !self.keeps_ways(now, |then, now| then.may_be(now) && then.router == now.router)
     }

@@ -34,14 +34,7 @@ pub fn settled_link(contacts: &Contacts) -> io::Result<Link> {
     let mut seen = link(relay)?;
     if seen.router.is_none() && !seen.is_local() && Tables::read()?.has_router() {
         let mut volunteers = contacts.volunteers.iter().map(|(volunteer, _)| volunteer.address);
-        if let Ok(socket) = connect(volunteers.find(|it| it.is_ipv6() == relay.is_ipv6()).unwrap_or(relay)) {
-            if relay.is_ipv6() {
-                sockopt::set_ipv6_unicast_hops(&socket, Some(1))?
-            } else {
-                socket.set_ttl(1)?
-            }
-            socket.send(&[]).ok();
-        }
+        send_one_hop(volunteers.find(|it| it.is_ipv6() == relay.is_ipv6()).unwrap_or(relay)).ok();
         for _ in 0..ROUTER_WAIT.0 {
             std::thread::sleep(ROUTER_WAIT.1);
             seen = link(relay)?;
@@ -50,7 +43,33 @@ pub fn settled_link(contacts: &Contacts) -> io::Result<Link> {
             }
         }
     }
+    if seen.is_tunnelled() {
+        ask_for_routers()?;
+        seen = link(relay)?;
+    }
     Ok(seen)
+}
+
+/// A VPN may leave by any router, and one that shows only later cannot be told from another network's.
+fn ask_for_routers() -> io::Result<()> {
+    let asked = Vec::from_iter(Tables::read()?.unknown_routers().into_iter().filter(|&it| send_one_hop(it).is_ok()));
+    for _ in 0..ROUTER_WAIT.0 {
+        if !Tables::read()?.unknown_routers().iter().any(|router| asked.contains(router)) {
+            break;
+        }
+        std::thread::sleep(ROUTER_WAIT.1);
+    }
+    Ok(())
+}
+
+fn send_one_hop(to: SocketAddr) -> io::Result<usize> {
+    let socket = connect(to)?;
+    if to.is_ipv6() {
+        sockopt::set_ipv6_unicast_hops(&socket, Some(1))?
+    } else {
+        socket.set_ttl(1)?
+    }
+    socket.send(&[])
 }
 
 fn connect(relay: SocketAddr) -> io::Result<UdpSocket> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::os::fd::OwnedFd;
 
 use alibi_base::Private;
@@ -19,6 +19,7 @@ use crate::link::{Link, Way};
 
 /// The most that the kernel puts in one datagram of a dump.
 const DATAGRAM_BYTES: usize = 32 << 10;
+const DISCARD_PORT: u16 = 9;
 
 #[derive(Debug, Default)]
 pub struct Tables {
@@ -81,6 +82,16 @@ impl Tables {
         self.routes.iter().any(Route::has_router)
     }
 
+    /// Where to send a datagram so that the kernel asks for each router that it does not know.
+    pub fn unknown_routers(&self) -> Vec<SocketAddr> {
+        let unknown = self.routes.iter().filter(|it| it.has_router() && !it.is_down && self.router(it).is_none());
+        let address = |route: &Route| match route.gateway? {
+            IpAddr::V6(gateway) => Some(SocketAddrV6::new(gateway, DISCARD_PORT, 0, route.device).into()),
+            gateway => Some(SocketAddr::new(gateway, DISCARD_PORT)),
+        };
+        unknown.filter_map(address).collect()
+    }
+
     /// The network of a machine whose packets leave from `source`.
     pub fn link(&self, source: Option<IpAddr>) -> Link {
         let has_source = |route: &Route| self.own(route.device).any(|address| Some(address) == source);
@@ -89,21 +100,21 @@ impl Tables {
         // or else the route to the VPN's own server.
         routes.sort_by_key(|it| (it.is_tap, !it.is_default, !it.has_router(), !it.is_main, it.is_ipv6, it.metric));
         let may_be_vpn = |route: &Route| !route.has_router() && has_source(route);
-        let address = |route: &Route| {
-            if may_be_vpn(route) {
-                // IPsec has no device of its own, and puts the tunnel's address beside the modem's.
-                self.own(route.device).filter(|&address| Some(address) != source).min().map(Private)
-            } else {
-                self.own(route.device).filter(|address| address.is_ipv6() == route.is_ipv6).min().map(Private)
-            }
+        // IPsec has no device of its own, and puts the tunnel's address beside the modem's, so every address counts.
+        let addresses = |route: &Route| {
+            let counts =
+                |&it: &IpAddr| if may_be_vpn(route) { Some(it) != source } else { it.is_ipv6() == route.is_ipv6 };
+            BTreeSet::from_iter(self.own(route.device).filter(counts)).into_iter().map(Private)
         };
         let mut devices = BTreeSet::new();
-        let ways = routes.iter().filter(|route| devices.insert(route.device));
-        let ways = ways.map(|route| Way { address: address(route), router: self.router(route) });
+        let ways = routes.iter().filter(|route| devices.insert(route.device)).flat_map(|route| {
+            let (mut addresses, router) = (addresses(route), self.router(route));
+            std::iter::once(addresses.next()).chain(addresses.map(Some)).map(move |address| Way { address, router })
+        });
         Link {
             source: source.map(Private),
             router: routes.iter().find(|route| route.has_router()).and_then(|route| self.router(route)),
-            uplink: routes.iter().find(|route| !may_be_vpn(route)).and_then(|route| address(route)),
+            uplink: routes.iter().find(|route| !may_be_vpn(route)).and_then(|route| addresses(route).next()),
             ways: ways.filter(|way| *way != Way::default()).collect(),
         }
     }
@@ -282,6 +293,47 @@ mod tests {
     fn ipsec_on_a_modem_hides_no_move() {
         let at = |address| laptop("10.7.0.2", &[route(MODEM, "", true)], address, 0);
         assert!(at(2).is_left_for(&at(3)) && !at(2).is_left_for(&at(2)));
+    }
+
+    #[test]
+    fn no_other_address_on_her_device_hides_a_move() {
+        for source in ["10.7.0.2", "172.20.0.2"] {
+            let at = |carriers| {
+                let tables = Tables {
+                    routes: vec![route(WIFI, "192.168.1.1", true)],
+                    addresses: ["10.0.0.5", source, carriers].map(|address| (WIFI, ip(address))).into(),
+                    neighbours: vec![(WIFI, ip("192.168.1.1"), [4; 6])],
+                };
+                tables.link(Some(ip(source)))
+            };
+            let home = at("100.64.7.2");
+            assert!(home.is_left_for(&at("100.99.9.2")) && !home.is_left_for(&home) && !home.is_missed_in(&home));
+        }
+    }
+
+    #[test]
+    fn a_spare_link_does_not_stand_in_for_the_line_that_she_confirmed_on() {
+        let (line, phone) = (route(VPN, "", true), Route { metric: 700, ..route(SIDE, "192.168.49.2", true) });
+        let (home, away) = (laptop("10.8.0.2", &[line, phone], 2, 1), laptop("192.168.49.1", &[phone], 2, 1));
+        assert!(home.is_missed_in(&away) && !home.is_routed_as(&away));
+    }
+
+    #[test]
+    fn every_router_that_the_kernel_has_not_asked_for_is_listed() {
+        let routes = [route(VPN, "10.8.0.1", true), route(WIFI, "192.168.1.1", true), route(WIFI, "fe80::1", true)];
+        let tables = Tables {
+            routes: [&routes[..], &[side_routes()[0], side_routes()[2]]].concat(),
+            neighbours: vec![(WIFI, ip("192.168.1.1"), [4; 6])],
+            ..Tables::default()
+        };
+        assert_eq!(tables.unknown_routers(), ["[fe80::1%2]:9", "192.168.49.2:9"].map(|it| it.parse().unwrap()));
+    }
+
+    #[test]
+    #[should_panic(expected = "she has not moved")]
+    fn known_issue_a_split_tunnel_that_gets_another_address_expires_her_position() {
+        let with = |device| laptop("192.168.1.2", &[route(WIFI, "192.168.1.1", true), route(device, "", false)], 2, 1);
+        assert!(!with(VPN).is_left_for(&with(TAP)), "she has not moved");
     }
 
     #[test]

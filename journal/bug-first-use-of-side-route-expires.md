@@ -1,0 +1,17 @@
+# The first packet to a container expired her position
+
+Cases: `proof/first-use-of-side-route-expires`. With `--mesh` it is still open.
+
+**Found by** the second independent test of the fixes to a reporter's home.
+
+**It showed** under a VPN, as "another network" on the same Wi-Fi, once she used a route that she had not used before confirming.
+
+**Cause.** Confirming asked only for the first router. Another that the kernel learned later looked like a new one.
+
+**Fix.** Under a VPN, confirming sends an empty datagram to each router that the kernel does not know, and waits for its hardware address. Passing over a router that is learned later would not do: it may be that of another Wi-Fi which hands out the same address.
+
+**Test.** `every_router_that_the_kernel_has_not_asked_for_is_listed` covers the choice of routers. Only the case covers the asking, which needs a network of its own.
+
+**Cost.** Confirming under a VPN takes 1.5 s longer if a router is silent. If that router answers later, the position still expires.
+
+**Open.** A split tunnel that comes back with another address expires a position: `known_issue_a_split_tunnel_that_gets_another_address_expires_her_position`. Ignoring devices with no router when no VPN is seen would hide a modem's move beneath a VPN that looks like Ethernet.
