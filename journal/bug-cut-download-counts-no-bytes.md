@@ -10,6 +10,6 @@ Case: `sender/cut-download-counts-no-bytes`.
 
 **Fix.** It counts as full at once, and its repeat takes back the excess.
 
-**Tests.** `one_connection_too_many_is_refused_and_a_lost_reply_counts_as_full`.
+**Tests.** `a_lost_reply_counts_as_full`. It was once the second half of the test of 513 connections, and failed there now and then: the request waited behind hundreds of closings, and never left.
 
 **Cost.** The count is too high until the repeat comes.

@@ -10,6 +10,6 @@ Cases: `sender/idle-connection-outlives-endpoint`, `transfer/connection-513-hang
 
 **Fix.** A stream takes a step as soon as the client has no circuit. The proxy accepts 128 more connections, and refuses them with code 1 and the cause.
 
-**Tests.** `an_idle_stream_asks_as_soon_as_there_is_no_circuit_so_that_its_patience_runs`, `one_connection_too_many_is_refused_and_a_lost_reply_counts_as_full`.
+**Tests.** `an_idle_stream_asks_as_soon_as_there_is_no_circuit_so_that_its_patience_runs`, `one_connection_too_many_is_refused`.
 
 **Cost.** An idle connection is reset by an outage of over 2 minutes, as documented, where it could last through a longer one by luck.

@@ -57,16 +57,22 @@ fn a_connection_that_is_cut_as_it_opens_never_ends_in_good_order() {
 }
 
 #[test]
-fn one_connection_too_many_is_refused_and_a_lost_reply_counts_as_full() {
+fn one_connection_too_many_is_refused() {
     let (network, desk) = with_desk();
     let (proxy, address) = start(&network, "crowd");
-    let (mut first, _served) = (connect(&address, "desk"), desk.accept().unwrap());
+    let _first = (connect(&address, "desk"), desk.accept().unwrap());
     let others = Vec::from_iter((1..512).map(|_| (connect(&address, "desk"), drop(desk.accept()))));
     assert_eq!(by_name(&address, "desk").1, GENERAL_FAILURE);
     proxy.says("512 connections are open already");
     drop(others);
     eventually("room again", || Some(by_name(&address, "desk").1).filter(|code| *code == SUCCEEDED).ok_or(()));
+}
 
+#[test]
+fn a_lost_reply_counts_as_full() {
+    let (network, desk) = with_desk();
+    let (proxy, address) = start(&network, "lost");
+    let (mut first, _served) = (connect(&address, "desk"), desk.accept().unwrap());
     network.signal(ENDPOINT, Signal::STOP);
     first.write_all(b"GET").unwrap();
     eventually("the reply is counted", || {

@@ -97,8 +97,9 @@ impl FarTimes {
             .iter_mut()
             .take(usize::from(!super::planted::weakens_first_stage()))
             .for_each(|first_us| *first_us = self.first_stage_us.max(*first_us));
-        // Stages rest on no clock of the endpoint's, so one that has stopped neither bars nor lengthens them.
-        let far_us = if self.rtt_us == u32::MAX && !stages.is_empty() { 0 } else { self.rtt_us };
+        // Stages rest on no clock of the endpoint's, and hold every payload cell's whole way, so it took no longer than they.
+        let most_us = stages.iter().copied().reduce(u32::saturating_add).unwrap_or(u32::MAX);
+        let far_us = self.rtt_us.min(most_us);
         Timings { rtt_us: own.rtt_us.max(far_us), stages: StageTimes::new(&stages), ..own }
     }
 }
@@ -368,5 +369,8 @@ mod tests {
         let whole = Timings { rtt_us: 54_000, entry_rtt_us: None, exit_rtt_us: None, stages: StageTimes::None };
         let staged = Timings { stages: StageTimes::new(&[29_000, 25_000]), ..whole };
         assert_eq!([whole, staged].map(|own| far.raise(own).rtt_us), [u32::MAX, 54_000]);
+        // A slow cell with no payload is in the endpoint's time, and in no later stage's.
+        let slow = FarTimes { rtt_us: 70_000, first_stage_us: 30_000 };
+        assert_eq!([whole, staged].map(|own| slow.raise(own).rtt_us), [70_000, 55_000]);
     }
 }
