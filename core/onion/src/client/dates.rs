@@ -97,9 +97,10 @@ impl FarTimes {
             .iter_mut()
             .take(usize::from(!super::planted::weakens_first_stage()))
             .for_each(|first_us| *first_us = self.first_stage_us.max(*first_us));
-        // Stages rest on no clock of the endpoint's, and hold every payload cell's whole way, so it took no longer than they.
-        let most_us = stages.iter().copied().reduce(u32::saturating_add).unwrap_or(u32::MAX);
-        let far_us = self.rtt_us.min(most_us);
+        // Stages rest on no clock of the endpoint's, so one that has stopped neither bars nor lengthens them.
+        let far_us = if self.rtt_us == u32::MAX && !stages.is_empty() { 0 } else { self.rtt_us };
+        // They hold each payload cell's whole way, so that took no longer than they did.
+        let far_us = far_us.min(stages.iter().copied().reduce(u32::saturating_add).unwrap_or(u32::MAX));
         Timings { rtt_us: own.rtt_us.max(far_us), stages: StageTimes::new(&stages), ..own }
     }
 }
