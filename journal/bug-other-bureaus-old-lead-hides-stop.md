@@ -8,7 +8,7 @@ Cases: `sender/other-bureaus-old-lead-hides-stop`, `sender/other-bureaus-old-lea
 
 **Cause.** A confirmation kept how far each endpoint's date led hers, and only the last was checked. The others were from before her date had moved.
 
-**Fix.** A confirmation keeps one lead, from the date that she heard last, for all endpoints.
+**Fix.** A confirmation keeps one lead, from the date that she heard last, for all endpoints. That [caused another](bug-one-bureaus-date-hides-stop.md), so each now keeps the lower of that and its own.
 
 **Tests.** `a_commands_date_dates_a_confirmation_for_every_bureau_with_no_call`.
 

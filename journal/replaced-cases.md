@@ -21,4 +21,4 @@ someone other than the fix's author, and that check is also part of the independ
 
 Of the other 164 cases, run once on a dev build near the last on a busy machine, 161 showed no bug. `sender/replaced-instance-locks-her-out` is open. `audit/dated-audit-not-whole` is above.
 `clocks/blind-after-a-stop` failed in its set-up, where the proxy did not start in 20 s, for a cause that was not found; run again alone, it showed no bug.
-`audit/page-too-big-to-open` takes ten minutes and was not run again.
+`audit/page-too-big-to-open`, run apart, gave a page of 25 MB that opens.
