@@ -60,12 +60,14 @@ fn a_connection_that_is_cut_as_it_opens_never_ends_in_good_order() {
 fn one_connection_too_many_is_refused() {
     let (network, desk) = with_desk();
     let (proxy, address) = start(&network, "crowd");
-    let _first = (connect(&address, "desk"), desk.accept().unwrap());
+    let (mut first, mut served) = (connect(&address, "desk"), desk.accept().unwrap().0);
     let others = Vec::from_iter((1..512).map(|_| (connect(&address, "desk"), drop(desk.accept()))));
     assert_eq!(by_name(&address, "desk").1, GENERAL_FAILURE);
     proxy.says("512 connections are open already");
     drop(others);
     eventually("room again", || Some(by_name(&address, "desk").1).filter(|code| *code == SUCCEEDED).ok_or(()));
+    first.write_all(b"GET").unwrap();
+    served.read_exact(&mut [0; 3]).unwrap();
 }
 
 #[test]

@@ -108,6 +108,25 @@ mod tests {
         assert!([paris, desk - 7200, unmet].iter().all(|off_s| off_s.unsigned_abs() < NEGLIGIBLE_S), "{paris} {desk}");
     }
 
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_her_only_bureaus_fast_date_makes_her_position_no_younger_at_a_new_one() {
+        let ([desk, unmet], wall, mut leads) =
+            ([1, 2].map(|key| PublicKey([key; 32])), clock::wall(), DateLeads::default());
+        leads.note(desk, wall + Duration::from_secs(7200), wall);
+        assert!(leads.lowered_to(desk, 7200).of(unmet) <= 0, "a known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_bureaus_corrected_date_makes_her_position_no_older_at_another() {
+        let ([paris, desk], wall, mut leads) =
+            ([1, 2].map(|key| PublicKey([key; 32])), clock::wall(), DateLeads::default());
+        leads.note(paris, wall, wall);
+        leads.note(desk, wall + Duration::from_secs(7200), wall);
+        assert_eq!(leads.lowered_to(desk, 0).of(paris), 0, "a known issue");
+    }
+
     /// A confirmation's leads for a bureau that agreed with her, a later one that led her by so much, and a third.
     fn leads_after_two_bureaus(lead_s: i64) -> [i64; 3] {
         let folder = tempfile::tempdir().unwrap();
