@@ -10,4 +10,4 @@ Cases: `replicas/status-blind-to-hung-disk`, `replicas/hung-reads-fail-audits`, 
 
 **Test.** `a_leader_whose_writes_hang_says_so_and_hands_over` and `a_leader_whose_reads_hang_keeps_no_replica_from_being_refilled_and_no_backup_from_ending`, in `infra/replica/tests/faults/failing.rs`. For a reader, `a_reader_whose_reads_hang_leaves_turns_for_others_and_is_sent_on`, in `cli/tests/log/sharing.rs`.
 
-**Cost.** A lock and a clock reading for each read of the disk. The first reader to meet a hang waits 10 s.
+**Cost.** A lock and a clock reading for each read of the disk. A reader is [sent on sooner](bug-audit-waits-out-hung-read.md).

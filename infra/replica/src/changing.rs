@@ -21,20 +21,21 @@ const WRITING_WAIT: Duration = Duration::from_secs(5);
 
 /// Each is idempotent.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Edit {
+pub enum Edit {
     Add(Peer),
     Remove(PublicKey),
 }
 
+/// The operator's call to the leader, which [`crate::Admin`] makes.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Change {
+pub struct Change {
     pub edit: Edit,
     /// The entry that set the members. A late copy of this call names an old one, and so undoes no later change.
     pub expected: Option<LogId>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Changed {
+pub enum Changed {
     Done,
     StillFilling,
     Refused(String),

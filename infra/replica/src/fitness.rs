@@ -11,11 +11,13 @@ use alibi_base::Peer;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
+use crate::Unavailable;
 use crate::member::Member;
 use crate::raft::Raft;
 use crate::recovery::{Ask, Report};
 use crate::state::State;
 use crate::store::disk::Disk;
+use crate::store::watchdog::STALLED_AFTER;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -56,6 +58,22 @@ impl Member {
                 let _ = raft.trigger().transfer_leader(heir.key).await;
                 sleep(HAND_OVER_TIME).await;
             }
+        }
+    }
+
+    /// Gives up on a reader's work once another replica would do it sooner. Where all disks are slow, she keeps her place.
+    pub async fn unless_reads_stall<T>(&self, work: impl Future<Output = T>) -> Result<T, Unavailable> {
+        let is_better = |(report, _): &(Report, Peer)| report.is_fit && report.reads_promptly;
+        let outdone = async {
+            sleep(STALLED_AFTER).await;
+            while !(self.disk.reads().is_stalled() && self.ask_voters().await.1.iter().any(is_better)) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = self.disk.unless_reads_hang(work) => done,
+            () = outdone => Err(Unavailable::DiskFull),
         }
     }
 

@@ -35,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 pub use admin::{Admin, AdminError, answer_while_waiting, status};
 pub use backup::{Examined, create, examine, restore};
+pub use changing::{Change, Changed, Edit};
 pub use group::{Group, GroupError};
 pub use history::History;
 pub use machine::Machine;

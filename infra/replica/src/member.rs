@@ -216,6 +216,7 @@ impl Member {
             is_sound,
             takes_commands: self.disk.takes_commands(),
             is_fit: self.fitness.is_fit() && self.is_caught_up(),
+            reads_promptly: self.disk.reads().is_prompt(),
         }
     }
 

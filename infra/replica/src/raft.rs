@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use alibi_base::{Peer, PublicKey};
 use bytes::Bytes;
 use openraft::impls::leader_id_std::LeaderId;
+use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{Config, EntryPayload, SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ openraft::declare_raft_types!(
 
 pub(crate) type Raft = openraft::Raft<Types, crate::state::State>;
 pub(crate) type Entry = alias::EntryOf<Types>;
-pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type LogId = openraft::LogId<CommittedLeaderId<u64>>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type Members = alias::StoredMembershipOf<Types>;
 

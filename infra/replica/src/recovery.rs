@@ -58,6 +58,8 @@ pub(crate) struct Report {
     pub takes_commands: bool,
     /// Whether it could take over as leader.
     pub is_fit: bool,
+    /// Whether none of its reads has stalled lately.
+    pub reads_promptly: bool,
 }
 
 /// A peer's latest report.
@@ -330,6 +332,7 @@ mod tests {
                 is_sound: true,
                 takes_commands: true,
                 is_fit: true,
+                reads_promptly: true,
             }
         };
         node.serve(|_| true, move |_, Ask| answer(shared.clone()));

@@ -99,9 +99,10 @@ impl<M: Machine> Replica<M> {
         self.member.is_caught_up().then(|| self.member.state.view(view)).flatten().ok_or(Unavailable::CatchingUp)
     }
 
-    /// For work that reads the files: it is given up if the disk hangs, so that the caller tries another replica.
+    /// For work that reads the files: it is given up if the disk hangs, or stalls while another replica's does not,
+    /// so that the caller tries that one.
     pub async fn unless_reads_hang<T>(&self, work: impl Future<Output = T>) -> Result<T, Unavailable> {
-        self.member.disk.unless_reads_hang(work).await
+        self.member.unless_reads_stall(work).await
     }
 
     /// Changes whenever commands were applied. For long polls.

@@ -3,6 +3,8 @@
 //! Replicas save at different points. One that applied an earlier release's command by the new rules would part for good
 //! from one that had saved its effect by the old. So the voter with the latest such save declares it the start of the
 //! new [`RULES`], and every other replica takes a save of those rules before it applies anything.
+//!
+//! If that voter cannot write, the next that can copies its save and declares that. Either way it is the latest save.
 
 use std::cmp::Reverse;
 use std::io;
@@ -18,6 +20,7 @@ use crate::member::Member;
 use crate::recovery::{ASK_AGAIN, ASK_TIMEOUT, Ask};
 use crate::skipping::LastSave;
 use crate::store::manifest::{Manifest, RULES};
+use crate::transfer::Copy;
 
 const SAVE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -37,27 +40,37 @@ impl Member {
         let (own, key) = (self.state.saved(), self.node.peer().key);
         let ask = async |peer| (peer, self.node.call(peer, &Ask, ASK_TIMEOUT).await);
         let mut answers: FuturesUnordered<_> = self.roll.others().into_iter().map(ask).collect();
-        let mut behind = Vec::new();
+        // Those that declare nothing before this one does, and the latest save of those that cannot write.
+        let (mut yielding, mut latest) = (Vec::new(), None);
         while let Some((peer, answer)) = answers.next().await {
             let Ok(report) = answer else { continue };
             self.roll.hear(&report);
             let saved = report.saved.filter(|_| report.history == Some(history));
             if saved.is_none() || report.rules != RULES && (saved, Reverse(peer.key)) < (own.applied, Reverse(key)) {
-                behind.push(peer.key);
+                yielding.push(peer.key);
+            } else if report.rules != RULES && !report.takes_commands {
+                yielding.push(peer.key);
+                latest = latest.max(Some((saved, Reverse(peer.key), peer)));
             } else if report.rules == RULES && saved >= own.applied {
-                return self.take_save_of(peer, history).await;
+                return self.skip_to(peer, self.save_of(peer, history).await?).await;
             }
         }
-        if self.roll.wait_for_voters_but(&behind) {
-            tracing::info!("the upgraded group goes on from this replica's save");
-            let receiving = self.state.receiving().await;
-            self.adopt(Arc::new(Manifest { rules: RULES, ..Manifest::clone(&own) }), receiving).await?;
+        if !self.roll.wait_for_voters_but(&yielding) {
+            return Ok(());
         }
-        Ok(())
+        let (receiving, mut save) = (self.state.receiving().await, own.clone());
+        if let Some((reported, _, from)) = latest {
+            save = self.save_of(from, history).await?;
+            if save.applied != reported {
+                return Ok(());
+            }
+            Copy { node: &self.node, from, disk: &self.disk, save: &save }.files(&own).await?;
+        }
+        tracing::info!("the upgraded group goes on from this replica's save");
+        self.adopt(Arc::new(Manifest { rules: RULES, ..Manifest::clone(&save) }), receiving).await
     }
 
-    async fn take_save_of(&self, from: Peer, history: History) -> io::Result<()> {
-        let save = self.node.call(from, &Within(history, LastSave), SAVE_TIMEOUT).await.map_err(io::Error::other)?;
-        self.skip_to(from, save).await
+    async fn save_of(&self, from: Peer, history: History) -> io::Result<Arc<Manifest>> {
+        self.node.call(from, &Within(history, LastSave), SAVE_TIMEOUT).await.map_err(io::Error::other)
     }
 }

@@ -148,6 +148,9 @@ fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) 
             "waiting, since most of the group's disks are empty or of different restores: restore the group",
             Some(Cause::ReplicaStarting),
         ),
+        Phase::Recovering { waiting_for } if waiting_for.is_empty() && !own.takes_commands => {
+            ("recovering, and waiting for its disk", Some(Cause::ReplicaStarting))
+        }
         Phase::Recovering { waiting_for } if waiting_for.is_empty() => (
             "recovering, and has found no replica of its group: if that lasts, give it the present network.toml",
             Some(Cause::ReplicaStarting),
@@ -233,5 +236,7 @@ mod tests {
         };
         let (words, _) = describe(peer, &own);
         assert!(words.contains("the present network.toml"), "{words}");
+        let (words, _) = describe(peer, &alibi_replica::Status { takes_commands: false, ..own });
+        assert!(words.contains("its disk"), "{words}");
     }
 }

@@ -49,6 +49,8 @@ enum Fault {
     FailBefore,
     /// A write reports an error, but landed.
     FailAfter,
+    /// Each read of the machine's files reports an error.
+    FailReads,
 }
 
 impl Disk {
@@ -159,8 +161,13 @@ impl Disk {
         !self.reads.is_hung() && self.unreadable_at.lock().is_none_or(|at| at.elapsed() >= UNREADABLE_FOR)
     }
 
-    pub fn watch_read<T>(&self, read: impl FnOnce() -> T) -> T {
-        self.reads.watch(read)
+    /// `None` if the read fails.
+    pub fn watch_read(&self, read: impl FnOnce() -> Option<()>) -> Option<()> {
+        self.reads.watch(read).filter(|()| *self.fault.lock() != Some(Fault::FailReads))
+    }
+
+    pub fn reads(&self) -> &Watchdog {
+        &self.reads
     }
 
     pub fn note_unreadable(&self) {
@@ -221,7 +228,7 @@ impl Disk {
     fn attempt(&self, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let fault = *self.fault.lock();
         self.writes.watch(|| match fault {
-            None => write(),
+            None | Some(Fault::FailReads) => write(),
             Some(Fault::Full) => Err(rustix::io::Errno::NOSPC.into()),
             Some(Fault::FailBefore) => Err(rustix::io::Errno::IO.into()),
             Some(Fault::FailAfter) => write().and(Err(rustix::io::Errno::IO.into())),
@@ -239,6 +246,7 @@ impl Fault {
             "full" => Some(Self::Full),
             "fail-before" => Some(Self::FailBefore),
             "fail-after" => Some(Self::FailAfter),
+            "fail-reads" => Some(Self::FailReads),
             other => Some(Self::Slow(Duration::from_millis(other.strip_prefix("slow ")?.parse().ok()?))),
         }
     }

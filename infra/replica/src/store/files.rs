@@ -221,7 +221,9 @@ impl Files {
 
     fn mend(&self, name: &str, extent: Extent, blocks: &Range<u64>) -> Option<()> {
         let stored = extent.encode(blocks, &(self.0.donor)(name, blocks.clone())?)?;
-        self.0.disk.write_at(&self.0.disk.files().join(name), extent.stored(blocks).start, &stored).ok()
+        let (disk, place) = (&self.0.disk, extent.stored(blocks).start);
+        // A reader is waiting for it.
+        disk.reads().watch(|| disk.write_at(&disk.files().join(name), place, &stored)).ok()
     }
 }
 

@@ -8,4 +8,4 @@ pub mod record;
 pub mod segments;
 pub mod suffix;
 pub mod wal;
-mod watchdog;
+pub mod watchdog;

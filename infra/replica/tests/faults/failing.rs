@@ -2,15 +2,24 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::time::Duration;
 
-use alibi_replica::{AdminError, Phase};
+use alibi_replica::{AdminError, Phase, Unavailable};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
 use crate::disks::filled;
 use crate::history::{History, read_file};
-use crate::table::{ROWS_PER_FILE, Write};
+use crate::table::{ROWS_PER_FILE, ReadFile, Write};
+
+impl Cluster {
+    fn hang_reads(&self, host: usize) {
+        // Opening a pipe that nobody writes to never ends.
+        mknodat(CWD, self.path("pipe"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+        fs::rename(self.path("pipe"), self.data(host).join("files/rows-0")).unwrap();
+    }
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_has_caught_up_only_once_its_disk_has() {
@@ -69,9 +78,7 @@ async fn a_leader_whose_writes_hang_says_so_and_hands_over() {
 async fn a_leader_whose_reads_hang_keeps_no_replica_from_being_refilled_and_no_backup_from_ending() {
     let (mut cluster, history) = filled().await;
     let leader = cluster.settle(0..3).await;
-    // Opening a pipe that nobody writes to never ends.
-    mknodat(CWD, cluster.path("pipe"), FileType::Fifo, Mode::RWXU, 0).unwrap();
-    fs::rename(cluster.path("pipe"), cluster.data(leader).join("files/rows-0")).unwrap();
+    cluster.hang_reads(leader);
     let others = [(leader + 1) % 3, (leader + 2) % 3];
     cluster.wipe(others[0]);
     let backup = async |name: &str| cluster.admin().backup(&cluster.path(name)).await.unwrap();
@@ -108,4 +115,34 @@ async fn a_follower_that_cannot_write_fails_no_backup_and_is_not_left_to_carry_t
     let refused = cluster.admin().remove(cluster.peers[sound].key).await;
     assert!(matches!(refused, Err(AdminError::Refused(_))), "{refused:?}");
     history.fill(&cluster.group(), 1, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_is_sent_on_long_before_a_disk_counts_as_hung_but_only_to_one_that_is_prompt() {
+    let (cluster, _) = filled().await;
+    let read = async |host: usize, seconds| {
+        cluster.node.call(cluster.peers[host], &ReadFile(0), Duration::from_secs(seconds)).await.map(Result::err)
+    };
+    cluster.hang_reads(0);
+    while read(0, 7).await.unwrap() != Some(Unavailable::DiskFull) {}
+    assert!(read_file(&cluster, 1, 0).await.is_ok());
+
+    // With all disks as slow, she keeps her place.
+    (1..3).for_each(|host| cluster.hang_reads(host));
+    let _ = tokio::join!(read(1, 2), read(2, 2));
+    assert_ne!(read(1, 2).await, Ok(Some(Unavailable::DiskFull)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_reads_fail_says_so_hands_over_and_keeps_no_replica_from_being_refilled() {
+    let (mut cluster, history) = filled().await;
+    let leader = cluster.settle(0..3).await;
+    let others = [(leader + 1) % 3, (leader + 2) % 3];
+    cluster.disk_fault(leader, "fail-reads");
+    cluster.wipe(others[0]);
+    cluster.wait_for(leader, "failing", |status| !status.reads).await;
+    assert!(read_file(&cluster, leader, 0).await.is_err());
+    cluster.admin().backup(&cluster.path("backup")).await.unwrap();
+    cluster.settle(others).await;
+    history.check(&cluster, others).await;
 }

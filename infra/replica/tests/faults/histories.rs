@@ -65,8 +65,8 @@ async fn one_disk_among_empty_ones_is_no_group() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_disk_from_when_the_group_had_one_replica_leads_no_group_of_its_own() {
+/// A stopped group that grew from one replica to three, with that one on its first disk again.
+pub async fn grown_with_first_disk() -> (Cluster, History) {
     let (mut cluster, history) = (Cluster::new(1).await, History::default());
     cluster.hints = cluster.peers[..3].into();
     for host in 1..3 {
@@ -77,6 +77,12 @@ async fn a_disk_from_when_the_group_had_one_replica_leads_no_group_of_its_own() 
     (0..3).for_each(|host| cluster.kill(host));
     fs::remove_dir_all(cluster.data(0)).unwrap();
     create(&cluster.data(0), &cluster.peers[..1]).unwrap();
+    (cluster, history)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_from_when_the_group_had_one_replica_leads_no_group_of_its_own() {
+    let (mut cluster, history) = grown_with_first_disk().await;
     cluster.start(0);
     let waits = |phase: &Phase| matches!(phase, Phase::Recovering { waiting_for } if waiting_for.len() == 2);
     cluster.wait_for(0, "waiting for the others", |status| waits(&status.phase)).await;

@@ -1,40 +1,9 @@
 //! A call that is repeated by another way may arrive after a later one.
 
-use alibi_base::{Peer, PublicKey};
-use alibi_replica::Unavailable;
-use alibi_rpc::Call;
-use openraft::vote::leader_id_std::CommittedLeaderId;
-use serde::{Deserialize, Serialize};
+use alibi_base::Peer;
+use alibi_replica::{Change, Changed, Edit};
 
 use crate::cluster::{Cluster, PATIENCE};
-
-/// The operator's call as it is on the wire.
-#[derive(Serialize, Deserialize)]
-struct Change {
-    edit: Edit,
-    expected: Option<LogId>,
-}
-
-type LogId = openraft::LogId<CommittedLeaderId<u64>>;
-
-#[derive(Serialize, Deserialize)]
-enum Edit {
-    Add(Peer),
-    Remove(PublicKey),
-}
-
-#[derive(Serialize, Deserialize)]
-enum Changed {
-    Done,
-    StillFilling,
-    Refused(String),
-    Unexpected(Option<LogId>),
-}
-
-impl Call for Change {
-    const NAME: &'static str = "replica.change.2";
-    type Reply = Result<Changed, Unavailable>;
-}
 
 /// Makes the change, and returns the very call that did.
 async fn make(cluster: &Cluster, edit: Edit) -> Change {

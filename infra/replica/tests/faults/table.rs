@@ -163,7 +163,7 @@ fn serve(node: &Node, replica: Replica<Table>) {
         async move {
             let files = replica.read(|table| table.files.clone()).await?;
             let read = tokio::task::spawn_blocking(move || files.read(&name, 0, files.len(&name) as usize));
-            Ok(read.await.unwrap().map(Bytes::from).map_err(|why| why.to_string()))
+            Ok(replica.unless_reads_hang(read).await?.unwrap().map(Bytes::from).map_err(|why| why.to_string()))
         }
     });
 }

@@ -45,15 +45,18 @@ async fn replicas_that_had_saved_different_points_go_on_from_the_latest() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_an_upgrade_does_not_wait_for_a_replica_that_cannot_write() {
+async fn an_upgrade_does_not_wait_for_a_replica_that_cannot_write() {
     let mut cluster = Cluster::plain(3, None).await;
     cluster.group().call(&Write::DropFile(0), PATIENCE).await.unwrap();
     cluster.admin().backup(&cluster.path("backup")).await.unwrap();
     (0..3).for_each(|host| cluster.kill(host));
     let saved = [0, 1, 2].map(|host| cluster.age(host));
-    cluster.disk_fault(saved.iter().position(|&has_entries| has_entries).unwrap(), "full");
+    let full = saved.iter().position(|&has_entries| has_entries).unwrap();
+    cluster.disk_fault(full, "full");
     (0..3).for_each(|host| cluster.start(host));
-    let read = cluster.group().call(&Count { confirmed: true }, Duration::from_secs(15)).await;
-    assert!(read.is_ok(), "a known issue");
+    assert_eq!(cluster.group().call(&Count { confirmed: true }, Duration::from_secs(15)).await, Ok(OLD_ROWS));
+    cluster.disk_fault(full, "");
+    cluster.settle(0..3).await;
+    let rows = cluster.node.call(cluster.peers[full], &Count { confirmed: false }, PATIENCE).await.unwrap();
+    assert_eq!(rows, Ok(OLD_ROWS));
 }
