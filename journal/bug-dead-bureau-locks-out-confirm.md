@@ -8,8 +8,8 @@ Case: `clocks/dead-bureau-locks-out-confirm`.
 
 **Cause.** Only `join` and a confirmation's own call kept a date, and the call spent its 3 s on the dead bureau.
 
-**Fix.** Every command keeps the date that it hears, and a confirmation takes the latest.
+**Fix.** Every command keeps the date that it hears, and a confirmation takes the latest. The call's second circuit goes to another bureau, where only its fourth did.
 
-**Tests.** `a_commands_date_dates_a_confirmation_for_every_bureau_with_no_call`.
+**Tests.** `a_refusal_and_one_more_confirmation_let_her_send_whatever_the_dates_are`, and `a_call_for_the_date_soon_turns_from_a_dead_bureau_to_another`.
 
-**Cost.** A small write for each command. In that case she still confirms twice.
+**Cost.** A small write for each command.

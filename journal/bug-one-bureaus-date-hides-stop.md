@@ -6,8 +6,8 @@ Found by the third independent test of the rule of two clocks. Case: `sender/one
 
 **Cause.** The fix of [the stale lead](bug-other-bureaus-old-lead-hides-stop.md) gave every bureau the lead of the last that she heard.
 
-**Fix.** Each keeps the lower of its own lead and that one, and one that she has not met takes the lowest. A lower lead only makes her position older.
+**Fix.** Each keeps the lower of its own lead and that one, and one that she has not met takes the lowest. A lower lead only makes her position older. [One rule](bug-unmet-bureau-takes-fast-lead.md) has since replaced that.
 
-**Test.** `one_bureaus_fast_date_makes_her_position_no_younger_at_any_other`.
+**Test.** `her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_restarts_do`.
 
 **Cost.** After her own date has gone back, she may be asked to confirm once more.

@@ -8,8 +8,8 @@ Cases: `sender/other-bureaus-old-lead-hides-stop`, `sender/other-bureaus-old-lea
 
 **Cause.** A confirmation kept how far each endpoint's date led hers, and only the last was checked. The others were from before her date had moved.
 
-**Fix.** A confirmation keeps one lead, from the date that she heard last, for all endpoints. That [caused another](bug-one-bureaus-date-hides-stop.md), so each now keeps the lower of that and its own.
+**Fix.** A confirmation keeps one lead, from the date that she heard last, for all endpoints. That [caused another](bug-one-bureaus-date-hides-stop.md), and [one rule](bug-unmet-bureau-takes-fast-lead.md) has since replaced the leads.
 
-**Tests.** `a_commands_date_dates_a_confirmation_for_every_bureau_with_no_call`.
+**Tests.** `her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_restarts_do`.
 
 **Cost.** Bureaus' dates must agree. One that is ahead of the last that she heard makes her position that much older.

@@ -4,20 +4,22 @@
 //! confirmation writes the file again.
 
 pub(crate) mod dating;
+pub(crate) mod sightings;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use alibi_base::{BadInput, codec, files};
+use alibi_base::{BadInput, PublicKey, codec, files};
 use alibi_net::clock;
 use alibi_proof::Disc;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+use self::sightings::Floors;
 use crate::machine::{self, Uptime};
-use crate::position::{DateLeads, LIFETIME, LONG_SUSPEND};
+use crate::position::{LIFETIME, LONG_SUSPEND};
 use crate::reporter::{read, write};
 use crate::store::{self, Slot};
 use crate::{Expiry, Link, Position, Reporter};
@@ -35,8 +37,10 @@ struct Confirmation {
     serial: u32,
     /// The wall clock, in seconds. Releases before 0.4.0 did not store it.
     date_s: Option<u64>,
-    #[serde(default)]
-    date_leads: DateLeads,
+    /// What earlier programs stored in place of `floors`.
+    #[serde(default, skip_serializing)]
+    date_leads: Vec<(PublicKey, i64)>,
+    floors: Option<Floors>,
     disc: Disc,
     link: Link,
     uptime: Uptime,
@@ -55,38 +59,41 @@ impl Confirmation {
             None => (!fixed).then_some(Expiry::Suspended),
             Some(age) => (!fixed && age >= LIFETIME).then_some(Expiry::TooOld),
         };
-        let (disc, age, date_leads) = (self.disc.into(), age.unwrap_or_default(), self.date_leads.clone());
-        Position { disc, fixed, link: self.link.clone(), age, date, date_leads, serial: self.serial.into(), expired }
+        let floors = self.floors.clone().unwrap_or_else(|| Floors::guessed(self.date_leads.iter().map(|it| it.1)));
+        let (disc, age) = (self.disc.into(), age.unwrap_or_default());
+        Position { disc, fixed, link: self.link.clone(), age, date, floors, serial: self.serial.into(), expired }
     }
 }
 
 impl Reporter {
     /// Records her word that she is in this disc now. `name` is only for showing back to her.
     pub fn set_position(&self, disc: Disc, name: String, fixed: bool) -> anyhow::Result<()> {
-        let date_leads = self.date_leads(disc.centre, fixed)?;
+        let dating = self.dating(disc.centre, fixed)?;
         let _alone = self.lock()?;
-        self.write_position(disc, name, fixed, date_leads)
+        self.write_position(disc, name, fixed, dating)
     }
 
     /// Records her word that she is still where she last said. A fixed position stays so.
     pub fn confirm(&self, fixed: bool) -> anyhow::Result<()> {
         // A call on a bureau must keep no other command waiting for the lock.
         let (last, _) = self.confirmation()?;
-        let date_leads = self.date_leads(last.disc.centre, last.fixed || fixed)?;
+        let dating = self.dating(last.disc.centre, last.fixed || fixed)?;
         let _alone = self.lock()?;
         let (last, _) = self.confirmation()?;
-        self.write_position(last.disc, last.name, last.fixed || fixed, date_leads)
+        self.write_position(last.disc, last.name, last.fixed || fixed, dating)
     }
 
-    fn write_position(&self, disc: Disc, name: String, fixed: bool, date_leads: DateLeads) -> anyhow::Result<()> {
+    fn write_position(&self, disc: Disc, name: String, fixed: bool, dating: (Duration, Floors)) -> anyhow::Result<()> {
+        let (date, floors) = dating;
         let link = machine::settled_link(&self.contacts).context("this machine's routes cannot be read")?;
         anyhow::ensure!(link.source.is_some(), "this machine is offline; set your position once it is connected");
         let confirmation = Confirmation {
             name,
             fixed,
             serial: rand::random(),
-            date_s: Some(clock::wall().as_secs()),
-            date_leads,
+            date_s: Some(date.as_secs()),
+            date_leads: Vec::new(),
+            floors: Some(floors),
             disc,
             link,
             uptime: Uptime::now()?,
@@ -198,9 +205,10 @@ mod tests {
     #[test]
     fn a_fixed_position_outlives_a_restart_but_not_a_sleep_after_it() {
         let at = |boot: &str, asleep_s| Uptime { boot: boot.into(), up_s: 40_000, asleep_s, raw_s: None };
-        let (name, date_leads, link) = (String::new(), DateLeads::default(), Link::default());
+        let (name, date_leads, link) = (String::new(), Vec::new(), Link::default());
         let (disc, uptime) = (Disc::coarse("52.23,21.01".parse().unwrap()), at("first", 30_000));
-        let fixed = Confirmation { name, fixed: true, serial: 1, date_s: None, date_leads, disc, link, uptime };
+        let fixed =
+            Confirmation { name, fixed: true, serial: 1, date_s: None, date_leads, floors: None, disc, link, uptime };
         let expired = [0, 300].map(|asleep_s| fixed.position(&fixed.link, &at("second", asleep_s)).expired);
         assert_eq!(expired, [None, Some(Expiry::Suspended)]);
     }

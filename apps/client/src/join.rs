@@ -15,7 +15,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
-use crate::confirmation::dating::Sighting;
+use crate::confirmation::dating;
+use crate::confirmation::sightings::Told;
 use crate::core::{DriverState, Knock};
 use crate::reporter::{make_folder, read, write};
 use crate::{Refusal, Reporter, Settings, machine};
@@ -109,7 +110,7 @@ fn redeem(home: &Home, identity: &Identity, invitation: &Invitation, contacts: &
         (Err(Refusal::Dismissed(Dismissal::NotEnrolled)), _) => knock(contacts, identity.clone(), None)?,
         called => called,
     };
-    date.map(|told| Sighting::keep(home, told)).transpose()?;
+    date.map(|told| dating::keep(home, told)).transpose()?;
     if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {
         anyhow::bail!("the invitation was already used, or was revoked; ask the operator for a new one");
     }
@@ -153,7 +154,7 @@ pub(crate) fn ask_date(
     from: Point,
     first: Option<PublicKey>,
     patience: Duration,
-) -> anyhow::Result<Option<(PublicKey, Duration)>> {
+) -> anyhow::Result<Option<Told>> {
     let mut knock = prepare(&reporter.all_contacts()?, reporter.identity.clone(), None, patience)?;
     (knock.from, knock.policy, knock.first) = (Some(from), reporter.settings.policy.clone().unwrap_or_default(), first);
     Ok(run(knock)?.1.date)

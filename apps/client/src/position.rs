@@ -7,11 +7,12 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use alibi_base::{Private, PublicKey, Stamp};
+use alibi_base::{Private, Stamp};
 use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
 use crate::Link;
+use crate::confirmation::sightings::{Floors, Told};
 
 /// How long the position of a machine that is not marked fixed holds.
 pub const LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -41,49 +42,11 @@ pub struct Position {
     /// The wall clock at that moment, if it is known.
     pub date: Option<Duration>,
     /// What was known then of endpoints' dates.
-    pub date_leads: DateLeads,
+    pub floors: Floors,
     /// Tells one confirmation from the next, so that an expiry on disk ends the right one.
     pub serial: u64,
     /// Set if it expired before the client was given it.
     pub expired: Option<Expiry>,
-}
-
-/// How many seconds each endpoint's date is ahead of this machine's, the latest word first.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DateLeads(Vec<(PublicKey, i64)>);
-
-impl DateLeads {
-    /// One that she has not met is taken to agree with the others, or else with her.
-    pub(crate) fn of(&self, endpoint: PublicKey) -> i64 {
-        self.0.iter().find(|(key, _)| *key == endpoint).or(self.0.first()).map_or(0, |(_, lead_s)| *lead_s)
-    }
-
-    pub(crate) fn latest(&self) -> Option<PublicKey> {
-        self.0.first().map(|(key, _)| *key)
-    }
-
-    /// What a confirmation goes by, given that this endpoint's date now leads hers by so much. Where two leads differ,
-    /// either her date or a bureau's was off. The lower makes her position older, so each takes that, as does one unmet.
-    pub(crate) fn lowered_to(mut self, endpoint: PublicKey, lead_s: i64) -> Self {
-        let is_known = self.0.iter().any(|(key, _)| *key == endpoint);
-        let moved_s = lead_s - self.of(endpoint);
-        let moved_s = if is_known { moved_s } else { moved_s.min(0) };
-        self.0.iter_mut().for_each(|(_, known_s)| *known_s = lead_s.min(*known_s + moved_s));
-        self.0.extend((!is_known).then_some((endpoint, lead_s)));
-        self.0.sort_by_key(|&(_, lead_s)| lead_s);
-        self
-    }
-
-    /// Returns whether it is news, beyond rounding and a cell's way.
-    pub(crate) fn note(&mut self, endpoint: PublicKey, theirs: Duration, ours: Duration) -> bool {
-        let lead_s = theirs.as_secs() as i64 - ours.as_secs() as i64;
-        let is_news = self.0.iter().all(|(key, known_s)| *key != endpoint || known_s.abs_diff(lead_s) > 1);
-        if is_news {
-            self.0.retain(|(key, _)| *key != endpoint);
-            self.0.insert(0, (endpoint, lead_s));
-        }
-        is_news
-    }
 }
 
 /// Why a position no longer holds.
@@ -97,7 +60,7 @@ pub enum Expiry {
     Contradicted,
     #[error("it is over a day old")]
     TooOld,
-    #[error("this machine's date was wrong, so nothing shows how old it is")]
+    #[error("this machine's date or the bureau's was wrong, so nothing shows how old it is")]
     WrongDate,
     #[error("its file is gone or damaged")]
     Unreadable,
@@ -112,7 +75,7 @@ impl Position {
             link: address.into(),
             age: Duration::ZERO,
             date: None,
-            date_leads: DateLeads::default(),
+            floors: Floors::default(),
             serial: 0,
             expired: None,
         }
@@ -213,9 +176,8 @@ impl Watch {
     }
 
     /// The machine's own date may never be set right, but an endpoint's has run on.
-    pub fn see_endpoint_date(&mut self, endpoint: PublicKey, date: Duration, now: Stamp) {
-        let lead_s = self.position.date_leads.of(endpoint);
-        let date = Duration::from_secs(date.as_secs().saturating_add_signed(-lead_s));
+    pub fn see_endpoint_date(&mut self, told: Told, now: Stamp) {
+        let date = self.position.floors.own_date(told);
         let age = self.age_at(now);
         self.position.date = self.position.date.or(date.checked_sub(age));
         self.wrong_date |= self.position.date.is_some_and(|confirmed| date + LONG_SUSPEND < confirmed + age);

@@ -5,40 +5,36 @@
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use serde::{Deserialize, Serialize};
 
+use super::circuit::Circuit;
 use super::turn::Turn;
 use super::{Core, recall};
-use crate::position::DateLeads;
+use crate::confirmation::sightings::{Reading, Sighting, Sightings, Told};
 use crate::store::{Kept, Slot};
 
 /// A time daemon corrects her date by more than this only after a stop, or a mistake.
 const LEAP: Duration = Duration::from_secs(2);
 
-/// An endpoint's date at the earliest, and the machine's clocks then. Her next confirmation is dated by it.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LastDate {
-    pub date: Duration,
-    pub boot: String,
-    pub raw_ns: u64,
-    /// That and its time asleep.
-    pub steady_ns: u64,
-}
-
 #[derive(Default)]
 pub struct Clocks {
-    /// The date that was last kept, and when.
-    kept: Option<(Duration, Stamp)>,
     own_date: Option<(Duration, Stamp)>,
     /// When her own date last leapt ahead.
     pub leapt: Stamp,
-    /// What the next confirmation of her position will start from.
-    date_leads: DateLeads,
+    /// What the next confirmation of her position will start from, and the part that this program heard.
+    sightings: Sightings,
+    noted: Vec<(PublicKey, Sighting)>,
 }
 
 impl Clocks {
     pub fn new(kept: &Kept) -> Self {
-        Self { date_leads: recall(kept, Slot::DateLeads).unwrap_or_default(), ..Self::default() }
+        Self { sightings: recall(kept, Slot::Sightings).unwrap_or_default(), ..Self::default() }
+    }
+}
+
+impl Circuit {
+    /// A date by this circuit's reckoning.
+    pub fn told(&self, date: Duration) -> Told {
+        Told { endpoint: self.endpoint, date, setting_s: self.wire.dates().setting_s() }
     }
 }
 
@@ -52,24 +48,24 @@ impl Core {
         }
     }
 
-    /// Keeps a circuit's date, unless it is what the last one kept has become.
-    pub(super) fn keep_date(&mut self, index: usize, turn: &mut Turn) {
-        let Some(date) = self.circuits[index].date(turn.now) else { return };
-        if self.clocks.kept.is_none_or(|(then, at)| date.abs_diff(then + turn.now.at_least_since(at)) > LEAP) {
-            self.clocks.kept = Some((date, turn.now));
-            let (Stamp { raw_ns, asleep_ns, .. }, boot) = (turn.now, turn.shared.boot.clone());
-            turn.keep(Slot::LastDate, &LastDate { date, boot, raw_ns, steady_ns: raw_ns + asleep_ns });
-        }
+    /// Takes a date that a circuit's endpoint has just told.
+    pub(super) fn see_endpoint_date(&mut self, index: usize, date: Duration, turn: &mut Turn) {
+        self.watch.see_endpoint_date(self.circuits[index].told(date), turn.now);
+        self.look_at_position(turn);
+        self.keep_date(index, turn);
     }
 
-    /// Takes an endpoint's date, which it has just told.
-    pub(super) fn see_endpoint_date(&mut self, endpoint: PublicKey, date: Duration, turn: &mut Turn) {
-        if let Some((own, at)) = self.clocks.own_date
-            && self.clocks.date_leads.note(endpoint, date, own + turn.now.at_least_since(at))
-        {
-            turn.keep(Slot::DateLeads, &self.clocks.date_leads);
+    /// Keeps the earliest that a circuit's date can be, unless that is no news.
+    fn keep_date(&mut self, index: usize, turn: &mut Turn) {
+        let (circuit, Clocks { own_date, sightings, noted, .. }) = (&self.circuits[index], &mut self.clocks);
+        let (Some(date), Some((own, at))) = (circuit.date(turn.now), *own_date) else { return };
+        let reading = Reading::new(turn.shared.boot.clone(), turn.now, own + turn.now.at_least_since(at));
+        let sighting = Sighting::new(circuit.told(date), reading);
+        if noted.iter().all(|(endpoint, earlier)| *endpoint != circuit.endpoint || sighting.is_news_after(earlier)) {
+            noted.retain(|(endpoint, _)| *endpoint != circuit.endpoint);
+            noted.push((circuit.endpoint, sighting.clone()));
+            sightings.note(sighting);
+            turn.keep(Slot::Sightings, sightings);
         }
-        self.watch.see_endpoint_date(endpoint, date, turn.now);
-        self.look_at_position(turn);
     }
 }

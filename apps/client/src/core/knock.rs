@@ -14,6 +14,7 @@ use super::circuit::{Circuit, Role};
 use super::dial::{Call, Dialer, rejection};
 use super::turn::{DriverState, Turn};
 use crate::Refusal;
+use crate::confirmation::sightings::Told;
 
 const STAGGER: Duration = Duration::from_millis(300);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
@@ -36,7 +37,7 @@ pub struct Knock {
     pub policy: Policy,
     pub first: Option<PublicKey>,
     /// The latest endpoint to open a circuit, and its date then.
-    pub date: Option<(PublicKey, Duration)>,
+    pub date: Option<Told>,
     pub outcome: Option<Result<(), Refusal>>,
 }
 
@@ -83,7 +84,7 @@ impl Knock {
             while let Some(event) = circuit.wire.next_event() {
                 match event {
                     Event::Ready { .. } => {
-                        self.date = circuit.date(now).map(|date| (circuit.endpoint, date));
+                        self.date = circuit.date(now).map(|date| circuit.told(date));
                         if self.redemption.is_none() {
                             self.outcome = Some(Ok(()));
                         }
@@ -119,10 +120,14 @@ impl Knock {
                 self.ask_at = turn.after(ANSWER_WAIT + 2 * circuit.rtt());
             }
         } else {
+            // The first may be dead, so the others take their turns at once.
+            let others =
+                self.dialer.bureaus().map(|it| it.peer.key).filter(|key| self.first.is_some_and(|it| it != *key));
+            let bureaus = Vec::from_iter(self.first.into_iter().chain(others));
             let call = Call {
                 from: self.from,
                 policy: &self.policy,
-                bureaus: self.first.as_slice(),
+                bureaus: &bureaus,
                 ipv6_only: self.ipv6_only,
                 suspects: None,
             };
@@ -138,5 +143,32 @@ impl Knock {
         self.circuits.retain(|circuit| circuit.role != Role::Gone);
         let wake = if self.circuits.len() < racing { now } else { turn.wake };
         self.circuits.iter().filter_map(|circuit| circuit.wire.deadline()).fold(wake, Stamp::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::Peer;
+    use alibi_proof::Disc;
+    use alibi_protocol::Bureau;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    #[test]
+    fn a_call_for_the_date_soon_turns_from_a_dead_bureau_to_another() {
+        let peer = |n: u8| Peer { key: Identity::from_seed([n; 32]).public(), address: ([10, 0, 0, n], 9000).into() };
+        let place: Point = "48.86,2.35".parse().unwrap();
+        let bureau = |n: u8| Bureau { name: n.to_string(), peer: peer(n), place: Disc::new(place, 1_000) };
+        let (volunteers, bureaus) = (Vec::from_iter((3..9).map(|n| (peer(n), place))), vec![bureau(1), bureau(2)]);
+        let (contacts, start) = (Arc::new(Contacts { volunteers, bureaus, ..Contacts::default() }), Stamp::default());
+        let mut knock = Knock::new(Identity::generate(), contacts, None, false, start + Duration::from_secs(3));
+        let mut shared = DriverState::new(Vec::new(), StdRng::seed_from_u64(1));
+        knock.first = Some(peer(2).key);
+        for ms in 0..900 {
+            knock.advance(start + Duration::from_millis(ms), &mut shared, &mut |_| {});
+        }
+        assert_eq!(Vec::from_iter(knock.circuits.iter().take(2).map(|it| it.endpoint)), [peer(2).key, peer(1).key]);
     }
 }

@@ -46,7 +46,6 @@ use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
 use alibi_protocol::{Contacts, MixedContacts};
 use circuit::{Circuit, Role};
-pub(crate) use clocks::LastDate;
 use dial::Dialer;
 pub use knock::Knock;
 use lease::Leases;

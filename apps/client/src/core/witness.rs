@@ -93,13 +93,11 @@ impl Core {
     /// Takes the dates that endpoints have told, and judges the round trips that need wait no longer.
     pub(super) fn hear_witnesses(&mut self, turn: &mut Turn) {
         for index in 0..self.circuits.len() {
-            let Circuit { wire, witness, endpoint, .. } = &mut self.circuits[index];
+            let Circuit { wire, witness, .. } = &mut self.circuits[index];
             let is_news = std::mem::replace(&mut witness.edition, wire.dates().edition()) != witness.edition;
             if let Some(date) = wire.dates().latest(turn.now).filter(|_| is_news) {
                 // A reply is judged by a disc that held her when it had arrived, by this clock too.
-                let endpoint = *endpoint;
-                self.see_endpoint_date(endpoint, date, turn);
-                self.keep_date(index, turn);
+                self.see_endpoint_date(index, date, turn);
             }
             let mut place = 0;
             while place < self.circuits[index].witness.pending.len() {

@@ -37,12 +37,13 @@ pub enum Slot {
     /// A signed run that is not yet saved, with its context.
     Run(RunId),
     Contacts,
-    /// How far endpoints' dates were ahead of this machine's.
+    /// This and the next are what earlier programs kept in place of [`Slot::Sightings`].
     DateLeads,
-    /// An endpoint's date, and the machine's clocks then.
     LastDate,
     /// The bureaus that earlier contacts named, which may only be down.
     BureauNames,
+    /// Endpoints' dates, and the machine's clocks then.
+    Sightings,
 }
 
 /// All that one client had kept.

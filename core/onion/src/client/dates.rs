@@ -331,6 +331,11 @@ impl Dates {
         self.stop_seen.is_some_and(|seen| earlier <= seen)
     }
 
+    /// The endpoint's date less its steady clock, as the circuit opened.
+    pub fn setting_s(&self) -> i64 {
+        self.date_lead_us / 1_000_000
+    }
+
     /// The date at which the endpoint's steady clock read so. Each circuit's dates start from its wall clock.
     pub fn at_reading(&self, steady: Duration) -> Duration {
         date(i64::try_from(steady.as_micros()).unwrap_or(0).saturating_add(self.date_lead_us))

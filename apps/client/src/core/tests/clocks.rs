@@ -9,6 +9,7 @@ use super::growth::travelling;
 use super::history::Trip;
 use super::sim::{CLIENT, Detour, ENDPOINT, LINK, Sim};
 use super::{RELAYS, RTT, ask_twice, working, working_with};
+use crate::confirmation::sightings::{Reading, Sightings};
 use crate::store::Slot;
 use crate::{Event, Expiry, Position, Refusal};
 
@@ -484,9 +485,10 @@ fn her_disc_grows_by_the_endpoints_clock_while_her_own_are_stopped() {
 
 /// She confirms her place while her date is `off` from her steady clock, as `alibi confirm` does.
 fn confirm(sim: &mut Sim, off: Duration) {
-    let date_leads = sim.disk.get(&Slot::DateLeads).map(|leads| codec::decode(leads).unwrap()).unwrap_or_default();
+    let heard: Sightings = sim.disk.get(&Slot::Sightings).map(|it| codec::decode(it).unwrap()).unwrap_or_default();
+    let floors = heard.floors(&Reading::new(sim.shared.boot.clone(), sim.own_now(), own_date(sim, off)));
     let (serial, date) = (sim.profile.position.serial + 1, Some(own_date(sim, off)));
-    sim.profile.position = Position { serial, date, date_leads, ..travelling(0) };
+    sim.profile.position = Position { serial, date, floors, ..travelling(0) };
 }
 
 fn own_date(sim: &Sim, off: Duration) -> Duration {
@@ -504,6 +506,7 @@ fn run_command(sim: &mut Sim, off: Duration) -> Option<Refusal> {
 #[test]
 fn a_stop_between_two_commands_shows_and_one_more_confirmation_mends_it() {
     let mut sim = Sim::new(65, |_| {});
+    assert_eq!(run_command(&mut sim, Duration::ZERO), None);
     for _ in 0..2 {
         confirm(&mut sim, Duration::ZERO);
         sim.stop_clocks(8 * HOUR);
@@ -518,10 +521,20 @@ fn a_stop_between_two_commands_shows_and_one_more_confirmation_mends_it() {
 
 #[test]
 fn a_date_that_is_ahead_cannot_hide_a_stop() {
-    let mut sim = Sim::new(66, |_| {});
-    confirm(&mut sim, 9 * HOUR);
-    sim.stop_clocks(8 * HOUR);
-    assert_eq!(run_command(&mut sim, 9 * HOUR), Some(Refusal::Position(Expiry::WrongDate)));
-    confirm(&mut sim, 9 * HOUR);
-    assert_eq!(run_command(&mut sim, 9 * HOUR), None);
+    for (ahead, was_ahead) in [7, 8, 9].into_iter().flat_map(|hours| [(hours * HOUR, false), (hours * HOUR, true)]) {
+        let mut sim = Sim::new(66, |_| {});
+        assert_eq!(run_command(&mut sim, ahead * u32::from(was_ahead)), None);
+        confirm(&mut sim, ahead);
+        sim.stop_clocks(8 * HOUR);
+        let refused = run_command(&mut sim, ahead);
+        assert!(matches!(refused, Some(Refusal::Unconfirmed { within_km: 8_000.. })), "{refused:?}");
+        confirm(&mut sim, ahead);
+        assert_eq!(run_command(&mut sim, ahead), None);
+    }
+}
+
+#[test]
+fn a_position_whose_date_is_far_ahead_of_the_endpoints_expires() {
+    let mut sim = Sim::new(66, |profile| profile.position = Position { date: Some(9 * HOUR), ..travelling(0) });
+    assert_eq!(run_command(&mut sim, Duration::ZERO), Some(Refusal::Position(Expiry::WrongDate)));
 }
