@@ -56,10 +56,14 @@ fn a_folder_that_a_unit_cannot_name_gets_none() {
 fn a_unit_lets_its_node_listen_where_it_must_and_see_its_own_folder() {
     let root = host(&["relay-443", "mail"]);
     let root = root.path();
-    assert!(service(root, &["relay-443", "--inbox", "mail", "--listen", "10.0.0.5:7800"]).status.success());
+    assert!(
+        service(root, &["relay-443", "--inbox", "mail", "--listen", "10.0.0.5:7800", "--allow", "10.0.0.6"])
+            .status
+            .success()
+    );
     let unit = |name: &str| fs::read_to_string(root.join(format!("units/alibi-{name}.service"))).unwrap();
     assert!(unit("relay-443").contains("\nAmbientCapabilities=CAP_NET_BIND_SERVICE\n"));
-    assert!(unit("inbox").contains("/mail --listen 10.0.0.5:7800\n"));
+    assert!(unit("inbox").contains("/mail --listen 10.0.0.5:7800 --allow 10.0.0.6\n"));
     let is_temporary = root.starts_with("/tmp") || root.starts_with("/var/tmp");
     assert!(unit("inbox").contains(&format!("\nPrivateTmp={}\n", !is_temporary)));
 }

@@ -31,6 +31,8 @@ pub struct Service {
     /// The address on which that inbox listens [default: 127.0.0.1:7800]
     #[arg(long, value_name = "IP:PORT", requires = "inbox")]
     listen: Option<SocketAddr>,
+    #[command(flatten)]
+    guests: super::inbox::GuestArgs,
     /// Where systemd finds units at boot
     #[arg(long, value_name = "FOLDER", default_value = "/etc/systemd/system")]
     units: PathBuf,
@@ -45,7 +47,7 @@ struct Unit {
 /// Writes the units, and prints their names for `systemctl`.
 pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
     let nodes = asked.homes.iter().map(|home| Unit::of_node(home));
-    let inbox = asked.inbox.as_deref().map(|folder| Unit::of_inbox(folder, asked.listen));
+    let inbox = asked.inbox.as_deref().map(|folder| Unit::of_inbox(folder, asked.listen, &asked.guests.typed()));
     let units: Vec<Unit> = nodes.chain(inbox).collect::<Result<_, _>>()?;
     for Unit { name, folder, arguments } in units {
         let text = include_str!("node.service").replace("{name}", &name).replace("{folder}", &folder);
@@ -92,11 +94,11 @@ impl Unit {
         Ok(Self { name, folder, arguments })
     }
 
-    fn of_inbox(folder: &Path, listen: Option<SocketAddr>) -> Result<Self, BadInput> {
+    fn of_inbox(folder: &Path, listen: Option<SocketAddr>, guests: &str) -> Result<Self, BadInput> {
         let folder = lasting_path(folder)?;
         // To systemd, the % before an IPv6 zone would start a specifier.
         let listen = listen.map(|address| format!(" --listen {address}").replace('%', "%%")).unwrap_or_default();
-        Ok(Self { name: "inbox".into(), arguments: format!("inbox --folder {folder}{listen}"), folder })
+        Ok(Self { name: "inbox".into(), arguments: format!("inbox --folder {folder}{listen}{guests}"), folder })
     }
 }
 

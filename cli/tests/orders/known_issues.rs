@@ -1,11 +1,10 @@
 //! Open bugs of the operator's commands. Each test asks for what should hold, and is expected to fail.
 
 use std::fs;
-use std::net::TcpListener;
 
 use alibi_base::Home;
 
-use crate::common::{FAR, Network, eventually, own_ip};
+use crate::common::{FAR, Network};
 
 #[test]
 #[should_panic(expected = "a known issue")]
@@ -16,19 +15,6 @@ fn known_issue_a_second_copy_of_the_folder_hands_out_no_outdated_keys() {
     network.say(&format!("admin add-editor eve --all-stories --out eve --home {copy}")).ok();
     let hers = alibi_records::Network::of(&Home::new(network.path("eve"))).unwrap();
     assert_eq!(hers.log_keys, network.keys().log_keys, "a known issue");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_status_sees_an_inbox_that_accepts_and_hangs() {
-    let hung = TcpListener::bind((own_ip(), 7800)).unwrap();
-    let network = Network::with_services(&format!("services.inbox.address = \"{}\"", hung.local_addr().unwrap()));
-    network.join("ana");
-    let status = eventually("no other problem", || {
-        let ran = network.say("status --json");
-        if ran.code == Some(0) || ran.out.contains("inbox_down") { Ok(ran) } else { Err(ran) }
-    });
-    assert_eq!(status.code, Some(1), "a known issue: {}", status.out);
 }
 
 #[test]

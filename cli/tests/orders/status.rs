@@ -10,15 +10,21 @@ use crate::common::{BUREAU, LOG_PORTS, Network, PLACE, VOLUNTEERS, eventually, o
 
 #[test]
 fn a_dead_inbox_and_a_lack_of_relays_planners_or_bureaus_are_problems() {
-    let inbox = TcpListener::bind((own_ip(), 7800)).unwrap();
-    let network = Network::with_services(&format!("services.inbox.address = \"{}\"", inbox.local_addr().unwrap()));
+    let inbox = format!("{}:7800", own_ip());
+    let mut network =
+        Network::with_services(&format!("services.inbox = {{ address = {inbox:?}, protocol = 'inbox' }}"));
+    network.spawn("inbox", &["inbox", "--folder", "inbox", "--listen", &inbox]);
     network.join("ana");
     network.await_status("1 reporters");
-    drop(inbox);
     let says = |words: &str| {
         let found = || Some(network.say("status --json")).filter(|ran| ran.out.contains(words)).ok_or(());
         eventually(words, found).fails(1, words)
     };
+    network.signal("inbox", Signal::STOP);
+    says("inbox_down");
+    network.signal("inbox", Signal::CONT);
+    network.await_status("1 reporters");
+    network.signal("inbox", Signal::KILL);
     says("inbox_down");
     for number in 0..VOLUNTEERS {
         network.say(&format!("admin ban {}", network.key_in(format!("volunteer-{number}")))).ok();
@@ -55,4 +61,16 @@ fn more_instances_than_the_directory_takes_calls_for_all_answer_while_a_shard_is
     // Each then takes seconds to try the shard.
     LOG_PORTS.iter().for_each(|port| network.signal(&format!("log-{port}"), Signal::STOP));
     all_answer(&network);
+}
+
+#[test]
+fn status_sees_an_inbox_that_accepts_and_hangs() {
+    let hung = TcpListener::bind((own_ip(), 7800)).unwrap();
+    let network = Network::with_services(&format!("services.inbox.address = \"{}\"", hung.local_addr().unwrap()));
+    network.join("ana");
+    let status = eventually("no other problem", || {
+        let ran = network.say("status --json");
+        if ran.code == Some(0) || ran.out.contains("inbox_down") { Ok(ran) } else { Err(ran) }
+    });
+    assert_eq!(status.code, Some(1), "{}", status.out);
 }

@@ -6,9 +6,9 @@ mod common;
 mod ends;
 mod files;
 mod json;
-mod known_issues;
 mod programs;
 mod proxy;
+mod strangers;
 
 use std::fs::{self, File};
 use std::path::PathBuf;

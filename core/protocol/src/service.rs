@@ -32,6 +32,10 @@ pub struct MessageId {
 
 /// No program asks for this port. An upload does, which tells the client that its stream is not worth waiting for.
 pub const UPLOAD_PORT: u16 = 0;
+/// How an inbox's reply to a message begins.
+pub const INBOX_STORED: &str = "Stored as ";
+/// Its whole reply to an empty one.
+pub const INBOX_IS_WELL: &str = "The inbox can store messages. An empty one is not stored.\n";
 
 /// Any step may arrive twice, late, or by another circuit, and has its effect once.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,6 +219,8 @@ pub enum Failure {
     StreamGone,
     #[error("the service closed the connection and answered nothing, as a forwarder does whose server is down")]
     Unanswered,
+    #[error("what answered is not the inbox; it may be a forwarder whose inbox is down")]
+    NotTheInbox,
 }
 
 #[cfg(test)]

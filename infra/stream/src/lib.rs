@@ -12,6 +12,7 @@ mod far;
 #[cfg(feature = "fuzzing")]
 pub mod fuzz;
 mod near;
+mod owner;
 mod queue;
 mod reassembly;
 
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 pub use far::{Bell, Streams};
 pub use near::{Carrier, Program, Stream, StreamError};
+pub use owner::{FarEnd, Guests, Stranger};
 
 /// The most that a request or a reply adds to its bytes.
 pub const ENVELOPE_BYTES: usize = 48;

@@ -33,7 +33,7 @@ pub struct Checkup {
     pub shards: Vec<Result<(), NotSaved>>,
     /// The planners, and the replicas of the directory and the log, that it cannot reach directly.
     pub unreached: Vec<SocketAddr>,
-    /// Whether it lists an inbox that takes no connection.
+    /// Whether it lists an inbox that would store no message.
     pub inbox_down: bool,
 }
 

@@ -1,5 +1,6 @@
 //! Trying all that saving a receipt needs, when the operator asks.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::backend::Backend;
 use crate::config::Service;
-use crate::services::connect;
+use crate::inboxes;
 
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 const KEPT_CHECKUPS: usize = 64;
@@ -23,15 +24,15 @@ struct Examinee {
     node: Node,
     backend: Arc<Backend>,
     directory: Vec<Peer>,
-    inbox: Option<Service>,
+    services: BTreeMap<String, Service>,
     /// By nonce. A question waits only for its own checkup, since one can take most of the time allowed.
     checkups: Cache<u64, Checkup>,
 }
 
 /// Answers the directory's replicas, which pass on the operator's question.
-pub fn serve(node: &Node, backend: Arc<Backend>, directory: Vec<Peer>, inbox: Option<Service>) {
+pub fn serve(node: &Node, backend: Arc<Backend>, directory: Vec<Peer>, services: BTreeMap<String, Service>) {
     let examinee =
-        Arc::new(Examinee { node: node.clone(), backend, directory, inbox, checkups: Cache::new(KEPT_CHECKUPS) });
+        Arc::new(Examinee { node: node.clone(), backend, directory, services, checkups: Cache::new(KEPT_CHECKUPS) });
     let gate = examinee.clone();
     let is_replica = move |key: &PublicKey| gate.directory.iter().any(|replica| replica.key == *key);
     node.serve(is_replica, move |_, Examine { nonce, .. }| {
@@ -56,16 +57,11 @@ impl Examinee {
             let answer = self.node.call(replica, &GetRelease, PING_TIMEOUT).await;
             matches!(answer, Err(Error::TimedOut | Error::Unreachable(_))).then_some(replica.address)
         };
-        // The connection is reset, so the inbox takes it for no message.
-        let inbox_down = async {
-            let Some(inbox) = &self.inbox else { return false };
-            connect(&inbox.address).await.is_err()
-        };
         let (read, shards, unreached, inbox_down) = tokio::join!(
             timeout(Examine::TRYING, directory.refresh()),
             join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
             join_all(replicas.chain(roster.planners()).map(unreached)),
-            inbox_down,
+            inboxes::any_is_down(&self.services, Examine::TRYING),
         );
         Checkup {
             in_place: confirmation.is_confirmed(clock::now()),

@@ -51,4 +51,6 @@ pub enum Protocol {
     Plain,
     /// Long-lived connections that carry `[u64 id][u32 length][bytes]` both ways, big-endian, replies in any order.
     Framed,
+    /// As plain, with `alibi inbox` behind it, so that no other answer is taken for the inbox's.
+    Inbox,
 }

@@ -63,7 +63,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             confirmation,
             summary: Arc::default(),
         });
-        checkup::serve(&node, backend.clone(), network.directory_peers(), config.services.get("inbox").cloned());
+        checkup::serve(&node, backend.clone(), network.directory_peers(), config.services.clone());
         let mut workers = JoinSet::new();
         for (index, socket) in sockets.into_iter().enumerate() {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());

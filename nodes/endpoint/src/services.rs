@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
+use alibi_protocol::service::{Failure, INBOX_STORED, MAX_BODY_BYTES, Reply, Request, Step};
 use alibi_stream::{Bell, Streams, end_cleanly};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -71,7 +71,7 @@ impl Services {
 
     /// The plain service listed as `host:port`, or else as `host`. Names are only compared, never resolved.
     fn find(&self, host: &str, port: u16) -> Result<&str, Failure> {
-        let plain = self.listed.iter().filter(|(_, listed)| listed.service.protocol == Protocol::Plain);
+        let plain = self.listed.iter().filter(|(_, listed)| listed.service.protocol != Protocol::Framed);
         let plain = plain.map(|(name, listed)| (name, listed.service.address.as_str()));
         let host = host.strip_suffix('.').unwrap_or(host);
         let named = |wanted: &str| plain.clone().find(|(name, _)| name.eq_ignore_ascii_case(wanted));
@@ -83,7 +83,10 @@ impl Services {
         let listed =
             self.listed.get(name).ok_or_else(|| Failure::Unlisted { listed: self.listed.keys().cloned().collect() })?;
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
-        timeout(REPLY_TIMEOUT, call_plain(&listed.service.address, body)).await.unwrap_or(Err(Failure::NoReply))
+        let reply =
+            timeout(REPLY_TIMEOUT, call_plain(&listed.service.address, body)).await.or(Err(Failure::NoReply))??;
+        let is_its_own = listed.service.protocol != Protocol::Inbox || reply.starts_with(INBOX_STORED.as_bytes());
+        is_its_own.then_some(reply).ok_or(Failure::NotTheInbox)
     }
 }
 
@@ -114,7 +117,7 @@ async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
 
 /// Only an answer shows that the service has the message. Its kernel acknowledges bytes that it never reads, and a
 /// forwarder whose server is down ends the connection in good order.
-async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
+pub async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
     let mut connection = connect(address).await?;
     let (reader, mut writer) = connection.split();
     let (mut reader, mut reply) = (reader.take(MAX_BODY_BYTES as u64 + 1), Vec::new());
@@ -216,6 +219,14 @@ mod tests {
         assert!(futures_util::FutureExt::now_or_never(connect(service.local_addr().unwrap())).is_none());
         let read = io::Read::read(&mut service.accept().unwrap().0, &mut [0]);
         assert_eq!(read.map_err(|error| error.kind()), Err(io::ErrorKind::ConnectionReset));
+    }
+
+    #[tokio::test]
+    async fn no_other_programs_answer_is_taken_for_an_inboxs() {
+        let listed = [("desk".into(), Service { address: echo().await, protocol: Protocol::Inbox })];
+        let services = Services::new(&listed.into(), streams());
+        assert_eq!(ask(&services, "desk", b"503 no server").await, Reply::Failed(Failure::NotTheInbox));
+        assert!(matches!(ask(&services, "desk", b"Stored as messages/1.txt\n").await, Reply::Body(_)));
     }
 
     #[tokio::test]

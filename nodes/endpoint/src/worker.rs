@@ -65,7 +65,7 @@ pub fn run(
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
         circuits: Reception::new(backend.key, keys, &mut rand::rng())
             .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)
-            .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol == Protocol::Plain)))),
+            .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed)))),
         backend,
         arrivals: Arrivals::new()?,
         outbox: Outbox::default(),

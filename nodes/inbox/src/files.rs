@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
 use crate::check::{self, Check};
 use crate::partial::{self, unless_gone};
-use crate::store::Folders;
+use crate::store::{Folders, make_folder};
 use crate::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, Tag, UploadId};
 
 const MAX_RANGES: usize = 128;
@@ -105,8 +105,22 @@ impl Files {
             }
             if is_new { partial::begin(&folder, manifest, tag) } else { partial::touch(&folder) }?;
         }
+        let begun_by = self.first_tag(id, begun_by)?;
         pieces.truncate(MAX_RANGES);
         Ok((lacking > 0).then(|| Answer::Missing { pieces, held_bytes: manifest.size - lacking, begun_by }))
+    }
+
+    /// The tag under which an upload first began, which is this one unless another is noted.
+    ///
+    /// The note is on disk before any piece is asked for, and outlasts the upload. So no attempt that sent a byte of the
+    /// file is forgotten.
+    fn first_tag(&self, id: UploadId, tag: Tag) -> io::Result<Tag> {
+        let path = self.folders.all_begun().join(id.to_string());
+        if let Some(noted) = unless_gone(std::fs::read(&path))? {
+            return Ok(noted.try_into().map_or(!tag, Tag::from_be_bytes));
+        }
+        make_folder(&self.folders.all_begun())?;
+        alibi_base::files::write_durably(&path, &tag.to_be_bytes()).map(|()| tag)
     }
 
     /// Gives up stale uploads until this one's `bytes` fit, or else says what is lacking.

@@ -1,7 +1,7 @@
 //! A bureau's inbox: a plain TCP service that has messages and files on disk before it says so.
 //!
-//! It trusts whoever can connect, so it should listen where only the bureau's endpoint can. It learns nothing of who
-//! sent what, and knows nothing of circuits or proofs.
+//! It lets in only its own user's programs, which could write to its folder anyway, and those that it is told of. It
+//! learns nothing of who sent what, and knows nothing of circuits or proofs.
 
 mod abandoned;
 mod check;
@@ -11,6 +11,7 @@ mod server;
 mod store;
 pub mod upload;
 
+pub use alibi_stream::Guests;
 pub use files::Visit;
 pub use server::serve;
 pub use store::Store;

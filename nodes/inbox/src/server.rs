@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_stream::{Guests, Stranger};
 use anyhow::Context;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -32,7 +33,11 @@ const SWEEP_GAP: Duration = Duration::from_secs(3600);
 /// Listens at once, and serves for as long as the result is awaited.
 ///
 /// Every connection is born set to end in a reset, which holds even if this process is killed, until its request is on disk.
-pub fn serve(store: Store, address: SocketAddr) -> anyhow::Result<(SocketAddr, impl Future<Output = Infallible>)> {
+pub fn serve(
+    store: Store,
+    address: SocketAddr,
+    guests: Guests,
+) -> anyhow::Result<(SocketAddr, impl Future<Output = Infallible>)> {
     let listen = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -41,6 +46,7 @@ pub fn serve(store: Store, address: SocketAddr) -> anyhow::Result<(SocketAddr, i
         socket.listen(BACKLOG)
     };
     let listener = listen().with_context(|| format!("cannot listen on {address}"))?;
+    Guests::can_be_told_at(listener.local_addr()?)?;
     let (store, room, crowd) = (Arc::new(store), Arc::new(Semaphore::new(MAX_CONNECTIONS)), Arc::new(Crowd::default()));
     Ok((listener.local_addr()?, async move {
         tokio::spawn(sweep(store.clone()));
@@ -49,6 +55,14 @@ pub fn serve(store: Store, address: SocketAddr) -> anyhow::Result<(SocketAddr, i
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
+            match guests.admit(&connection) {
+                Ok(()) => {}
+                Err(Stranger::Gone) => continue,
+                Err(why) => {
+                    tracing::warn!(%why, "refused a connection");
+                    continue;
+                }
+            }
             if room.available_permits() == 0 {
                 crowd.0.notify_one();
             }
@@ -107,8 +121,8 @@ async fn hear(connection: &mut TcpStream, heard: &mut Vec<u8>) -> io::Result<Opt
 async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd) -> io::Result<()> {
     let mut message = Vec::new();
     let heard = crowd.wait(READ_TIMEOUT, hear(&mut connection, &mut message)).await;
-    // Nothing was asked, as by an endpoint that only looks whether the inbox is up.
-    if message.is_empty() {
+    // Nothing was asked, as by an endpoint that only looks whether it can connect.
+    if message.is_empty() && heard.is_err() {
         return Ok(());
     }
     if let Some(upload) = heard? {
@@ -119,7 +133,8 @@ async fn converse(mut connection: TcpStream, store: Arc<Store>, crowd: &Crowd) -
     if message.len() as u64 > MAX_REQUEST_BYTES {
         return Err(io::Error::other("it is longer than a message may be"));
     }
-    let reply = tokio::task::spawn_blocking(move || store.keep_message(&message)).await??;
+    let keep = move || if message.is_empty() { store.try_disk() } else { store.keep_message(&message) };
+    let reply = tokio::task::spawn_blocking(keep).await??;
     connection.write_all(reply.as_bytes()).await?;
     Ok(set_socket_linger(&connection, None)?)
 }

@@ -1,11 +1,12 @@
 //! The inbox's folder.
 
 use std::fs::{DirBuilder, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use alibi_base::files;
+use alibi_protocol::service::{INBOX_IS_WELL, INBOX_STORED};
 use anyhow::Context;
 
 use crate::files::{Files, Visit};
@@ -27,6 +28,10 @@ impl Folders {
 
     pub fn all_checked(&self) -> PathBuf {
         self.0.join("checked")
+    }
+
+    pub fn all_begun(&self) -> PathBuf {
+        self.0.join("begun")
     }
 
     pub fn files(&self) -> PathBuf {
@@ -100,7 +105,15 @@ impl Store {
         make_folder(&self.folder.join(MESSAGES))?;
         files::write_durably(&self.folder.join(&name), body)?;
         tracing::info!(name, "stored a message");
-        Ok(format!("Stored as {name}\n"))
+        Ok(format!("{INBOX_STORED}{name}\n"))
+    }
+
+    /// Returns the reply to an empty message, once a file with no name has reached the disk where messages go.
+    pub(crate) fn try_disk(&self) -> io::Result<String> {
+        make_folder(&self.folder.join(MESSAGES))?;
+        let mut file = tempfile::tempfile_in(self.folder.join(MESSAGES))?;
+        file.write_all(INBOX_IS_WELL.as_bytes())?;
+        file.sync_all().map(|()| INBOX_IS_WELL.into())
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use alibi_base::{Hash, codec};
 use alibi_inbox::upload::{Answer, Ask, MARK, MAX_FILE_BYTES, Manifest, PIECE_BYTES, frame, greeting, measure};
-use alibi_inbox::{Store, Visit, serve};
+use alibi_inbox::{Guests, Store, Visit, serve};
 use tokio::runtime::Runtime;
 
 const TAG: u32 = 7;
@@ -22,7 +22,8 @@ impl Inbox {
     fn start(folder: &Path) -> Self {
         let runtime = Runtime::new().unwrap();
         let any = "127.0.0.1:0".parse().unwrap();
-        let (address, serving) = runtime.block_on(async { serve(Store::open(folder).unwrap(), any) }).unwrap();
+        let (address, serving) =
+            runtime.block_on(async { serve(Store::open(folder).unwrap(), any, Guests::default()) }).unwrap();
         runtime.spawn(serving);
         Self { address, _runtime: runtime }
     }
@@ -330,7 +331,30 @@ fn an_upload_that_began_before_there_were_tags_resumes() {
     let folder = tempfile::tempdir().unwrap();
     let (inbox, manifest) = (Inbox::start(folder.path()), manifest("a", &[1; 40_000]));
     alibi_base::files::write_toml(&abandon(&inbox, folder.path(), "a", 2).join("manifest.toml"), &manifest).unwrap();
+    fs::remove_dir_all(folder.path().join("begun")).unwrap();
     assert!(matches!(inbox.offer(&manifest), Answer::Missing { held_bytes: PIECE_BYTES, begun_by: 0, .. }));
     assert_eq!(inbox.piece(&manifest, 1, &[1; 7360]), Answer::Taken);
     stored(inbox.offer(&manifest));
+}
+
+#[test]
+fn an_upload_names_the_record_that_it_first_began_under_although_its_pieces_are_lost() {
+    let folder = tempfile::tempdir().unwrap();
+    let begun_by = |tag| {
+        let offer = Ask::Offer { secret: Hash::ZERO, manifest: manifest("a", b"x") };
+        let answer = Store::open(folder.path()).unwrap().answer(offer, &Visit::new(tag));
+        fs::remove_dir_all(folder.path().join("partial")).unwrap();
+        let Answer::Missing { begun_by, .. } = answer else { panic!("{answer:?}") };
+        begun_by
+    };
+    assert_eq!([1, 2, 1].map(begun_by), [1, 1, 1]);
+}
+
+#[test]
+fn an_empty_message_is_answered_only_if_one_could_be_stored_and_leaves_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let (inbox, messages) = (Inbox::start(folder.path()), folder.path().join("messages"));
+    assert_eq!(inbox.call(b"").unwrap(), alibi_protocol::service::INBOX_IS_WELL.as_bytes());
+    fs::remove_dir(&messages).and_then(|()| fs::write(&messages, "")).unwrap();
+    assert!(inbox.call(b"").is_err());
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::NoReply;
 use alibi_base::BadInput;
 use alibi_protocol::service::Failure;
-use alibi_stream::{Program, Stream, StreamError};
+use alibi_stream::{Guests, Program, Stranger, Stream, StreamError};
 use anyhow::Context;
 use fast_socks5::server::{AuthMethod, Socks5ServerProtocol, SocksServerError};
 use fast_socks5::util::target_addr::TargetAddr;
@@ -37,6 +37,8 @@ const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0
 pub enum Complaint {
     #[error("a program did not speak SOCKS5 ({0}); set it to use socks5h://, not SOCKS4 or an HTTP proxy")]
     NotSocks(#[from] SocksServerError),
+    #[error("refused a connection: {0}")]
+    Stranger(Stranger),
     #[error("a program asked for UDP or to listen; only outgoing TCP is carried")]
     NotConnect,
     #[error("refused {target}: {MAX_CONNECTIONS} connections are open already, which is all that an endpoint keeps")]
@@ -53,17 +55,29 @@ pub enum Complaint {
     Cut { target: String, cause: StreamError<NoReply> },
 }
 
-/// Listens on loopback only, since whoever can connect sends under the reporter's key.
+/// Listens on loopback only, where the kernel says whose each connection is.
 pub async fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     if !address.ip().is_loopback() {
         let why = "is not a loopback address, and other machines' traffic would reach the proxy by unproved paths";
         return Err(BadInput(format!("{} {why}", address.ip())).into());
     }
-    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}; choose another --listen"))
+    let listener = TcpListener::bind(address).await;
+    let listener = listener.with_context(|| format!("cannot listen on {address}; choose another --listen"))?;
+    Guests::can_be_told_at(listener.local_addr()?)?;
+    Ok(listener)
 }
 
 /// Serves until `stop`, and then resets every connection.
-pub async fn serve(listener: TcpListener, line: &Line, stop: impl Future, mut tell: impl FnMut(Complaint)) {
+///
+/// Whoever is served sends under the reporter's key, so that is only her own user, and these others.
+pub async fn serve(
+    listener: TcpListener,
+    users: Vec<u32>,
+    line: &Line,
+    stop: impl Future,
+    mut tell: impl FnMut(Complaint),
+) {
+    let guests = Guests { users, hosts: Vec::new() };
     let (mut stop, stopping, mut connections) = (std::pin::pin!(stop), watch::Sender::new(()), JoinSet::new());
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
@@ -71,7 +85,11 @@ pub async fn serve(listener: TcpListener, line: &Line, stop: impl Future, mut te
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS + MAX_TURNED_AWAY => match accepted {
                 Ok((connection, _)) => {
                     let program = Program::new(connection);
-                    connections.spawn(attend(program, line.clone(), places.clone(), stopping.subscribe()));
+                    match guests.admit(&program.connection) {
+                        Ok(()) => _ = connections.spawn(attend(program, line.clone(), places.clone(), stopping.subscribe())),
+                        Err(Stranger::Gone) => _ = connections.spawn(hear_out(program)),
+                        Err(stranger) => tell(Complaint::Stranger(stranger)),
+                    }
                 }
                 Err(_) => sleep(RETRY_WAIT).await,
             },
@@ -83,6 +101,16 @@ pub async fn serve(listener: TcpListener, line: &Line, stop: impl Future, mut te
     }
     drop((listener, stopping));
     timeout(CLOSE_PATIENCE, connections.join_all()).await.ok();
+}
+
+/// A program that has hung up is not served, since nothing says whose it was. But she may need to know how it spoke.
+async fn hear_out(mut program: Program) -> Result<(), Complaint> {
+    let greeting =
+        Socks5ServerProtocol::start(&mut program.connection).negotiate_auth(&[Login::Nothing, Login::Password]);
+    match timeout(HANDSHAKE_TIMEOUT, greeting).await {
+        Err(_) | Ok(Ok(_) | Err(SocksServerError::Io { .. })) => Ok(()),
+        Ok(Err(why)) => Err(why.into()),
+    }
 }
 
 async fn attend(

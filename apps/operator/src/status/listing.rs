@@ -139,7 +139,12 @@ impl Listing {
                     .push(Cause::CutOffFromBureau.of(format!("planner {address}"), format!("cut off from {bureau}")));
             }
             if checkup.inbox_down && self.reporters > 0 {
-                problems.push(Cause::InboxDown.of(bureau, "its inbox takes no connection, so no message is stored"));
+                problems.push(
+                    Cause::InboxDown.of(
+                        bureau,
+                        "its inbox is down, hung or refuses it, so no message is stored; see the inbox's log",
+                    ),
+                );
             }
         }
         problems

@@ -17,6 +17,9 @@ pub struct Proxy {
     /// Where programs reach it; loopback only
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:1080")]
     listen: SocketAddr,
+    /// Another user of this machine who may send under your key, by the number that `id -u NAME` gives
+    #[arg(long, value_name = "UID")]
+    allow_user: Vec<u32>,
     #[command(flatten)]
     session: SessionArgs,
 }
@@ -37,7 +40,7 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
             () = tell_of_circuits(&line) => {}
         }
     };
-    proxy::serve(listener, &line, until, |complaint| eprintln!("alibi: {complaint}")).await;
+    proxy::serve(listener, asked.allow_user, &line, until, |complaint| eprintln!("alibi: {complaint}")).await;
     warning.abort();
     let (tally, saved) = running::close(&line).await;
     eprintln!("{}", running::in_words(&tally));

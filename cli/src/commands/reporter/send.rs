@@ -142,7 +142,9 @@ fn fate(failure: &Failure) -> (&'static str, &'static str) {
         Failure::Malformed | Failure::Unlisted { .. } | Failure::Unreachable | Failure::Busy => {
             ("not_delivered", "not delivered")
         }
-        Failure::NoReply | Failure::Unanswered | Failure::StreamGone => ("unknown", "the message may have arrived"),
+        Failure::NoReply | Failure::Unanswered | Failure::NotTheInbox | Failure::StreamGone => {
+            ("unknown", "the message may have arrived")
+        }
         Failure::ReplyTooLarge => ("delivered", "delivered, but no reply can be shown"),
     }
 }

@@ -1,0 +1,81 @@
+//! Finding out whether a bureau's inboxes would store a message, without giving any of them one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use alibi_protocol::service::INBOX_IS_WELL;
+use alibi_stream::FarEnd;
+use futures_util::future::join_all;
+use tokio::time::timeout;
+
+use crate::config::{Protocol, Service};
+use crate::services::{call_plain, connect};
+
+/// Time for a forwarder to find that its server is down.
+const FORWARDING: Duration = Duration::from_millis(300);
+
+/// Whether any of the inboxes among these services fails to show, within `patience`, that it is at work.
+pub async fn any_is_down(services: &BTreeMap<String, Service>, patience: Duration) -> bool {
+    let is_up = async |(name, service): (&String, &Service)| match service.protocol {
+        Protocol::Inbox => call_plain(&service.address, b"").await.is_ok_and(|it| it == INBOX_IS_WELL.as_bytes()),
+        _ => name != "inbox" || awaits_a_message(&service.address).await,
+    };
+    let all = timeout(patience, join_all(services.iter().map(is_up))).await;
+    all.map_or(true, |all| all.contains(&false))
+}
+
+/// It may be any program, which would take even an empty message for a reporter's. So it gets no byte, and a reset.
+async fn awaits_a_message(address: &str) -> bool {
+    let Ok(connection) = connect(address).await else { return false };
+    loop {
+        // A forwarder whose server is down ends the connection, or says so.
+        if timeout(FORWARDING, connection.peek(&mut [0])).await.is_ok() {
+            return false;
+        }
+        if !matches!(FarEnd::of(&connection), Ok(FarEnd::Unaccepted)) {
+            return true;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{self, Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// Whether a program that does this with each connection is down, if it is listed as plain and as an inbox.
+    async fn is_down(serve: fn(TcpStream) -> io::Result<()>, patience_s: u64) -> [bool; 2] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(serve(it))));
+        let listed_as = async |protocol| {
+            let services = [("inbox".into(), Service { address: address.clone(), protocol })];
+            any_is_down(&services.into(), Duration::from_secs(patience_s)).await
+        };
+        [listed_as(Protocol::Plain).await, listed_as(Protocol::Inbox).await]
+    }
+
+    fn answer(mut connection: TcpStream, text: &str) -> io::Result<()> {
+        connection.read_to_end(&mut Vec::new())?;
+        connection.write_all(text.as_bytes())
+    }
+
+    #[tokio::test]
+    async fn only_an_inboxs_own_word_shows_that_it_is_up() {
+        assert_eq!(is_down(|it| answer(it, INBOX_IS_WELL), 30).await, [false, false]);
+        assert_eq!(is_down(|it| answer(it, "503 no server"), 30).await, [false, true]);
+        assert!(is_down(|_| Ok(()), 30).await[1]);
+    }
+
+    #[tokio::test]
+    async fn a_forwarder_that_ends_the_connection_or_speaks_first_has_no_inbox_behind_it() {
+        for said in ["", "503 no server"] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let forward = async { listener.accept().await.unwrap().0.into_std().unwrap().write_all(said.as_bytes()) };
+            assert!(!tokio::join!(awaits_a_message(&address), forward).0);
+        }
+    }
+}
