@@ -6,8 +6,8 @@ Found by the independent test of 0.5.0's typed policies and places. Cases: `inpu
 
 **Cause.** The radius came from the population alone.
 
-**Fix.** From 100,000 people, the disc holds each smaller town of the province within 50 km, and 5 km around it. The gazetteer has no city limits, and does not say which towns are districts, so all count.
+**Fix.** From 100,000 people, the disc holds each smaller town of the province within 50 km, and 5 km around it. The gazetteer has no city limits, and does not say which towns are districts, so all count. A municipality such as Chongqing or Harbin reaches farther, so the disc also holds every listed town of a province or county that has the city's name. Counting their hamlets too was tried: Tokyo got 990 km and Valparaíso 3,692, for their islands.
 
 **Test.** `a_citys_disc_holds_its_far_districts` in `apps/places/tests/readings.rs`.
 
-**Cost.** A disc of up to 55 km in place of 15 takes up to 80 km, or 0.4 ms, off a round trip's limit. Coordinates still give 15 km. A municipality that reaches past 50 km, such as Chongqing, is not covered to its limits.
+**Cost.** A disc of up to 55 km in place of 15 takes up to 80 km, or 0.4 ms, off a round trip's limit. Coordinates still give 15 km. 455 cities reach past 50 km, up to Khabarovsk's 657, and among them are those that only share a name with their state, such as São Paulo.

@@ -8,8 +8,8 @@ Found by the independent test of 0.5.0's typed policies and places. Cases: `inpu
 
 **Fix.** The first words of every town's name, 22,058 places of about 500 people or more that share a town's name, and provinces all stop another town from being chosen.
 
-**Test.** `a_place_with_two_readings_names_both`, `no_towns_own_name_gives_another_town` and `no_other_name_of_a_place_gives_a_town_of_anything_like_its_size` in `apps/places/tests/readings.rs`.
+At first a village, short form or other name did not count against a city 50 times its size, so that the manual's `Berlin` would work. That left `Berlin` in Germany for someone in New Hampshire. The limit is gone for every place that a proof rests on. Only `explain` and a volunteer's `--place` keep it. With it gone, the test found one more reading: a village called `Ejido Mérida` was split into a town and its province. A text that is any place's whole name is not split.
 
-**Still open.** A village, short form or other name does not count against a city 50 times its size. With no limit, `Berlin`, `Warsaw` and `Lisbon`, which the manual uses, are refused, and hamlets that no table lists would remain. `a_far_smaller_namesake_is_never_taken_for_the_city` is expected to fail. The only complete cure is to take coordinates alone.
+**Test.** `a_place_with_two_readings_names_both`, `no_towns_own_name_gives_another_town`, `no_other_name_of_a_place_however_small_gives_another_town` and `only_a_forecast_passes_over_far_smaller_namesakes` in `apps/places/tests/readings.rs`.
 
-**Cost.** More names need their country, such as `Minsk` (Mińsk Mazowiecki is a 47th of it), and 0.9 MB of villages.
+**Cost.** More names need their country, and 0.9 MB of villages. Without the limit, 178 of the 300 largest cities are accepted by name alone (235 with it), and 68 need more than their country (32). Over all 34,006 that is 25,321 (26,576) and 5,470 (4,536). Each error offers a spelling that works. A hamlet that no table lists cannot be seen at all.

@@ -64,6 +64,20 @@ pub(crate) fn cities_in(province: Province) -> &'static [&'static City] {
     WITHIN.get(&province).map_or(&[], Vec::as_slice)
 }
 
+/// How far from this city lies the farthest town of a province or county of its name, which may be the city itself.
+fn reach_m(city: &City) -> Option<f64> {
+    static REACHES: LazyLock<HashMap<&str, Vec<(Point, f64)>>> = LazyLock::new(|| {
+        let mut named: HashMap<_, Vec<_>> = HashMap::new();
+        for row in include_str!("../data/reaches.tsv").lines() {
+            let fields: Vec<&str> = row.split('\t').collect();
+            let reach = (fields[0].parse().expect("a point"), fields[1].parse().expect("kilometres"));
+            named.entry(fields[2]).or_default().push(reach);
+        }
+        named
+    });
+    REACHES.get(city.name)?.iter().find(|(point, _)| *point == city.point).map(|(_, km)| km * 1000.0)
+}
+
 impl City {
     /// A disc around all of the city.
     pub(crate) fn disc(&self) -> Disc {
@@ -73,7 +87,7 @@ impl City {
             .filter(|town| self.population >= LEAST_WITH_DISTRICTS && town.population < self.population)
             .map(|town| town.point.approx_distance_m(self.point))
             .filter(|&away_m| away_m <= FARTHEST_DISTRICT_M);
-        let extent_m = districts.map(|away_m| away_m + DISTRICT_M).fold(sprawl_m, f64::max);
+        let extent_m = districts.chain(reach_m(self)).map(|away_m| away_m + DISTRICT_M).fold(sprawl_m, f64::max);
         Disc::new(self.point, Disc::COARSE_RADIUS_M.max(extent_m.ceil() as u32))
     }
 

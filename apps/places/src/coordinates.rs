@@ -17,7 +17,8 @@ pub fn parse(typed: &str) -> Result<(Point, u32), BadInput> {
     if is_uri(typed) {
         return uri(&typed[4..]);
     }
-    let text = typed.trim_matches(['(', ')']).replace('−', "-").replace('\u{a0}', " ");
+    let text = typed.trim_matches(['(', ')']).replace(['−', '–'], "-").replace('\u{a0}', " ");
+    let text = with_capital_hemispheres(&text).unwrap_or(text);
     let text = with_hemispheres_last(&text).unwrap_or(text);
     let degrees = text.split_inclusive(['N', 'S']).collect::<Vec<_>>();
     let words = text.split([' ', '\t', ';']).map(|word| word.trim_end_matches(',')).filter(|word| !word.is_empty());
@@ -31,6 +32,12 @@ pub fn parse(typed: &str) -> Result<(Point, u32), BadInput> {
     Ok((point?, 0))
 }
 
+/// `48.85n 2.35e`. With any other letter, or a third of these, an `s` might stand for seconds.
+fn with_capital_hemispheres(text: &str) -> Option<String> {
+    let letters = Vec::from_iter(text.chars().filter(|&c| c.is_alphabetic() && c != 'º'));
+    matches!(letters[..], ['n' | 's', 'e' | 'w']).then(|| text.to_ascii_uppercase())
+}
+
 /// Satellite receivers write `N48°51.4' E2°21.1'`.
 fn with_hemispheres_last(text: &str) -> Option<String> {
     let north = text.chars().next().filter(|letter| ['N', 'S'].contains(letter))?;
@@ -40,6 +47,7 @@ fn with_hemispheres_last(text: &str) -> Option<String> {
 
 /// A number with a decimal point or comma. Whole numbers could be degrees and minutes.
 fn fraction(word: &str) -> Option<f64> {
+    let word = word.strip_suffix(['°', 'º']).unwrap_or(word);
     let is_fraction = word.contains(['.', ',']) && !word.starts_with(',');
     word.replace(',', ".").parse().ok().filter(|_| is_fraction)
 }

@@ -146,6 +146,8 @@ fn readings(pieces: &[Piece], is_whole_list: bool) -> Vec<Reading> {
     }
     if !possible_meanings(text).is_empty() {
         found.push(one(1, text.clone()));
+    } else if let Some(territory) = before_its_country(text) {
+        found.push(one(1, territory.into()));
     }
     let mut name = text.clone();
     for (before, next) in pieces.iter().enumerate().take(MOST_PIECES_IN_A_NAME).skip(1) {
@@ -164,6 +166,13 @@ fn readings(pieces: &[Piece], is_whole_list: bool) -> Vec<Reading> {
         }
     }
     found
+}
+
+/// The territory in `Puerto Rico (US)`, as the World Bank writes it. A code before the brackets may be one of a list.
+fn before_its_country(text: &str) -> Option<&str> {
+    let (part, whole) = text.strip_suffix(')')?.split_once(" (")?;
+    let (&[territory], &[country]) = (meaning(part)?, meaning(whole)?) else { return None };
+    (part.len() > 3 && is_part_of(territory, country)).then_some(part)
 }
 
 /// Whether there are several words, and each stands for itself. Short words in a phrase do not: `no russia` is not

@@ -4,7 +4,7 @@ use alibi_base::BadInput;
 use alibi_proof::{Disc, Point};
 
 use crate::countries::meaning;
-use crate::namesakes::Namesakes;
+use crate::namesakes::{Namesakes, Purpose};
 use crate::{City, cities, coordinates, fold};
 
 const LONGEST_TEXT: usize = 200;
@@ -22,10 +22,19 @@ pub struct Location {
     pub name: String,
 }
 
-/// Reads `52.52,13.40`, `Berlin`, `Paris, FR` or `Portland, Oregon`.
+/// Reads `52.52,13.40`, `Lyon`, `Paris, FR` or `Portland, Oregon`.
 ///
-/// A wrong position could be Proved from inside a forbidden region, so a name that two towns share is never guessed.
+/// A wrong position could be Proved from inside a forbidden region, so a name that two places share is never guessed.
 pub fn locate(text: &str) -> Result<Location, BadInput> {
+    read(text, Purpose::Position)
+}
+
+/// As [`locate`], for a place that no proof rests on: `Berlin` is the city, and none of its far smaller namesakes.
+pub fn locate_for_forecast(text: &str) -> Result<Location, BadInput> {
+    read(text, Purpose::Forecast)
+}
+
+fn read(text: &str, purpose: Purpose) -> Result<Location, BadInput> {
     let text = text.trim();
     if text.len() > LONGEST_TEXT {
         return Err(BadInput(format!("a place may have {LONGEST_TEXT} bytes, not {}", text.len())));
@@ -40,7 +49,7 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
         Err(_) => {}
     }
     let (namesakes, around) = split(text);
-    let found = namesakes.within(&around);
+    let found = namesakes.within(&around, purpose);
     // Armenia is also a town in Colombia, and Usa one in Japan.
     if let Some(countries) = meaning(text)
         && !matches!(found[..], [city] if countries.contains(&city.country) && fold(city.name) == fold(text))
@@ -78,7 +87,7 @@ fn split(text: &str) -> (Namesakes, Vec<&str>) {
     };
     let whole = Namesakes::of(first);
     let mut shorter = first.trim().rmatch_indices(' ').map(|(at, _)| (Namesakes::of(&first[..at]), first[at..].trim()));
-    if !whole.has_a_city()
+    if whole.is_empty()
         && meaning(first).is_none()
         && let Some((namesakes, after)) = shorter.find(|(namesakes, _)| namesakes.has_a_city())
     {

@@ -22,7 +22,10 @@ const HOME_NAMES: &str = "AL Shqipëria|AT Österreich|BA Bosna i Hercegovina|BE
 const ABBREVIATIONS: &str = "AB Alberta|BC British Columbia|MB Manitoba|NB New Brunswick|NL Newfoundland and Labrador|\
     NS Nova Scotia|ON Ontario|PE Prince Edward Island|QC Quebec|SK Saskatchewan|ACT Australian Capital Territory|\
     NSW New South Wales|NT Northern Territory|QLD Queensland|SA South Australia|TAS Tasmania|VIC Victoria|\
-    WA Western Australia";
+    WA Western Australia|AC Acre|AL Alagoas|AP Amapá|AM Amazonas|BA Bahia|CE Ceará|DF Federal District|\
+    ES Espírito Santo|GO Goiás|MA Maranhão|MT Mato Grosso|MS Mato Grosso do Sul|MG Minas Gerais|PA Pará|PB Paraíba|\
+    PR Paraná|PE Pernambuco|PI Piauí|RJ Rio de Janeiro|RN Rio Grande do Norte|RS Rio Grande do Sul|RO Rondônia|\
+    RR Roraima|SC Santa Catarina|SP São Paulo|SE Sergipe|TO Tocantins";
 
 fn rows(table: &'static str) -> impl Iterator<Item = (&'static str, &'static str)> {
     table.split('|').filter_map(|row| row.split_once(' '))

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use alibi_places::{City, PolicyText, cities, locate, parse_countries, villages};
+use alibi_places::{City, PolicyText, cities, locate, locate_for_forecast, parse_countries, villages};
 use alibi_proof::{Country, Disc, Point};
 use rayon::prelude::*;
 
@@ -135,17 +135,16 @@ fn no_towns_own_name_gives_another_town() {
 }
 
 #[test]
-fn no_other_name_of_a_place_gives_a_town_of_anything_like_its_size() {
+fn no_other_name_of_a_place_however_small_gives_another_town() {
     let wrong = [misplaced(cities(), every_name), misplaced(villages(), |village| vec![village.name.into()])].concat();
-    let alike = wrong.iter().filter(|(meant, found)| meant.population >= found.population / 50);
-    assert_eq!(Vec::from_iter(alike.map(|(meant, found)| (meant.name, found.name))), []);
+    assert_eq!(wrong.first().map(|(meant, found)| (meant.name, found.name)), None);
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn a_far_smaller_namesake_is_never_taken_for_the_city() {
-    let berlin = villages().iter().find(|village| (village.name, village.province) == ("Berlin", "NH")).unwrap();
-    assert!(locate("Berlin").ok().is_none_or(|found| holds(found.disc, berlin.point)), "a known issue");
+fn only_a_forecast_passes_over_far_smaller_namesakes() {
+    assert!(locate("Berlin").unwrap_err().0.contains(r#"write "Berlin, DE" or"#));
+    assert_eq!(locate_for_forecast("Berlin"), locate("Berlin, DE"));
+    assert!(locate_for_forecast("Paris").is_err());
 }
 
 #[test]
@@ -170,6 +169,7 @@ fn a_place_with_two_readings_names_both() {
         ("विजयपुरा", ["16.824,75.715", " or "]),
         ("Reggio, IT", ["Reggio Calabria", "Emilia"]),
         ("Campos, BR", ["Goytacazes", "Jordão"]),
+        ("Vitoria, ES", ["Gasteiz", "Vitória"]),
         ("Ontario, CA", ["province of CA", "Ontario, "]),
     ] {
         let error = locate(typed).unwrap_err().0;
@@ -179,9 +179,13 @@ fn a_place_with_two_readings_names_both() {
 
 #[test]
 fn a_citys_disc_holds_its_far_districts() {
-    for (city, district) in
-        [("Sochi", "43.909,39.331"), ("Kryvyy Rih", "47.73,33.252"), ("Los Angeles, US", "34.257,-118.601")]
-    {
+    for (city, district) in [
+        ("Sochi", "43.909,39.331"),
+        ("Kryvyy Rih", "47.73,33.252"),
+        ("Los Angeles, CA, US", "34.257,-118.601"),
+        ("Chongqing, CN", "30.81,108.41"),
+        ("Harbin, CN", "45.21,127.97"),
+    ] {
         assert!(holds(locate(city).unwrap().disc, district.parse().unwrap()), "{city}");
     }
 }

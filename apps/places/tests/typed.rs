@@ -78,6 +78,7 @@ fn lists_are_read_however_they_are_written() {
         ("DK NO SE", "DK NO SE"),
         ("('RU', 'BY')", "BY RU"),
         ("Tu\u{308}rkiye", "TR"),
+        ("Puerto Rico (US), Greenland (Denmark)", "GL PR"),
         ("RU Five-Eyes", "AU CA GB NZ RU US"),
     ] {
         assert_eq!(describe(&never(typed).unwrap()), format!("never {codes}"), "{typed}");
@@ -95,6 +96,8 @@ fn a_list_that_could_be_misread_is_refused_with_the_cause() {
         ("congo", "ambiguous"),
         ("EU except HU", "separate names with commas"),
         ("Iran and Korea", "ambiguous"),
+        ("Cuba (US)", "is not a country"),
+        ("PR (US)", "is not a country"),
         ("England", "write UK"),
         ("no russia", "is not a country"),
         ("EU only", "--only"),
@@ -128,13 +131,16 @@ fn alliances_and_margins_are_checked() {
 
 #[test]
 fn a_city_is_found_only_when_one_fits() {
-    for (typed, name) in
-        [("berlin", "Berlin, DE"), ("Paris, France", "Paris, FR"), ("Kiev", "Kyiv, UA"), ("sao paulo", "São Paulo, BR")]
-    {
+    for (typed, name) in [
+        ("berlin, de", "Berlin, DE"),
+        ("Paris, France", "Paris, FR"),
+        ("Kiev", "Kyiv, UA"),
+        ("sao paulo, SP", "São Paulo, BR"),
+    ] {
         assert_eq!(locate(typed).unwrap().name, name);
     }
     assert!(locate("Portland, ME, US").unwrap().point.lon() > -71.0);
-    assert!(locate("London").unwrap_err().0.contains(r#""London, GB" or "London, CA""#));
+    assert!(locate("London").unwrap_err().0.contains(r#""London, GB" or "London, 08, CA""#));
     assert!(
         ["Atlantis, GR", "Berlin, Narnia", "Berlin Heights", "", "95,10", "52.5"]
             .iter()
@@ -254,6 +260,9 @@ fn coordinates_are_read_as_maps_write_them_or_refused() {
         "33.925 S 18.425 E",
         "33°55′30″S\u{a0}18°25′30″E",
         "33°55'30.0\"S 18°25'30.0\"E",
+        "-33.925°, 18.425°",
+        "–33.925, 18.425",
+        "33.925s 18.425e",
         "S 33.925, E 18.425",
         "S33°55.5' E18°25.5'",
         "33° 55.5' S, 18° 25.5' E",
@@ -274,6 +283,9 @@ fn coordinates_are_read_as_maps_write_them_or_refused() {
         "33.5°5′S 18°E",
         "18.4E 33.9S",
         "91N 0E",
+        "33.9–18.4",
+        "33.9 – 18.4",
+        "33°55'30s n 18°25'30s e",
         "S-33.9 E18.4",
         "S33.9N E18.4",
     ] {
@@ -287,9 +299,9 @@ fn a_country_is_never_taken_for_a_town_of_its_name() {
     for country in ["Armenia", "Jordan", "colombia", "Holland", "USA", "Mexico", "France"] {
         assert!(locate(country).unwrap_err().0.contains("is a whole country"), "{country}");
     }
-    assert!(locate("Armenia").unwrap_err().0.contains(r#""Armenia, CO""#));
+    assert!(locate("Armenia").unwrap_err().0.contains(r#""Armenia, 23, CO""#));
     for (typed, name) in
-        [("Armenia, CO", "Armenia, CO"), ("Singapore", "Singapore, SG"), ("Hong Kong", "Hong Kong, HK")]
+        [("Armenia, 23, CO", "Armenia, CO"), ("Singapore", "Singapore, SG"), ("Hong Kong", "Hong Kong, HK")]
     {
         assert_eq!(locate(typed).unwrap().name, name);
     }
@@ -297,7 +309,7 @@ fn a_country_is_never_taken_for_a_town_of_its_name() {
 
 #[test]
 fn every_spelling_that_an_error_offers_is_accepted() {
-    for typed in ["Richmond, CA", "Springfield", "Hull", "Rostov, RU", "London, Narnia"] {
+    for typed in ["Berlin", "Sao Paulo", "Richmond, CA", "Springfield", "Hull", "Rostov, RU", "London, Narnia"] {
         let error = locate(typed).unwrap_err().0;
         let offered: Vec<&str> = error.split('"').skip(3).step_by(2).collect();
         assert!(!offered.is_empty() && offered.iter().all(|spelling| locate(spelling).is_ok()), "{error}");
@@ -348,7 +360,7 @@ fn a_town_is_found_by_its_own_peoples_name_and_by_its_province() {
         ("Genève", 46.2, 6.1),
         ("Київ", 50.5, 30.5),
         ("München", 48.1, 11.6),
-        ("القاهرة", 30.1, 31.2),
+        ("القاهرة, مصر", 30.1, 31.2),
         ("Washington, D.C.", 38.9, -77.0),
         ("Portland, Oregon", 45.5, -122.7),
         ("London, England", 51.5, -0.1),
