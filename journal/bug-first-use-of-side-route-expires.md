@@ -10,7 +10,7 @@ Cases: `proof/first-use-of-side-route-expires`. With `--mesh` it is still open.
 
 **Fix.** Under a VPN, confirming sends an empty datagram to each router that the kernel does not know, and waits for its hardware address. Passing over a router that is learned later would not do: it may be that of another Wi-Fi which hands out the same address.
 
-**Test.** `every_router_that_the_kernel_has_not_asked_for_is_listed` covers the choice of routers. Only the case covers the asking, which needs a network of its own.
+**Test.** `every_router_that_the_kernel_has_not_asked_for_is_listed` covers the choice of routers. `cli/tests/deployment/links.rs` covers the asking.
 
 **Cost.** Confirming under a VPN takes 1.5 s longer if a router is silent. If that router answers later, the position still expires.
 

@@ -14,4 +14,4 @@ A better ranking would not do: nothing in the tables says which route a VPN's ow
 
 **Tests.** `no_route_that_travels_with_her_hides_a_move`, `ipsec_on_a_modem_hides_no_move`, `with_no_vpn_containers_may_come_and_go`.
 
-**Cost.** Under a VPN, removing any device that has a route, such as a bridge to containers, expires a position. So does the kernel's forgetting a router there for over a minute.
+**Cost.** Under a VPN, removing any device that has a route, such as a bridge to containers, expires a position. So does a router there that the kernel forgets and that does not answer again.

@@ -25,6 +25,8 @@ use crate::{Event, Expiry, Link, Offer, Position, Profile, Reporter, machine};
 
 /// No machine moves to another network faster than this, so one look serves every reply within it.
 const LINK_LOOK_EVERY: Duration = Duration::from_millis(50);
+/// As often as the kernel itself asks for a neighbour.
+const ROUTER_ASK_EVERY: Duration = Duration::from_secs(1);
 /// Replies wait while timers run, so the socket is read again after this much of them.
 const LONGEST_STINT_NS: u64 = 200_000;
 /// A program that was kept from running for this long has work piled up.
@@ -72,7 +74,7 @@ enum Source {
     Given(IpAddr),
     /// Whichever address the machine uses toward a relay. The family is chosen only as a position is given: a link that
     /// is coming back often has IPv6 first, and would seem to be another network.
-    Machine { relay: Option<SocketAddr>, toward: Option<SocketAddr>, looked: Stamp },
+    Machine { relay: Option<SocketAddr>, toward: Option<SocketAddr>, looked: Stamp, asked: Stamp },
 }
 
 impl Source {
@@ -132,8 +134,10 @@ impl Driver {
             None => {
                 let toward = relay.map(machine::toward);
                 (
-                    Source::Machine { relay, toward, looked: Stamp::default() },
-                    toward.and_then(|toward| machine::link(toward).ok()).unwrap_or_default(),
+                    Source::Machine { relay, toward, looked: Stamp::default(), asked: Stamp::default() },
+                    toward
+                        .and_then(|toward| machine::link_against(toward, &profile.position.link).ok())
+                        .unwrap_or_default(),
                 )
             }
         };
@@ -366,12 +370,16 @@ impl Driver {
         *stirred = false;
         let local = match source {
             Source::Given(address) => Some(*address),
-            Source::Machine { toward, looked, .. } => {
+            Source::Machine { toward, looked, asked, .. } => {
                 if let Some(toward) = toward.filter(|_| now.at_most_since(*looked) >= LINK_LOOK_EVERY) {
                     let link = machine::link(toward).unwrap_or_default();
                     // A new network's router shows only once a packet has passed it, so look again after each.
                     if !core.misses_router(&link) {
                         *looked = now;
+                    } else if now.at_most_since(*asked) >= ROUTER_ASK_EVERY {
+                        // No packet of hers may ever pass a side link's router.
+                        *asked = now;
+                        machine::ask_for_routers().ok();
                     }
                     core.see_link(link, now, &mut self.shared);
                 }

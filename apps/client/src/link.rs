@@ -17,7 +17,7 @@ pub struct Link {
     pub router: Option<Router>,
     /// Its own address on the likeliest way out, beneath any VPN. Releases before 0.6.0 did not store it.
     pub uplink: Option<Private<IpAddr>>,
-    /// Every device that has a route, since nothing says which of them a VPN uses. Nor did those releases store these.
+    /// Every device that has a route, in each family, since nothing says which of them a VPN uses. Nor did those releases store these.
     #[serde(default)]
     pub ways: Vec<Way>,
 }
@@ -31,13 +31,9 @@ pub struct Way {
 }
 
 impl Way {
+    /// Whether `now` is this, though the kernel may have forgotten its router, or not have its address yet.
     fn may_be(&self, now: &Self) -> bool {
-        match now.router {
-            None => now.address == self.address,
-            router => {
-                router == self.router && (now.address == self.address || !is_comparable(self.address, now.address))
-            }
-        }
+        (now.address.is_none() || now.address == self.address) && (now.router.is_none() || now.router == self.router)
     }
 }
 
@@ -102,14 +98,14 @@ impl Link {
         now.source.is_some() && now.source != self.source
             || self.router.is_some() && now.router != self.router
             || self.uplink.is_some() && now.uplink.is_none()
-            || !self.keeps_ways(now, |then, now| then.may_be(now) && then.router == now.router)
+            || !self.keeps_ways(now, Way::eq)
     }
 
     /// Whether `now` has all the addresses and routes of this, so that at most the kernel has forgotten a router.
     pub(crate) fn is_routed_as(&self, now: &Self) -> bool {
         self.uplink.is_some()
             && (now.source, now.uplink) == (self.source, self.uplink)
-            && self.keeps_ways(now, Way::may_be)
+            && self.keeps_ways(now, |then, now| then.address == now.address && then.may_be(now))
     }
 
     fn keeps_ways(&self, now: &Self, is_same: impl Fn(&Way, &Way) -> bool) -> bool {

@@ -44,15 +44,29 @@ pub fn settled_link(contacts: &Contacts) -> io::Result<Link> {
         }
     }
     if seen.is_tunnelled() {
-        ask_for_routers()?;
+        await_routers()?;
         seen = link(relay)?;
     }
     Ok(seen)
 }
 
+/// As [`link`], once the kernel has asked again for any router of `home` that it has forgotten.
+pub fn link_against(relay: SocketAddr, home: &Link) -> io::Result<Link> {
+    let seen = link(relay)?;
+    if home.is_tunnelled() && home.is_missed_in(&seen) && home.is_routed_as(&seen) {
+        return await_routers().and_then(|()| link(relay));
+    }
+    Ok(seen)
+}
+
+/// Has the kernel ask for each router that it does not know, and returns those.
+pub fn ask_for_routers() -> io::Result<Vec<SocketAddr>> {
+    Ok(Tables::read()?.unknown_routers().into_iter().filter(|&it| send_one_hop(it).is_ok()).collect())
+}
+
 /// A VPN may leave by any router, and one that shows only later cannot be told from another network's.
-fn ask_for_routers() -> io::Result<()> {
-    let asked = Vec::from_iter(Tables::read()?.unknown_routers().into_iter().filter(|&it| send_one_hop(it).is_ok()));
+fn await_routers() -> io::Result<()> {
+    let asked = ask_for_routers()?;
     for _ in 0..ROUTER_WAIT.0 {
         if !Tables::read()?.unknown_routers().iter().any(|router| asked.contains(router)) {
             break;

@@ -20,6 +20,8 @@ pub const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 pub const LONG_SUSPEND: Duration = Duration::from_secs(5 * 60);
 /// So soon after a router was seen, the kernel's forgetting it is no sign of a move. An idle client looks twice as often.
 const RELEARNING: Duration = Duration::from_secs(60);
+/// A router that is missed is asked for, and has this long to answer.
+const ASKING: Duration = Duration::from_secs(3);
 const KM_PER_HOUR: u64 = 1_000;
 /// A disc grows by this much at a time, or by an eighth of its growth so far if that is more. Each step costs a new
 /// receipt context, and a day has under 60 of them.
@@ -125,6 +127,8 @@ pub(crate) struct Watch {
     missed_since: Option<Stamp>,
     /// When a look last found that network whole.
     recognised: Option<Stamp>,
+    /// The first look after that.
+    asked_since: Option<Stamp>,
 }
 
 impl Watch {
@@ -138,6 +142,7 @@ impl Watch {
             expired: None,
             missed_since: None,
             recognised: None,
+            asked_since: None,
         }
     }
 
@@ -159,9 +164,11 @@ impl Watch {
         let home = &self.position.link;
         let is_missed = home.is_missed_in(link) && !home.is_local();
         self.recognised = if is_missed { self.recognised } else { Some(now) };
-        // Packets come in without the router's address. The next to go out has the kernel ask for it.
+        self.asked_since = is_missed.then(|| self.asked_since.unwrap_or(now));
+        // Packets come in without the router's address.
+        let is_within = |since: Option<Stamp>, limit| since.is_some_and(|since| now.at_most_since(since) < limit);
         let is_relearning =
-            home.is_routed_as(link) && self.recognised.is_some_and(|at| now.at_most_since(at) < RELEARNING);
+            home.is_routed_as(link) && is_within(self.recognised, RELEARNING) && is_within(self.asked_since, ASKING);
         self.missed_since = (is_missed && !is_relearning).then(|| self.missed_since.unwrap_or(now));
         home.is_left_for(link) || self.missed_since.is_some_and(|since| since < last_heard)
     }
@@ -220,8 +227,12 @@ impl Watch {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
+    use std::net::{IpAddr, Ipv4Addr};
+
+    use alibi_base::Private;
 
     use super::*;
+    use crate::link::Way;
 
     fn warsaw() -> Position {
         Position::exact("52.23,21.01".parse().unwrap(), [10, 0, 0, 1].into())
@@ -272,5 +283,42 @@ mod tests {
         assert!(has_moved(&[(&home, 1), (&forgotten, 2), (&other, 3)]));
         assert!(has_moved(&[(&home, 1), (&forgotten, 61), (&forgotten, 62)]));
         assert!(has_moved(&[(&forgotten, 1), (&forgotten, 2)]));
+    }
+
+    /// Whether looks at these seconds show a move, under a VPN with two links beneath it, while packets come in.
+    fn has_moved_under_vpn(looks: &[(&[Way], u64)]) -> bool {
+        let link =
+            |ways: &[Way]| Link { uplink: WIFI.address, router: ways[0].router, ways: ways.into(), ..warsaw().link };
+        let at = |seconds| Stamp::default() + Duration::from_secs(seconds);
+        let mut watch = Watch::new(Position { link: link(&[WIFI, SIDE]), ..warsaw() }, at(0));
+        looks.iter().any(|&(ways, now)| watch.see_link(&link(ways), at(now), at(now)))
+    }
+
+    const WIFI: Way = way(1);
+    const SIDE: Way = way(49);
+
+    const fn way(net: u8) -> Way {
+        Way { address: Some(Private(IpAddr::V4(Ipv4Addr::new(192, 168, net, 2)))), router: Some(Private([net; 6])) }
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_side_link_that_blinks_under_a_running_client_expires_nothing() {
+        assert!(!has_moved_under_vpn(&[(&[WIFI, SIDE], 1), (&[WIFI, SIDE], 2)]));
+        assert!(!has_moved_under_vpn(&[(&[WIFI], 1), (&[WIFI], 2), (&[WIFI, SIDE], 3)]), "a known issue");
+    }
+
+    #[test]
+    fn a_router_that_falls_silent_under_a_vpn_is_missed_within_seconds() {
+        let (home, silent) = ([WIFI, SIDE], [Way { router: None, ..WIFI }, SIDE]);
+        assert!(!has_moved_under_vpn(&[
+            (&home, 1),
+            (&silent, 10),
+            (&silent, 12),
+            (&home, 13),
+            (&silent, 14),
+            (&silent, 15)
+        ]));
+        assert!(has_moved_under_vpn(&[(&home, 1), (&silent, 10), (&silent, 13), (&silent, 14)]));
     }
 }

@@ -11,7 +11,8 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::address::{AddressAttribute, AddressMessage, AddressScope};
 use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteNextHopAttribute, RouteType, RouteVia,
+    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteNextHop, RouteNextHopAttribute,
+    RouteNextHopFlags, RouteType, RouteVia,
 };
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 
@@ -48,6 +49,17 @@ struct Route {
 impl Route {
     fn has_router(&self) -> bool {
         self.gateway.is_some() && !self.is_bare
+    }
+
+    /// The route by one of its several next hops.
+    fn by(self, hop: &RouteNextHop) -> Self {
+        let gateway = hop.attributes.iter().find_map(|attribute| match attribute {
+            RouteNextHopAttribute::Gateway(gateway) => ip(gateway),
+            RouteNextHopAttribute::Via(RouteVia::Inet6(gateway)) => Some((*gateway).into()),
+            _ => None,
+        });
+        let is_down = hop.flags.intersects(RouteNextHopFlags::LinkDown | RouteNextHopFlags::Dead);
+        Self { device: hop.interface_index, gateway, is_down, ..self }
     }
 }
 
@@ -106,8 +118,8 @@ impl Tables {
                 |&it: &IpAddr| if may_be_vpn(route) { Some(it) != source } else { it.is_ipv6() == route.is_ipv6 };
             BTreeSet::from_iter(self.own(route.device).filter(counts)).into_iter().map(Private)
         };
-        let mut devices = BTreeSet::new();
-        let ways = routes.iter().filter(|route| devices.insert(route.device)).flat_map(|route| {
+        let mut counted = BTreeSet::new();
+        let ways = routes.iter().filter(|route| counted.insert((route.device, route.is_ipv6))).flat_map(|route| {
             let (mut addresses, router) = (addresses(route), self.router(route));
             std::iter::once(addresses.next()).chain(addresses.map(Some)).map(move |address| Way { address, router })
         });
@@ -157,25 +169,21 @@ impl Tables {
             is_ipv6: header.address_family == netlink_packet_route::AddressFamily::Inet6,
             ..Route::default()
         };
+        let mut hops: &[RouteNextHop] = &[];
         for attribute in attributes {
             match attribute {
                 RouteAttribute::Oif(device) => route.device = *device,
                 RouteAttribute::Priority(metric) => route.metric = *metric,
                 RouteAttribute::Gateway(gateway) => route.gateway = ip(gateway),
                 RouteAttribute::Via(RouteVia::Inet6(gateway)) => route.gateway = Some((*gateway).into()),
-                RouteAttribute::MultiPath(hops) if !hops.is_empty() => {
-                    route.device = hops[0].interface_index;
-                    route.gateway = hops[0].attributes.iter().find_map(|attribute| match attribute {
-                        RouteNextHopAttribute::Gateway(gateway) => ip(gateway),
-                        _ => None,
-                    });
-                }
+                RouteAttribute::MultiPath(several) => hops = several,
                 _ => {}
             }
         }
         // The kernel's own routes only say what is on each link, as for a bridge to containers.
         let is_on_link = header.protocol == netlink_packet_route::route::RouteProtocol::Kernel;
-        self.routes.extend((route.is_default || route.gateway.is_some() || !is_on_link).then_some(route));
+        let routes = hops.iter().map(|hop| route.by(hop)).chain(hops.is_empty().then_some(route));
+        self.routes.extend(routes.filter(|route| route.is_default || route.gateway.is_some() || !is_on_link));
     }
 }
 
@@ -286,6 +294,44 @@ mod tests {
             assert!(!at(2, 1).is_left_for(&at(2, 1)) && !at(2, 1).is_missed_in(&at(2, 1)), "{routes:?}");
             assert!(at(2, 1).is_missed_in(&at(2, 0)), "{routes:?}");
             assert!(at(2, 1).is_missed_in(&laptop("10.8.0.2", &routes[..2], 2, 1)), "{routes:?}");
+        }
+    }
+
+    #[test]
+    fn every_next_hop_is_a_route_with_a_carrier_of_its_own() {
+        let hop = |device, via: [u8; 4], flags| {
+            let mut hop = RouteNextHop::default();
+            (hop.interface_index, hop.flags) = (device, flags);
+            hop.attributes.push(RouteNextHopAttribute::Gateway(RouteAddress::Inet(via.into())));
+            hop
+        };
+        let (mut message, mut tables) = (RouteMessage::default(), Tables::default());
+        let cable = hop(SIDE, [192, 168, 49, 2], RouteNextHopFlags::LinkDown);
+        message
+            .attributes
+            .push(RouteAttribute::MultiPath(vec![cable, hop(WIFI, [192, 168, 1, 1], Default::default())]));
+        tables.take_route(&message);
+        let at = |address, router| laptop("10.8.0.2", &tables.routes, address, router);
+        assert!(at(2, 1).is_left_for(&at(3, 1)) && at(2, 1).is_left_for(&at(2, 2)));
+        assert_eq!(at(2, 1).ways.len(), 1);
+    }
+
+    #[test]
+    fn one_family_on_a_link_hides_no_change_of_the_other() {
+        for source in ["10.8.0.2", "172.20.10.2"] {
+            let hotspot = |addresses: &[&str]| {
+                let routes = [route(WIFI, "172.20.10.1", true), route(WIFI, "fe80::1", true)];
+                let tables = Tables {
+                    routes: routes.into(),
+                    addresses: addresses.iter().map(|address| (WIFI, ip(address))).collect(),
+                    neighbours: routes.map(|route| (WIFI, route.gateway.unwrap(), [4; 6])).into(),
+                };
+                tables.link(Some(ip(source)))
+            };
+            let home = hotspot(&["172.20.10.2", "2001:db8:1::"]);
+            assert!(home.is_left_for(&hotspot(&["172.20.10.2", "2001:db8:2::"])), "{source}");
+            // As it comes back, either address may be late.
+            assert!([["172.20.10.2"], ["2001:db8:1::"]].iter().all(|it| !home.is_left_for(&hotspot(it))), "{source}");
         }
     }
 

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod links;
 
 use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader};
@@ -31,11 +32,16 @@ impl Internet {
         Self { network: Network::empty(Ipv4Addr::UNSPECIFIED, THIS_BUILD.into()), router }
     }
 
+    /// The command that enters the router.
+    fn enter(&self) -> String {
+        format!("nsenter -t {} --user --preserve-credentials --mount --net", self.router.id())
+    }
+
     /// The network, whose next commands run on this host.
     fn on(&mut self, host: u8) -> &mut Network {
         let program = self.network.path(&format!("on-{host}"));
         if !program.exists() {
-            let enter = format!("nsenter -t {} --user --preserve-credentials --mount --net", self.router.id());
+            let enter = self.enter();
             fs::write(
                 &program,
                 format!("#!/bin/sh\nexec {enter} env -C \"$PWD\" ip netns exec {host} '{THIS_BUILD}' \"$@\"\n"),

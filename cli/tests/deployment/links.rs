@@ -1,0 +1,59 @@
+//! A laptop whose other links come and go while it stays where it is.
+
+use std::process::Command;
+
+use crate::common::eventually;
+use crate::{IPV4_ONLY, Internet, OPERATOR};
+
+const LAPTOP: u8 = 2;
+
+impl Internet {
+    /// Her packets leave as by a VPN, past a default route over Wi-Fi. She never uses her route to some containers.
+    fn with_laptop_under_vpn() -> Self {
+        let mut internet = Self::start();
+        internet.at_router(
+            "for link in wifi:1 side:49; do
+                 name=${link%:*} net=192.168.${link#*:}
+                 ip link add $name up type veth peer name $name netns 2; ip address add $net.1/24 dev $name
+                 ip -n 2 link set $name up; ip -n 2 address add $net.2/24 dev $name
+             done
+             ip -n 2 route add 198.51.100.0/24 via 10.0.2.1
+             ip -n 2 route replace default via 192.168.1.1
+             ip -n 2 route add 10.96.0.0/12 via 192.168.49.1",
+        );
+        internet.found();
+        (7400..7403).for_each(|port| internet.start_volunteer(IPV4_ONLY, &format!("0.0.0.0:{port}")));
+        internet.on(OPERATOR).await_status("3 volunteer relays");
+        internet.join(LAPTOP, "ann").ok();
+        internet.send(LAPTOP, "ann");
+        internet
+    }
+
+    fn at_router(&self, script: &str) -> String {
+        let ran = Command::new("sh").args(["-c", &format!("exec {} sh -ec \"$0\"", self.enter()), script]).output();
+        let ran = ran.unwrap();
+        assert!(ran.status.success(), "{ran:?}");
+        String::from_utf8(ran.stdout).unwrap()
+    }
+
+    fn set_side_carrier(&self, is_on: bool) {
+        self.at_router(if is_on { "ip link set side up" } else { "ip link set side down" });
+        eventually("her kernel has seen it", || {
+            let routes = self.at_router("ip -n 2 route");
+            if routes.contains("linkdown") == is_on { Err(routes) } else { Ok(()) }
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+fn a_router_that_the_kernel_forgot_is_asked_again_and_only_another_expires_her_position() {
+    let mut internet = Internet::with_laptop_under_vpn();
+    internet.set_side_carrier(false);
+    internet.set_side_carrier(true);
+    internet.at_router("ip -n 2 neighbour flush dev side");
+    internet.send(LAPTOP, "ann");
+
+    internet.at_router("ip link set side address 02:00:00:00:00:09; ip -n 2 neighbour flush dev side");
+    internet.on(LAPTOP).run(&["send", "--home", "ann", "news"]).fails(1, "another network");
+}
