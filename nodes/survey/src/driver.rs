@@ -126,6 +126,7 @@ impl Driver {
                 reported = now;
             }
             informer.confer(now);
+            keeper.check.disputes = informer.lookout.open_disputes();
             keeper.confer(now);
             self.send(informer.lookout.poll(clock::now()), &mut outbox);
             self.send(keeper.poll(clock::now()), &mut outbox);

@@ -69,9 +69,16 @@ struct Other {
     /// Its short times in a row, and when the last of them came.
     streak: u32,
     streak_end: Stamp,
+    /// Its answers that were not too soon, since the dispute with it last changed.
+    slow: u32,
 }
 
 impl Other {
+    /// Whether it has accused this anchor, and has yet to let itself be timed.
+    fn owes_answers(&self) -> bool {
+        self.dispute == Some(Dispute::Accused) && self.slow < FIRM_STREAK
+    }
+
     fn ask(&mut self, from: Stamp, challenges: u32) {
         self.due = if self.owed == 0 { from } else { self.due.min(from) };
         self.owed = self.owed.max(challenges);
@@ -132,6 +139,13 @@ impl Lookout {
         self.suspended.or(self.unreported.keys().next().map(reason))
     }
 
+    /// The disputes in which this anchor may be the one that is misplaced, whomever the directory blames.
+    pub fn open_disputes(&self) -> BTreeMap<PublicKey, Dispute> {
+        let open = self.others.iter().filter(|(_, other)| other.dispute == Some(Dispute::Firm) || other.owes_answers());
+        let unreported = self.unreported.keys().filter(|key| **key != self.own).map(|key| (*key, Dispute::Firm));
+        unreported.chain(open.filter_map(|(key, other)| Some((*key, other.dispute?)))).collect()
+    }
+
     pub fn unreported(&self) -> Vec<Sighting> {
         self.unreported.values().copied().collect()
     }
@@ -155,7 +169,9 @@ impl Lookout {
                     other.streak = 0;
                 }
             }
-            other.dispute = dispute;
+            if std::mem::replace(&mut other.dispute, dispute) != dispute {
+                other.slow = 0;
+            }
         }
         if is_newly_firm && self.is_in_doubt() {
             self.look_around(now);
@@ -176,12 +192,12 @@ impl Lookout {
         for node in Vec::from_iter(due.map(|(key, _)| *key)) {
             let (nonce, other) = (self.random.random(), self.others.get_mut(&node).expect("it was just found"));
             other.owed = other.owed.saturating_sub(1);
-            other.on_trial &= other.owed > 0;
+            other.on_trial &= other.owed > 0 || other.owes_answers();
             let is_disputed = || other.place.is_some_and(|place| disputed.iter().any(|&it| same_site(it, place)));
             other.due = now
                 + if other.owed > 0 {
                     SPACING
-                } else if is_disputed() {
+                } else if is_disputed() || other.owes_answers() {
                     DISPUTED_PERIOD
                 } else {
                     UNLISTED_PERIOD
@@ -193,7 +209,8 @@ impl Lookout {
     }
 
     fn is_wanted(&self, other: &Other) -> bool {
-        other.too_soon_us.is_some() && (other.owed > 0 || !self.listed && other.listed.is_some())
+        other.too_soon_us.is_some()
+            && (other.owed > 0 || other.owes_answers() || !self.listed && other.listed.is_some())
     }
 
     /// Takes an answer that arrived no later than `now`, if it is to one of its own challenges.
@@ -227,7 +244,7 @@ impl Lookout {
             });
         }
         if other.too_soon_us < Some(timed.rtt_us()) {
-            other.streak = 0;
+            (other.streak, other.slow) = (0, other.slow.saturating_add(1));
             return;
         }
         if other.streak_end <= timed.sent {

@@ -7,14 +7,17 @@
 //! Routes change far more often than machines move. So a steady anchor that has confirmed its place once keeps it for as
 //! long as it runs, though its next start is held to the old times, since delay could have set any new ones. And any anchor can do without one site, which is silent or whose own routes have grown, but only while
 //! its times to all the others are unchanged.
+//!
+//! An answer that came too soon shows that one of two anchors is misplaced, and the directory may blame the wrong one. So
+//! the one that it spares goes on only while most of its other sites find it neither farther nor nearer than it was.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::f64::consts::TAU;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_directory::{Learned, Recalled, View, same_site};
+use alibi_directory::{Dispute, Learned, Recalled, View, same_site};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_proof::Point;
 use alibi_records::roster::Role;
@@ -84,6 +87,8 @@ pub(crate) struct PlaceCheck {
     first_confirmed: Option<Stamp>,
     beyond_doubt: bool,
     witnesses: HashMap<PublicKey, Witness>,
+    /// See [`Lookout::open_disputes`](crate::Lookout::open_disputes).
+    pub disputes: BTreeMap<PublicKey, Dispute>,
     /// The nearest first.
     sites: Vec<Site>,
     /// The latest moment at which the anchor is known to have been in its place.
@@ -109,6 +114,7 @@ impl PlaceCheck {
             first_confirmed,
             beyond_doubt,
             witnesses,
+            disputes: BTreeMap::new(),
             sites,
             confirmed,
             vouched: None,
@@ -173,7 +179,8 @@ impl PlaceCheck {
             self.witnesses.values_mut().for_each(|witness| witness.heard = Heard::default());
             self.waiting.clear();
         }
-        let vouched = self.weigh(now);
+        let (vouched, borne_out) = (self.weigh(now), self.borne_out(now));
+        let vouched = vouched.min(borne_out);
         self.first_confirmed = self.first_confirmed.or(vouched.map(|_| now));
         // One lucky answer, or a moment's silence of those who would object, must not last for the whole run.
         let renewed = vouched.zip(self.first_confirmed).is_some_and(|(vouched, first)| first + SILENCE <= vouched);
@@ -181,7 +188,7 @@ impl PlaceCheck {
         self.beyond_doubt = self.beyond_doubt || renewed && !self.sites.iter().any(is_silent);
         self.vouched = self.vouched.max(vouched);
         // A steady anchor that has run without a suspend since it confirmed its place cannot have moved.
-        self.confirmed = if self.beyond_doubt && self.steady { Some(now) } else { self.confirmed.max(vouched) };
+        self.confirmed = self.confirmed.max(if self.beyond_doubt && self.steady { borne_out } else { vouched });
         let is_vouched_for = self.vouched.is_some_and(|vouched| now < vouched + GOOD_FOR);
         if !is_vouched_for {
             // What it measures in doubt must not be remembered, even if it later comes home.
@@ -270,6 +277,25 @@ impl PlaceCheck {
         vouched.filter(|_| !(doubted && all_gone))
     }
 
+    /// The latest moment at which no dispute stood against its place, or most sites that are in none bore it out.
+    fn borne_out(&self, now: Stamp) -> Option<Stamp> {
+        if self.disputes.is_empty() {
+            return Some(now);
+        }
+        let (all, doubted) = (&self.witnesses, now >= self.confirmed_until());
+        let is_impartial = |site: &&Site| {
+            let is_party = site.beside || site.members.iter().any(|key| self.disputes.contains_key(key));
+            site.consulted && !is_party && site.remembered(all).next().is_some()
+        };
+        let impartial = Vec::from_iter(self.sites.iter().filter(is_impartial));
+        if impartial.is_empty() {
+            // Its survey is still taken on trust, if other sites have had their say against its opponent.
+            return self.disputes.values().all(|dispute| *dispute == Dispute::Firm).then_some(now);
+        }
+        let living = impartial.into_iter().filter(|site| !matches!(site.voice(now, doubted, all), Voice::Gone));
+        by_most(living.map(|site| site.last(all, Heard::as_before)))
+    }
+
     /// The latest moment that the nearest sites behind a direction vouch for.
     fn consult(&mut self, now: Stamp, voices: &[Voice], direction: usize) -> Option<Stamp> {
         let (mut near, mut living, mut judges) = (0, 0, Vec::new());
@@ -315,6 +341,13 @@ impl PlaceCheck {
         }
         vouched
     }
+}
+
+/// The latest moment that more than half of these have reached.
+fn by_most(words: impl Iterator<Item = Option<Stamp>>) -> Option<Stamp> {
+    let mut words = Vec::from_iter(words);
+    words.sort_by(|a, b| b.cmp(a));
+    *words.get(words.len() / 2)?
 }
 
 impl Site {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_directory::{Accusation, Charges, View};
+use alibi_directory::{Accusation, Charges, Sighting, View};
 use alibi_onion::survey::{Answer, Load};
 use alibi_planner::Map;
 use alibi_proof::{Disc, Point};
@@ -257,6 +257,20 @@ fn an_anchor_stops_on_its_first_short_time_before_the_directory_knows() {
         lookout.is_in_doubt()
     };
     assert!((0..150).any(is_in_doubt));
+}
+
+#[test]
+fn one_short_time_stands_against_the_accused_until_it_has_timed_its_accuser() {
+    let mut world = World::with(&[0, 1], 0, 1);
+    world.run(5, None, |_, _| true);
+    let sightings = vec![Sighting { target: world.entries[1].key, firm: false, position: 0 }];
+    let accusation = Accusation { timer: world.entries[0].key, address: None, sightings, date: Duration::ZERO };
+    world.charges.hear(&accusation, &world.roster);
+    // The accuser is away for longer than a trial lasts.
+    for (seconds, is_up) in [(90, false), (15, true)] {
+        assert_eq!(world.run(seconds, Some(0), |_, _| is_up), [0]);
+        assert_eq!(world.surveyors[1].1.open_disputes().is_empty(), is_up);
+    }
 }
 
 #[test]

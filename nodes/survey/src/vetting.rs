@@ -128,7 +128,7 @@ pub(crate) fn vet(
         let Some(surveyed) = view.roster.surveyed(&key) else {
             return Ok(());
         };
-        let Ok(Case { to_time, .. }) = case else {
+        let Ok(case @ Case { to_time, .. }) = &case else {
             tracing::warn!("cannot ask the directory what stands against this node's site");
             drop(view);
             std::thread::sleep(LEAST_WAIT);
@@ -143,6 +143,7 @@ pub(crate) fn vet(
         let needed = to_time.iter().map(|witness| witness.key).collect();
         let mut vetting = Vetting::new(own, listed.chain(unlisted).collect(), needed);
         informer.lookout.follow(clock::now(), &view);
+        informer.lookout.hear(clock::now(), &[], case);
         drop(view);
 
         vetting.run(socket)?;

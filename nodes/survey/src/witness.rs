@@ -11,7 +11,9 @@ const SPARE_PART: u32 = 20;
 const SPARE_US: u32 = 1_000;
 /// It is unchanged if it is this near to the remembered time, on either side.
 const UNCHANGED_US: u32 = 500;
-/// An answer that came sooner than that outweighs later ones for this long, since a queue can only add to a time.
+/// It is from nearer if it is sooner than prompt answers are late, and by this much more.
+const NEARER_US: u32 = 2_000;
+/// An answer that came sooner than either outweighs later ones for this long, since a queue can only add to a time.
 const SOONER_FOR: Duration = Duration::from_secs(8);
 /// A witness is silent once a challenge has gone unanswered for this long.
 pub(crate) const SILENCE: Duration = Duration::from_secs(1);
@@ -57,6 +59,7 @@ pub(crate) struct Heard {
     pub risen: Option<Stamp>,
     unchanged: Option<Stamp>,
     sooner: Option<Stamp>,
+    nearer: Option<Stamp>,
     /// The most that it has said they added. A witness stops saying so once it is surveyed again.
     owned_us: u32,
 }
@@ -147,7 +150,10 @@ impl Witness {
         let (least_us, measured) = self.lesson.least_us?;
         let news =
             self.outdated || self.remembered_us.is_none_or(|known_us| least_us.saturating_add(STEP_US) <= known_us);
-        (news && self.lesson.answers >= FIRST_ANSWERS && measured <= confirmed).then_some(least_us)
+        // A time from nearer may be the evidence of a move, which a dispute would come to need.
+        let is_nearer = !self.outdated && self.remembered_us.is_some_and(|known_us| is_nearer(least_us, known_us));
+        let ripe = measured + if is_nearer { SOONER_FOR } else { Duration::ZERO };
+        (news && self.lesson.answers >= FIRST_ANSWERS && ripe <= confirmed).then_some(least_us)
     }
 
     pub fn unlearn(&mut self) {
@@ -159,6 +165,10 @@ fn longest_prompt_us(usual_us: u32) -> u32 {
     usual_us.saturating_add(usual_us / SPARE_PART + SPARE_US)
 }
 
+fn is_nearer(rtt_us: u32, usual_us: u32) -> bool {
+    longest_prompt_us(rtt_us).saturating_add(NEARER_US) < usual_us
+}
+
 impl Heard {
     fn take(&mut self, sent: Stamp, rtt_us: u32, usual_us: u32, said_us: u32) {
         let late_us = rtt_us.saturating_sub(longest_prompt_us(usual_us));
@@ -168,6 +178,7 @@ impl Heard {
             (&mut self.risen, (1..=self.owned_us).contains(&late_us)),
             (&mut self.unchanged, rtt_us.abs_diff(usual_us) <= UNCHANGED_US),
             (&mut self.sooner, usual_us.saturating_sub(rtt_us) > UNCHANGED_US),
+            (&mut self.nearer, is_nearer(rtt_us, usual_us)),
         ] {
             *last = is_so.then_some(sent).max(*last);
         }
@@ -175,6 +186,11 @@ impl Heard {
 
     pub fn unchanged(&self) -> Option<Stamp> {
         self.unchanged.filter(|&unchanged| self.sooner.is_none_or(|sooner| sooner + SOONER_FOR <= unchanged))
+    }
+
+    /// Prompt, and not from nearer.
+    pub fn as_before(&self) -> Option<Stamp> {
+        self.prompt.filter(|&prompt| self.nearer.is_none_or(|nearer| nearer + SOONER_FOR <= prompt))
     }
 }
 

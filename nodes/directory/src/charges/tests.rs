@@ -135,21 +135,3 @@ fn a_third_site_is_enough_however_late_it_speaks() {
     }
     assert_eq!(charges.suspended(), [LONDON[0], ROME, ATHENS]);
 }
-
-/// It looks just like a move of the witness.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_two_sites_that_move_at_once_do_not_outvote_their_lone_witness() {
-    let (mut charges, moved) = (Charges::default(), [LONDON[0], ATHENS]);
-    charges.firm_at(0, ROME, moved[0]);
-    let suspended = charges.firm_at(1, ROME, moved[1]);
-    assert!(moved.iter().all(|anchor| suspended.contains(anchor)), "a known issue: {suspended:?}");
-}
-
-/// It looks just like one pause of the witness.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_moved_anchor_is_suspended_although_its_witness_dies_after_one_short_time() {
-    let suspended = Charges::default().sight(ROME, LONDON[0], false, 0);
-    assert!(suspended.contains(&LONDON[0]), "a known issue: {suspended:?}");
-}

@@ -1,5 +1,6 @@
 //! One anchor on virtual time, among others that answer from where they truly are.
 
+mod disputes;
 mod moves;
 
 use std::sync::Arc;
@@ -97,7 +98,8 @@ impl Scene {
     fn restart(&mut self) {
         self.anchors[0].run += 1;
         let Other { run, surveyed, .. } = self.anchors[0];
-        self.check = PlaceCheck::new(self.now, peer(0).key, CircuitKey([run; 32]), surveyed, self.recalled());
+        let check = PlaceCheck::new(self.now, peer(0).key, CircuitKey([run; 32]), surveyed, self.recalled());
+        self.check = PlaceCheck { disputes: self.check.disputes.clone(), ..check };
     }
 
     fn view(&self) -> View {

@@ -41,7 +41,7 @@ impl Scene {
     }
 
     /// The time to a witness before the move, and after it.
-    fn times_us(&self, witness: usize) -> [u64; 2] {
+    pub(super) fn times_us(&self, witness: usize) -> [u64; 2] {
         let Other { surveyed, truth, .. } = self.anchors[0];
         [surveyed, truth].map(|here| self.rtt_us(here, self.anchors[witness].truth))
     }
