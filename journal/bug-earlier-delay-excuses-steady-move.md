@@ -15,4 +15,4 @@ It then measures what an honest restart on longer routes would, so no rule can a
 
 **Tests.** `a_steady_anchor_outlasts_longer_routes_while_it_runs_but_they_leave_no_room_for_a_move`. It replaces a test that asked for the restart on risen times.
 
-**Cost.** A steady anchor whose routes have grown for good needs a `resurvey` at its next start.
+**Cost.** A steady anchor whose routes have grown for good needs a `resurvey` after its next reboot. [A restart of the process needs none](bug-steady-restart-on-new-routes.md).

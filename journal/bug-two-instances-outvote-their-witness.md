@@ -26,4 +26,4 @@ as a landmark and a bureau in one town do when a single far landmark contradicts
 | Excuse a witness if the other has lost its confirmation | Whoever can delay the honest one's packets would then clear the moved one. |
 | Wait a moment before suspending the first witness | It may be the one that moved. |
 
-Two sites that are misplaced at once, with nobody behind them, and that only the same anchor contradicts, still have that anchor blamed. It looks just like a move of that one.
+Two sites that move at once have [their own entry](bug-two-sites-outvote-their-witness.md).

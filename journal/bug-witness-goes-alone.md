@@ -12,4 +12,4 @@
 
 **Cost.** A minute of ten challenges a second between the two.
 
-One short time by a clock that is not steady still stops only its own anchor, if that dies or is delayed before the other can time it. It is just what one pause of a virtual machine gives.
+For a witness that dies before the other can time it, see [its own entry](bug-witness-dies-after-first-sign.md).

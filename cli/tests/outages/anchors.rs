@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
+use alibi_base::codec;
+use alibi_directory::Testimony;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::common::{DIRECTORY_PORTS, Network, PLACE, eventually};
@@ -50,6 +52,36 @@ fn a_witness_that_never_got_listed_has_an_anchor_suspended_and_its_death_and_sur
     network.await_relays("too fast", 1);
     network.run(&["admin", "resurvey", "paris", PLACE]).ok();
     eventually("a send", || Some(network.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
+}
+
+#[test]
+fn two_sites_that_move_at_once_stop_although_their_lone_witness_takes_the_blame() {
+    let (mut network, switch) = start();
+    let movers = [("warsaw", MAST, "52.2,21.0"), ("lodz", MAST + 1, "51.8,19.5")];
+    for (name, port, place) in movers {
+        let more =
+            format!("[[landmark]]\nname = \"{name}\"\naddress = \"{}\"\nplace = \"{place}\"", network.address(port));
+        fs::write(network.path("more.toml"), more).unwrap();
+        network.run(&["admin", "add", "more.toml"]).ok();
+        switch.delay(port, 40);
+        network.start_node(&format!("relay-{port}"));
+    }
+    network.await_status("3 landmarks");
+    for (_, port, _) in movers {
+        eventually("its times to the other three to be remembered", || {
+            let note = fs::read(network.home_of(&format!("relay-{port}")).join("data/testimony-1")).unwrap_or_default();
+            let rtts_us = codec::decode_prefix::<Testimony>(&note).ok().and_then(|(testimony, _)| testimony.rtts_us);
+            rtts_us.filter(|rtts_us| rtts_us.len() == 3).ok_or(())
+        });
+    }
+    // That is too soon for Paris, but not for each other.
+    movers.iter().for_each(|&(_, port, _)| switch.delay(port, 1));
+    eventually("no landmark to be listed, and none to return", || {
+        let relays = network.run(&["admin", "relays"]).out;
+        let is_out = || !network.run(&["admin", "relays"]).ok().contains("listed as a landmark");
+        let stays_out = (0..4).all(|_| (std::thread::sleep(Duration::from_millis(500)), is_out()).1);
+        if stays_out { Ok(()) } else { Err(relays) }
+    });
 }
 
 #[test]

@@ -59,6 +59,12 @@ impl Suspends {
     }
 }
 
+/// How long the machine has been suspended since its boot, which every process reads alike to within a millisecond.
+pub fn asleep_since_boot() -> Duration {
+    now();
+    Duration::from_nanos(SUSPENDS.lead_ns.load(Ordering::Acquire).try_into().unwrap_or(0))
+}
+
 /// The raw clock alone. All processes of one machine share it, and no time daemon can adjust it.
 pub fn raw_ns() -> u64 {
     let true_ns = true_ns();

@@ -141,6 +141,15 @@ mod tests {
         assert!(!doubts.suspends(&a));
     }
 
+    /// The directory hears just the same from one that was cut off before its suspension.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_an_anchor_that_kept_running_returns_although_most_are_down() {
+        let mut doubts = Doubts::restored(KEYS.into_iter(), BTreeSet::new());
+        doubts.hear(&KEYS[0], saw(5, &KEYS, true));
+        assert!(!doubts.suspends(&KEYS[0]), "a known issue");
+    }
+
     #[test]
     fn a_survey_outlasts_late_word_of_the_same_loss() {
         let ([a, b, c], mut doubts) = (KEYS, Doubts::default());

@@ -88,7 +88,7 @@ impl Driver {
         vet(key, &hold, &self.socket, &self.directory, &self.runtime, &mut informer)?;
         let (mut inbox, mut outbox, mut arrivals) = (Inbox::default(), Outbox::default(), Arrivals::new()?);
         let mut updates = self.directory.subscribe();
-        let mut keeper = Keeper::start(key, hold, self.directory.clone(), self.runtime.clone(), testifier);
+        let mut keeper = Keeper::start(key, home, hold, self.directory.clone(), self.runtime.clone(), testifier);
         self.follow(Update::Reset, &mut keeper, &mut informer);
         let (mut polled, mut reported) = (Stamp::default(), Stamp::default());
         loop {

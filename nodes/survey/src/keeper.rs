@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::{Hash, PublicKey, Stamp};
+use alibi_base::{Hash, Home, PublicKey, Stamp};
 use alibi_directory::calls::Remember;
 use alibi_directory::{Fault, Finding, Follower, Learned, Recalled, Word};
 use alibi_net::clock;
@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::JoinHandle;
 
+use crate::handover::Handover;
 use crate::place_check::PlaceCheck;
 use crate::testifier::Testifier;
 
@@ -34,6 +35,7 @@ pub(crate) struct Keeper {
     directory: Follower,
     runtime: Handle,
     testifier: Testifier,
+    handover: Handover,
     /// The root of the anchors that the check last followed.
     anchors: Hash,
     /// Whether the directory's memory may have changed since it was last asked.
@@ -49,7 +51,14 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     /// Waits until the directory has said what it remembers.
-    pub fn start(key: PublicKey, hold: Hold, directory: Follower, runtime: Handle, testifier: Testifier) -> Self {
+    pub fn start(
+        key: PublicKey,
+        home: &Home,
+        hold: Hold,
+        directory: Follower,
+        runtime: Handle,
+        testifier: Testifier,
+    ) -> Self {
         let id = std::fs::read_to_string(MACHINE_ID).unwrap_or_default();
         let machine = (!id.trim().is_empty()).then(|| Hash::of("alibi machine 1", &(key, id.trim())));
         let recalled = loop {
@@ -65,6 +74,8 @@ impl Keeper {
         };
         let mut check = PlaceCheck::new(clock::now(), key, hold.run, hold.claimed, recalled);
         check.follow(&directory.view());
+        let handover = Handover::new(home, runtime.clone());
+        check.take_over(&handover.read().unwrap_or_default());
         let (called, reporting) = Default::default();
         Self {
             check,
@@ -74,6 +85,7 @@ impl Keeper {
             directory,
             runtime,
             testifier,
+            handover,
             anchors: Hash::ZERO,
             outdated: false,
             forgetful: false,
@@ -102,6 +114,9 @@ impl Keeper {
             return Vec::new();
         }
         let challenges = self.check.poll(now);
+        if let Some(times) = self.check.hand_over(now) {
+            self.handover.write(times, now);
+        }
         // One that is revoked has no place, and must not register as a volunteer.
         let enrolled = self.directory.view().roster.surveyed(&self.key).is_some();
         self.hold.confirmation.confirm_until(if enrolled { self.check.confirmed_until() } else { Stamp::default() });

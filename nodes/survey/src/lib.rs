@@ -8,6 +8,7 @@
 //! that answers too soon.
 
 mod driver;
+mod handover;
 mod informer;
 mod keeper;
 mod lookout;

@@ -234,7 +234,9 @@ impl Lookout {
     pub(crate) fn weigh(&mut self, timed: Timed) {
         let Some(other) = self.others.get_mut(&timed.key) else { return };
         if self.steady
-            && other.place.is_some_and(|place| self.timekeeping.has_stopped(timed, place))
+            && other
+                .place
+                .is_some_and(|place| self.timekeeping.has_stopped(timed, place, other.too_soon_us.unwrap_or(0)))
             && self.suspended != Some(Standing::Unsteady)
         {
             self.unreported.entry(self.own).or_insert(Sighting {

@@ -5,8 +5,9 @@
 //! survey. Delay, loss and load can only withhold that confirmation.
 //!
 //! Routes change far more often than machines move. So a steady anchor that has confirmed its place once keeps it for as
-//! long as it runs, though its next start is held to the old times, since delay could have set any new ones. And any anchor can do without one site, which is silent or whose own routes have grown, but only while
-//! its times to all the others are unchanged.
+//! long as its machine runs, and hands its new times over to its next run. After a reboot it is held to the old times, since
+//! delay could have set the new ones. And any anchor can do without one site, which is silent or whose own routes have
+//! grown, but only while its times to all the others are unchanged.
 //!
 //! An answer that came too soon shows that one of two anchors is misplaced, and the directory may blame the wrong one. So
 //! the one that it spares goes on only while most of its other sites find it neither farther nor nearer than it was.
@@ -36,6 +37,8 @@ const TOGETHER: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(100);
 /// The tries thin out once a site has been overdue for this long.
 const EAGER_FOR: Duration = Duration::from_secs(20);
+/// A steady anchor whose routes have changed hands over its least times of so long.
+const HAND_OVER_EVERY: Duration = Duration::from_secs(55);
 
 const DIRECTIONS: usize = 24;
 /// A site is behind a direction if it lies within 60° of the opposite one.
@@ -95,6 +98,8 @@ pub(crate) struct PlaceCheck {
     confirmed: Option<Stamp>,
     /// The same by its witnesses' answers alone. Only what it measured by then is worth remembering.
     vouched: Option<Stamp>,
+    /// When it began to gather the times that it would next hand over.
+    gathering: Stamp,
     due: Stamp,
     /// The oldest first: nonce, witness and when it left.
     waiting: VecDeque<(u64, PublicKey, Stamp)>,
@@ -118,6 +123,7 @@ impl PlaceCheck {
             sites,
             confirmed,
             vouched: None,
+            gathering: now,
             due: now,
             waiting,
         }
@@ -164,6 +170,25 @@ impl PlaceCheck {
         }
     }
 
+    /// Takes what an earlier run handed over, on a machine that has neither rebooted nor slept since. Call
+    /// [`Self::follow`] first.
+    pub fn take_over(&mut self, rtts_us: &[(PublicKey, u32)]) {
+        for (key, rtt_us) in rtts_us {
+            self.witnesses.entry(*key).and_modify(|witness| witness.handed_us = Some(*rtt_us));
+        }
+    }
+
+    /// Now and then, the times of a steady anchor that only its machine's running keeps in its place.
+    pub fn hand_over(&mut self, now: Stamp) -> Option<Vec<(PublicKey, u32)>> {
+        let is_kept = self.steady && self.beyond_doubt && now < self.confirmed_until() && !self.is_vouched_for(now);
+        if is_kept && now < self.gathering + HAND_OVER_EVERY {
+            return None;
+        }
+        self.gathering = now;
+        let take = |witness: &mut Witness| Some((witness.peer.key, witness.lately_us.take()?));
+        Some(self.witnesses.values_mut().filter_map(take).collect()).filter(|_| is_kept)
+    }
+
     /// When to call [`Self::poll`].
     pub fn deadline(&self) -> Stamp {
         self.due
@@ -172,11 +197,11 @@ impl PlaceCheck {
     /// Weighs the answers so far, and returns the challenges that are due. They must leave no earlier than `now`.
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
         while self.waiting.pop_front_if(|(_, _, sent)| *sent + 2 * SILENCE <= now).is_some() {}
-        if self.confirmed.is_some_and(|confirmed| now.slept_since(confirmed)) {
+        if now.slept_since(self.started) {
             // It may have been carried anywhere meanwhile, so it starts again.
             (self.confirmed, self.first_confirmed, self.beyond_doubt, self.started) = (None, None, false, now);
             self.vouched = None;
-            self.witnesses.values_mut().for_each(|witness| witness.heard = Heard::default());
+            self.witnesses.values_mut().for_each(|witness| (witness.heard, witness.handed_us) = Default::default());
             self.waiting.clear();
         }
         let (vouched, borne_out) = (self.weigh(now), self.borne_out(now));
@@ -185,11 +210,11 @@ impl PlaceCheck {
         // One lucky answer, or a moment's silence of those who would object, must not last for the whole run.
         let renewed = vouched.zip(self.first_confirmed).is_some_and(|(vouched, first)| first + SILENCE <= vouched);
         let is_silent = |site: &Site| site.consulted && matches!(site.voice(now, true, &self.witnesses), Voice::Silent);
-        self.beyond_doubt = self.beyond_doubt || renewed && !self.sites.iter().any(is_silent);
+        self.beyond_doubt = self.beyond_doubt || renewed && !self.sites.iter().any(is_silent) || self.is_as_handed(now);
         self.vouched = self.vouched.max(vouched);
         // A steady anchor that has run without a suspend since it confirmed its place cannot have moved.
         self.confirmed = self.confirmed.max(if self.beyond_doubt && self.steady { borne_out } else { vouched });
-        let is_vouched_for = self.vouched.is_some_and(|vouched| now < vouched + GOOD_FOR);
+        let is_vouched_for = self.is_vouched_for(now);
         if !is_vouched_for {
             // What it measures in doubt must not be remembered, even if it later comes home.
             self.witnesses.values_mut().for_each(Witness::unlearn);
@@ -259,6 +284,20 @@ impl PlaceCheck {
     pub fn learned(&self) -> Learned {
         let learned = |witness: &Witness| Some((witness.peer.key, witness.learned_us(self.vouched?)?));
         Learned { epoch: self.recalled.epoch, rtts_us: self.witnesses.values().filter_map(learned).collect() }
+    }
+
+    fn is_vouched_for(&self, now: Stamp) -> bool {
+        self.vouched.is_some_and(|vouched| now < vouched + GOOD_FOR)
+    }
+
+    /// Whether it is steady, and most sites, and all that answer, do so in the times that its last run handed over.
+    fn is_as_handed(&self, now: Stamp) -> bool {
+        let all = &self.witnesses;
+        let was_timed = |site: &&Site| site.remembered(all).any(|witness| witness.handed_us.is_some());
+        let sites = self.sites.iter().filter(|site| site.consulted && !site.beside).filter(was_timed);
+        let word = |site: &Site| site.last(all, |heard| heard.as_handed);
+        let mut heard = sites.clone().filter(|site| matches!(site.voice(now, false, all), Voice::Heard));
+        self.steady && by_most(sites.map(word)).is_some() && heard.all(|site| word(site).is_some())
     }
 
     /// The latest moment that the answers vouch for, in every direction.

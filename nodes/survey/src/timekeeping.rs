@@ -1,7 +1,9 @@
 //! Whether a steady anchor's clock has stopped, by the clocks of the landmarks that it times.
 //!
-//! A landmark reads its clock between a challenge's leaving and its answer's arrival, so each answer brackets how far
-//! that clock is ahead. Delay only widens a bracket. If one lies wholly above an earlier one, beyond all drift, this
+//! A landmark reads its clock once light could have brought it a challenge, and in time for light to bring its answer
+//! back. So each answer brackets how far that clock is ahead.
+//!
+//! Delay only widens a bracket. If one lies wholly above an earlier one, beyond all drift, this
 //! anchor's clock has lost time or the landmark's has leapt, and the same at a second site says which.
 
 use std::collections::BTreeMap;
@@ -40,17 +42,20 @@ fn micros(stamp: Stamp) -> i64 {
 }
 
 impl Timekeeping {
-    /// Takes an answer from a landmark at that place. Returns whether it shows that this anchor's clock has stopped.
-    pub fn has_stopped(&mut self, timed: Timed, place: Point) -> bool {
+    /// Takes an answer from a landmark at that place, to which light takes longer than `light_us` there and back. Returns
+    /// whether it shows that this anchor's clock has stopped.
+    pub fn has_stopped(&mut self, timed: Timed, place: Point, light_us: u32) -> bool {
+        // One that came too soon shows that the way may be shorter.
+        let way_us = if light_us < timed.rtt_us() { i64::from(light_us / 2) } else { 0 };
         let Timed { key, run, sent, arrived, clock_us } = timed;
         let Some(clock_us) = clock_us.try_into().ok().filter(|&us: &i64| us > 0) else { return false };
-        let newest = Ceiling { run, ahead_us: clock_us - micros(sent), at: sent };
+        let newest = Ceiling { run, ahead_us: clock_us - micros(sent) - way_us, at: sent };
         let ceiling = self.ceilings.entry(key).or_insert(newest);
         let allowed_us =
             ceiling.ahead_us.saturating_add((micros(arrived) - micros(ceiling.at)).abs() / DRIFT + ROUNDING_US);
         // A suspend stops the raw clock in the open, and the anchor then confirms its place afresh.
         let is_comparable = ceiling.run == run && !arrived.slept_since(ceiling.at);
-        let has_gained = is_comparable && clock_us - micros(arrived) > allowed_us;
+        let has_gained = is_comparable && clock_us.saturating_add(way_us) - micros(arrived) > allowed_us;
         if !is_comparable || has_gained || newest.ahead_us < allowed_us - ROUNDING_US {
             *ceiling = newest;
         }
@@ -66,7 +71,7 @@ mod tests {
 
     use super::*;
 
-    /// Whether a stop is seen in a minute, 10 ms from two landmarks. The clocks are given by the true time, in µs.
+    /// Whether a stop is seen in a minute, 10 ms from two landmarks, of which light needs 6.6. The clocks are given by the true time, in µs.
     fn is_seen(own: impl Fn(u64) -> u64, theirs: impl Fn(u8, u64) -> u64, most_delay_us: u64) -> bool {
         let (mut timekeeping, mut random) = (Timekeeping::default(), StdRng::seed_from_u64(1));
         let stamp = |true_us| Stamp::default() + Duration::from_micros(own(true_us));
@@ -75,7 +80,7 @@ mod tests {
             let (key, run, left_us) = (PublicKey([landmark; 32]), CircuitKey([0; 32]), second * 1_000_000);
             let (sent, arrived) = (stamp(left_us), stamp(left_us + out_us + back_us));
             let timed = Timed { key, run, sent, arrived, clock_us: theirs(landmark, left_us + out_us) };
-            timekeeping.has_stopped(timed, ["50,8", "40,-3"][usize::from(landmark)].parse().unwrap())
+            timekeeping.has_stopped(timed, ["50,8", "40,-3"][usize::from(landmark)].parse().unwrap(), 6_600)
         })
     }
 
@@ -85,7 +90,7 @@ mod tests {
 
     #[test]
     fn a_pause_or_a_stutter_is_seen() {
-        assert!(is_seen(stopped_once(20_000), |_, us| us, 1_000));
+        assert!([20_000, 6_000].into_iter().all(|for_us| is_seen(stopped_once(for_us), |_, us| us, 1_000)));
         assert!(is_seen(|us| us - us / 40_000 * 4_000, |_, us| us, 1_000));
     }
 
@@ -100,9 +105,9 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a known issue")]
-    fn a_stop_shorter_than_the_way_to_its_neighbours_is_seen() {
+    fn known_issue_a_stop_shorter_than_what_routes_add_to_light_is_seen() {
         assert!(
-            is_seen(stopped_once(4_000), |_, us| us, 1_000),
+            is_seen(stopped_once(3_000), |_, us| us, 1_000),
             "a known issue: delay that changes sides looks the same"
         );
     }

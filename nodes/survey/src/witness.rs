@@ -40,6 +40,9 @@ pub(crate) struct Witness {
     pub outdated: bool,
     /// An answer within this time shows that one of the two is misplaced, and is no standard for later ones.
     pub too_soon_us: Option<u32>,
+    /// The time that an earlier run handed over, and the least since this one last did so.
+    pub handed_us: Option<u32>,
+    pub lately_us: Option<u32>,
     pub asked: Option<Stamp>,
     pub heard: Heard,
     /// The run of it whose late answers count. A later run must first be listed, since it may be the one that moved.
@@ -57,6 +60,8 @@ pub(crate) struct Heard {
     pub prompt: Option<Stamp>,
     /// Late, but by no more than the witness's own routes have added.
     pub risen: Option<Stamp>,
+    /// As near to the time that was handed over as a prompt one is to the remembered, on either side.
+    pub as_handed: Option<Stamp>,
     unchanged: Option<Stamp>,
     sooner: Option<Stamp>,
     nearer: Option<Stamp>,
@@ -84,6 +89,8 @@ impl Witness {
             remembered_us,
             outdated,
             too_soon_us,
+            handed_us: None,
+            lately_us: None,
             asked,
             heard,
             run,
@@ -109,6 +116,9 @@ impl Witness {
         let prompt = usual_us.is_some_and(|usual_us| rtt_us <= longest_prompt_us(usual_us));
         if prompt || self.listed == Some(run) || self.run.is_none_or(|known| known == run) {
             self.latest_us = [self.latest_us[1], Some(rtt_us)];
+            self.lately_us = Some(self.lately_us.map_or(rtt_us, |least_us| least_us.min(rtt_us)));
+            let is_alike = |handed_us: u32| rtt_us.max(handed_us) <= longest_prompt_us(rtt_us.min(handed_us));
+            self.heard.as_handed = self.handed_us.is_some_and(is_alike).then_some(sent).max(self.heard.as_handed);
             (self.run, self.unanswered_since) = (Some(run), None);
             self.late_in_a_row = if prompt { 0 } else { self.late_in_a_row.saturating_add(1) };
             if let Some(usual_us) = usual_us {

@@ -1,6 +1,7 @@
 //! One anchor on virtual time, among others that answer from where they truly are.
 
 mod disputes;
+mod handovers;
 mod moves;
 
 use std::sync::Arc;
@@ -59,6 +60,7 @@ struct Scene {
     check: PlaceCheck,
     links: Arc<Links>,
     steady: bool,
+    handed: Vec<(PublicKey, u32)>,
 }
 
 fn peer(number: u8) -> Peer {
@@ -85,7 +87,8 @@ impl Scene {
         let (anchors, now): (Vec<_>, _) = (places.iter().map(anchor).collect(), Stamp::default() + RETRY);
         let check = PlaceCheck::new(now, peer(0).key, CircuitKey([0; 32]), anchors[0].surveyed, Recalled::default());
         let (memory, outdated, objectors) = Default::default();
-        let mut scene = Self { now, anchors, memory, outdated, objectors, check, links, steady: false };
+        let mut scene =
+            Self { now, anchors, memory, outdated, objectors, check, links, steady: false, handed: Vec::new() };
         assert_eq!(scene.run(10, |_| 0), 100);
         scene
     }
@@ -126,6 +129,7 @@ impl Scene {
         let step = |_: &u32| {
             self.now = self.now + RETRY;
             let challenges = if self.check.deadline() <= self.now { self.check.poll(self.now) } else { Vec::new() };
+            self.handed = self.check.hand_over(self.now).unwrap_or(std::mem::take(&mut self.handed));
             for (_, Challenge { node, nonce }) in challenges {
                 let other = &self.anchors[usize::from(node.0[0])];
                 if other.alive {
@@ -348,7 +352,7 @@ fn a_restart_does_not_wait_for_a_dead_witness_that_another_can_replace() {
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn a_small_move_of_the_same_machine_is_seen() {
+fn known_issue_a_small_move_of_the_same_machine_is_seen() {
     let mut scene = Scene::new(&WORLD);
     scene.go(0, "48.4,2.7");
     scene.restart();

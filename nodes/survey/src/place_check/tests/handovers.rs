@@ -1,0 +1,59 @@
+//! A steady anchor's routes grow for good, and then it restarts.
+
+use super::*;
+
+const RISE_US: u64 = 25_000;
+
+fn on_longer_routes() -> Scene {
+    let mut scene = Scene { steady: true, ..Scene::new(&WORLD) };
+    assert_eq!(scene.run(120, |_| RISE_US), 1200);
+    scene
+}
+
+impl Scene {
+    fn restart_without_a_reboot(&mut self) {
+        self.restart();
+        self.check.follow(&self.view());
+        self.check.take_over(&self.handed);
+    }
+}
+
+#[test]
+fn a_steady_anchor_restarts_on_its_new_times_while_its_machine_runs() {
+    let mut scene = on_longer_routes();
+    let memory = scene.memory.clone();
+    for (rise_us, dead) in [(RISE_US, 1), (2 * RISE_US, 2), (0, 3)] {
+        assert_eq!(scene.run(120, |_| rise_us), 1200);
+        (scene.anchors[dead].alive, scene.anchors[dead].listed_run) = (false, None);
+        scene.restart_without_a_reboot();
+        assert!(scene.run(10, |_| rise_us) >= 80, "{rise_us} µs");
+    }
+    assert!(memory.iter().all(|(key, rtt_us)| scene.memory[key] == *rtt_us), "they leave no room after a reboot");
+}
+
+#[test]
+fn times_that_were_handed_over_admit_no_other_times_no_sleeper_and_no_anchor_that_is_not_steady() {
+    let changes: [fn(&mut Scene); 4] = [
+        |scene| scene.go(0, MOROCCO),
+        |scene| scene.go(0, "45.8,4.8"),
+        |scene| scene.now.asleep_ns += 1,
+        |scene| scene.steady = false,
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
+        for added_us in [RISE_US - 4_000, RISE_US] {
+            let mut scene = on_longer_routes();
+            scene.restart_without_a_reboot();
+            change(&mut scene);
+            assert_eq!(scene.run(130, |_| added_us), 0, "change {number}");
+        }
+    }
+}
+
+/// It measures just what it would after a move whose ways were padded to those times.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_steady_anchor_returns_from_a_reboot_on_its_new_times() {
+    let mut scene = on_longer_routes();
+    scene.restart();
+    assert!(scene.run(20, |_| RISE_US) > 0, "a known issue");
+}
