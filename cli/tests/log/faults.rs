@@ -100,6 +100,7 @@ async fn a_snapshot_that_the_log_lacks_is_fetched_from_a_directory_with_no_major
     let editor = Node::caller(&room.editor, survivor.address).unwrap();
     let shown = editor.call(survivor, &GetSnapshot(room.snapshot.number), PATIENCE).await.unwrap();
     assert!(shown.is_err(), "only a majority can say that she is still an editor");
+    assert!(holds_it().await.is_none(), "nor that a node which saves no receipts is still enrolled");
 }
 
 #[tokio::test(flavor = "multi_thread")]

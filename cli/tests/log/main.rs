@@ -5,6 +5,7 @@ mod counting;
 mod cut_off;
 mod faults;
 mod operating;
+mod pardoning;
 mod rewinding;
 mod sharing;
 mod tampering;

@@ -1,7 +1,7 @@
 //! How a relay or endpoint gets into the directory: two datagram exchanges, with no connection.
 //!
 //! It asks for a ticket, which shows that it receives at its address, and sends it back inside a signed
-//! descriptor. Requests are padded to be longer than any answer, and the padding ends with the version of cells.
+//! descriptor. Requests are padded to be longer than their answers, and the padding ends with the version of cells.
 
 use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
@@ -142,8 +142,19 @@ pub enum Answer {
         nonce: u64,
         standing: Standing,
     },
-    /// Unasked, from a directory that was restored and may have forgotten the node.
+    /// What a relay of 0.5.0 takes for a [`Self::Reminder`].
     Again,
+    /// Unasked, from a directory that was restored and may have forgotten the node. Anyone can forge one, so it counts
+    /// only if it is as long as the registration that answers it.
+    Reminder(Ticket),
+}
+
+impl Answer {
+    pub fn reminder(ticket: Ticket) -> Vec<u8> {
+        let mut bytes = codec::encode(&Self::Reminder(ticket));
+        bytes.resize(REQUEST_BYTES, 0);
+        bytes
+    }
 }
 
 /// Whether the directory lists a node, and if not, why.
@@ -230,7 +241,8 @@ pub struct Registrar {
     tried: Vec<SocketAddr>,
     nonce: u64,
     due: Stamp,
-    asked: Stamp,
+    /// Until then it ignores reminders.
+    reminded: Stamp,
     retry: Duration,
     /// When the latest standing came; `None` while a registration is under way.
     settled: Option<Stamp>,
@@ -261,7 +273,7 @@ impl Registrar {
             tried: Vec::new(),
             nonce,
             due,
-            asked: due,
+            reminded: due,
             retry: FIRST_RETRY,
             settled: None,
             standing: None,
@@ -323,7 +335,7 @@ impl Registrar {
         if self.asking || self.tried.len() == self.registries.len() {
             self.tried.clear();
         }
-        (self.settled, self.asking, self.asked) = (None, true, now);
+        (self.settled, self.asking) = (None, true);
         self.due = now + self.jittered(self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
         let ask = Request { nonce: self.nonce, registration: None }.encode();
@@ -338,13 +350,11 @@ impl Registrar {
 
     /// Takes a registry's datagram, and returns any to send back to it.
     pub fn handle(&mut self, from: SocketAddr, bytes: &[u8], now: Stamp) -> Option<Vec<u8>> {
-        match codec::decode(bytes).ok()? {
+        match codec::decode_prefix(bytes).ok()?.0 {
             Answer::Ticket { nonce, ticket } if nonce == self.nonce && self.asking && !self.tried.contains(&from) => {
                 self.asking = false;
                 self.tried.push(from);
-                let registration =
-                    Registration::signed(&self.identity, self.descriptor.clone(), ticket, self.is_anchor());
-                Some(Request { nonce, registration: Some(registration) }.encode())
+                Some(self.registration(ticket))
             }
             Answer::Standing { nonce, standing } if nonce == self.nonce => {
                 if matches!(standing, Standing::Version(_)) && self.standing != Some(standing) {
@@ -356,14 +366,17 @@ impl Registrar {
                 (self.nonce, self.retry, self.due) = (self.random.random(), FIRST_RETRY, now + self.jittered(wait));
                 None
             }
-            // Anyone can forge this, so it never makes the node ask more often than a first retry would.
-            Answer::Again if self.confirmation.is_none() => {
-                self.due = self.due.min(now.max(self.asked + FIRST_RETRY) + self.jittered(FIRST_RETRY));
-                self.settled = None;
-                None
+            Answer::Reminder(ticket) if bytes.len() == REQUEST_BYTES && !self.is_anchor() && self.reminded <= now => {
+                self.reminded = now + FIRST_RETRY;
+                Some(self.registration(ticket))
             }
             _ => None,
         }
+    }
+
+    fn registration(&self, ticket: Ticket) -> Vec<u8> {
+        let registration = Registration::signed(&self.identity, self.descriptor.clone(), ticket, self.is_anchor());
+        Request { nonce: self.nonce, registration: Some(registration) }.encode()
     }
 
     /// Between one and one and a half times as long, so that nodes started together drift apart.

@@ -131,7 +131,10 @@ enum Callers {
     Surveyors,
     /// Those who must know which reporters and editors are enrolled.
     Gatekeepers,
-    NodesAndEditors,
+    /// Nodes and editors, for the news, which is itself a confirmed read.
+    Followers,
+    /// The same, for old snapshots.
+    Historians,
     /// Those who may read some of the log.
     Readers,
 }
@@ -157,7 +160,7 @@ impl Server {
                 }
                 Callers::Gatekeepers => matches!(role(), Some(Role::Endpoint { .. } | Role::Log { .. })),
                 Callers::Readers => matches!(role(), Some(Role::Editor { .. } | Role::Client)),
-                Callers::NodesAndEditors => {
+                Callers::Followers | Callers::Historians => {
                     role().is_some_and(|role| role.is_node() || matches!(role, Role::Editor { .. }))
                 }
             }
@@ -165,12 +168,13 @@ impl Server {
 
     /// Whether the quorum must confirm the caller's role, which this replica may be the last to believe in.
     ///
-    /// A node gets old snapshots without that, since saving receipts needs them. A replica that cannot hear of its
+    /// A log replica gets old snapshots without that, since saving receipts needs them. A replica that cannot hear of its
     /// revocation has no later snapshot either.
     fn must_confirm(&self, callers: Callers, key: &PublicKey) -> bool {
         match callers {
             Callers::Operator | Callers::Replicas => false,
-            Callers::NodesAndEditors => self.role(key).is_some_and(|role| !role.is_node()),
+            Callers::Followers => self.role(key).is_some_and(|role| !role.is_node()),
+            Callers::Historians => self.role(key).is_some_and(|role| !matches!(role, Role::Log { .. })),
             Callers::Endpoints | Callers::Surveyors | Callers::Gatekeepers | Callers::Readers => true,
         }
     }
@@ -196,12 +200,12 @@ impl Server {
     }
 
     fn serve_all(&self) {
-        self.serve(Callers::NodesAndEditors, Self::follow);
-        self.serve(Callers::NodesAndEditors, |server, _, GetSnapshot(number)| async move {
+        self.serve(Callers::Followers, Self::follow);
+        self.serve(Callers::Historians, |server, _, GetSnapshot(number)| async move {
             let snapshot = server.read_history(number, move |history| history.snapshot(number)).await?;
             Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))
         });
-        self.serve(Callers::NodesAndEditors, |server, _, GetDeltas(first)| async move {
+        self.serve(Callers::Historians, |server, _, GetDeltas(first)| async move {
             server.read_history(first, move |history| history.deltas(first)?.take(DELTAS_A_CALL).collect()).await
         });
         self.serve(Callers::Readers, |server, _, GetLogShards| async move {
@@ -300,7 +304,7 @@ impl Server {
         let (restored, position) =
             self.replica.read(|state| (state.is_before_restore(head.number), state.view.position)).await?;
         if restored {
-            self.reminder.send(&lost);
+            self.reminder.ask(lost);
             return self
                 .replica
                 .propose(&Command::Testify { anchor, testimony: testimony.into() })

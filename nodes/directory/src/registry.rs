@@ -5,7 +5,7 @@
 //!
 //! A replica gives tickets only while it is in touch with a majority, and no standing that a majority has not confirmed.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use alibi_records::inquiry::Inquiry;
 use alibi_records::registration::{Answer, Request, Standing, Ticket};
 use alibi_replica::{Group, Replica};
 use aws_lc_rs::{constant_time, hmac};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::calls::Register;
@@ -28,6 +29,8 @@ const MAX_WAITING: usize = 8192;
 const BATCH: usize = 2048;
 /// How often a volunteer that has not registered since a restore is asked to.
 const REMIND_EVERY: Duration = Duration::from_millis(500);
+/// One that the directory has forgotten is asked this many times.
+const REMINDERS: u8 = 4;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Inquiries make it go through all the relays no more often than this.
 const INDEX_EVERY: Duration = Duration::from_millis(250);
@@ -57,30 +60,65 @@ struct Waiting {
     application: Application,
 }
 
+#[derive(Clone)]
+struct Sealer(hmac::Key);
+
+impl Sealer {
+    fn ticket(&self, ip: IpAddr, position: u64) -> Ticket {
+        let tag = hmac::sign(&self.0, &codec::encode(&(ip, position)));
+        Ticket { position, seal: *tag.as_ref().first_chunk().expect("an HMAC is longer") }
+    }
+}
+
 struct Registry {
-    seal_key: hmac::Key,
+    sealer: Sealer,
     replica: Replica<State>,
     waiting: mpsc::Sender<Waiting>,
 }
 
 /// Asks nodes to register again.
 #[derive(Clone)]
-pub struct Reminder(Arc<Socket>);
+pub struct Reminder {
+    socket: Arc<Socket>,
+    sealer: Sealer,
+    replica: Replica<State>,
+    /// Those that it has forgotten, and how often each is still to be asked.
+    lost: Arc<Mutex<HashMap<SocketAddr, u8>>>,
+}
 
 impl Reminder {
-    pub fn send(&self, nodes: &[SocketAddr]) {
-        let (mut outbox, again) = (Outbox::default(), codec::encode(&Answer::Again));
-        nodes.iter().for_each(|node| outbox.push(*node, None, 0, &again));
-        self.0.send(&mut outbox);
+    pub fn ask(&self, lost: Vec<SocketAddr>) {
+        self.lost.lock().extend(lost.into_iter().map(|node| (node, REMINDERS)));
     }
 
-    async fn remind_unheard(self, replica: Replica<State>) {
+    fn send(&self, nodes: &[SocketAddr]) {
+        let Ok(position) = self.replica.local(|state| state.listing.position()) else { return };
+        let (mut outbox, again) = (Outbox::default(), codec::encode(&Answer::Again));
+        for some in nodes.chunks(BATCH) {
+            for &node in some {
+                outbox.push(node, None, 0, &Answer::reminder(self.sealer.ticket(node.ip(), position)));
+                outbox.push(node, None, 0, &again);
+            }
+            self.socket.send(&mut outbox);
+        }
+    }
+
+    async fn remind_unheard(self) {
         loop {
             tokio::time::sleep(REMIND_EVERY).await;
             // Each replica that is in touch asks, since a volunteer's list of them may lack the leader.
-            let unheard = replica.local(|state| state.listing.unheard()).unwrap_or_default();
-            if !unheard.is_empty() && replica.status().has_quorum {
-                self.send(&unheard);
+            if !self.replica.status().has_quorum {
+                continue;
+            }
+            let mut unheard = self.replica.local(|state| state.listing.unheard()).unwrap_or_default();
+            self.lost.lock().retain(|node, left| {
+                unheard.push(*node);
+                *left -= 1;
+                *left > 0
+            });
+            if !unheard.is_empty() {
+                let reminder = self.clone();
+                drop(tokio::task::spawn_blocking(move || reminder.send(&unheard)).await);
             }
         }
     }
@@ -94,12 +132,13 @@ pub fn start(
     replica: Replica<State>,
 ) -> io::Result<Reminder> {
     let socket = Arc::new(Socket::bind(address)?);
-    let reminder = Reminder(socket.clone());
-    tokio::spawn(reminder.clone().remind_unheard(replica.clone()));
+    let sealer = Sealer(hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0));
+    let reminder =
+        Reminder { socket: socket.clone(), sealer: sealer.clone(), replica: replica.clone(), lost: Arc::default() };
+    tokio::spawn(reminder.clone().remind_unheard());
     let (waiting, queue) = mpsc::channel(MAX_WAITING);
     tokio::spawn(commit(queue, replica.clone(), group, socket.clone()));
-    let seal_key = hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0);
-    let registry = Registry { seal_key, replica, waiting };
+    let registry = Registry { sealer, replica, waiting };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
         let (mut inbox, mut outbox, mut addresses) = (Inbox::default(), Outbox::default(), Addresses::default());
         loop {
@@ -126,20 +165,15 @@ pub fn start(
 }
 
 impl Registry {
-    fn ticket(&self, ip: IpAddr, position: u64) -> Ticket {
-        let tag = hmac::sign(&self.seal_key, &codec::encode(&(ip, position)));
-        Ticket { position, seal: *tag.as_ref().first_chunk().expect("an HMAC is longer") }
-    }
-
     /// The answer, if there is one at once.
     fn answer(&self, datagram: &Datagram, Request { nonce, registration }: Request) -> Option<Answer> {
         let (from, local) = (datagram.peer, datagram.local);
         let Some(registration) = registration else {
             let position = self.replica.local(|state| state.listing.position()).ok()?;
-            return Some(Answer::Ticket { nonce, ticket: self.ticket(from.ip(), position) });
+            return Some(Answer::Ticket { nonce, ticket: self.sealer.ticket(from.ip(), position) });
         };
         let Ticket { position, seal } = registration.ticket;
-        constant_time::verify_slices_are_equal(&seal, &self.ticket(from.ip(), position).seal).ok()?;
+        constant_time::verify_slices_are_equal(&seal, &self.sealer.ticket(from.ip(), position).seal).ok()?;
         let is_anchor = self.replica.local(|state| state.view.roster.surveyed(&registration.key).is_some()).ok()?;
         if is_anchor && !registration.checks_place {
             return registration.is_signed().then_some(Answer::Standing { nonce, standing: Standing::Unchecked });

@@ -1,17 +1,16 @@
-//! Open bugs of registration. Each test asks for what should hold, and is expected to fail.
+//! Anyone can send a relay a reminder in the directory's name.
 
 use std::time::Duration;
 
 use alibi_base::{Identity, Stamp, codec};
-use alibi_records::registration::{Answer, Descriptor, Endorsement, Registrar, Request, Standing};
+use alibi_records::registration::{Answer, Descriptor, Endorsement, Registrar, Request, Standing, Ticket};
 use alibi_records::snapshot::CircuitKey;
 use alibi_records::{DirectoryReplica, Network};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_forged_reminder_draws_no_more_bytes_than_it_has() {
+fn a_forged_reminder_draws_no_more_bytes_than_it_has() {
     let (node, registry) = (Identity::from_seed([1; 32]), ([192, 0, 2, 1], 7001).into());
     let (circuit_key, endorsement) = (CircuitKey([7; 32]), Endorsement::new(&node, &node.public()));
     let claimed = "1,2".parse().unwrap();
@@ -26,8 +25,15 @@ fn known_issue_a_forged_reminder_draws_no_more_bytes_than_it_has() {
     registrar.handle(registry, &codec::encode(&Answer::Standing { nonce, standing: Standing::Volunteer }), at(0));
     assert_eq!(registrar.poll(at(2)), []);
 
-    let forged = codec::encode(&Answer::Again);
-    registrar.handle(registry, &forged, at(2));
-    let drawn: usize = registrar.poll(at(3)).iter().map(|(_, bytes)| bytes.len()).sum();
-    assert!(drawn <= forged.len(), "a known issue: {drawn} bytes for {}", forged.len());
+    let ticket = Ticket { position: 1, seal: [2; 16] };
+    let [again, bare] = [Answer::Again, Answer::Reminder(ticket)].map(|answer| codec::encode(&answer));
+    for (second, forged, answers) in [(2, again, 0), (4, bare, 0), (6, Answer::reminder(ticket), 1)] {
+        let mut drawn = Vec::from_iter((0..9).filter_map(|_| registrar.handle(registry, &forged, at(second))));
+        drawn.extend(registrar.poll(at(second + 1)).into_iter().map(|(_, bytes)| bytes));
+        assert_eq!(drawn.len(), answers);
+        for bytes in drawn {
+            let registration = Request::decode(&bytes).unwrap().unwrap().registration.unwrap();
+            assert!(bytes.len() <= forged.len() && registration.is_signed() && registration.ticket == ticket);
+        }
+    }
 }
