@@ -16,5 +16,8 @@ Case: `nodes/date-a-month-behind-doubles-cap`.
 
 **Cost.** A relay whose date was once in the next month, and which is off when that month truly starts, counts in it what it used after the date was put right.
 
-**Still open.** A date that falls behind and stays so through its own month's end still drops that count:
-`known_issue_the_cap_holds_when_a_date_that_fell_behind_runs_into_the_month_again`.
+**Also.** A date that fell behind and ran on through its own month's end dropped that count. The relay keeps the last date that it saw in the month before. If the date comes back to that month at an earlier one, or it never saw that month,
+the date has fallen, and the next midnight is no true turn: `the_cap_holds_when_a_date_that_fell_behind_runs_into_the_month_again`. So a relay that was first started with next month's date counts its first month's bytes in the second too.
+
+**Still open.** A fall into days on which the relay was off gives the same dates as a leap ahead that was put right, after which the month must end on time:
+`known_issue_the_cap_holds_when_the_date_falls_back_into_days_on_which_the_relay_was_off`.

@@ -19,3 +19,13 @@ Holding the create for the answer would make one stranger's packet cause two.
 
 **Cost.** The first circuit from a relay to each near node waits for one repeat of its create, and the directory learns of that hop. A public network that is behind the
 same firewall, but neither on a link nor within those prefixes, is still taken for the Internet.
+
+**One rule for every address** would end that, and the faults of [a router's new address](bug-unheard-relay-reaches-its-router.md) and [a wide link](bug-second-address-bars-listed-neighbour.md). Each form of it was weighed, and none built:
+
+| Send only to an address | Why not |
+|---|---|
+| That the directory says it lists | The directory would learn nearly every hop of every circuit, no new pair of relays would work while it is down, and anyone could search the Internet for the relays. |
+| In a list that each relay holds | Every volunteer would hold all the others' addresses, and follow each change. |
+| That has spoken first | An exit is never spoken to by a bureau, nor one volunteer by another. |
+| That has answered a challenge | The challenge itself passes the firewall, though the stranger chooses none of its bytes. And nearly every create would be dropped once at each of three hops, or held so that one packet causes two. |
+| That the create shows to be listed, by the directory's signature | This would do. It changes the create, which relays of 0.5.0 must still read, and plans and invitations would have to carry the signatures. |

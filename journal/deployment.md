@@ -8,7 +8,8 @@ A node bound the address that was listed for it, so behind 1:1 NAT it died with 
   several it would be listed at the wrong one. And the lab runs many nodes on one port of different addresses.
 - *A second, local address in the layout.* Rejected: every cloud operator would have to find an option.
 - *Bind the listed address, and every address if the host lacks it.* Chosen. It costs one safeguard: a home that is copied
-  to the wrong host now starts, and shows only as a node that `alibi status` cannot reach.
+  to the wrong host now starts, and shows as a node that `alibi status` cannot reach. Its log says that the address is not the host's, unless it is a landmark.
+  It cannot refuse: a lone node behind a NAT that turns no packets around sees just the same.
 
 Nodes of one host call each other by the public address, so the NAT must turn such packets around. A short cut over loopback was
 rejected, since the directory would list the loopback address.

@@ -57,6 +57,12 @@ impl Node {
         let endpoint = transport::endpoint(identity, address, server, calls)
             .map_err(|why| io::Error::new(why.kind(), format!("cannot listen on {address}: {why}")))?;
         let own = Peer { key: identity.public(), address: endpoint.local_addr()? };
+        if own.address.ip().is_unspecified() && !address.ip().is_unspecified() {
+            tracing::warn!(
+                "{} is not this host's: unless NAT brings it here, this home is on the wrong host",
+                address.ip()
+            );
+        }
         tokio::spawn(serve::accept(endpoint.clone(), routes.clone()));
         let dialler = Dialler::new(identity.clone(), endpoint.clone());
         Ok(Self(Arc::new(Port { own, dialler, endpoint, routes, misunderstandings: Misunderstandings::default() })))

@@ -19,7 +19,7 @@ const MONTHS_KEPT: usize = 12;
 /// A relay that runs through midnight sees the new month within this long.
 const NOTICED_WITHIN: Duration = Duration::from_secs(300);
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Record {
     format: u32,
@@ -32,6 +32,14 @@ struct Record {
     /// The year, month and count of each that it left, the latest last.
     #[serde(default)]
     left: Vec<(i16, i8, u64)>,
+    /// The last date that it saw in this month, and in the one that it came from, as seconds since 1970.
+    #[serde(default)]
+    seen_s: u64,
+    #[serde(default)]
+    came_from_s: u64,
+    /// Whether the date fell back to this month, and did not just go on here after a leap ahead.
+    #[serde(default)]
+    fell: bool,
 }
 
 pub struct Month {
@@ -68,6 +76,7 @@ impl Month {
         if turns {
             self.turn_to(wall)?;
         }
+        self.saved.seen_s = wall.as_secs();
         self.used_bytes += if self.is_spent() { 0 } else { bytes };
         if turns || self.used_bytes > self.saved.bytes {
             self.saved.bytes = self.used_bytes + (self.cap_bytes / WRITES_PER_CAP).max(LEAST_ADVANCE_BYTES);
@@ -78,13 +87,15 @@ impl Month {
     }
 
     /// Only a later month that it has not seen starts from nothing. When the date leaps to one that it has, the date
-    /// between was probably wrong, so what was used meanwhile counts too.
+    /// between was probably wrong, so what was used meanwhile counts too. So it does when a date that fell runs into one.
     fn turn_to(&mut self, wall: Duration) -> Result<(), jiff::Error> {
         let mut next = Record::at(wall)?;
         let ((starts, ends), mut left) = (next.span()?, std::mem::take(&mut self.saved.left));
         let seen = left.iter().position(|&(year, month, _)| (year, month) == (next.year, next.month));
+        let goes_on = (starts..=wall).contains(&Duration::from_secs(self.saved.came_from_s));
+        (next.came_from_s, next.fell) = (self.saved.seen_s, starts < self.starts && !goes_on);
         next.brought = match seen.map(|index| left.remove(index).2) {
-            Some(bytes) if (self.ends..self.ends + NOTICED_WITHIN).contains(&wall) => bytes,
+            Some(bytes) if !self.saved.fell && (self.ends..self.ends + NOTICED_WITHIN).contains(&wall) => bytes,
             Some(bytes) => bytes.saturating_add(self.used_bytes.saturating_sub(self.saved.brought)),
             None if starts < self.starts => self.used_bytes,
             None => 0,
@@ -99,7 +110,7 @@ impl Month {
 impl Record {
     fn at(wall: Duration) -> Result<Self, jiff::Error> {
         let date = jiff::tz::Offset::UTC.to_datetime(jiff::Timestamp::UNIX_EPOCH.checked_add(wall)?);
-        Ok(Self { format: FORMAT, year: date.year(), month: date.month(), bytes: 0, brought: 0, left: Vec::new() })
+        Ok(Self { format: FORMAT, year: date.year(), month: date.month(), ..Self::default() })
     }
 
     fn span(&self) -> Result<(Duration, Duration), jiff::Error> {
@@ -173,12 +184,34 @@ mod tests {
         assert_eq!(carried(&["2032-01-06T12:00:00Z", "2031-12-30T12:00:00Z", "2032-01-06T13:00:00Z"]), 1_000_000_000);
     }
 
-    /// At that midnight, it looks as if the first date had been the wrong one.
+    #[test]
+    fn the_cap_holds_when_a_date_that_fell_behind_runs_into_the_month_again() {
+        let bytes = carried(&["2032-01-06T12:00:00Z", "2031-12-31T12:00:00Z", "2032-01-01T00:00:00Z"]);
+        assert_eq!(bytes, 1_000_000_000);
+    }
+
+    /// Whether a relay that last ran on that day of December is spent, once January's date has fallen back and run on.
+    fn stays_spent(december: &str) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |date| Month::open(folder.path(), 1.0, at(date)).unwrap();
+        for (date, bytes) in
+            [(december, 1), ("2032-01-06T12:00:00Z", 300_000_000), ("2031-12-31T12:00:00Z", 700_000_000)]
+        {
+            open(date).count(bytes, at(date)).unwrap();
+        }
+        open("2032-01-01T00:00:00Z").is_spent()
+    }
+
+    #[test]
+    fn so_it_does_for_a_relay_that_ran_in_the_month_before() {
+        assert!(stays_spent("2031-12-31T23:59:00Z"));
+    }
+
+    /// It sees just the same dates if January's was the wrong one.
     #[test]
     #[should_panic(expected = "a known issue")]
-    fn known_issue_the_cap_holds_when_a_date_that_fell_behind_runs_into_the_month_again() {
-        let bytes = carried(&["2032-01-06T12:00:00Z", "2031-12-31T12:00:00Z", "2032-01-01T00:00:00Z"]);
-        assert_eq!(bytes, 1_000_000_000, "a known issue");
+    fn known_issue_the_cap_holds_when_the_date_falls_back_into_days_on_which_the_relay_was_off() {
+        assert!(stays_spent("2031-12-20T00:00:00Z"), "a known issue");
     }
 
     #[test]

@@ -17,6 +17,8 @@ const SITE_BITS: u32 = 24;
 const READ_EVERY: Duration = Duration::from_secs(1);
 /// The directory is asked again this often about each listed neighbour. No create causes that, or waits for it.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
+/// And this often where it sees the relay from, until it has said.
+const LOCATE_EVERY: Duration = Duration::from_secs(2);
 const LISTED_FOR: Duration = Duration::from_secs(600);
 /// Long enough for the create to come again, and be refused.
 const UNLISTED_FOR: Duration = Duration::from_secs(5);
@@ -68,12 +70,21 @@ impl Neighbourhood {
         self.allows(now, next).is_none().then(|| self.question(next))
     }
 
-    /// Any questions that are due on whether its neighbours are still listed.
+    /// Whether it knows the address at which it is seen. Until then it forwards nothing.
+    pub fn is_located(&self) -> bool {
+        self.seen_at.is_some()
+    }
+
+    /// Any questions that are due: on where it is seen from, or on whether its neighbours are still listed.
     pub fn renew(&mut self, now: Stamp) -> Vec<Question> {
-        if now < self.renewed + RENEW_EVERY {
+        if now < self.renewed + if self.is_located() { RENEW_EVERY } else { LOCATE_EVERY } {
             return Vec::new();
         }
         self.renewed = now;
+        if !self.is_located() {
+            self.registries.rotate_left(1);
+            return vec![Question { registry: self.registries[0], from: None, bytes: self.whereabouts() }];
+        }
         let listed = self.told.iter().filter(|&(_, &told)| told.1 && stands(told, now));
         let mut listed = Vec::from_iter(listed.map(|(address, _)| *address));
         listed.retain(|address| self.is_near(now, address.ip()));
@@ -190,6 +201,20 @@ mod tests {
             let mut relay = relay(&["192.0.2.1:7001"], || Ok(vec![([10, 0, 4, 2].into(), 24)]));
             assert_eq!(twice(&mut relay, Stamp::default(), "198.51.100.4", next), [None, Some(is_allowed)]);
         }
+    }
+
+    #[test]
+    fn it_asks_where_it_is_seen_from_until_it_is_told() {
+        let (mut now, mut relay) = (Stamp::default(), relay(&["192.0.2.1:7001"], home));
+        for is_answered in [false, true] {
+            now = now + LOCATE_EVERY;
+            let [question] = relay.renew(now).try_into().ok().unwrap();
+            if is_answered {
+                answer(&mut relay, now, "203.0.113.10", question);
+            }
+            assert_eq!(relay.is_located(), is_answered);
+        }
+        assert!(relay.renew(now + RENEW_EVERY).is_empty());
     }
 
     #[test]

@@ -183,6 +183,7 @@ impl<H: Hook> Node<H> {
             standing: self.carrier.registrar.standing(),
             unanswered_s: self.registering.map(seconds_since),
             challenged_s_ago: self.challenged.map(seconds_since),
+            located: self.carrier.uplink.neighbourhood.as_ref().is_none_or(Neighbourhood::is_located),
             circuits: self.carrier.relay.circuit_count() as u32,
             packets_per_s: self.carrier.uplink.load(now).packets_per_s,
             offered_per_s: self.carrier.uplink.offered_per_s,

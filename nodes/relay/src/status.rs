@@ -31,6 +31,8 @@ pub struct Status {
     pub unanswered_s: Option<u64>,
     /// How long ago a surveyor's challenge came, which shows that strangers can reach the port.
     pub challenged_s_ago: Option<u64>,
+    /// Whether it knows its public address, or needs none. It must keep strangers' circuits from its own router.
+    pub located: bool,
     pub circuits: u32,
     pub packets_per_s: u32,
     pub offered_per_s: u32,
@@ -93,6 +95,11 @@ impl Status {
                 )
             }
             Some(Standing::Silent) => Standing::Silent.to_string(),
+            Some(_) if !self.located => {
+                "the directory has not told it its public address, so it forwards nothing: the operator must upgrade \
+                 the directory, or you must run the operator's release"
+                    .into()
+            }
             Some(_) => return None,
         })
     }
@@ -138,5 +145,30 @@ impl fmt::Display for Status {
             None => writeln!(f, "month      no cap; {:.4} GB since the start", totals.bytes as f64 / 1e9)?,
         }
         f.write_str(&self.verdict())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listed_relay_that_forwards_nothing_says_why() {
+        let status = |located| Status {
+            key: PublicKey([0; 32]),
+            port: 7400,
+            running_s: 60,
+            standing: Some(Standing::Volunteer),
+            unanswered_s: None,
+            challenged_s_ago: Some(1),
+            located,
+            circuits: 0,
+            packets_per_s: 0,
+            offered_per_s: 400,
+            month: None,
+            totals: Totals::default(),
+        };
+        assert_eq!(status(true).obstacle(), None);
+        assert!(status(false).obstacle().unwrap().contains("upgrade the directory"));
     }
 }
