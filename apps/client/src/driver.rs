@@ -261,8 +261,14 @@ impl Driver {
         self.order(client, |core, _, _| core.close());
     }
 
+    /// Refuses every offer that has not left, and every later one, but for those that close a stream.
+    pub fn hush(&mut self, client: ClientId) {
+        self.order(client, |core, _, _| core.hush());
+    }
+
     /// Closes, and refuses the offers that have not left.
     pub fn withdraw(&mut self, client: ClientId) {
+        self.hush(client);
         self.order(client, Core::withdraw);
     }
 

@@ -119,6 +119,7 @@ enum Order {
     Pace(Duration),
     KeepTo(String),
     Close,
+    Hush,
     Withdraw,
     Abandon,
 }
@@ -228,6 +229,11 @@ impl Client {
         self.order(Order::Close);
     }
 
+    /// No round trip that has not left yet ever does, unless it closes a stream.
+    pub fn hush(&self) {
+        self.order(Order::Hush);
+    }
+
     /// As [`Self::finish`], and those that have not left yet never do.
     pub fn withdraw(&self) {
         self.order(Order::Withdraw);
@@ -284,6 +290,7 @@ impl Worker {
                     Ok(Order::Pace(gap)) => self.driver.set_pace(self.id, gap),
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
                     Ok(Order::Close) => self.driver.close(self.id),
+                    Ok(Order::Hush) => self.driver.hush(self.id),
                     Ok(Order::Withdraw) => self.driver.withdraw(self.id),
                     Ok(Order::Abandon) | Err(mpsc::TryRecvError::Disconnected) => {
                         self.driver.abandon(self.id);

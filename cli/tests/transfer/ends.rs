@@ -57,6 +57,22 @@ fn a_connection_that_is_cut_as_it_opens_never_ends_in_good_order() {
 }
 
 #[test]
+fn what_waits_in_the_proxy_at_ctrl_c_never_leaves() {
+    let (network, desk) = with_desk();
+    let (proxy, address) = start(&network, "stopped");
+    let signal_log = |signal| LOG_PORTS.iter().for_each(|port| network.signal(&format!("log-{port}"), signal));
+    // Nothing leaves until the log has saved the session's opening.
+    signal_log(Signal::STOP);
+    let _program = opening(&address, b"second thoughts");
+    proxy.signal(Signal::INT);
+    eventually("the proxy stops listening", || TcpStream::connect(&address).err().ok_or(()));
+    signal_log(Signal::CONT);
+    assert_eq!(crate::tally(&proxy.wait().out), [0, 0]);
+    desk.set_nonblocking(true).unwrap();
+    assert_eq!(desk.accept().map(drop).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+}
+
+#[test]
 fn one_connection_too_many_is_refused() {
     let (network, desk) = with_desk();
     let (proxy, address) = start(&network, "crowd");

@@ -16,6 +16,7 @@ mod flight;
 mod growth;
 mod health;
 mod home;
+mod hushing;
 mod knock;
 mod lateness;
 mod lease;
@@ -96,6 +97,7 @@ pub struct Core {
     phase: Phase,
     /// Whether offers have stopped waiting.
     abandoned: bool,
+    is_hushed: bool,
     /// When it last gave back the room that it was not using.
     tidied: Stamp,
     wake: Stamp,
@@ -166,6 +168,7 @@ impl Core {
             leaseless: Vec::new(),
             phase: Phase::Open,
             abandoned: false,
+            is_hushed: false,
             tidied: now,
             wake: now,
             profile,
@@ -343,6 +346,7 @@ impl Core {
             self.count_withdrawn(turn);
             self.check_circuits(turn);
             self.choose(turn);
+            self.refuse_hushed(turn);
             riding |= self.dispatch(turn);
             riding |= self.settle_claims(riding, turn);
             self.renew_lease(riding, turn);

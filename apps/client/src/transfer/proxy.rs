@@ -99,7 +99,9 @@ pub async fn serve(
             _ = &mut stop => break,
         }
     }
-    drop((listener, stopping));
+    drop(stopping);
+    line.client().hush();
+    drop(listener);
     timeout(CLOSE_PATIENCE, connections.join_all()).await.ok();
 }
 
@@ -123,6 +125,7 @@ async fn attend(
     let (stream, target, _place) = match open(&mut program.connection, &line, &places).await {
         Ok(Some(opened)) => opened,
         Ok(None) => return Ok(()),
+        Err(_) if stopping.has_changed().is_err() => return Ok(()),
         Err(complaint) => {
             program.turn_away().await;
             return Err(complaint);

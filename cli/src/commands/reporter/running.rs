@@ -22,8 +22,9 @@ pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(L
     Err(if matches!(cause, Refusal::UnknownBureau { .. }) { BadInput::new(cause).into() } else { cause.into() })
 }
 
-/// Closes the session. Returns its tally, and whether the log has saved all of it.
+/// Closes the session, and takes back what has not left. Returns its tally, and whether the log has saved all of it.
 pub async fn close(line: &Line) -> (Tally, bool) {
+    line.client().hush();
     let (tally, closed) = line.close(CLOSE_PATIENCE).await;
     (tally, closed.inspect_err(|unfinished| eprintln!("alibi: {unfinished}")).is_ok())
 }
