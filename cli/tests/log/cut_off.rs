@@ -7,6 +7,7 @@ use std::time::Duration;
 use alibi_base::{Home, Peer, files};
 use alibi_log::calls::{Consistency, Cursor, Latest, Read, Refusal};
 use alibi_logbench::REPLICAS;
+use alibi_protocol::advice::{Heard, Timing};
 use alibi_records::roster::Member;
 use alibi_rpc::{Error, Node};
 use tokio::net::UdpSocket;
@@ -204,22 +205,33 @@ async fn known_issue_a_cut_off_shard_takes_no_receipt_of_a_revoked_reporter() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_cut_off_planner_takes_no_timings_of_a_revoked_node() {
+async fn a_cut_off_planner_takes_no_timings_of_a_revoked_node() {
     let mut room = Newsroom::start().await;
     let address = SocketAddr::new(room.rig.network.directory[0].address.ip(), 7999);
     let planner = room.rig.enrol("planner", Role::Planner { address }).await.unwrap();
     let board = Switchboard::install(&mut room.rig).await;
     room.rig.home("planner", &planner).unwrap();
     let mut command = tokio::process::Command::from(room.rig.command());
-    let _planner = command.args(["planner", "--home", "planner"]).kill_on_drop(true).spawn().unwrap();
+    command.args(["planner", "--home", "planner", "--metrics", &address.to_string()]);
+    let _planner = command.kill_on_drop(true).spawn().unwrap();
     let (node, directory) = (Node::caller(&room.endpoint.0, address).unwrap(), room.rig.directory.clone());
-    let is_heard = async move || {
-        alibi_planner::Planners::new(node.clone(), directory.clone()).survey(Vec::new()).await.then_some(())
+    let taken = async move |timings: usize| {
+        let timing = Timing { node: (&planner.public()).into(), heard: Heard::Nothing };
+        alibi_planner::Planners::new(node.clone(), directory.clone()).survey(vec![timing; timings]).await;
+        let (mut stream, mut metrics) = (std::net::TcpStream::connect(address).ok()?, String::new());
+        std::io::Write::write_all(&mut stream, b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+        std::io::Read::read_to_string(&mut stream, &mut metrics).ok()?;
+        metrics.lines().find_map(|line| line.strip_prefix("alibi_planner_timings_total ")?.parse::<usize>().ok())
     };
-    eventually("the planner's answer", is_heard.clone()).await.unwrap();
+    eventually("a timing to be taken", async || taken(1).await.filter(|count| *count > 0)).await.unwrap();
 
     board.callers.lock().unwrap()[1..].iter_mut().for_each(|line| line.is_cut = true);
     room.rig.admin().remove(vec![room.endpoint.0.public()]).await.unwrap();
-    assert!(eventually("the planner's answer", is_heard).await.is_err(), "a known issue");
+    for is_cut in [true, false] {
+        board.callers.lock().unwrap()[1..].iter_mut().for_each(|line| line.is_cut = is_cut);
+        for _ in 0..8 {
+            assert!(taken(10_000).await.unwrap() < 10_000);
+            tokio::time::sleep(alibi_planner::NEWS_EVERY).await;
+        }
+    }
 }

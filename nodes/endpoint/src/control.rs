@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_protocol::advice::{self, Feedback};
+use alibi_planner::Report;
+use alibi_protocol::advice;
 use alibi_protocol::{Claims, Down, LeaseRequest, Up};
 use alibi_records::receipts::{Context, Hop, NotSaved, Run};
 
@@ -45,7 +46,7 @@ pub(crate) enum Answer {
     Now(Down, Duration),
     /// With the token that counts it against its circuit.
     Later(Question, Duration, Arc<()>),
-    PassOn(Feedback),
+    PassOn(Report),
 }
 
 /// `None` if the message gets no answer.
@@ -65,7 +66,7 @@ pub(crate) fn answer(
         _ if caller.guest => None,
         Up::Lease(request) => lease(endpoint, directory, caller, request, now),
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
-        Up::Feedback(feedback) => Some(Answer::PassOn(feedback)),
+        Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
         Up::Claims(claims) => save(directory, caller, claims),
     }

@@ -10,7 +10,7 @@ use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle, Hello, Limits};
 use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
-use alibi_protocol::advice::Feedback;
+use alibi_planner::Report;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList, Welcome};
 use alibi_protocol::{Dismissal, Down, Rejection, notice_wait};
 use parking_lot::Mutex;
@@ -44,7 +44,7 @@ pub enum Errand {
     /// Find the answer, and then call [`Reception::answer`].
     Ask(Question, Waiting),
     /// Pass it on to the planners.
-    Feedback(Feedback),
+    Feedback(Report),
 }
 
 /// A circuit that waits for a control message. It counts against that circuit's errands until it is dropped.

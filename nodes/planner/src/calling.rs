@@ -1,7 +1,7 @@
 //! Calling a node's own few planners, and one stand-in while none of those answers.
 //!
-//! A connection outlasts its calls. If a node went on from planner to planner, one stall would leave every node connected
-//! to every planner for good.
+//! A connection outlasts its calls. If a node spread its calls over the others, one stall would leave every node
+//! connected to every planner for good.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -51,7 +51,7 @@ impl Calling {
             .await
     }
 
-    /// Tries its own in turn, and then one of the others. If that fails too, later calls try the next.
+    /// Tries its own in turn, and then the others. Later calls start from the stand-in that answered.
     pub async fn call_by<R, F: Future<Output = Option<R>>>(
         &self,
         [own, others]: [Vec<Peer>; 2],
@@ -64,12 +64,15 @@ impl Calling {
                 return Some(reply);
             }
         }
-        let turn = stand_in.0.load(Relaxed);
-        let reply = call(others[turn.checked_rem(others.len())?]).await;
-        if reply.is_none() {
+        let first = stand_in.0.load(Relaxed);
+        for turn in first..first + others.len() {
+            if let Some(reply) = call(others[turn % others.len()]).await {
+                stand_in.0.store(turn, Relaxed);
+                return Some(reply);
+            }
             _ = stand_in.0.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
         }
-        reply
+        None
     }
 }
 
@@ -81,7 +84,7 @@ mod tests {
     use crate::calls::Survey;
 
     #[tokio::test]
-    async fn a_call_tries_one_stand_in_and_later_calls_keep_to_the_first_that_answers() {
+    async fn a_call_finds_a_stand_in_and_later_calls_keep_to_it() {
         let bind = |seed| Node::bind(&Identity::from_seed([seed; 32]), ([127, 0, 0, 1], 0).into()).unwrap();
         let (calling, stand_in, planners) = (Calling::new(bind(9)), StandIn::default(), [0, 1, 2, 3, 4].map(bind));
         let serve = |number: u64| planners[number as usize].serve(|_| true, move |_, Survey(_)| async move { number });
@@ -89,11 +92,21 @@ mod tests {
         let call =
             async || calling.call([peers[..1].to_vec(), peers[1..].to_vec()], &stand_in, &Survey(Vec::new())).await;
         [3, 4].into_iter().for_each(serve);
-        assert_eq!([call().await, call().await, call().await], [None, None, Some(3)]);
+        assert_eq!(call().await, Some(3));
         [0, 1].into_iter().for_each(serve);
         assert_eq!(call().await, Some(3));
         assert_eq!(peers.map(|peer| calling.is_avoided(&peer)), [true, false, false, false, false]);
         calling.call_own(peers[0], &Survey(Vec::new())).await;
         assert_eq!(call().await, Some(0));
+    }
+
+    #[tokio::test]
+    async fn a_call_succeeds_while_any_planner_is_up() {
+        let bind = |seed| Node::bind(&Identity::from_seed([seed; 32]), ([127, 0, 0, 1], 0).into()).unwrap();
+        let (calling, planners) = (Calling::new(bind(9)), [0, 1, 2].map(bind));
+        planners[2].serve(|_| true, |_, Survey(_)| async { 2 });
+        let [own, dead, up] = planners.each_ref().map(Node::peer);
+        let reply = calling.call([vec![own], vec![dead, up]], &StandIn::default(), &Survey(Vec::new())).await;
+        assert_eq!(reply, Some(2));
     }
 }

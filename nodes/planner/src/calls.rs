@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_protocol::advice::{Answer, Feedback, Request, Timing};
+use alibi_protocol::advice::{Answer, Request, Timing};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
+
+use crate::Report;
 
 /// The reply comes with the CPU time that it took, and is `None` if the planner has too many requests waiting.
 #[derive(Serialize, Deserialize)]
@@ -17,7 +19,7 @@ impl Call for Ask {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Tell(pub Vec<Feedback>);
+pub(crate) struct Tell(pub Vec<Report>);
 
 impl Call for Tell {
     const NAME: &str = "planner.tell";
@@ -40,7 +42,7 @@ impl Call for Survey {
 pub(crate) struct News {
     /// By surveyor.
     pub surveys: Vec<(PublicKey, Vec<Timing>)>,
-    pub feedback: Vec<Feedback>,
+    pub feedback: Vec<Report>,
 }
 
 impl Call for News {

@@ -18,7 +18,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const MOST_WAITING_REQUESTS: usize = 8192;
 /// How often news changes the map.
 pub const NEWS_EVERY: Duration = Duration::from_millis(250);
-const MOST_WAITING_NEWS: usize = 4096;
+pub(crate) const MOST_WAITING_NEWS: usize = 4096;
+const MOST_WAITING_BATCHES: usize = 4;
 
 type News = Box<dyn FnOnce(&mut Map) + Send>;
 
@@ -33,24 +34,17 @@ pub struct Desk {
 impl Desk {
     pub fn start(planning: Planning) -> anyhow::Result<Arc<Self>> {
         let (map, (news, waiting_news)) =
-            (Arc::<RwLock<Map>>::default(), mpsc::sync_channel::<News>(MOST_WAITING_NEWS));
+            (Arc::<RwLock<Map>>::default(), mpsc::sync_channel::<News>(MOST_WAITING_BATCHES));
         let written = map.clone();
         std::thread::Builder::new().name("news".into()).spawn(move || {
-            while let Ok(first) = waiting_news.recv() {
-                let batch: Vec<News> =
-                    [first].into_iter().chain(waiting_news.try_iter().take(MOST_WAITING_NEWS)).collect();
-                let mut map = written.write();
-                batch.into_iter().for_each(|apply| apply(&mut map));
-                drop(map);
-                std::thread::sleep(NEWS_EVERY);
-            }
+            waiting_news.into_iter().for_each(|apply| apply(&mut written.write()));
         })?;
         let count = std::thread::available_parallelism()?.get().min(MOST_THREADS);
         let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build()?;
         Ok(Arc::new(Self { planning, map, news, threads, waiting: Arc::new(Semaphore::new(MOST_WAITING_REQUESTS)) }))
     }
 
-    /// Queues a measurement, which is dropped if too many are waiting.
+    /// Queues a batch of measurements, which is dropped if too many are waiting.
     pub fn note(&self, news: impl FnOnce(&mut Map) + Send + 'static) {
         drop(self.news.try_send(Box::new(news)));
     }

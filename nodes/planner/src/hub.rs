@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_directory::Follower;
-use alibi_protocol::advice::{Feedback, Timing};
+use alibi_protocol::advice::Timing;
 use alibi_rpc::Node;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use crate::Report;
 use crate::calling::TIMEOUT;
 use crate::calls::News;
 use crate::planners::HUBS;
@@ -27,7 +28,7 @@ const MOST_WAITING: usize = 50_000;
 const FEEDBACK_PER_S: f32 = 500.0;
 
 /// Cuts what some hubs were told over some time to a fair sample, if it is more than they pass on.
-pub fn sample_feedback(feedback: &mut Vec<Feedback>, time: Duration, hubs: usize, random: &mut impl Rng) {
+pub fn sample_feedback(feedback: &mut Vec<Report>, time: Duration, hubs: usize, random: &mut impl Rng) {
     let most = (FEEDBACK_PER_S * time.as_secs_f32()) as usize * hubs.min(HUBS);
     if feedback.len() > most {
         *feedback = feedback.partial_shuffle(random, most).0.to_vec();
@@ -55,7 +56,7 @@ impl Hub {
         self.add(timings.len(), |news| news.surveys.push((surveyor, timings.to_vec())));
     }
 
-    pub fn feedback(&self, feedback: &[Feedback]) {
+    pub fn feedback(&self, feedback: &[Report]) {
         self.add(feedback.len(), |news| news.feedback.extend_from_slice(feedback));
     }
 

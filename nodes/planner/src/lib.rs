@@ -8,6 +8,7 @@ mod calling;
 mod calls;
 mod desk;
 mod hub;
+mod intake;
 mod map;
 mod node;
 mod planners;
@@ -17,7 +18,7 @@ mod tests;
 
 pub use desk::NEWS_EVERY;
 pub use hub::sample_feedback;
-pub use map::{Area, Map};
+pub use map::{Area, Map, Report};
 pub use node::run;
 pub use planners::{Planners, own_and_others, ranked};
 pub use planning::{Planning, Settings, Settings as Config};

@@ -16,6 +16,7 @@ use crate::Config;
 use crate::calls::{Ask, News, Survey, Tell};
 use crate::desk::Desk;
 use crate::hub::Hub;
+use crate::intake::Intake;
 
 /// Landmarks are many, and each makes few calls at once.
 const CALLS_PER_LANDMARK: u32 = 32;
@@ -64,21 +65,21 @@ impl Planner {
         let desk = self.0.clone();
         node.serve(allow(), move |_, Ask(request)| answer(desk.clone(), request));
         let all = Hub::start(node.clone(), directory.clone());
-        let (desk, hub) = (self.0.clone(), all.clone());
-        node.serve(allow(), move |_, Tell(feedback)| {
+        let news = Intake::start(self.0.clone(), directory.clone());
+        let (intake, hub) = (news.clone(), all.clone());
+        node.serve(allow(), move |caller, Tell(feedback)| {
             hub.feedback(&feedback);
-            take(&desk, News { surveys: Vec::new(), feedback });
+            intake.take(caller, News { surveys: Vec::new(), feedback });
             std::future::ready(())
         });
-        let (desk, hub) = (self.0.clone(), all.clone());
+        let (intake, hub) = (news.clone(), all.clone());
         node.serve(allow(), move |surveyor, Survey(timings)| {
             hub.timings(surveyor, &timings);
-            take(&desk, News { surveys: vec![(surveyor, timings)], feedback: Vec::new() });
+            intake.take(surveyor, News { surveys: vec![(surveyor, timings)], feedback: Vec::new() });
             std::future::ready(hub.all_starts())
         });
-        let desk = self.0.clone();
-        node.serve(allow(), move |_, news: News| {
-            take(&desk, news);
+        node.serve(allow(), move |caller, passed_on: News| {
+            news.take(caller, passed_on);
             std::future::ready(all.start)
         });
     }
@@ -119,14 +120,6 @@ impl Planner {
             });
         }
     }
-}
-
-fn take(desk: &Desk, News { surveys, feedback }: News) {
-    metrics::counter!("alibi_planner_timings_total").increment(surveys.iter().map(|(_, some)| some.len() as u64).sum());
-    desk.note(move |map| {
-        surveys.iter().for_each(|(surveyor, timings)| map.surveyed(surveyor, timings));
-        feedback.iter().for_each(|feedback| map.heard(feedback));
-    });
 }
 
 async fn answer(desk: Arc<Desk>, request: Request) -> Option<(Answer, Duration)> {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use alibi_base::{Hash, Peer, PublicKey};
 use alibi_directory::Follower;
-use alibi_protocol::advice::{Answer, Feedback, Goal, Request, Timing};
+use alibi_protocol::advice::{Answer, Goal, Request, Timing};
 use alibi_records::roster::Roster;
 use alibi_rpc::{Call, Node};
 use parking_lot::Mutex;
 
+use crate::Report;
 use crate::accounts::Accounts;
 use crate::calling::{Calling, StandIn};
 use crate::calls::{Ask, Survey, Tell};
@@ -30,7 +31,7 @@ pub struct Planners(Arc<State>);
 struct State {
     calling: Calling,
     directory: Follower,
-    feedback: Mutex<Vec<Feedback>>,
+    feedback: Mutex<Vec<Report>>,
     accounts: Accounts,
     for_plans: StandIn,
     for_news: StandIn,
@@ -85,7 +86,7 @@ impl Planners {
     }
 
     /// Queues clients' feedback for every planner. It is dropped if too much is waiting.
-    pub fn feedback(&self, feedback: impl IntoIterator<Item = Feedback>) {
+    pub fn feedback(&self, feedback: impl IntoIterator<Item = Report>) {
         let mut waiting = self.0.feedback.lock();
         let room = MOST_WAITING_FEEDBACK.saturating_sub(waiting.len());
         waiting.extend(feedback.into_iter().take(room));

@@ -39,7 +39,7 @@ pub fn to_endpoint(input: &[u8]) -> bool {
     for message in messages {
         match message {
             Up::Plan { request, .. } => drop(planning.answer(&map, &request, &mut StdRng::seed_from_u64(0))),
-            Up::Feedback(feedback) => map.heard(&feedback),
+            Up::Feedback(feedback) => map.heard(&alibi_planner::Report::new(&alibi_base::PublicKey([0; 32]), feedback)),
             Up::Claims(claims) => claims.context.iter().for_each(|context| judge(context, &claims.run)),
             _ => {}
         }

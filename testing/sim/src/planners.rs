@@ -7,8 +7,8 @@ use alibi_base::{Peer, PublicKey};
 use alibi_directory::{Fault, Finding, View};
 use alibi_earth::NodeId;
 use alibi_lab::parts::Scenery;
-use alibi_planner::{Map, NEWS_EVERY, Planning, Settings, own_and_others, ranked, sample_feedback};
-use alibi_protocol::advice::{Answer, Feedback, Request, Timing};
+use alibi_planner::{Map, NEWS_EVERY, Planning, Report, Settings, own_and_others, ranked, sample_feedback};
+use alibi_protocol::advice::{Answer, Request, Timing};
 use alibi_records::roster::Roster;
 use alibi_records::snapshot::Entry;
 use alibi_world::{Node, Which};
@@ -29,7 +29,7 @@ pub struct Planners {
     map: Map,
     view: Arc<View>,
     surveys: Vec<(PublicKey, Vec<Timing>)>,
-    feedback: Vec<Feedback>,
+    feedback: Vec<Report>,
     since_tick: Duration,
     /// Counts the planners' starts. Surveyors measure everything again after each.
     pub starts: u32,
@@ -96,7 +96,7 @@ impl Planners {
         self.surveys.push((surveyor, timings));
     }
 
-    pub fn heard(&mut self, feedback: Feedback) {
+    pub fn heard(&mut self, feedback: Report) {
         self.feedback.push(feedback);
     }
 

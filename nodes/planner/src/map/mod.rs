@@ -1,5 +1,6 @@
 //! A planner's picture of the network: who is where, and what has been measured.
 
+mod blame;
 mod links;
 mod node;
 mod pairs;
@@ -15,6 +16,7 @@ use alibi_base::PublicKey;
 use alibi_records::snapshot::{Entry, Kind};
 use foldhash::HashMap;
 
+pub use self::blame::Report;
 pub use self::links::Area;
 pub(crate) use self::links::{LEAST_PACE, Outlook, Spot};
 use self::links::{Links, Source};
@@ -25,7 +27,7 @@ use self::supply::Supplies;
 pub(crate) use self::supply::{Offer, Supply};
 use self::tables::Tables;
 pub(crate) use self::tables::{MANY_PLACES, SOME_PLACES, Toward};
-use alibi_protocol::advice::{Feedback, Heard, Outcome, RelayId, Timing};
+use alibi_protocol::advice::{Heard, Outcome, RelayId, Timing};
 
 /// One surveyor may itself be cut off from a node, so it takes this many to have the node dropped.
 const WITNESSES: usize = 2;
@@ -67,14 +69,14 @@ impl Map {
     pub fn list(&mut self, entry: &Entry) {
         self.tables = Tables::default();
         let id = RelayId::from(&entry.key);
-        let mut suspicion = 0.0;
+        let mut blame = blame::Blame::default();
         if let Some(old) = self.nodes.get(&id) {
             // Nobody can push a node out by making a key that starts like its own.
             if old.entry == *entry || old.entry.key != entry.key && !entry.is_anchor() {
                 return;
             }
             // A restart does not clear a bad name.
-            suspicion = old.suspicion;
+            blame = old.blame;
             self.unlist(&old.entry.key.clone());
         }
         match entry.kind {
@@ -84,7 +86,7 @@ impl Map {
         }
         let place = self.places.join(entry.place(), entry.is_anchor(), &self.links);
         let mut node = Node::new(entry.clone(), self.places.all()[place].spot, place);
-        node.suspicion = suspicion;
+        node.blame = blame;
         self.supplies.add(&mut node);
         self.nodes.insert(id, node);
     }
@@ -141,14 +143,14 @@ impl Map {
     }
 
     /// Takes what a client learned of a circuit.
-    pub fn heard(&mut self, feedback: &Feedback) {
+    pub fn heard(&mut self, report @ Report { feedback, .. }: &Report) {
         self.tables = Tables::default();
         if let Some(pings_us) = feedback.pings_us {
             (0..2).for_each(|hop| self.pinged(feedback.relays[hop], feedback.relays[hop + 1], &pings_us[hop..]));
         }
         // Blame goes mostly to a relay that is already suspected, which spares the honest ones beside it. A landmark
         // spoils nothing on purpose, and its surveyors see whatever else is wrong with it.
-        let prior = |node: &Node| if node.entry.is_anchor() { 0.0 } else { BASE_SUSPICION + node.suspicion };
+        let prior = |node: &Node| if node.entry.is_anchor() { 0.0 } else { BASE_SUSPICION + node.blame.suspicion() };
         let mut priors = feedback.relays.map(|id| self.node(id).map_or(1.0, prior));
         // Each stage is timed by itself, so a late one clears the relays of the others.
         let mut stage = 0;
@@ -162,8 +164,8 @@ impl Map {
         for (id, prior) in feedback.relays.iter().zip(priors) {
             let Some(node) = self.nodes.get_mut(id).filter(|_| prior > 0.0) else { continue };
             match feedback.outcome {
-                Outcome::Good => node.blame(0.0),
-                Outcome::Spoiled => node.blame(unexplained * prior / priors.iter().sum::<f32>()),
+                Outcome::Good => node.blame.lay(0.0, report),
+                Outcome::Spoiled => node.blame.lay(unexplained * prior / priors.iter().sum::<f32>(), report),
                 Outcome::Tight => {}
             }
             self.supplies.recount(node);
@@ -179,8 +181,8 @@ impl Map {
         let mut silent = Vec::new();
         let recounts_all = self.now_s % RECOUNT_EVERY_S == 1;
         for node in self.nodes.values_mut() {
-            let is_stale = recounts_all || node.suspicion > NOTABLE_SUSPICION || !node.missed_by.is_empty();
-            node.age_one_second();
+            let is_stale = recounts_all || node.blame.suspicion() > NOTABLE_SUSPICION || !node.missed_by.is_empty();
+            node.blame.age_one_second();
             let (witnesses, grace_s) = if node.entry.is_anchor() {
                 (WITNESSES, ANCHOR_GRACE_S)
             } else {

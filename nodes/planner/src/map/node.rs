@@ -3,6 +3,7 @@
 use alibi_base::planted::{Fault, planted};
 use alibi_records::snapshot::Entry;
 
+use super::blame::Blame;
 use super::links::Spot;
 use super::places::{Ticks, ticks};
 use super::recent::Recent;
@@ -27,10 +28,6 @@ const RISKY_CAPACITY: f32 = 20.0;
 const MOST_RISK: f32 = 0.1;
 /// What a full relay's refusals and shedding cost a circuit, and the power of its fullness by which that falls.
 const FULL_RISK: (f32, i32) = (0.1, 2);
-/// How much one circuit's outcome moves a relay's suspicion.
-const OUTCOME_WEIGHT: f32 = 0.4;
-/// What is left of a suspicion a second later: half after two minutes. A shunned relay gets no good reports.
-const SUSPICION_KEPT: f32 = 0.994;
 /// How often a relay that no surveyor has reached is drawn, beside one that has answered.
 const UNHEARD_TRUST: f32 = 0.3;
 
@@ -59,8 +56,7 @@ pub(crate) struct Node {
     load: f32,
     /// The queue that its load should cause.
     expected_wait_us: f32,
-    /// From 0 to 1: its share of the blame for the latest circuits through it.
-    pub suspicion: f32,
+    pub blame: Blame,
     /// The surveyors that cannot reach it, and since when, if nobody has reached it since.
     pub missed_by: Vec<(RelayId, u32)>,
     /// What the supplies hold of it.
@@ -80,7 +76,7 @@ impl Node {
             queue_us: 0.0,
             load: 0.0,
             expected_wait_us: 0.0,
-            suspicion: 0.0,
+            blame: Blame::default(),
             missed_by,
             counted,
         }
@@ -111,14 +107,6 @@ impl Node {
     /// Clients on such a relay seldom keep a standby, so a short queue is not enough.
     pub fn is_nearly_full(&self) -> bool {
         self.fullness() > NEARLY_FULL
-    }
-
-    pub fn blame(&mut self, share: f32) {
-        self.suspicion += OUTCOME_WEIGHT * (share - self.suspicion);
-    }
-
-    pub fn age_one_second(&mut self) {
-        self.suspicion *= SUSPICION_KEPT;
     }
 
     /// What it adds to each packet that it sends: by design, by not being where it says, or by queueing.
@@ -169,6 +157,6 @@ impl Node {
     /// From 0 to 1: how well it has behaved.
     pub fn trust(&self, traffic: Traffic) -> f32 {
         let heard = if self.lateness_us.is_empty() { UNHEARD_TRUST } else { 1.0 };
-        heard * (1.0 - self.suspicion).powi(4) / (1.0 + (self.delay_us(traffic) / TOLERATED_DELAY_US).powi(2))
+        heard * (1.0 - self.blame.suspicion()).powi(4) / (1.0 + (self.delay_us(traffic) / TOLERATED_DELAY_US).powi(2))
     }
 }

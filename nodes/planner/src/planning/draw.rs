@@ -170,7 +170,7 @@ impl<'f, 'a> Volunteers<'f, 'a> {
             place.weight = total - offer.weight;
             self.drawn.push(offer.relay);
             // Being the only relay that fits must not save a suspect, while a circuit with less slack could avoid it.
-            if suits(node) && random.random::<f32>() >= node.suspicion && setting.allows(node) {
+            if suits(node) && random.random::<f32>() >= node.blame.suspicion() && setting.allows(node) {
                 return Some((node, spent));
             }
         }

@@ -166,6 +166,26 @@ fn draws_reach_every_triple_that_brute_force_finds_ample() {
     assert!(drawn.is_superset(&ample));
 }
 
+/// What a plan is drawn from: for each outlook and grade, the least times by way of each choice of landmarks.
+fn fastest(planning: &Planning, map: &Map, request: &Request) -> BTreeSet<impl Ord + std::fmt::Debug + use<>> {
+    let mut found = BTreeSet::new();
+    let endpoint = map.node(id(ENDPOINT)).unwrap();
+    let Ok(setting) = Setting::new(planning, Traffic::Present, map, request, endpoint) else { return found };
+    for (number, outlook) in [Outlook::Sure, Outlook::Hopeful].into_iter().enumerate() {
+        let scene = Scene::from(&setting, outlook, setting.first_links(Outlook::Sure));
+        let search = Search::new(&scene);
+        for grade in GRADES.iter() {
+            search.fitting(grade.class, grade.slack, |shapes| {
+                for (_, shape) in shapes {
+                    let landmarks = shape.landmarks.map(|hop| hop.map(Node::id));
+                    found.insert((number, grade.slack, landmarks, shape.least, shape.weighed_slack));
+                }
+            });
+        }
+    }
+    found
+}
+
 #[test]
 fn after_joins_leaves_and_moves_plans_match_those_made_from_nothing() {
     let settings = Settings::default();
@@ -189,6 +209,9 @@ fn after_joins_leaves_and_moves_plans_match_those_made_from_nothing() {
             for request in &requests {
                 let all = brute_force(&kept, &map, request, Outlook::Sure);
                 assert_eq!(all, brute_force(&fresh, &fresh_map, request, Outlook::Sure), "seed {seed}");
+                assert_eq!(fastest(&kept, &map, request), fastest(&fresh, &fresh_map, request), "seed {seed}");
+                let offers = |planning, map| planned(planning, map, request, &mut random.clone());
+                assert_eq!(offers(&kept, &map), offers(&fresh, &map), "seed {seed}");
                 let mut refuses = |planning, map| planned(planning, map, request, random).is_empty();
                 assert_eq!(refuses(&kept, &map), refuses(&fresh, &fresh_map), "seed {seed}");
                 provable += u32::from(!all.is_empty());

@@ -2,6 +2,7 @@ use alibi_base::codec;
 use rand::Rng;
 
 use super::*;
+use crate::Report;
 use alibi_protocol::advice::{Cause, Feedback, Outcome, Ping, Refusal};
 
 fn refusal(answer: Answer) -> Refusal {
@@ -58,11 +59,11 @@ fn a_relay_that_only_claims_a_landmarks_city_does_not_slow_its_link_to_the_burea
 fn relays_that_spoil_circuits_stop_being_drawn_and_the_others_do_not() {
     let mut network = Iberia::new(|_, _| {});
     let spoilers: Vec<RelayId> = (0..10).map(id).collect();
-    for _ in 0..1000 {
+    for client in 0..1000 {
         let plan = network.plan();
         let relays = plan.hops(&plan.routes[0]).unwrap().map(|hop| RelayId::from(&hop.key));
         let outcome = if relays.iter().any(|id| spoilers.contains(id)) { Outcome::Spoiled } else { Outcome::Good };
-        network.map.heard(&Feedback { relays, outcome, pings_us: None, late_stage: None });
+        network.map.heard(&Report::new(&key(client), Feedback { relays, outcome, pings_us: None, late_stage: None }));
     }
     assert!(network.share_of(0..10) < 0.01);
     assert!((0.09..0.13).contains(&network.share_of(10..20)));
@@ -189,8 +190,11 @@ fn a_late_stage_is_held_only_against_its_own_volunteers() {
     let mut network = Iberia::new(|_, _| {});
     network.map.list(&steady_landmark(200, MADRID));
     let relays = [id(0), id(200), id(1)];
-    network.map.heard(&Feedback { relays, outcome: Outcome::Spoiled, pings_us: None, late_stage: Some(1) });
-    assert_eq!(relays.map(|id| network.map.node(id).unwrap().suspicion > 0.0), [false, false, true]);
+    network.map.heard(&Report::new(
+        &key(0),
+        Feedback { relays, outcome: Outcome::Spoiled, pings_us: None, late_stage: Some(1) },
+    ));
+    assert_eq!(relays.map(|id| network.map.node(id).unwrap().blame.suspicion() > 0.0), [false, false, true]);
 }
 
 #[test]
@@ -230,4 +234,14 @@ fn jitter_between_anchors_counts_against_every_link_and_a_volunteers_does_not() 
         assert!((0.85..1.15).contains(&share), "{share}");
     }
     assert!(deviation_us(volunteer(1, MADRID), 1_000.0) < 300.0);
+}
+
+#[test]
+fn one_clients_reports_on_circuits_that_nobody_built_get_no_honest_relay_shunned() {
+    let mut network = Iberia::new(|_, _| {});
+    assert!(network.share_of(0..3) > 0.02);
+    let slander = Feedback { relays: [0, 1, 2].map(id), outcome: Outcome::Spoiled, pings_us: None, late_stage: None };
+    (0..50).for_each(|_| network.map.heard(&Report::new(&key(0), slander)));
+    let share = network.share_of(0..3);
+    assert!(share > 0.01, "their share of 3% fell to {share}");
 }

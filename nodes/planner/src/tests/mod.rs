@@ -1,6 +1,5 @@
 //! A small network whose true times are known, and tests that drive planner and chooser through their public calls.
 
-mod known_issues;
 mod learning;
 
 use alibi_base::{Hash, PublicKey};
