@@ -14,4 +14,4 @@ There is no case; it was noted in [warnings.md](warnings.md)'s design.
 
 **Cost.** A hash and 16 bytes for each payload circuit at its exit.
 
-**Not fixed.** Her entry still sees a cell come unasked when her instance dies or stalls. Only cover traffic on every circuit, or no warnings, would hide that; neither was tried.
+**Not fixed.** Her entry still sees a cell come unasked when her instance dies or stalls. [That cannot be hidden](bug-relays-can-signal.md).

@@ -409,7 +409,7 @@ These were read, not run.
 | The onion, the proof, the anchors' place check, the replicas and their model, the log, audits, restores and upgrades | As strict, for the new rules |
 | The client's tests no longer checked P6 for the default count, and two tests of the pause had gone | Weaker. Two new tests now cover a lasting detour while counts fade, and payload that is all diverted or dropped. |
 | A passing queue costs no circuit | Weaker. It held on 189 of 200 seeds, so it now allows 10 changes of circuit in 100 seeds. |
-| Plans after churn | Weaker. Kept and fresh planners must agree on every possible circuit and on refusals, but no longer on the fastest that they offer. |
+| Plans after churn | Weaker. Kept and fresh planners must agree on every possible circuit and on refusals, but no longer on the fastest that they offer. Since made strict again: they must agree on the least times of every grade, from which plans are drawn, and on the very plan for one seed and map. |
 | The packets that claims cost | Not a fault test. Its limits follow the shipped client. |
 
 ### Five alarms in the long search
