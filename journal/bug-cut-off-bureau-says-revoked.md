@@ -8,8 +8,11 @@ Case: `replicas/cut-off-bureau-says-revoked`.
 
 **Cause.** The endpoint called a key unknown by a roster of any age.
 
-**Fix.** If its read of the directory is over 5 s old, it says that it cannot reach the directory.
+**Fix.** An endpoint never calls a caller's key unknown. It says how old the read is that lacks it, or after 5 s, that it cannot reach the directory. The client takes that for a no only if the read
+began after she first dialled, and until then asks again each half second.
 
-**Test.** `only_a_fresh_roster_calls_a_key_unknown`.
+**Tests.** `no_roster_by_itself_calls_a_key_unknown`, and `only_a_read_since_she_first_called_turns_her_key_away` in the client.
 
-**Cost.** Such an instance names no volunteers to a stranger. In the first 5 s of a cut, the old words are still possible.
+**Cost.** A key that truly is unknown is told so up to 3 s later, and a spent invitation up to 6 s.
+
+**Options that failed.** A limit of 5 s on the roster's age left those 5 s open, as any limit would. An endpoint that remembered each caller would not do either, since she goes from instance to instance.

@@ -8,10 +8,10 @@ Cases: `sender/replaced-instance-locks-her-out`, `sender/replaced-instance-locks
 
 **Cause.** Only an endpoint hands out contacts. And `--via-landmark` started from her invitation's bureaus and landmarks, even if she had learned of newer.
 
-**Fix.** `--via-landmark` starts from all that she knows, the latest first, which mends the second case.
+**Fix.** A landmark answers a new question on its relay's port, with instances and volunteers that a signed snapshot lists (`core/protocol/src/signpost.rs`). `--via-landmark` asks it when no volunteer or no
+instance answers, and starts from all the landmarks that she knows. It replaces the knock through a landmark, by which an endpoint named volunteers with no proof.
 
-**The first is still open.** If every instance that she knows is replaced while she is away, nothing that she can reach names the new ones. `alibi join` with a new invitation brings her back with her key and receipts, and the refusal says so. Without the operator it would take a new message, by which a landmark names bureaus.
+**Tests.** `a_landmark_brings_her_back_when_every_instance_that_she_knew_was_replaced` and `she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved` in `home`;
+`a_signpost_names_only_what_a_signed_snapshot_lists_and_only_to_a_whole_question`.
 
-**Tests.** `she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved` in `home`. `a_landmark_brings_her_back_when_every_instance_that_she_knew_was_replaced` is expected to fail.
-
-**Cost.** None.
+**Cost.** A landmark sees her address, so she must agree. Anyone can ask one for a few hosts' addresses. It makes a pass over all relays now and then. If her landmarks are all gone too, she needs a new invitation.

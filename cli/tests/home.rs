@@ -147,11 +147,11 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
         network.spawn(&name, &["relay", "--home", &name, "--listen", &listen]);
     }
     let reporter = Reporter::open(Home::new(network.path("ana"))).unwrap();
-    eventually("the bureau names the new addresses", || {
-        let told = alibi_client::find_volunteers(&invited).unwrap();
+    eventually("the landmark names the new addresses", || {
+        let told = alibi_client::find_hosts(&invited, &reporter.network.snapshot_keys).unwrap();
         told.volunteers.iter().all(|(it, _)| it.address.port() >= 7600).then_some(()).ok_or(told)
     });
-    reporter.find_volunteers().unwrap();
+    reporter.find_hosts().unwrap();
     network.send("ana", "harbour", "hello").ok();
 
     // She knows of no instance that is left.
@@ -216,16 +216,14 @@ fn the_doctor_names_a_log_that_is_down() {
     ana(&network, &["doctor"]).fails(1, "Problem:  nothing is sent until the log");
 }
 
-/// Only an instance of a bureau names others.
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_landmark_brings_her_back_when_every_instance_that_she_knew_was_replaced() {
     let network = Network::start();
     network.join("ana");
     let contacts = network.path("ana/contacts.toml");
     fs::write(&contacts, fs::read_to_string(&contacts).unwrap().replace(":7400", ":7499")).unwrap();
     let sent = ana(&network, &["send", "--service", "echo", "--via-landmark", "hello"]);
-    assert!(!sent.err.contains("the bureau does not"), "a known issue");
+    assert!(!sent.err.contains("the bureau does not"), "{sent:?}");
     sent.ok();
 }
 

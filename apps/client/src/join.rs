@@ -1,4 +1,4 @@
-//! Joining: trading an invitation for the enrolment of a key that never leaves this machine, and getting back in.
+//! Joining: trading an invitation for the enrolment of a key that never leaves this machine.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -119,33 +119,6 @@ fn redeem(home: &Home, identity: &Identity, invitation: &Invitation, contacts: &
 
 fn joined_path(home: &Home) -> PathBuf {
     home.path().join("joined.toml")
-}
-
-/// The same contacts with new volunteers. It is the only thing that sends to a landmark, so ask her first.
-///
-/// It knocks with a key made for the purpose, and the bureau names some volunteers as it turns that away.
-pub fn find_volunteers(contacts: &Contacts) -> anyhow::Result<Contacts> {
-    let entries = Contacts { volunteers: contacts.landmarks.clone(), landmarks: Vec::new(), ..contacts.clone() };
-    match knock(&entries, Identity::generate(), None)? {
-        (_, Knock { volunteers, .. }) if !volunteers.is_empty() => Ok(Contacts { volunteers, ..contacts.clone() }),
-        (Err(Refusal::NoRelayAnswers), _) => {
-            anyhow::bail!("no landmark answers either, so this network is down or blocks UDP; try another")
-        }
-        (Err(Refusal::NoIpv6Relay), _) => {
-            anyhow::bail!("this network has only IPv6, and landmarks are reached over IPv4; try another")
-        }
-        (Ok(()) | Err(Refusal::Dismissed(Dismissal::NotEnrolled)), _) => {
-            anyhow::bail!("the network has no volunteer's relay in service; tell the operator")
-        }
-        (Err(cause), _) => Err(cause.into()),
-    }
-}
-
-impl Reporter {
-    /// Runs [`find_volunteers`], and keeps what it finds.
-    pub fn find_volunteers(&self) -> anyhow::Result<()> {
-        self.start_from(&find_volunteers(&self.all_contacts()?)?)
-    }
 }
 
 /// An endpoint and its date, if one answers in time.

@@ -28,14 +28,16 @@ mod routes;
 mod store;
 mod timers;
 pub mod transfer;
+mod way_back;
 
 pub use driver::{ClientId, Driver};
 pub use event::{Event, Offer, Outlook};
 pub use handle::{Client, NoReply, Status, Trip, Unfinished};
-pub use join::{find_volunteers, join, join_with};
+pub use join::{join, join_with};
 pub use link::{Link, Way};
 pub use position::{Expiry, Position};
 pub use profile::{Bureaus, DEFAULT_MAX_UNPROVED, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use reporter::{Reporter, Settings};
 pub use store::{Kept, Slot};
+pub use way_back::find_hosts;

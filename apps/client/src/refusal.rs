@@ -44,7 +44,8 @@ pub enum Refusal {
     NoIpv6Route,
     #[error(
         "relays answer but the bureau does not; try again later, or choose another bureau. If it has moved while you \
-         were away, `alibi join` with a new invitation finds it, and keeps your key"
+         were away, --via-landmark finds it, but shows a landmark your address; `alibi join` with a new \
+         invitation finds it too, and keeps your key"
     )]
     BureauSilent,
     #[error("no circuit opens, and a relay says that it {0}; ask the network's operator which release to run")]

@@ -1,12 +1,13 @@
 //! The relays and bureaus that a client starts from.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 
 use alibi_base::{Hash, Peer, PublicKey};
 use alibi_proof::{Disc, Point};
 use alibi_records::receipts::Session;
-use alibi_records::snapshot::{Entry, Kind};
+use alibi_records::snapshot::{Entry, Kind, SignedHead, VerifiedHead};
+use alibi_records::volunteers::{Inclusion, Volunteers};
 use serde::{Deserialize, Serialize};
 
 /// A relay, with the place that it claims, so that a client can start through near ones.
@@ -22,6 +23,29 @@ pub struct Contacts {
     pub landmarks: Vec<Contact>,
     /// Several instances may share a name.
     pub bureaus: Vec<Bureau>,
+}
+
+/// Contacts as an endpoint sends them: with the snapshot's word on each relay that would see her address.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VouchedContacts {
+    volunteers: Vec<Entry>,
+    proof: Inclusion,
+    landmarks: Vec<Contact>,
+    bureaus: Vec<Bureau>,
+}
+
+impl VouchedContacts {
+    pub fn new(contacts: Contacts, listed: &Volunteers) -> Self {
+        let volunteers = contacts.entries_in(listed);
+        Self { proof: listed.prove(&volunteers), volunteers, landmarks: contacts.landmarks, bureaus: contacts.bureaus }
+    }
+
+    /// The contacts, if a signed head lists their volunteers as such.
+    pub fn check(self, verify: impl FnOnce(&SignedHead) -> Option<VerifiedHead>) -> Option<Contacts> {
+        let Self { volunteers, proof, landmarks, bureaus } = self;
+        let is_true = !volunteers.iter().any(Entry::is_anchor) && proof.covers(&volunteers, &verify(&proof.head)?);
+        is_true.then(|| Contacts { volunteers: Contacts::naming(volunteers.iter()), landmarks, bureaus })
+    }
 }
 
 /// One instance of an endpoint.
@@ -79,14 +103,22 @@ impl Contacts {
             });
         }
         let volunteers = Self::of_many_owners(volunteers);
-        let contact = |entry: &&Entry| (entry.peer(), entry.place());
-        let second = |entry: &&Entry| Some((entry.as_entry(true).filter(|it| *it != entry.peer())?, entry.place()));
-        let seconds = volunteers.iter().filter_map(second).take(Self::IPV6_VOLUNTEERS);
-        Self {
-            volunteers: volunteers.iter().take(Self::VOLUNTEERS).map(contact).chain(seconds).collect(),
-            landmarks: landmarks.iter().take(Self::LANDMARKS).map(contact).collect(),
-            bureaus,
-        }
+        let landmarks = landmarks.iter().take(Self::LANDMARKS).map(|entry| (entry.peer(), entry.place())).collect();
+        Self { volunteers: Self::naming(volunteers.into_iter()), landmarks, bureaus }
+    }
+
+    /// The first of these volunteers, and then the first that have a second address.
+    pub fn naming<'a>(volunteers: impl Iterator<Item = &'a Entry> + Clone) -> Vec<Contact> {
+        let second = |entry: &Entry| Some((entry.as_entry(true).filter(|it| *it != entry.peer())?, entry.place()));
+        let seconds = volunteers.clone().filter_map(second).take(Self::IPV6_VOLUNTEERS);
+        volunteers.take(Self::VOLUNTEERS).map(|entry| (entry.peer(), entry.place())).chain(seconds).collect()
+    }
+
+    /// The entries of its volunteers, as far as `listed` has them.
+    pub fn entries_in(&self, listed: &Volunteers) -> Vec<Entry> {
+        let mut seen = HashSet::new();
+        let keys = self.volunteers.iter().map(|(relay, _)| &relay.key).filter(|key| seen.insert(*key));
+        keys.filter_map(|key| listed.get(key).cloned()).collect()
     }
 
     /// Relays that answer challenges stay listed even if they pass no cell, so one owner's must not crowd out the rest.

@@ -7,7 +7,7 @@ use alibi_records::receipts::{Context, NotSaved, Run, RunId, Saved};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
 use serde::{Deserialize, Serialize};
 
-use crate::{Contacts, Redemption};
+use crate::{Redemption, VouchedContacts};
 
 /// From the client.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub enum Down {
     Saved(Saved),
     /// `NeedContext` if this circuit has not carried the run's context.
     NotSaved(RunId, NotSaved),
-    Contacts(Contacts),
+    Contacts(Box<VouchedContacts>),
     Redeemed {
         accepted: bool,
     },

@@ -2,10 +2,7 @@
 
 use alibi_base::version::{MESSAGES, Mismatch};
 use alibi_base::{Identity, PublicKey, Signature, codec};
-use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
-
-use crate::Contact;
 
 const HELLO_PURPOSE: &str = "alibi hello 1";
 const REDEEM_PURPOSE: &str = "alibi redemption 1";
@@ -78,44 +75,9 @@ pub enum Dismissal {
     Version(Mismatch),
     #[error("this key has more circuits or unfinished messages at the bureau than its share; try again with fewer")]
     OverShare,
-}
-
-/// What an endpoint sends in place of a welcome.
-///
-/// A stranger is told of a few volunteers. So a reporter who must come by way of a landmark, which sees her address,
-/// need not show her key, and the endpoint keeps nothing for a caller that it does not know.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Rejection {
-    pub dismissal: Dismissal,
-    pub volunteers: Vec<Contact>,
-}
-
-impl Rejection {
-    /// As many as fit a greeting, with IPv6 addresses.
-    const VOLUNTEERS: usize = 8;
-
-    /// Names the first volunteers among `entries`.
-    pub fn new<'a>(dismissal: Dismissal, entries: impl Iterator<Item = &'a Entry>) -> Self {
-        let count = if dismissal == Dismissal::NotEnrolled { Self::VOLUNTEERS } else { 0 };
-        let volunteers = entries.filter(|entry| !entry.is_anchor()).take(count);
-        Self { dismissal, volunteers: volunteers.map(|entry| (entry.peer(), entry.place())).collect() }
-    }
-
-    /// With no volunteers it is a bare [`Dismissal`], which a client of any release can read.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = codec::encode(&self.dismissal);
-        self.volunteers.iter().for_each(|volunteer| codec::encode_into(&mut bytes, volunteer));
-        bytes
-    }
-
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let ((dismissal, mut rest), mut volunteers) = (codec::decode_prefix(bytes).ok()?, Vec::new());
-        while let Ok((volunteer, after)) = codec::decode_prefix(rest) {
-            volunteers.push(volunteer);
-            rest = after;
-        }
-        Some(Self { dismissal, volunteers })
-    }
+    /// The roster lacks the key, by a read of the directory that began at most this long ago. It may have been enrolled since.
+    #[error("the bureau does not know this key, but has not read the directory since you called; try again")]
+    NotYetKnown { read_age_ms: u16 },
 }
 
 #[cfg(test)]

@@ -8,10 +8,11 @@ mod control;
 mod hello;
 mod invitation;
 pub mod service;
+pub mod signpost;
 mod vouched;
 
-pub use contacts::{Bureau, Contact, Contacts, MixedContacts};
+pub use contacts::{Bureau, Contact, Contacts, MixedContacts, VouchedContacts};
 pub use control::{Claims, Down, Lease, LeaseRequest, Up, notice_wait};
-pub use hello::{Dismissal, Hello, Redemption, Rejection};
+pub use hello::{Dismissal, Hello, Redemption};
 pub use invitation::Invitation;
 pub use vouched::Vouched;

@@ -71,6 +71,7 @@ fn no_changed_lease_passes_for_another_snapshot_or_anchor() {
         anchors: proven,
         unlisted: vec![],
     };
+    let signed = lease.head;
     for mutant in survivors(&Down::Lease(Box::new(lease))) {
         let Down::Lease(lease) = mutant else { continue };
         let Ok(verified) = lease.head.verify(&[key]) else { continue };
@@ -78,7 +79,10 @@ fn no_changed_lease_passes_for_another_snapshot_or_anchor() {
         let mut passed = lease.anchors.iter().flatten().filter_map(|proven| verified.check(proven).ok());
         assert!(passed.all(|entry| *entry == anchor(2)));
     }
-    survivors(&Down::Contacts(Contacts::sample(anchors.entries(), 0)));
+    let listed = alibi_records::volunteers::Volunteers::new(signed, anchors.entries());
+    survivors(&Down::Contacts(
+        alibi_protocol::VouchedContacts::new(Contacts::sample(anchors.entries(), 0), &listed).into(),
+    ));
 }
 
 #[test]

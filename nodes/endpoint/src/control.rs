@@ -42,6 +42,7 @@ pub enum Question {
 }
 
 /// An answer, and how long after its question it may wait for a data cell to ride on.
+#[expect(clippy::large_enum_variant, reason = "it is taken apart at once, and never kept")]
 pub(crate) enum Answer {
     Now(Down, Duration),
     /// With the token that counts it against its circuit.

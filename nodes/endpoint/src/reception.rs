@@ -12,7 +12,7 @@ use alibi_onion::watch::Pulse;
 use alibi_onion::{Endpoint, Incoming, NodeKeys, Outgoing};
 use alibi_planner::Report;
 use alibi_protocol::service::{Failure, MessageId, Reply, Request, ServiceList, Welcome};
-use alibi_protocol::{Dismissal, Down, Rejection, notice_wait};
+use alibi_protocol::{Dismissal, Down, notice_wait};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
@@ -129,12 +129,7 @@ impl Reception {
                     let record = data.sender.as_ref().map_or(0, |sender| sender.record);
                     Decision::Accept { data, welcome: Welcome { record, services: self.services.clone() }.encode() }
                 }
-                Err(dismissal) => {
-                    // A binding is random, and so are keys.
-                    let start = PublicKey(hello.binding.0);
-                    let entries = view.entries.range(start..).chain(view.entries.range(..start));
-                    Decision::Refuse { reason: Rejection::new(dismissal, entries.map(|(_, entry)| entry)).encode() }
-                }
+                Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
             }
         };
         let is_taken = self.circuits.receive(arrived, packet, decide);
@@ -286,10 +281,11 @@ impl Reception {
     }
 }
 
-/// A key that an old roster lacks may have been enrolled since.
+/// A key that the roster lacks may have been enrolled since it was read. Only the caller knows whether that can be.
 fn as_far_as_known(dismissal: Dismissal, read: Option<Stamp>, now: Stamp) -> Dismissal {
-    let is_in_touch = read.is_some_and(|begun| now.at_most_since(begun) < IN_TOUCH);
-    if dismissal == Dismissal::NotEnrolled && !is_in_touch { Dismissal::NotReady } else { dismissal }
+    let age = read.map(|begun| now.at_most_since(begun)).filter(|age| *age < IN_TOUCH);
+    let doubt = |age: Duration| Dismissal::NotYetKnown { read_age_ms: age.as_millis() as u16 + 1 };
+    if dismissal == Dismissal::NotEnrolled { age.map_or(Dismissal::NotReady, doubt) } else { dismissal }
 }
 
 #[cfg(test)]
@@ -297,17 +293,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_fresh_roster_calls_a_key_unknown() {
+    fn no_roster_by_itself_calls_a_key_unknown() {
         let (begun, unknown) = (Stamp::default(), Dismissal::NotEnrolled);
-        let told = [3, 6].map(|age_s| as_far_as_known(unknown, Some(begun), begun + Duration::from_secs(age_s)));
-        assert_eq!(told, [unknown, Dismissal::NotReady]);
-    }
-
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_a_roster_from_just_before_a_cut_calls_no_key_unknown() {
-        let begun = Stamp::default();
-        let told = as_far_as_known(Dismissal::NotEnrolled, Some(begun), begun + Duration::from_secs(4));
-        assert_eq!(told, Dismissal::NotReady, "a known issue");
+        let told = [4, 6].map(|age_s| as_far_as_known(unknown, Some(begun), begun + Duration::from_secs(age_s)));
+        assert!(
+            matches!(told, [Dismissal::NotYetKnown { read_age_ms: 4_000..4_100 }, Dismissal::NotReady]),
+            "{told:?}"
+        );
     }
 }

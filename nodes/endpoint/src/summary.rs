@@ -8,7 +8,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::View;
 use alibi_protocol::advice::Answer;
-use alibi_protocol::{Contacts, Vouched};
+use alibi_protocol::{Contacts, Vouched, VouchedContacts};
 use alibi_records::snapshot::{Entry, SignedHead};
 use alibi_records::volunteers::Volunteers;
 
@@ -54,8 +54,9 @@ impl Summary {
             && (self.kept_until <= now || head.head.anchors_root != view.anchors.root() || names_a_change())
     }
 
-    pub fn contacts(&self) -> &Contacts {
-        &self.contacts
+    /// What this instance sends a client. `None` before the first snapshot.
+    pub fn contacts(&self, client: &PublicKey, sender: &PublicKey) -> Option<Box<VouchedContacts>> {
+        Some(VouchedContacts::new(self.contacts.sent_to(client, sender), self.volunteers.as_ref()?).into())
     }
 
     /// A planner's answer, with the proof that the client needs. `None` before the first snapshot.

@@ -6,8 +6,9 @@ use std::time::Duration;
 use alibi_base::{Home, PublicKey, Stamp, codec};
 use alibi_net::udp::{Datagram, Inbox, Socket};
 use alibi_net::{clock, links};
-use alibi_onion::Incoming;
 use alibi_onion::relay::Host;
+use alibi_onion::{Incoming, Outgoing, Purpose};
+use alibi_protocol::signpost::Signpost;
 use alibi_records::registration::Standing;
 use alibi_records::{Network, Scope};
 use anyhow::Context;
@@ -32,6 +33,7 @@ pub struct Node<H> {
     home: Home,
     /// Until it is started.
     survey: Option<Survey>,
+    signpost: Signpost,
     key: PublicKey,
     status_query: Vec<u8>,
     started: Stamp,
@@ -63,6 +65,7 @@ impl<H: Hook> Node<H> {
             month,
             home: home.clone(),
             survey,
+            signpost: Signpost::default(),
             key: identity.public(),
             status_query: status::query(&identity).to_vec(),
             started: clock::now(),
@@ -80,9 +83,9 @@ impl<H: Hook> Node<H> {
     /// A landmark that cannot survey stops altogether, so that whatever supervises it starts it again.
     fn start_survey(&mut self) -> anyhow::Result<()> {
         let survey = self.survey.take().context("a relay with a hook cannot be a landmark")?;
-        let (home, hold) = (self.home.clone(), self.carrier.registrar.hold());
+        let (home, hold, signpost) = (self.home.clone(), self.carrier.registrar.hold(), self.signpost.clone());
         let survey = move || {
-            if let Err(error) = survey(&home, hold) {
+            if let Err(error) = survey(&home, hold, signpost) {
                 tracing::error!("the survey failed: {error:#}");
                 std::process::exit(1);
             }
@@ -152,6 +155,10 @@ impl<H: Hook> Node<H> {
         }
         if self.is_resting() {
             return;
+        }
+        if let Some(sign) = self.signpost.answer(bytes) {
+            self.carrier.uplink.count(bytes);
+            return self.carrier.uplink.send(Outgoing { to: peer, bytes: &sign, tag: 0, purpose: Purpose::Survey });
         }
         match self.carrier.receive(now, Incoming { from: peer, bytes, tag }) {
             Some(Heard::Standing) => (self.registering, self.next_report) = (None, now),

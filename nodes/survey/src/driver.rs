@@ -13,6 +13,7 @@ use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Outbox, Socket};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_planner::Planners;
+use alibi_protocol::signpost::Signpost;
 use alibi_records::Network;
 use alibi_records::registration::Hold;
 use alibi_rpc::Node;
@@ -48,12 +49,14 @@ struct Driver {
 }
 
 /// Surveys for ever, as a landmark does beside its relay.
-pub fn run(home: &Home, hold: Hold) -> anyhow::Result<()> {
+pub fn run(home: &Home, hold: Hold, signpost: Signpost) -> anyhow::Result<()> {
     let (identity, network) = (home.identity()?, Network::of(home)?);
     let toward = network.directory.first().ok_or_else(|| BadInput::new("the network lists no directory replica"))?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let node = Node::caller(&identity, toward.address)?;
-        start(home, node.clone(), Follower::start(&node, &network), hold)?;
+        let directory = Follower::start(&node, &network);
+        tokio::spawn(crate::signs::keep(signpost, directory.clone()));
+        start(home, node, directory, hold)?;
         std::future::pending().await
     })
 }

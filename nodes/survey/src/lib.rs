@@ -16,6 +16,7 @@ mod note;
 mod place_check;
 mod places;
 mod schedule;
+mod signs;
 mod surveyor;
 mod targets;
 mod testifier;

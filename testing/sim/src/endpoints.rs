@@ -153,7 +153,7 @@ impl Endpoint {
         let (time, input) = match question {
             Question::Contacts { client } => {
                 let key = self.key;
-                let contacts = self.summary(None, now, network, random).contacts().sent_to(&client, &key);
+                let Some(contacts) = self.summary(None, now, network, random).contacts(&client, &key) else { return };
                 return self.reception.answer(waiting, &Down::Contacts(contacts));
             }
             Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),

@@ -181,7 +181,10 @@ impl Core {
             }
             Down::LogTried(outcome) => self.log_tried(outcome),
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
-            Down::Contacts(contacts) if contacts.suffice() => {
+            Down::Contacts(sent) => {
+                let Some(contacts) = sent.check(|head| turn.shared.verify(head)).filter(|it| it.suffice()) else {
+                    return;
+                };
                 turn.keep(Slot::Contacts, &contacts);
                 self.dialer.cache(contacts);
                 self.list_bureaus();
@@ -215,7 +218,7 @@ impl Core {
         }
         let circuit = &self.circuits[index];
         if circuit.prover.is_none() || matches!(ending, Ending::Endpoint { .. }) {
-            self.dialer.failed(circuit.relays, ending);
+            self.dialer.failed(circuit.relays, circuit.built, ending);
         }
         if circuit.is_chosen() {
             let dismissed = dial::dismissal(ending);

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::version::Mismatch;
-use alibi_base::{Peer, PublicKey, Stamp};
+use alibi_base::{Peer, PublicKey, Stamp, codec};
 use alibi_onion::RELAYS;
 use alibi_onion::client::{Cause, Ending, Route};
 use alibi_proof::{Borders, Point, Policy};
-use alibi_protocol::{Bureau, Contact, Contacts, Dismissal, Rejection};
+use alibi_protocol::{Bureau, Contact, Contacts, Dismissal};
 use rand::Rng;
 
 use super::roll_call::RollCall;
@@ -25,6 +25,8 @@ const RACERS: usize = 3;
 pub const STAGGER: Duration = Duration::from_millis(120);
 const STAGGER_PER_KM: Duration = Duration::from_micros(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// The wait for an endpoint that does not know her key to read the directory again.
+const READ_WAIT: Duration = Duration::from_millis(500);
 /// The wait between circuits while volunteers answer only late. It may be her own link that is so slow.
 const SLOW_WAIT: Duration = Duration::from_secs(30);
 /// A relay is passed over as if it lay this much out of the way: for each failure, and for being in a forbidden
@@ -57,6 +59,8 @@ pub struct Dialer {
     stagger: Duration,
     next_at: Stamp,
     last_dialled: Stamp,
+    /// When she began to dial, if no circuit has opened since.
+    calling_since: Option<Stamp>,
     /// Since a circuit was last open.
     attempts: usize,
     penalties: Vec<(PublicKey, f64)>,
@@ -79,6 +83,7 @@ impl Dialer {
             stagger,
             next_at,
             last_dialled: next_at,
+            calling_since: None,
             attempts: 0,
             penalties,
             roll_call: RollCall::default(),
@@ -140,6 +145,7 @@ impl Dialer {
         let stagger = self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3);
         (self.next_at, self.last_dialled) = (turn.back_off(stagger, self.attempts as u32, LONGEST_WAIT), turn.now);
         self.attempts += 1;
+        self.calling_since.get_or_insert(turn.now);
         let bureau = &self.destination(call)?.clone();
         let endpoint = bureau.peer;
         let [entry, middle, exit] = self.draw(call, bureau, &mut turn.shared.random)?;
@@ -205,11 +211,16 @@ impl Dialer {
     pub fn connected(&mut self, turn: &mut Turn) {
         self.roll_call.end(turn);
         self.penalties.retain(|(_, penalty_m)| *penalty_m >= SHUNNED_M);
-        (self.attempts, self.trouble) = (0, None);
+        (self.attempts, self.calling_since, self.trouble) = (0, None, None);
     }
 
-    /// Takes the end of a bootstrap circuit.
-    pub fn failed(&mut self, relays: [PublicKey; RELAYS], ending: &Ending) {
+    /// Whether an endpoint has turned her key away by a read of the directory that began after she first called.
+    pub fn is_turned_away(&self) -> bool {
+        self.trouble == Some(Refusal::Dismissed(Dismissal::NotEnrolled))
+    }
+
+    /// Takes the end of a bootstrap circuit, and when she began to build it.
+    pub fn failed(&mut self, relays: [PublicKey; RELAYS], built: Stamp, ending: &Ending) {
         match *ending {
             Ending::Hop { hop, cause } => {
                 if let Some(relay) = relays.get(hop) {
@@ -223,7 +234,17 @@ impl Dialer {
                     _ => (hop > 0).then_some(Refusal::BureauSilent),
                 });
             }
-            _ => self.trouble = dismissal(ending).map(Refusal::Dismissed).or(self.trouble.take()),
+            _ => {
+                let mut told = dismissal(ending);
+                if let Some(Dismissal::NotYetKnown { read_age_ms }) = told {
+                    let called_for = self.calling_since.map_or(Duration::ZERO, |since| built.at_least_since(since));
+                    match called_for.as_millis() >= read_age_ms.into() {
+                        true => told = Some(Dismissal::NotEnrolled),
+                        false => self.next_at = self.next_at.min(built + READ_WAIT),
+                    }
+                }
+                self.trouble = told.map(Refusal::Dismissed).or(self.trouble.take());
+            }
         }
     }
 
@@ -264,13 +285,26 @@ fn is_outdated(cached: &Option<Contacts>, relay: &PublicKey) -> bool {
     cached.as_ref().is_some_and(|it| it.volunteers.iter().chain(&it.landmarks).all(|(known, _)| known.key != *relay))
 }
 
-pub fn rejection(ending: &Ending) -> Option<Rejection> {
+pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
     match ending {
-        Ending::Endpoint { reason } => Rejection::decode(reason),
+        Ending::Endpoint { reason } => codec::decode(reason).ok(),
         _ => None,
     }
 }
 
-pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
-    rejection(ending).map(|rejection| rejection.dismissal)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_read_since_she_first_called_turns_her_key_away() {
+        let (mut dialer, start) = (Dialer::new(Arc::default(), None, STAGGER), Stamp::default());
+        dialer.calling_since = Some(start);
+        let told = [(0, 100), (2_000, 2_100), (4_000, 4_100), (4_500, 2_000)].map(|(built_ms, read_age_ms)| {
+            let ending = Ending::Endpoint { reason: codec::encode(&Dismissal::NotYetKnown { read_age_ms }) };
+            dialer.failed([PublicKey([1; 32]); RELAYS], start + Duration::from_millis(built_ms), &ending);
+            dialer.is_turned_away()
+        });
+        assert_eq!(told, [false, false, false, true]);
+    }
 }

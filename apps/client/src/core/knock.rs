@@ -1,5 +1,4 @@
-//! A single call on any bureau: to redeem an invitation, to see whether a key is let in, or to hear of volunteers
-//! or of the date.
+//! A single call on any bureau: to redeem an invitation, to see whether a key is let in, or to hear the date.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,18 +7,16 @@ use alibi_base::{Identity, PublicKey, Stamp, codec};
 use alibi_onion::client::Event;
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::{Point, Policy};
-use alibi_protocol::{Contact, Contacts, Dismissal, Down, Redemption, Up};
+use alibi_protocol::{Contacts, Dismissal, Down, Redemption, Up};
 
 use super::circuit::{Circuit, Role};
-use super::dial::{Call, Dialer, rejection};
+use super::dial::{Call, Dialer};
 use super::turn::{DriverState, Turn};
 use crate::Refusal;
 use crate::confirmation::sightings::Told;
 
 const STAGGER: Duration = Duration::from_millis(300);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
-/// A bureau may hear of a new invitation a moment after its owner does, so one dismissal is not final.
-const DISMISSALS: u32 = 3;
 
 pub struct Knock {
     identity: Identity,
@@ -29,9 +26,6 @@ pub struct Knock {
     circuits: Vec<Circuit>,
     ask_at: Stamp,
     until: Stamp,
-    dismissals: u32,
-    /// Those that a bureau named when it turned the key away.
-    pub volunteers: Vec<Contact>,
     /// Where she is, what her relays should avoid, and whom to try first, as far as those are known.
     pub from: Option<Point>,
     pub policy: Policy,
@@ -57,8 +51,6 @@ impl Knock {
             circuits,
             ask_at: Stamp::default(),
             until,
-            dismissals: 0,
-            volunteers: Vec::new(),
             from: None,
             policy: Policy::default(),
             first: None,
@@ -95,10 +87,7 @@ impl Knock {
                         }
                     }
                     Event::Closed(ending) => {
-                        self.dialer.failed(circuit.relays, &ending);
-                        if let Some(told) = rejection(&ending).filter(|told| told.dismissal == Dismissal::NotEnrolled) {
-                            (self.dismissals, self.volunteers) = (self.dismissals + 1, told.volunteers);
-                        }
+                        self.dialer.failed(circuit.relays, circuit.built, &ending);
                         circuit.role = Role::Gone;
                     }
                     _ => {}
@@ -106,7 +95,7 @@ impl Knock {
             }
         }
         let (racing, open) = (self.circuits.len(), self.circuits.iter_mut().find(|circuit| circuit.is_open()));
-        if self.dismissals >= DISMISSALS {
+        if self.dialer.is_turned_away() {
             self.outcome.get_or_insert(Err(not_enrolled));
         } else if turn.reached(self.until) {
             self.outcome.get_or_insert(Err(if open.is_some() {

@@ -82,7 +82,7 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place, asked.fixed));
     let mut joined = alibi_client::join_with(home.clone(), &invitation, change, set_up);
     if asked.way_in.turns_to_landmark(&joined) {
-        invitation.contacts = alibi_client::find_volunteers(&invitation.contacts)?;
+        invitation.contacts = alibi_client::find_hosts(&invitation.contacts, &invitation.network.snapshot_keys)?;
         joined = alibi_client::join_with(home, &invitation, change, set_up);
     }
     let reporter = joined?;

@@ -1,4 +1,4 @@
-//! Getting back in when every volunteer that she knows is gone.
+//! Getting back in when every volunteer or every instance that she knows is gone.
 
 use std::io::{IsTerminal, stderr, stdin};
 
@@ -6,6 +6,7 @@ use alibi_client::{NoReply, Profile, Refusal, Reporter};
 
 const ALL_SILENT: &str =
     "None of the volunteers' relays that you know answers. This network may be down, or they may all be gone.";
+const BUREAU_SILENT: &str = "The bureau's hosts that you know do not answer. It may be down, or have moved.";
 const NONE_KNOWN: &str = "Your invitation is from an older release, and does not say which relays are volunteers'.";
 const QUESTION: &str = "\
 A landmark can name new ones. It is the cooperative's own host, and would see your address, though not your key.
@@ -13,13 +14,13 @@ Ask a landmark? [y/N]";
 
 #[derive(clap::Args)]
 pub struct WayIn {
-    /// If every volunteer that you know is gone, find new ones through a landmark, which sees your address
+    /// If every volunteer or bureau that you know is gone, find new ones through a landmark, which sees your address
     #[arg(long)]
     via_landmark: bool,
 }
 
 impl WayIn {
-    /// Whether the outcome is that she has no volunteer to go by, and she agrees to turn to a landmark.
+    /// Whether the outcome is that she has no volunteer to go by or no bureau to go to, and she agrees to turn to a landmark.
     pub fn turns_to_landmark<T>(&self, outcome: &anyhow::Result<T>) -> bool {
         let Err(error) = outcome else { return false };
         let refusal = match error.downcast_ref() {
@@ -31,11 +32,12 @@ impl WayIn {
         match refusal {
             Some(Refusal::NoRelayAnswers) if !is_stopped() => self.via_landmark || agrees(ALL_SILENT),
             Some(Refusal::NoVolunteerKnown) if !is_stopped() => self.via_landmark || agrees(NONE_KNOWN),
+            Some(Refusal::BureauSilent) if !is_stopped() => self.via_landmark || agrees(BUREAU_SILENT),
             _ => false,
         }
     }
 
-    /// Runs `attempt`, and once more if it sent nothing for want of a volunteer and she has found new ones.
+    /// Runs `attempt`, and once more if it sent nothing for want of those and she has found new ones.
     pub async fn enter<T>(
         &self,
         reporter: Reporter,
@@ -46,7 +48,7 @@ impl WayIn {
         if !self.turns_to_landmark(&outcome) {
             return outcome;
         }
-        reporter.find_volunteers()?;
+        reporter.find_hosts()?;
         attempt(&reporter, profile).await
     }
 }

@@ -9,7 +9,7 @@ use alibi_onion::endpoint::{Event, Handle};
 use alibi_proof::{Borders, Reason, Terms, Verdict};
 use alibi_protocol::advice::{Answer, Plan, Route};
 use alibi_protocol::service::{Reply, Request};
-use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Up, Vouched};
+use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
 use alibi_records::snapshot::{Anchors, Entry, Head, SignedHead};
@@ -84,11 +84,11 @@ impl Bureau {
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
-            Up::Contacts => (
-                Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),
-                Duration::ZERO,
-                0,
-            ),
+            Up::Contacts => {
+                let named = self.named.as_ref().unwrap_or(&self.listed).iter();
+                let listed = Volunteers::new(self.head(self.snapshot).0, named.clone());
+                (Down::Contacts(VouchedContacts::new(Contacts::sample(named, 0), &listed).into()), Duration::ZERO, 0)
+            }
             _ => return,
         };
         self.answers.push((now + delay, circuit, answer, now + Duration::from_millis(within_ms.into())));

@@ -122,3 +122,19 @@ fn she_is_back_within_seconds_of_a_bureau_that_was_long_gone() {
         assert!(took < Duration::from_secs(4) && packets_per_s <= 5, "seed {seed}: {took:?} {packets_per_s}");
     }
 }
+
+#[test]
+fn no_list_of_contacts_leads_her_to_the_cooperative() {
+    let mut sim = Sim::new(1, |_| {});
+    let mut named = sim.bureau.listed.clone();
+    named[LANDMARK].kind = Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None };
+    sim.bureau.named = Some(named);
+    assert!(sim.try_one().is_proved());
+    sim.run_s(60);
+    assert!(!sim.shown_to.contains(&LANDMARK));
+
+    sim.dead = (0..RELAYS).filter(|&relay| relay != LANDMARK).collect();
+    sim.restart();
+    sim.try_one();
+    assert!(!sim.shown_to.contains(&LANDMARK));
+}

@@ -1,29 +1,9 @@
 //! The client's open bugs. Each test asks for what should hold, and is expected to fail.
 
-use alibi_records::snapshot::Kind;
-
-use super::sim::{ENDPOINT, LANDMARK, RELAYS, Sim, place};
+use super::sim::ENDPOINT;
 use super::storms::{PACKETS_A_CELL, USUAL_PER_S, usual};
 use super::trouble::{cost, offer_each_half_second};
 use super::working;
-
-/// Plans come with a proof that their relays are listed volunteers, and contacts with none.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_no_list_of_contacts_leads_her_to_the_cooperative() {
-    let mut sim = Sim::new(1, |_| {});
-    let mut named = sim.bureau.listed.clone();
-    named[LANDMARK].kind = Kind::Volunteer { claimed: place("50.9,7.0"), ipv6: None };
-    sim.bureau.named = Some(named);
-    assert!(sim.try_one().is_proved());
-    sim.run_s(60);
-    assert!(!sim.shown_to.contains(&LANDMARK));
-
-    sim.dead = (0..RELAYS).filter(|&relay| relay != LANDMARK).collect();
-    sim.restart();
-    sim.try_one();
-    assert!(!sim.shown_to.contains(&LANDMARK), "a known issue");
-}
 
 #[test]
 #[should_panic(expected = "a known issue")]

@@ -1,0 +1,56 @@
+//! Getting back in when no volunteer or no instance that she knows is left.
+
+use std::time::Duration;
+
+use alibi_base::PublicKey;
+use alibi_net::clock;
+use alibi_net::udp::{Inbox, Outbox, Socket};
+use alibi_protocol::{Contacts, signpost};
+use alibi_records::snapshot::Entry;
+use anyhow::ensure;
+
+use crate::{Reporter, machine};
+
+/// Each landmark gets this long before the next is asked, so that few see her address.
+const ROUND: Duration = Duration::from_millis(400);
+const ROUNDS: usize = 30;
+
+/// The same contacts with new volunteers and instances. It is the only thing that sends to a landmark, so ask her first.
+pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::Result<Contacts> {
+    ensure!(!contacts.landmarks.is_empty(), "no landmark is known; ask the operator for a new invitation");
+    let landmarks = Vec::from_iter(contacts.landmarks.iter().map(|(landmark, _)| landmark.address));
+    let is_reachable = landmarks.iter().any(|&landmark| machine::toward(landmark) == landmark);
+    ensure!(is_reachable, "this network has only IPv6, and landmarks are reached over IPv4; try another");
+
+    let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
+    let (nonce, mut entries) = (rand::random(), Vec::<Entry>::new());
+    // One that is cut off from the directory names old hosts, so another try starts from another.
+    for &landmark in landmarks.iter().cycle().skip(rand::random_range(0..landmarks.len())).take(ROUNDS) {
+        (0..signpost::SIGNS).for_each(|number| outbox.push(landmark, None, 0, &signpost::question(nonce, number)));
+        socket.send(&mut outbox);
+        let until = clock::now() + ROUND;
+        while clock::now() < until {
+            socket.receive(&mut inbox, Some(clock::until(until)))?;
+            for entry in inbox.datagrams().filter_map(|datagram| signpost::read(datagram.bytes, nonce, snapshot_keys)) {
+                entries.retain(|known| known.key != entry.key);
+                entries.push(entry);
+            }
+        }
+        let Contacts { volunteers, mut bureaus, .. } = Contacts::sample(entries.iter(), 0);
+        if !volunteers.is_empty() && !bureaus.is_empty() {
+            let is_unnamed = |name: &str| entries.iter().all(|entry| entry.endpoint_name() != Some(name));
+            bureaus.extend(contacts.bureaus.iter().filter(|known| is_unnamed(&known.name)).cloned());
+            return Ok(Contacts { volunteers, bureaus, landmarks: contacts.landmarks.clone() });
+        }
+    }
+    ensure!(!entries.is_empty(), "no landmark answers either, so this network is down or blocks UDP; try another");
+    let lacking = if entries.iter().any(Entry::is_anchor) { "volunteer's relay" } else { "bureau" };
+    anyhow::bail!("the network has no {lacking} in service; tell the operator")
+}
+
+impl Reporter {
+    /// Runs [`find_hosts`], and keeps what it finds.
+    pub fn find_hosts(&self) -> anyhow::Result<()> {
+        self.start_from(&find_hosts(&self.all_contacts()?, &self.network.snapshot_keys)?)
+    }
+}

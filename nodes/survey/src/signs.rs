@@ -1,0 +1,28 @@
+//! Keeping a landmark's signpost up to date.
+
+use std::time::Duration;
+
+use alibi_directory::Follower;
+use alibi_protocol::signpost::Signpost;
+
+/// New signs take a pass over all relays, so they stand this long for each.
+const KEPT_PER_RELAY: Duration = Duration::from_millis(5);
+
+pub async fn keep(signpost: Signpost, directory: Follower) {
+    let mut updates = directory.subscribe();
+    loop {
+        let (signpost, directory) = (signpost.clone(), directory.clone());
+        let renew = move || {
+            let view = directory.view();
+            let (head, anchors, entries) =
+                (view.head, view.anchors.clone(), Vec::from_iter(view.entries.values().cloned()));
+            drop(view);
+            head.into_iter().for_each(|head| signpost.renew(head, &anchors, &entries, rand::random()));
+            entries.len() as u32
+        };
+        let relays = tokio::task::spawn_blocking(renew).await.unwrap_or_default();
+        tokio::time::sleep(KEPT_PER_RELAY * relays).await;
+        drop(updates.recv().await);
+        updates = updates.resubscribe();
+    }
+}
