@@ -7,7 +7,7 @@ use alibi_records::receipts::{Context, NotSaved, Run, RunId, Saved};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
 use serde::{Deserialize, Serialize};
 
-use crate::{Redemption, VouchedContacts};
+use crate::{Contacts, Redemption, VouchedContacts};
 
 /// From the client.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub enum Up {
     Redeem(Redemption),
     /// Asks whether the log would save a claim now. Nothing is stored.
     TryLog,
+    /// Asks for contacts with their proof, which is several times as long.
+    VouchedContacts,
 }
 
 /// From the endpoint.
@@ -48,7 +50,8 @@ pub enum Down {
     Saved(Saved),
     /// `NeedContext` if this circuit has not carried the run's context.
     NotSaved(RunId, NotSaved),
-    Contacts(Box<VouchedContacts>),
+    /// Of use only if she knows all their volunteers for such.
+    Contacts(Contacts),
     Redeemed {
         accepted: bool,
     },
@@ -57,6 +60,7 @@ pub enum Down {
         stream: u64,
     },
     LogTried(Result<(), NotSaved>),
+    VouchedContacts(Box<VouchedContacts>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

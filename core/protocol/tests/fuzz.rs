@@ -80,7 +80,8 @@ fn no_changed_lease_passes_for_another_snapshot_or_anchor() {
         assert!(passed.all(|entry| *entry == anchor(2)));
     }
     let listed = alibi_records::volunteers::Volunteers::new(signed, anchors.entries());
-    survivors(&Down::Contacts(
+    survivors(&Down::Contacts(Contacts::sample(anchors.entries(), 0)));
+    survivors(&Down::VouchedContacts(
         alibi_protocol::VouchedContacts::new(Contacts::sample(anchors.entries(), 0), &listed).into(),
     ));
 }

@@ -35,7 +35,9 @@ impl Backend {
     /// `None` if the client gets no answer, and must ask again.
     pub async fn answer(&self, question: Question) -> Option<Down> {
         Some(match question {
-            Question::Contacts { client } => Down::Contacts(self.summary(None).await?.contacts(&client, &self.key)?),
+            Question::Contacts { client, vouched } => {
+                self.summary(None).await?.contacts(&client, &self.key, vouched)?
+            }
             Question::Redeem { invitation, client } => {
                 Down::Redeemed { accepted: self.directory.redeem(invitation, client).await.ok()? }
             }

@@ -19,6 +19,7 @@ const MAX_LEASE_KEYS: usize = 32;
 pub enum Question {
     Contacts {
         client: PublicKey,
+        vouched: bool,
     },
     /// For the directory.
     Redeem {
@@ -42,7 +43,6 @@ pub enum Question {
 }
 
 /// An answer, and how long after its question it may wait for a data cell to ride on.
-#[expect(clippy::large_enum_variant, reason = "it is taken apart at once, and never kept")]
 pub(crate) enum Answer {
     Now(Down, Duration),
     /// With the token that counts it against its circuit.
@@ -59,7 +59,8 @@ pub(crate) fn answer(
     now: Stamp,
 ) -> Option<Answer> {
     match message {
-        Up::Contacts => later(caller, 0, Question::Contacts { client: caller.key }),
+        Up::Contacts => later(caller, 0, Question::Contacts { client: caller.key, vouched: false }),
+        Up::VouchedContacts => later(caller, 0, Question::Contacts { client: caller.key, vouched: true }),
         Up::Redeem(redemption) if caller.guest && redemption.is_signed(&caller.key) => {
             later(caller, 0, Question::Redeem { invitation: caller.key, client: redemption.client })
         }

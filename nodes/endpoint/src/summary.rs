@@ -8,7 +8,7 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::View;
 use alibi_protocol::advice::Answer;
-use alibi_protocol::{Contacts, Vouched, VouchedContacts};
+use alibi_protocol::{Contacts, Down, Vouched, VouchedContacts};
 use alibi_records::snapshot::{Entry, SignedHead};
 use alibi_records::volunteers::Volunteers;
 
@@ -55,8 +55,12 @@ impl Summary {
     }
 
     /// What this instance sends a client. `None` before the first snapshot.
-    pub fn contacts(&self, client: &PublicKey, sender: &PublicKey) -> Option<Box<VouchedContacts>> {
-        Some(VouchedContacts::new(self.contacts.sent_to(client, sender), self.volunteers.as_ref()?).into())
+    pub fn contacts(&self, client: &PublicKey, sender: &PublicKey, vouched: bool) -> Option<Down> {
+        let (contacts, listed) = (self.contacts.sent_to(client, sender), self.volunteers.as_ref()?);
+        Some(match vouched {
+            true => Down::VouchedContacts(VouchedContacts::new(contacts, listed).into()),
+            false => Down::Contacts(contacts),
+        })
     }
 
     /// A planner's answer, with the proof that the client needs. `None` before the first snapshot.

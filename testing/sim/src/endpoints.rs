@@ -151,10 +151,12 @@ impl Endpoint {
     fn ask(&mut self, now: Stamp, waiting: Waiting, question: Question, asked: Stamp, simulation: &mut Simulation<'_>) {
         let Simulation { network, directory, planners, log, hosts, random, .. } = simulation;
         let (time, input) = match question {
-            Question::Contacts { client } => {
+            Question::Contacts { client, vouched } => {
                 let key = self.key;
-                let Some(contacts) = self.summary(None, now, network, random).contacts(&client, &key) else { return };
-                return self.reception.answer(waiting, &Down::Contacts(contacts));
+                let Some(contacts) = self.summary(None, now, network, random).contacts(&client, &key, vouched) else {
+                    return;
+                };
+                return self.reception.answer(waiting, &contacts);
             }
             Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),
             Question::TryLog(_) => unreachable!("no world runs a doctor"),

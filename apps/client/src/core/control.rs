@@ -10,7 +10,7 @@ use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
 use alibi_proof::Timings;
 use alibi_protocol::advice::Answer;
 use alibi_protocol::service::Welcome;
-use alibi_protocol::{Dismissal, Down, Up};
+use alibi_protocol::{Contacts, Dismissal, Down, Up};
 use alibi_records::receipts::NotSaved;
 
 use super::build::SET_UP_CELLS;
@@ -181,15 +181,22 @@ impl Core {
             }
             Down::LogTried(outcome) => self.log_tried(outcome),
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
-            Down::Contacts(sent) => {
-                let Some(contacts) = sent.check(|head| turn.shared.verify(head)).filter(|it| it.suffice()) else {
-                    return;
-                };
-                turn.keep(Slot::Contacts, &contacts);
-                self.dialer.cache(contacts);
-                self.list_bureaus();
+            Down::Contacts(contacts) if self.dialer.knows_volunteers_of(&contacts) => {
+                self.take_contacts(contacts, turn)
+            }
+            Down::Contacts(_) if self.dialer.stale => self.circuits[index].say(&Up::VouchedContacts, turn.now),
+            Down::VouchedContacts(sent) => {
+                sent.check(|head| turn.shared.verify(head)).into_iter().for_each(|it| self.take_contacts(it, turn));
             }
             _ => {}
+        }
+    }
+
+    fn take_contacts(&mut self, contacts: Contacts, turn: &mut Turn) {
+        if contacts.suffice() {
+            turn.keep(Slot::Contacts, &contacts);
+            self.dialer.cache(contacts);
+            self.list_bureaus();
         }
     }
 

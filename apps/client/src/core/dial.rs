@@ -99,6 +99,12 @@ impl Dialer {
         (self.stale, self.is_current) = (false, true);
     }
 
+    /// Whether these name no volunteer that she does not know as one already, at that very address.
+    pub fn knows_volunteers_of(&self, contacts: &Contacts) -> bool {
+        let known = self.cached.iter().chain([&*self.invited]).flat_map(|known| &known.volunteers);
+        contacts.volunteers.iter().all(|named| known.clone().any(|it| it == named))
+    }
+
     /// Every known instance of every bureau, the latest word on each first.
     pub fn bureaus(&self) -> impl Iterator<Item = &Bureau> {
         let cached = self.cached.as_ref().map_or(&[][..], |cached| &cached.bureaus);

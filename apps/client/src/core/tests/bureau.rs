@@ -84,10 +84,19 @@ impl Bureau {
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, 0),
-            Up::Contacts => {
+            Up::Contacts => (
+                Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),
+                Duration::ZERO,
+                0,
+            ),
+            Up::VouchedContacts => {
                 let named = self.named.as_ref().unwrap_or(&self.listed).iter();
                 let listed = Volunteers::new(self.head(self.snapshot).0, named.clone());
-                (Down::Contacts(VouchedContacts::new(Contacts::sample(named, 0), &listed).into()), Duration::ZERO, 0)
+                (
+                    Down::VouchedContacts(VouchedContacts::new(Contacts::sample(named, 0), &listed).into()),
+                    Duration::ZERO,
+                    0,
+                )
             }
             _ => return,
         };
