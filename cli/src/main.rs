@@ -4,6 +4,7 @@
 mod output;
 
 mod commands;
+mod scrapes;
 mod signals;
 
 use std::net::SocketAddr;
@@ -73,8 +74,7 @@ fn main() -> ExitCode {
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     if let Some(address) = cli.metrics {
-        let exporter = metrics_exporter_prometheus::PrometheusBuilder::new().with_http_listener(address);
-        exporter.install().with_context(|| format!("cannot serve metrics at {address}"))?;
+        scrapes::serve(address).with_context(|| format!("cannot serve metrics at {address}"))?;
     }
     match cli.command {
         Command::Reporter(command) => reporter::run(command),

@@ -115,6 +115,9 @@ async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     socket.connect(address).await
 }
 
+/// Of an answer that is too large. Whether one that goes on past this was to her message stays unknown.
+const MOST_DISCARDED_BYTES: u64 = 64 << 20;
+
 /// Only an answer shows that the service has the message. Its kernel acknowledges bytes that it never reads, and a
 /// forwarder whose server is down ends the connection in good order.
 pub async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> {
@@ -126,9 +129,13 @@ pub async fn call_plain(address: &str, body: &[u8]) -> Result<Vec<u8>, Failure> 
         end_cleanly(&mut writer).await
     };
     tokio::try_join!(write, reader.read_to_end(&mut reply)).map_err(|_| Failure::NoReply)?;
+    // Only the end of an answer, however long, shows whether the message was read.
+    reader.set_limit(MOST_DISCARDED_BYTES);
+    let discarded = tokio::io::copy(&mut reader, &mut tokio::io::sink()).await.map_err(|_| Failure::NoReply)?;
     match reply.len() {
         0 => Err(Failure::Unanswered),
-        1..=MAX_BODY_BYTES => was_taken(&connection).await.then_some(reply).ok_or(Failure::NoReply),
+        _ if discarded == MOST_DISCARDED_BYTES || !was_taken(&connection).await => Err(Failure::NoReply),
+        1..=MAX_BODY_BYTES => Ok(reply),
         _ => Err(Failure::ReplyTooLarge),
     }
 }
@@ -227,6 +234,19 @@ mod tests {
         let services = Services::new(&listed.into(), streams());
         assert_eq!(ask(&services, "desk", b"503 no server").await, Reply::Failed(Failure::NotTheInbox));
         assert!(matches!(ask(&services, "desk", b"Stored as messages/1.txt\n").await, Reply::Body(_)));
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_is_too_large_is_no_sign_that_the_message_was_read() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let deaf = async {
+            let mut connection = listener.accept().await.unwrap().0;
+            connection.write_all(&[7; 2 * MAX_BODY_BYTES]).await.unwrap();
+            connection.readable().await.unwrap();
+            sleep(Duration::from_millis(50)).await;
+        };
+        assert_eq!(tokio::join!(call_plain(&address, b"news"), deaf).0, Err(Failure::NoReply));
     }
 
     #[tokio::test]

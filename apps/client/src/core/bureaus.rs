@@ -45,14 +45,10 @@ pub struct OpenStreams {
 
 impl OpenStreams {
     pub fn leaving(&mut self, request: &Request, endpoint: PublicKey, now: Stamp) {
-        let id = match request {
-            Request::Stream { id, step: Step::Open { .. } } => id,
-            // An exchange may still leave after its stream's closing was offered.
-            Request::Stream { id, step: Step::Exchange(_) } if self.steps.contains_key(id) => id,
-            _ => return,
-        };
-        self.steps.insert(*id, now);
-        (self.endpoint, self.has_returned) = (Some(endpoint), false);
+        if let Request::Stream { id, step: Step::Open { .. } | Step::Exchange(_) } = request {
+            self.steps.insert(*id, now);
+            (self.endpoint, self.has_returned) = (Some(endpoint), false);
+        }
     }
 
     /// A stream that is closing binds her to nothing, even if the word never leaves.
@@ -69,6 +65,14 @@ impl OpenStreams {
             Reply::Failed(_) => _ = self.steps.remove(id),
             _ => self.programs.extend(Some(*id).filter(|_| *port != UPLOAD_PORT)),
         }
+    }
+
+    pub fn has_had_any(&self) -> bool {
+        self.endpoint.is_some()
+    }
+
+    pub fn is_open(&self, id: u64) -> bool {
+        self.steps.contains_key(&id)
     }
 
     /// Where they are, if there are any.
@@ -252,28 +256,5 @@ impl Core {
         }
         self.dialer.defer(turn.now + 2 * route.expected_rtt + dial::STAGGER);
         self.circuits.extend(Circuit::build(&route, None, &self.profile.identity, turn));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use alibi_protocol::service::Exchange;
-
-    use super::*;
-
-    #[test]
-    fn an_exchange_that_leaves_after_its_streams_closing_binds_her_to_nothing() {
-        let (mut streams, paris, now) = (OpenStreams::default(), PublicKey([1; 32]), Stamp::default());
-        let (token, bytes) = Default::default();
-        let exchange = Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes, last: false, room: 0 };
-        let steps =
-            [Step::Open { host: "wiki".into(), port: 80 }, Step::Exchange(exchange), Step::Close { clean: false }];
-        let [open, exchange, close] = steps.map(|step| Request::Stream { id: 7, step });
-        streams.leaving(&open, paris, now);
-        streams.leaving(&exchange, paris, now + EXPIRY / 2);
-        assert_eq!(streams.at(now + EXPIRY), Some(paris));
-        streams.offered(&close, now + EXPIRY);
-        streams.leaving(&exchange, paris, now + EXPIRY);
-        assert_eq!(streams.at(now + EXPIRY), None);
     }
 }

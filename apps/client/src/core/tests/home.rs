@@ -2,9 +2,10 @@
 
 use alibi_base::{Peer, PublicKey, codec};
 use alibi_protocol::Contacts;
+use alibi_protocol::service::{Exchange, Request, Step};
 
 use super::*;
-use crate::Slot;
+use crate::{Offer, Slot};
 
 #[test]
 fn no_payload_leaves_under_an_older_snapshot_than_another_command_has_used() {
@@ -121,6 +122,25 @@ fn what_she_withdraws_before_it_has_left_never_leaves() {
     sim.core.withdraw(sim.now, &mut sim.shared);
     sim.run_s(5);
     assert!(sim.history()[&tag].refused == Some(Refusal::Closed) && sim.core.is_closed());
+}
+
+#[test]
+fn the_waiting_bytes_of_a_stream_that_was_closed_go_nowhere_and_bind_her_to_nothing() {
+    let mut sim = working(63);
+    let offer = |sim: &mut Sim, tag, step| {
+        sim.core.offer(Offer { tag, request: Request::Stream { id: 7, step } }, sim.now, &mut sim.shared);
+    };
+    let (token, bytes) = Default::default();
+    let exchange = Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes, last: false, room: 0 };
+    offer(&mut sim, 101, Step::Open { host: "wiki".into(), port: 80 });
+    sim.run(RTT / 4);
+    offer(&mut sim, 102, Step::Exchange(exchange.clone()));
+    sim.run(RTT / 4);
+    offer(&mut sim, 103, Step::Exchange(exchange));
+    offer(&mut sim, 104, Step::Close { clean: false });
+    sim.run(RTT);
+    assert_eq!([101, 102, 103, 104].map(|tag| sim.history()[&tag].sent.is_some()), [true, true, false, true]);
+    assert_eq!(sim.core.streams.at(sim.now), None);
 }
 
 #[test]

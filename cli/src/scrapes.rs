@@ -1,0 +1,62 @@
+//! The metrics port. The exporter's own listener keeps every connection, so a faulty scraper could take all of a
+//! node's descriptors.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use hyper::header::CONTENT_TYPE;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::TokioIo;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::{interval, sleep};
+
+/// One more closes the oldest, so that idle ones keep no scraper out.
+const MOST_CONNECTIONS: usize = 32;
+/// How often histograms are drained, whether or not anyone asks for them.
+const UPKEEP_EVERY: Duration = Duration::from_secs(5);
+const RETRY_WAIT: Duration = Duration::from_millis(100);
+
+/// Records this process's metrics, and serves them from a thread of its own.
+pub fn serve(address: SocketAddr) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = runtime.block_on(TcpListener::bind(address))?;
+    let metrics = PrometheusBuilder::new().install_recorder()?;
+    std::thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(accept(listener, metrics)))?;
+    Ok(())
+}
+
+async fn accept(listener: TcpListener, metrics: PrometheusHandle) {
+    let (mut open, mut upkeep) = (VecDeque::<JoinHandle<()>>::new(), interval(UPKEEP_EVERY));
+    loop {
+        tokio::select! {
+            _ = upkeep.tick() => metrics.run_upkeep(),
+            accepted = listener.accept() => match accepted {
+                Ok((connection, _)) => {
+                    open.retain(|task| !task.is_finished());
+                    open.push_back(tokio::spawn(answer(connection, metrics.clone())));
+                    if open.len() > MOST_CONNECTIONS && let Some(oldest) = open.pop_front() {
+                        oldest.abort();
+                        oldest.await.ok();
+                    }
+                }
+                Err(_) => sleep(RETRY_WAIT).await,
+            },
+        }
+    }
+}
+
+async fn answer(connection: TcpStream, metrics: PrometheusHandle) {
+    let service = service_fn(|request: Request<_>| {
+        let mut response =
+            Response::new(if request.uri().path() == "/health" { "OK".into() } else { metrics.render() });
+        response.headers_mut().insert(CONTENT_TYPE, hyper::header::HeaderValue::from_static("text/plain"));
+        std::future::ready(Ok::<Response<String>, Infallible>(response))
+    });
+    http1::Builder::new().serve_connection(TokioIo::new(connection), service).await.ok();
+}
