@@ -12,4 +12,8 @@ Cases: `replicas/grown-group-splits`, with and without `--directory`. The indepe
 
 **Cost.** A lone replica that restarts while another is listed but was never started waits for that one, and `status` names it.
 
-**Left.** A directory replica with its first disk and its first `network.toml` knows of nobody. The home in the operator's folder has the present file.
+**Left.** A directory replica with its first disk and its first `network.toml` knows of nobody, and leads alone. `known_issue_a_founder_with_its_first_disk_and_its_first_hints_does_not_lead_alone` is expected to fail.
+
+**Why the replica cannot be made to tell.** While the others are down, it has the same key, disk, settings and packets as a lone directory after a restart, which must lead. Nothing that was written later is on that disk. A new key
+or history for the grown group would not reach it either. It is the case of a directory whose disks all went back, and has the same guards: `alibi admin` refuses it, as do nodes and reporters that saw more.
+Only forbidding directories of one replica would end it, and those that 0.5.0 founded must go on working. The home in the operator's folder has the present file.

@@ -13,6 +13,12 @@ directory's marks have done so since. That also covers receipts that were saved 
 
 **Cost.** One to four small calls a second from each endpoint to each shard that it uses, each with a confirmed read, and a small synced write on the endpoint whenever the mark changes.
 
-**Left.** The loss is missed if every endpoint's disk went back too. The nodes are then in just the state that they had before the receipts were sent, so none of them can tell.
-An audit in the moment before an endpoint reaches the shard passes, and so does one after a loss of only the last moment's receipts.
-`known_issue_an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back` is expected to fail, and shows the first.
+**The last moment.** The mark came up to a second after "saved", and an audit did not wait for the endpoints. So each reply to a save carries a mark, which the endpoint writes before it says "saved". It keeps one
+for each process that gave any, so a shard that went back cannot replace a mark that it has not been shown. Every endpoint also shows its marks to every replica once a second. A replica answers an audit of its last days only
+once each listed endpoint has done so, and for its first 3 s each enrolled one. `an_audit_waits_for_the_endpoint_that_alone_knows_of_the_last_moments_receipt` shows it, and the tests above wait for no mark.
+
+That costs a write without a sync for each batch, and one small call a second from each endpoint to each log replica. A listed endpoint that is dead, or cut off from a shard, holds up those audits once all the shard's
+replicas have restarted, until it is back, dropped or revoked. Waiting for it whatever the audit's days failed `a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_lost`.
+
+**Left.** The loss is missed if the directory lacks it and every endpoint that knew went back too, or is down and no longer listed. In the first case the nodes are in just the state that they had before the receipts were sent, so none of
+them can tell. `known_issue_an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back` is expected to fail, and shows that. Waiting for unlisted endpoints too would let one that was enrolled and never started stop every audit.

@@ -10,6 +10,9 @@ Found by the independent test of 0.5.0's audits. Cases: `audit/invisible-label-h
 
 **Test.** `labels_that_read_the_same_are_one_story` in `core/records/src/receipts/story.rs`.
 
-**Still open.** `Harbour` is another story than `harbour`, as is one with a look-alike letter of another script. Folding them would widen what editors may read. The log would have to tell an editor that such sessions exist without showing them, which was not tried. `known_issue_a_label_in_another_case_hides_nothing` is expected to fail.
+**Another case.** `Harbour` is another story than `harbour`, since folding them would widen what editors may read. Each page of a read names the labels that differ from the filter's only in case, and the audit fails on them.
+An editor who was not given such a label learns that it is in use on a day, and not by whom: her choice of reporters is ignored for it. Holds keep those labels too. `a_label_in_another_case_hides_nothing`, in
+`cli/tests/log/counting.rs`, shows it. It costs a second look at each segment's labels, and two stories that differ only in case can be audited only together.
+A look-alike letter of another script is a misspelling like any other, which no audit can find.
 
 The independent test of this fix found that `send` did not yet call the check (`audit/erased-label-hides-receipts`). It does, which `cli/tests/typing.rs` shows.

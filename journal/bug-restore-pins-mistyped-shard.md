@@ -1,17 +1,19 @@
-# After a restore of the directory, a shard that never ran cannot be taken back (open)
+# After a restore of the directory, a shard that never ran could not be taken back
 
 Cases: `restore/restore-pins-mistyped-shard`. The independent test of the fixes to orders and holds found it.
 
-**How it shows.** A shard is added at mistyped addresses, and the directory is restored. `remove-shard` and `add --instead-of` then refuse. The one way
+**How it showed.** A shard is added at mistyped addresses, and the directory is restored. `remove-shard` and `add --instead-of` then refuse. The one way
 out, a restore of that shard with `--replace`, records a loss of any receipt, so audits of that day and all before it fail.
 
 **Cause.** Only the directory's mark shows that a shard has started, and a restore may lose it. A shard that started after the copy, saved receipts and
 fell silent looks just like one that never ran, so a restore takes every shard for started.
 
-**Done.** The refusal said that the shard had started, and advised a command that cannot work. It names both causes and the command that works. The
-manual says to take such a shard back before a restore. The case still fails.
+**Fix.** An endpoint [keeps a shard's mark](bug-hosts-rolled-back-audit-passes.md) before it calls anything there saved. A restore notes which shards the folder had not seen start, and the endpoints of that time.
+Such a shard counts as never started again if all those, and all present ones, answer that they have no mark of it and cannot save to it (`apps/operator/src/unused.rs`).
 
-**Test.** `known_issue_a_shard_that_never_started_is_taken_back_after_a_restore`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
+**Test.** `a_shard_that_never_started_is_taken_back_after_a_restore` and `a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started`, in `cli/tests/restore/unheard.rs`.
+
+**Cost.** A new format of `orders`. Every such endpoint must answer. It rests on their disks, as the notice of any other loss does.
 
 **Passed over, by reasoning alone.**
 

@@ -13,4 +13,9 @@ theirs and hers. If none answers, a date before the copy's own is refused, and a
 
 **Cost.** A restore asks every group, not only those that it restores.
 
-**Left.** With no replica running, an old folder, and a date between the backup and the earlier restore, the directory's numbers can still be too low. Nodes then refuse it, and a restore under the right date mends that.
+**With nobody to ask.** If no log replica has followed the directory, a restore counts on from ten years past the date. That is above all that the directory used, and all that restores with such a replica did, however old the
+folder and slow the date. `a_restore_with_an_old_folder_and_no_replica_running_uses_no_number_twice`, in `cli/tests/restore/unheard.rs`, shows it.
+
+**Left.** A second restore of that kind, with a folder from before the first, can still count too low if the date is slow, or if further restores have leapt hours ahead. It has the very folder, copy and date that the first may have had, so
+no rule can be sure to count higher. Nodes then refuse the directory, and a restore with the newer folder or a later date mends that. Having the directory leap when an anchor shows it a higher number was passed over: it
+looks just like one on old disks, which must not be believed. `known_issue_a_restore_with_an_old_folder_counts_on_from_an_earlier_one_that_heard_no_node` is expected to fail.

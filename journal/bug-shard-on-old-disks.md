@@ -14,4 +14,4 @@ loss from that day on, and is recorded as a restore is. `restore --group` starts
 **Cost.** Up to two small directory commands a second for each busy shard, and one directory read for each shard in an audit.
 
 **Left.** A loss of only the receipts of the last second, or of those saved while the directory was down, is not seen, nor is one in which the directory went back as far. Waiting for the mark before saying "saved"
-would close the first two, but saving must go on without the directory. [Endpoints bear witness too](bug-hosts-rolled-back-audit-passes.md), which narrows the last two.
+would close the first two, but saving must go on without the directory. [Endpoints bear witness too](bug-hosts-rolled-back-audit-passes.md), which closes the first two and narrows the last.

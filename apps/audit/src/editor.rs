@@ -117,9 +117,9 @@ impl Editor {
         for why in memory.check_and_update(&self.shards, self.verifier.network(), &pinned).await? {
             tally.fault(Fault::Rewritten, || why);
         }
-        let with_eve = Filter { from: eve(filter), ..filter.clone() };
+        let with_eve = Losses { from: eve(filter), to: filter.to };
         for Pinned { shard, .. } in &pinned {
-            for loss in self.shards.read(*shard, &Losses).await?.iter().filter(|loss| loss.touches(&with_eve)) {
+            for loss in self.shards.read(*shard, &with_eve).await? {
                 tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
             }
         }
@@ -191,8 +191,10 @@ impl Editor {
             Ahead::start(Pages::new(self.shards.clone(), self.verifier.clone(), pinned.clone(), filter.clone()), each)
         });
         let mut reading: VecDeque<_> = waiting.by_ref().take(PAGES_AHEAD).collect();
+        let mut namesakes = BTreeSet::new();
         while let Some(mut shard) = reading.pop_front() {
             let Some(batch) = shard.next().await? else {
+                namesakes.append(&mut shard.namesakes);
                 reading.extend(waiting.next());
                 continue;
             };
@@ -204,6 +206,9 @@ impl Editor {
             count(&batch, tally, show)?;
             // Freeing a page takes a good part of the time that counting it does.
             rayon::spawn(|| drop(batch));
+        }
+        for label in namesakes {
+            tally.fault(Fault::OtherCase, || format!("{label:?}: name it too, once your key has that story"));
         }
         Ok(())
     }

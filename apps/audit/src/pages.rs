@@ -1,5 +1,6 @@
 //! Fetching one shard's pages, with the contexts and snapshots that they name.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alibi_log::calls::{self, Cursor, Page, Read};
@@ -31,13 +32,16 @@ pub struct Pages {
     cursor: Cursor,
     /// The present segment's contexts, by number.
     circuits: HashMap<u32, Arc<Circuit>>,
+    namesakes: BTreeSet<String>,
 }
 
 /// Fetches and checks a shard's pages in the background, some way ahead of its reader.
 pub struct Ahead {
     shard: u16,
     checking: mpsc::Receiver<JoinHandle<anyhow::Result<Batch>>>,
-    fetching: JoinHandle<anyhow::Result<()>>,
+    fetching: JoinHandle<anyhow::Result<BTreeSet<String>>>,
+    /// Those of all the pages, once the last has been taken.
+    pub namesakes: BTreeSet<String>,
 }
 
 impl Ahead {
@@ -49,9 +53,9 @@ impl Ahead {
             {
                 room.send(spawn_blocking(|| page.check()));
             }
-            Ok(())
+            Ok(pages.namesakes)
         });
-        Self { shard, checking, fetching }
+        Self { shard, checking, fetching, namesakes: BTreeSet::new() }
     }
 
     /// The next page, until `None` says that all were fetched.
@@ -60,15 +64,18 @@ impl Ahead {
             Some(batch) => {
                 batch.await?.map(Some).with_context(|| format!("log shard {} is not to be believed", self.shard))
             }
-            None => (&mut self.fetching).await?.map(|()| None),
+            None => {
+                self.namesakes = (&mut self.fetching).await??;
+                Ok(None)
+            }
         }
     }
 }
 
 impl Pages {
     pub fn new(shards: Shards, verifier: Arc<Verifier>, pinned: Pinned, filter: Arc<Filter>) -> Self {
-        let (cursor, circuits) = Default::default();
-        Self { shards, verifier, pinned, filter, cursor, circuits }
+        let (cursor, circuits, namesakes) = Default::default();
+        Self { shards, verifier, pinned, filter, cursor, circuits, namesakes }
     }
 
     async fn next(&mut self) -> anyhow::Result<Option<Unchecked>> {
@@ -77,7 +84,8 @@ impl Pages {
             return Ok(None);
         }
         let read = Read { filter: self.filter.clone(), size: tree.size, cursor: self.cursor };
-        let Page { day, contexts, records, snapshots, proof, pruned, next } = self.shards.read(shard, &read).await?;
+        let Page { day, contexts, records, snapshots, proof, pruned, namesakes, next } =
+            self.shards.read(shard, &read).await?;
         ensure!(next.leaf > self.cursor.leaf, "log shard {shard} sent a page that does not move on");
         let is_signed = pruned.as_ref().is_none_or(|record| record.is_signed(self.verifier.network()));
         ensure!(is_signed, "log shard {shard} says that it was pruned, but has not signed that");
@@ -89,6 +97,7 @@ impl Pages {
         };
         let entries: Vec<Entry> = records.into_iter().map(entry).collect::<Option<_>>().ok_or(Flaw::Malformed)?;
         let snapshots = self.verify(&snapshots)?;
+        self.namesakes.extend(namesakes);
         self.cursor = next;
         if next.contexts_from == 0 {
             self.circuits.clear();

@@ -19,6 +19,7 @@ mod retention;
 mod session;
 mod status;
 mod unfinished;
+mod unused;
 
 pub use folder::Folder;
 pub use layout::{Layout, resolve};

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::Folder;
 
 const FILE: &str = "orders";
-/// Format 1 has no checksum, ids or versions, and ends with `log`.
-const FORMAT: u8 = 2;
+/// Format 1 has no checksum, ids or versions, and ends with `log`. In format 2, prunings name no branches, and `rebuilding` is last.
+const FORMAT: u8 = 3;
 /// More snapshots than the directory can publish in a month.
 const LEAP: u64 = 1 << 24;
 
@@ -31,6 +31,10 @@ pub(crate) struct Orders {
     pub removed: BTreeMap<SocketAddr, (Option<u16>, PublicKey)>,
     /// The old key of each replica that is being replaced at its own address, until the new one votes.
     pub rebuilding: BTreeMap<SocketAddr, PublicKey>,
+    /// The replicas of shards that had not started when she last looked before a restore, with the endpoints of then.
+    pub unstarted: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
+    /// The new address of each replica that a restore has begun to replace.
+    pub moving: BTreeMap<PublicKey, SocketAddr>,
 }
 
 impl Orders {
@@ -57,6 +61,11 @@ impl Orders {
             return Some(Self { directory, leapt_to, log: log.into(), ..Self::default() });
         }
         let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| Hash::of_parts(&[bytes]).0 == **sum)?;
+        if let [2, orders @ ..] = bytes {
+            let (directory, leapt_to, log, gone, removed, rebuilding): (_, _, alibi_log::SecondOrders, _, _, _) =
+                codec::decode(orders).ok()?;
+            return Some(Self { directory, leapt_to, log: log.into(), gone, removed, rebuilding, ..Self::default() });
+        }
         codec::decode(bytes.strip_prefix(&[FORMAT])?).ok()
     }
 

@@ -45,7 +45,7 @@ impl Session {
     /// Enrols a one-time invitation for a reporter.
     pub async fn invite(&self, name: &str) -> anyhow::Result<Invitation> {
         check_name(name)?;
-        let view = self.view().await?;
+        let (network, view) = self.present_keys().await?;
         check_person(&view.roster, name)?;
         let contacts = Contacts::sample(view.entries.values(), rand::random());
         let (volunteers, endpoints) = (contacts.volunteers.len(), contacts.bureaus.len());
@@ -57,19 +57,20 @@ impl Session {
         // Nobody has the key unless this returns, so the order may come at any time, and need hold up no other.
         let enrolled = vec![Member { key: key.public(), name: name.to_owned(), role: Role::Invitation }];
         self.give(Order { id: rand::random(), turn: None, enrolled, removed: Vec::new() }).await?;
-        Ok(Invitation::new(&key, self.folder.network.clone(), contacts))
+        Ok(Invitation::new(&key, network, contacts))
     }
 
     /// Enrols an editor, and writes her home. `None` gives her every story.
     pub async fn add_editor(&self, name: &str, stories: Option<Vec<String>>, out: &Path) -> anyhow::Result<()> {
         check_stories(&stories)?;
         check_name(name)?;
-        check_person(&self.view().await?.roster, name)?;
+        let (network, view) = self.present_keys().await?;
+        check_person(&view.roster, name)?;
         let (unfinished, home) = (Unfinished::begin(out)?, Home::new(out));
         // An earlier try may have enrolled its key.
         let identity = home.identity().unwrap_or_else(|_| Identity::generate());
         identity.write(&home.identity_path())?;
-        files::write_toml(&home.network_path(), &self.folder.network)?;
+        files::write_toml(&home.network_path(), &network)?;
         let member = Member { key: identity.public(), name: name.to_owned(), role: Role::Editor { stories } };
         self.order(|view| check_person(&view.roster, name).map(|()| (Change::enrol(vec![member.clone()]), ()))).await?;
         unfinished.finish()

@@ -123,6 +123,7 @@ impl Session {
     pub(crate) async fn unlist_replica(&self, shard: Option<u16>, old: Peer) -> anyhow::Result<()> {
         self.folder.record(|orders| {
             orders.gone.insert(old.key);
+            orders.moving.remove(&old.key);
             orders.removed.insert(old.address, (shard, old.key));
             orders.rebuilding.retain(|address, key| *address != old.address || *key == old.key);
         })?;
@@ -143,6 +144,7 @@ impl Session {
         let (name, identity) = (format!("{group}-{address}"), Identity::generate());
         let new = Peer { key: identity.public(), address };
         if let Some(shard) = group.shard {
+            self.present_keys().await?;
             self.order(|view| {
                 folder.settle()?;
                 let others = view.roster.log_replicas(shard);
@@ -190,7 +192,7 @@ impl Session {
         let other = group.members.iter().map(|peer| peer.address).find(|address| *address != old);
         let other = other.ok_or(BadInput(format!("{old} is the only replica of {group}: add another first")))?;
         if group.member_at(new).is_none() {
-            let roster = if group.shard.is_some() { self.view().await?.roster } else { Default::default() };
+            let roster = if group.shard.is_some() { self.present_keys().await?.1.roster } else { Default::default() };
             self.folder.lock()?.check_room(&roster, &group, new)?;
         }
         // Any other key at that address is then the new replica's.

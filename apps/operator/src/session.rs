@@ -61,7 +61,7 @@ impl Session {
         Ok(self.read_and_record().await?.0)
     }
 
-    async fn read_and_record(&self) -> anyhow::Result<(View, Ledger)> {
+    pub(crate) async fn read_and_record(&self) -> anyhow::Result<(View, Ledger)> {
         let (view, ledger) = self.read(self.folder.orders()?.directory).await?;
         self.folder.record(|orders| orders.see(&view, &ledger.done))?;
         Ok((view, ledger))

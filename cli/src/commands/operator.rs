@@ -254,17 +254,23 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             let asked = Restore { source, groups: group, replace };
             let homes = session(folder)?.restore(&asked, |note| println!("{note}")).await?;
             println!(
-                "Stop all the old replicas of these groups before you start any. A group is restored once most of its replicas start on these."
+                "Stop all the old replicas of these groups before you start any. A group is restored once all of its replicas run, and most of them on these."
             );
             to_start(&homes);
         }
-        Action::ChangeKeys => folder.change_signing_keys(|resumed| {
-            if resumed {
-                println!("This finished a change of keys that was cut short, and made no second one.");
-            }
-            println!("Copy network.toml and signing.key from each node's home to its host, and restart them in turn.");
-            println!("Reporters and editors need the new network.toml before the next change of keys.");
-        })?,
+        Action::ChangeKeys => {
+            session(folder)?
+                .change_signing_keys(|resumed| {
+                    if resumed {
+                        println!("This finished a change of keys that was cut short, and made no second one.");
+                    }
+                    println!(
+                        "Copy network.toml and signing.key from each node's home to its host, and restart them in turn."
+                    );
+                    println!("Reporters and editors need the new network.toml before the next change of keys.");
+                })
+                .await?
+        }
     }
     Ok(())
 }

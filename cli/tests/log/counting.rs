@@ -166,10 +166,19 @@ async fn a_signature_is_over_the_bytes_that_the_manual_gives() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "alibi audit --home editor --story harbour")]
-async fn known_issue_a_label_in_another_case_hides_nothing() {
+async fn a_label_in_another_case_hides_nothing() {
     let room = Newsroom::start().await;
-    room.save_session(room.reporter("harbour", never(&["RU"])).await, 1).await;
-    room.save(&room.reporter("Harbour", never(&["RU"])).await.run(room.snapshot, [false])).await;
-    room.alibi("audit --home editor --story harbour", 1);
+    let ana = room.save_session(room.reporter("harbour", never(&["RU"])).await, 1).await.identity;
+    let narrow = room.rig.enrol("narrow", Role::Editor { stories: Some(vec!["harbour".into()]) }).await.unwrap();
+    room.rig.home("narrow", &narrow).unwrap();
+    room.save_session(room.reporter("Harbour", never(&["RU"])).await, 2).await;
+    for editor in ["editor", "narrow"] {
+        let printed = room.alibi(&format!("audit --home {editor} --story harbour --bundle bundle"), 1);
+        ["1 Proved", "only in case", "\"Harbour\""].iter().for_each(|words| assert_says(&printed, words));
+        room.alibi("verify bundle --network editor/network.toml", 1);
+    }
+    assert_says(&room.alibi("audit --home editor --story harbour --story Harbour", 0), "3 Proved");
+    // Only one who may read the other story can find out whose it is not.
+    room.alibi(&format!("audit --home editor --story harbour --reporter {}", ana.public()), 0);
+    room.alibi(&format!("audit --home narrow --story harbour --reporter {}", ana.public()), 1);
 }

@@ -185,8 +185,7 @@ async fn after_the_directory_goes_back_in_time_only_those_read_whom_both_rosters
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_cut_off_shard_takes_no_receipt_of_a_revoked_reporter() {
+async fn a_cut_off_shard_takes_no_receipt_of_a_revoked_reporter() {
     let mut room = Newsroom::start().await;
     let client = room.rig.enrol("reporter", Role::Client).await.unwrap();
     let board = Switchboard::install(&mut room.rig).await;
@@ -199,9 +198,9 @@ async fn known_issue_a_cut_off_shard_takes_no_receipt_of_a_revoked_reporter() {
 
     (0..REPLICAS).for_each(|number| board.set_cut(number, true));
     room.rig.admin().remove(vec![client.public()]).await.unwrap();
-    let (submitter, Signed { context, run, .. }) = (room.submitter.clone(), session().open());
-    let attempt = async move || submitter.submit(context.clone(), run.clone()).await.ok();
-    assert!(eventually("a run to be saved", attempt).await.is_err(), "a known issue");
+    // The endpoint hears of it.
+    room.rig.directory.refresh().await.unwrap();
+    assert_eq!(room.submit(&session().open()).await, Err(NotSaved::NotEnrolled));
 }
 
 #[tokio::test(flavor = "multi_thread")]

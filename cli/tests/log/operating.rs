@@ -127,8 +127,7 @@ async fn receipts_outlive_a_change_of_the_logs_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_story_that_is_held_with_no_last_day_passes_its_audit_after_a_prune() {
+async fn a_story_that_is_held_with_no_last_day_passes_its_audit_after_a_prune() {
     let mut room = Newsroom::start().await;
     room.rig.home("operator", &room.rig.operator).unwrap();
     let reporter = room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
@@ -140,8 +139,8 @@ async fn known_issue_a_story_that_is_held_with_no_last_day_passes_its_audit_afte
     let tomorrow = Day(Day::of(std::time::SystemTime::now()).0 + 1);
     let operator = alibi_operator::Session::open(Folder::open(&room.rig.path().join("operator")).unwrap()).unwrap();
     operator.retention().await.unwrap().prune(tomorrow, None, |_| ()).await.unwrap();
-    let audit = room.rig.command().args(["audit", "--home", "editor", "--story", "sued"]).output().unwrap();
-    let printed = String::from_utf8(audit.stdout).unwrap();
-    assert_says(&printed, "3 Proved");
-    assert!(audit.status.success(), "a known issue: {printed}");
+    assert_says(&room.alibi("audit --home editor --story sued", 0), "3 Proved");
+    // Nothing shows what a later hold would have kept.
+    room.alibi("retention hold case-8 --home operator --story old", 0);
+    assert_says(&room.alibi("audit --home editor --story sued --story old", 1), "were pruned");
 }

@@ -83,7 +83,7 @@ impl Network {
 
 #[test]
 fn init_and_change_keys() {
-    let network = Network::empty(own_ip(), THIS_BUILD.into());
+    let mut network = Network::empty(own_ip(), THIS_BUILD.into());
     let [directory, log, planner, endpoint] = [7000, 7100, 7200, 7400].map(|port| network.address(port));
     let layout = format!(
         "name = \"test\"\ndirectory = [{directory:?}]\nlog_shards = [[{log:?}]]\nplanners = [{planner:?}]\n\
@@ -98,6 +98,7 @@ fn init_and_change_keys() {
         assert_eq!(network.check_homes().len(), 4);
         killed
     });
+    network.start_node("directory-7000");
     network.at_each_write(|write| {
         let before = network.keys().log_keys.len();
         let killed = network.survives(write, "admin change-keys", None);

@@ -2,20 +2,7 @@
 
 use std::fs;
 
-use alibi_base::Home;
-
 use crate::common::{FAR, Network};
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_second_copy_of_the_folder_hands_out_no_outdated_keys() {
-    let network = Network::start();
-    let copy = network.copy_folder();
-    network.say("admin change-keys").ok();
-    network.say(&format!("admin add-editor eve --all-stories --out eve --home {copy}")).ok();
-    let hers = alibi_records::Network::of(&Home::new(network.path("eve"))).unwrap();
-    assert_eq!(hers.log_keys, network.keys().log_keys, "a known issue");
-}
 
 #[test]
 #[should_panic(expected = "a known issue")]

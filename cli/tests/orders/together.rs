@@ -194,3 +194,21 @@ fn no_order_needs_a_tidy_folder_or_a_listed_relay_and_no_hold_the_directory() {
     ["directory-7000", "directory-7002"].iter().for_each(|name| network.kill(name));
     assert!(network.say("retention hold case-17 --story harbour").ok().contains("case-17"));
 }
+
+#[test]
+fn a_copy_of_the_folder_that_missed_a_change_of_keys_hands_out_none_but_still_revokes() {
+    let network = Network::start();
+    let (copy, landmark) = (network.copy_folder(), network.landmark("far", 7310));
+    network.say("admin change-keys").ok();
+    for command in ["admin add-editor eve --all-stories --out eve", "admin invite ana", &landmark, "admin change-keys"]
+    {
+        network.say(&format!("{command} --home {copy}")).fails(2, "another copy of this folder has changed the keys");
+    }
+    network.say(&format!("admin revoke tower --home {copy}")).ok();
+
+    let [keys, public] = ["keys", "network.toml"].map(|name| network.path(FOLDER).join(name));
+    let copied = std::process::Command::new("cp").arg("-r").args([keys, public, network.path(copy)]).status();
+    assert!(copied.unwrap().success());
+    network.say(&format!("admin add-editor eve --all-stories --out eve --home {copy}")).ok();
+    assert!(alibi_records::Network::of(&alibi_base::Home::new(network.path("eve"))).unwrap() == network.keys());
+}

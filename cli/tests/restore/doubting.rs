@@ -1,6 +1,7 @@
 //! Neither a restore nor a backup acts on what it cannot know, and no audit passes over lost receipts.
 
 use std::fs::{self, File};
+use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use crate::switch;
 
 /// The switch's name for the operator's commands.
 const COMMANDS: u16 = 1;
+const ENDPOINT: u16 = 7400;
 
 #[test]
 fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_running_nodes_have_seen() {
@@ -104,6 +106,13 @@ fn groups_are_restored_onto_new_addresses_and_a_shard_that_the_backup_lacks_says
     {
         network.stop(group);
         let [one, other] = moves.map(|(old, new)| format!("{}={}", network.address(old), network.address(new)));
+        let [(first, new), (second, _)] = moves;
+        let replace = |old, new| format!("--replace={}={}", network.address(old), network.address(new));
+        let refused = |more: &[&str], why| {
+            network.run(&[&["admin", "restore", "backup", "--group", name], more].concat()).fails(2, why)
+        };
+        refused(&[&replace(first, second)], "is already a replica");
+        refused(&[&replace(first, new), &replace(second, new)], "is named twice");
         network.restore(&["backup", "--group", name, "--replace", &one, "--replace", &other]);
         let status = network.await_status("receipts: 1 Proved");
         assert!(status.contains(&network.address(moves[0].1)) && !status.contains(&network.address(moves[0].0)));
@@ -160,22 +169,14 @@ fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
 }
 
 impl Network {
-    /// An endpoint needs a moment to reach a shard that has started again.
-    fn await_loss(&self) {
-        eventually("the loss", || self.audit("harbour").0.out.find("may have lost receipts").ok_or(()));
-        self.audit("harbour").0.fails(1, "may have lost receipts");
-    }
-
     /// Loses a saved receipt, by a restore of the directory and old disks under the shard.
     fn take_both_back(&mut self, endpoint_too: bool) {
         self.join("ana");
         self.send("ana", "harbour", "kept").ok();
         self.run(&["admin", "backup", "backup"]).ok();
         self.send("ana", "harbour", "lost").ok();
-        // The endpoint gets the shard's mark within a second.
-        sleep(Duration::from_secs(2));
-        self.stop("directory");
         self.kill("endpoint-7400");
+        self.stop("directory");
         if endpoint_too {
             fs::remove_dir_all(self.home_of("endpoint-7400").join("data/marks")).unwrap();
         }
@@ -190,7 +191,7 @@ impl Network {
 fn an_audit_fails_after_a_shard_and_the_directory_both_go_back() {
     let mut network = Network::start();
     network.take_both_back(false);
-    network.await_loss();
+    network.audit("harbour").0.fails(1, "may have lost receipts");
 }
 
 /// No disk is left that knows how far the shard had come.
@@ -229,5 +230,58 @@ fn an_audit_fails_after_a_loss_of_what_was_saved_without_the_directory() {
     network.put_shard_on("backup/log-0");
     switch.heal();
     network.await_status("receipts: 1 Proved");
-    network.await_loss();
+    network.audit("harbour").0.fails(1, "may have lost receipts");
+}
+
+#[test]
+fn an_audit_waits_for_the_endpoint_that_alone_knows_of_the_last_moments_receipt() {
+    let (mut network, switch) = switch::start();
+    network.add_editor("eve");
+    network.send("ana", "harbour", "kept").ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    switch.cut(&LOG_PORTS, &DIRECTORY_PORTS);
+    network.send("ana", "harbour", "lost").ok();
+    switch.cut(&[ENDPOINT], &LOG_PORTS);
+    network.put_shard_on("backup/log-0");
+    switch.heal();
+    switch.cut(&[ENDPOINT], &LOG_PORTS);
+    let mut audit = network.command(&["audit", "--home", "eve", "--story", "harbour"]);
+    let audit = audit.stdout(Stdio::piped()).spawn().unwrap();
+    eventually("the shard is back", || network.run(&["status"]).out.find("receipts: 1 Proved").ok_or(()));
+    switch.heal();
+    let printed = String::from_utf8(audit.wait_with_output().unwrap().stdout).unwrap();
+    assert!(printed.contains("may have lost receipts"), "{printed}");
+}
+
+#[test]
+fn a_restore_leaves_alone_a_shard_that_was_idle_since_the_backup_and_waits_for_the_directory() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.stop("directory");
+    network.put_shard_on("backup/log-0");
+    let told = eventually("the log's answer", || {
+        let ran = network.run(&["admin", "restore", "backup"]);
+        if ran.code == Some(0) { Ok(ran.out) } else { Err(ran) }
+    });
+    assert!(told.contains("log-0 is left alone"), "{told}");
+}
+
+#[test]
+fn a_restore_ends_a_replacement_in_place_so_that_the_next_makes_a_new_key() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let address = network.address(7102);
+    let replace = |network: &Network| {
+        network
+            .run(&["admin", "replace-replica", &address, "--new", &address, "--wait-s", "0"])
+            .fails(1, "not caught up");
+        fs::read(network.home_of("log-7102").join("identity.key")).unwrap()
+    };
+    network.kill("log-7102");
+    let first = replace(&network);
+    ["log-7100", "log-7101"].iter().for_each(|name| network.kill(name));
+    network.restore(&["backup", "--group", "log-0"]);
+    network.await_status("log-0");
+    network.kill("log-7102");
+    assert!(replace(&network) != first);
 }

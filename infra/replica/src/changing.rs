@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_rpc::Call;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{ChangeMembers, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::Unavailable;
 use crate::member::Member;
 use crate::raft::{self, LogId};
+use crate::recovery::{ASK_TIMEOUT, Ask, Report};
 
 const FILLING_POLL: Duration = Duration::from_millis(50);
 /// How long the leader watches a joining node before it says that the node is not full yet.
@@ -51,7 +54,7 @@ impl Call for Change {
 impl Member {
     pub async fn change(&self, Change { edit, expected }: Change) -> Result<Changed, Unavailable> {
         let (raft, _turn) = (self.raft()?, self.changing.lock().await);
-        let confirmed = self.read_index().await?;
+        self.read_index().await?;
         let members = raft.metrics().borrow_watched().membership_config.clone();
         if *members.log_id() != expected {
             return Ok(Changed::Unexpected(*members.log_id()));
@@ -83,14 +86,40 @@ impl Member {
                 if members.get_node(&new.key).is_none() {
                     raft.add_learner(new.key, new.address, false).await.map_err(|_| self.redirect())?;
                 }
-                if !self.is_held_by_most(&[new.key], confirmed, FILLING_WAIT).await {
+                // Only a new entry shows that it runs, and still has what it once acknowledged.
+                let entries = self.commit_blank().await?.index + 1;
+                if !self.is_held_by_most(&[new.key], entries, FILLING_WAIT).await {
                     return Ok(Changed::StillFilling);
                 }
                 ChangeMembers::AddVoterIds([new.key].into())
             }
         };
-        raft.change_membership(change, false).await.map_err(|_| self.redirect())?;
+        let entry = raft.change_membership(change, false).await.map_err(|_| self.redirect())?.log_id;
+        // Until it is saved, a restarted group would wait for a removed replica. A slow disk does not undo the change.
+        let _ = timeout(WRITING_WAIT, self.saved_by_most(entry)).await;
         Ok(Changed::Done)
+    }
+
+    async fn saved_by_most(&self, entry: LogId) {
+        loop {
+            let (voters, mut saved) = (Vec::from_iter(raft::voters(&self.state.members())), 0);
+            let mut reports: FuturesUnordered<_> = voters.iter().map(|voter| self.report_of(*voter)).collect();
+            while let Some(report) = reports.next().await {
+                saved += usize::from(report.is_some_and(|report| report.saved >= Some(entry)));
+                if 2 * saved > voters.len() {
+                    return;
+                }
+            }
+            tokio::time::sleep(FILLING_POLL).await;
+        }
+    }
+
+    async fn report_of(&self, peer: Peer) -> Option<Report> {
+        if peer.key == self.node.peer().key {
+            Some(self.report())
+        } else {
+            self.node.call(peer, &Ask, ASK_TIMEOUT).await.ok()
+        }
     }
 
     /// Whether most of these nodes soon have so many entries on disk.

@@ -2,6 +2,8 @@
 //!
 //! A dead leader sends no refusal, so a caller would only learn of it from a timeout. Instead it keeps a long poll
 //! open at every replica, hears of a new leader as soon as they do, and abandons its calls to the old one.
+//!
+//! It goes by what the replicas say at present, since a group whose disks all went back has lower terms than it had.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,6 +11,7 @@ use std::time::Duration;
 
 use alibi_base::Peer;
 use alibi_rpc::{Call, Node};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
@@ -45,48 +48,67 @@ impl Watch {
     }
 }
 
+/// The last word of each replica that still answers.
+type Heard = Arc<Mutex<BTreeMap<Peer, Leadership>>>;
+
 /// Keeps one watcher for each current member, and for each replica that the caller started from.
 pub(crate) async fn watch_all(node: Node, first: Vec<Peer>, merged: watch::Sender<Leadership>, detour: Arc<Detour>) {
     let (mut tasks, mut watchers, mut view) =
         (JoinSet::new(), BTreeMap::<Peer, AbortHandle>::new(), merged.subscribe());
+    // The newest members stay watched while only a replica that lags is in reach.
+    let (heard, mut newest) = (Heard::default(), Leadership::default());
     loop {
-        let wanted = [&first[..], &view.borrow_and_update().members].concat();
+        let now = view.borrow_and_update().clone();
+        if now.members_index >= newest.members_index {
+            newest = now.clone();
+        }
+        let wanted = [&first[..], &newest.members, &now.members].concat();
         watchers.extract_if(.., |peer, _| !wanted.contains(peer)).for_each(|(_, watcher)| watcher.abort());
+        heard.lock().retain(|peer, _| wanted.contains(peer));
         for peer in wanted {
-            watchers
-                .entry(peer)
-                .or_insert_with(|| tasks.spawn(watch_one(node.clone(), peer, merged.clone(), detour.clone())));
+            let watch = || watch_one(node.clone(), peer, heard.clone(), merged.clone(), detour.clone());
+            watchers.entry(peer).or_insert_with(|| tasks.spawn(watch()));
         }
         let _ = view.changed().await;
     }
 }
 
-async fn watch_one(node: Node, peer: Peer, merged: watch::Sender<Leadership>, detour: Arc<Detour>) {
+async fn watch_one(node: Node, peer: Peer, heard: Heard, merged: watch::Sender<Leadership>, detour: Arc<Detour>) {
+    let note = |word: Option<Leadership>| {
+        let mut heard = heard.lock();
+        heard.remove(&peer);
+        heard.extend(word.map(|word| (peer, word)));
+        merged.send_if_modified(|view| view.merge(heard.values()));
+    };
     let mut last = Leadership::default();
     loop {
         // After a failure it claims to know nothing, so that a replica that is back answers at once.
         match node.call(peer, &Watch(std::mem::take(&mut last)), 2 * LONG_POLL).await {
-            Ok(heard) => {
-                merged.send_if_modified(|view| view.merge(&heard));
+            Ok(word) => {
+                note(Some(word.clone()));
                 detour.end(peer);
-                last = heard;
+                last = word;
             }
-            Err(_) => sleep(WATCH_AGAIN).await,
+            Err(_) => {
+                note(None);
+                sleep(WATCH_AGAIN).await;
+            }
         }
     }
 }
 
 impl Leadership {
-    /// Keeps the newest leader and the newest members. Returns whether either changed.
-    fn merge(&mut self, heard: &Self) -> bool {
-        let new_leader = heard.leader.is_some() && heard.term > self.term;
-        if new_leader {
-            (self.term, self.leader) = (heard.term, heard.leader);
+    /// Takes the newest leader and members that any names. With no leader, members only move on. Returns whether either changed.
+    fn merge<'a>(&mut self, heard: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let before = self.clone();
+        let led = heard.clone().filter(|word| word.leader.is_some()).max_by_key(|word| word.term);
+        if let Some(led) = led {
+            (self.term, self.leader) = (led.term, led.leader);
         }
-        let new_members = heard.members_index > self.members_index;
-        if new_members {
-            (self.members_index, self.members) = (heard.members_index, heard.members.clone());
+        let newest = heard.filter(|word| word.members_index.is_some()).max_by_key(|word| word.members_index);
+        if let Some(newest) = newest.filter(|word| led.is_some() || word.members_index > self.members_index) {
+            (self.members_index, self.members) = (newest.members_index, newest.members.clone());
         }
-        new_leader || new_members
+        *self != before
     }
 }

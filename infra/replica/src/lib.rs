@@ -65,6 +65,10 @@ pub enum Unavailable {
     TooLarge,
     #[error("no majority of the replicas agrees on the date: set their clocks")]
     NoDate,
+    #[error(
+        "a bureau has yet to say how far this shard had come: have the operator mend or revoke the one that `alibi status` names"
+    )]
+    NoWitness,
 }
 
 /// Runs disk or machine work off the async workers, which must stay free for heartbeats.

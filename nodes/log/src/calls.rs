@@ -13,11 +13,12 @@ use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
+use crate::witness::Reached;
 use crate::{Filter, Hold, Loss, Pruning, SignedPruned, Snapshots, Status};
 
 const MIB: usize = 1 << 20;
 
-/// From an endpoint to the leader: save these runs. The reply has one answer for each.
+/// From an endpoint to the leader: save these runs. The reply has one answer for each, and a mark that covers them.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Submit {
     /// Those of the runs' contexts that the leader may not have.
@@ -34,7 +35,7 @@ impl Call for Submit {
     const NAME: &'static str = "log.submit";
     /// Enough for the longest context and the longest run, [`Self::MOST`] times.
     const MAX_REQUEST: usize = 6 * MIB;
-    type Reply = Result<Vec<Result<Saved, NotSaved>>, Unavailable>;
+    type Reply = Result<(Vec<Result<Saved, NotSaved>>, Option<Reached>), Unavailable>;
 }
 
 /// From an endpoint to the leader: do all that saving a claim under this snapshot takes, but store nothing.
@@ -90,9 +91,12 @@ impl Call for Followed {
     type Reply = u64;
 }
 
-/// Asks when the shard was restored, or went back to old disks.
+/// Asks when the shard was restored, or went back to old disks, in a way that touches these days.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Losses;
+pub struct Losses {
+    pub from: Option<Day>,
+    pub to: Option<Day>,
+}
 
 impl Call for Losses {
     const NAME: &'static str = "log.losses";
@@ -165,6 +169,8 @@ pub struct Page {
     pub proof: Vec<Hash>,
     /// Set instead of the above if the segment is gone.
     pub pruned: Option<SignedPruned>,
+    /// Some labels in use on the filter's days that it does not take, and that differ from one of its own only in case.
+    pub namesakes: BTreeSet<String>,
     pub next: Cursor,
 }
 

@@ -12,7 +12,7 @@ use crate::Filter;
 use crate::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
 use crate::machine::{Command, Log, Outcome};
 use crate::reading::Reading;
-use crate::store::{Dictionaries, Segment};
+use crate::store::{Dictionaries, Segment, with_eve};
 
 pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
     let command = match order {
@@ -98,6 +98,7 @@ pub fn older(segments: &[Segment], before: Day, today: Day) -> impl Iterator<Ite
 /// Those of the `candidates` that have no held receipt, and nothing that an audit of a hold's dates needs.
 ///
 /// That audit starts a day early, fails if any segment of those days is gone, and follows its sessions beyond them.
+/// It also fails for a label in another case, so those are kept too.
 pub fn unheld<'a>(
     files: &Files,
     segments: &[Segment],
@@ -113,7 +114,7 @@ pub fn unheld<'a>(
     let followed = followed(files, segments, holds)?;
     let mut unheld = Vec::new();
     for segment in candidates {
-        let of_the_day = Vec::from_iter(on(segment.day).map(Filter::matcher));
+        let of_the_day = Vec::from_iter(on(segment.day).map(Filter::caseless_matcher));
         let is_held = |session| of_the_day.iter().any(|hold| hold.takes_session(session));
         let dictionary = Dictionaries::default().get(files, segment)?;
         if !dictionary.sessions().any(|session| is_held(session) || followed.contains(&session.id())) {
@@ -123,16 +124,13 @@ pub fn unheld<'a>(
     Ok(unheld)
 }
 
-fn with_eve(hold: &Filter) -> Filter {
-    Filter { from: hold.from.map(|day| Day(day.0.saturating_sub(1))), ..hold.clone() }
-}
-
 /// The sessions of this shard that an audit of a hold's dates follows beyond them, here and in every other shard.
 fn followed(files: &Files, segments: &[Segment], holds: &[Filter]) -> io::Result<BTreeSet<SessionId>> {
     let dated = Vec::from_iter(holds.iter().filter(|hold| hold.from.or(hold.to).is_some()).map(with_eve));
     let mut followed = BTreeSet::new();
     for segment in segments.iter().filter(|segment| segment.pruned.is_none()) {
-        let holds = Vec::from_iter(dated.iter().filter(|hold| hold.takes_day(segment.day)).map(Filter::matcher));
+        let holds =
+            Vec::from_iter(dated.iter().filter(|hold| hold.takes_day(segment.day)).map(Filter::caseless_matcher));
         if !holds.is_empty() {
             let dictionary = Dictionaries::default().get(files, segment)?;
             let held = dictionary.sessions().filter(|session| holds.iter().any(|hold| hold.takes_session(session)));

@@ -26,7 +26,7 @@ mod witness;
 
 pub use alibi_records::receipts::Filter;
 pub use node::{Config, Server, create, run};
-pub use orders::{FirstOrders, Hold, Orders, Pruning};
+pub use orders::{FirstOrders, Hold, Orders, Pruning, SecondOrders};
 pub use restoring::{Loss, restore};
 pub use retention::{Pruned, SignedPruned};
 pub use shards::Shards;

@@ -24,7 +24,7 @@ use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
 use crate::reading::Reading;
 use crate::store::Limits;
-use crate::witness::Witness;
+use crate::witness::{Attest, Witness};
 use crate::{Status, keeping, upkeep};
 
 /// How long `--create` waits to find itself in the roster.
@@ -174,16 +174,21 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     let operators = log.network.operator_keys.clone();
     let operator = move |key: &PublicKey| operators.contains(key);
 
-    let it = intake.clone();
-    node.serve(endpoint(), move |_, call: Submit| it.clone().submit(call));
+    let (it, shard) = (intake.clone(), log.clone());
+    node.serve(endpoint(), move |_, call: Submit| {
+        let (saving, shard) = (it.clone().submit(call), shard.clone());
+        async move { Ok((saving.await?, shard.replica.local(|log| shard.reached(log))?)) }
+    });
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
     let it = log.clone();
     node.serve(endpoint(), move |_, call: Witness| it.clone().hear_witness(call));
+    let it = log.clone();
+    node.serve(endpoint(), move |caller, call: Attest| it.clone().hear_attest(caller, call));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
-    serve_readers(node, &log, |log, _, _, Losses| log.losses());
+    serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
     let directory = log.directory.clone();
     node.serve(operator.clone(), move |_, Followed| std::future::ready(directory.view().position));
     serve_readers::<Read, _>(node, &log, Reading::read);

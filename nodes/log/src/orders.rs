@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Retained;
+use crate::machine::Branch;
 use crate::{Filter, Pruned};
 
 /// One state of a named hold.
@@ -21,6 +22,8 @@ pub struct Pruning {
     pub record: Pruned,
     /// A restore lost receipts of that day, so an older copy may have others under the same leaves.
     pub forked: bool,
+    /// If so, the copies that are known to have no others.
+    pub branches: BTreeSet<Branch>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -40,7 +43,21 @@ impl From<FirstOrders> for Orders {
     fn from(FirstOrders { holds, pruned }: FirstOrders) -> Self {
         let holds = holds.into_iter().map(|(name, filter)| (name, Hold { version: 0, filter })).collect();
         // Until a shard says otherwise.
-        Self { holds, pruned: pruned.into_iter().map(|record| Pruning { record, forked: true }).collect() }
+        SecondOrders { holds, pruned: pruned.into_iter().map(|record| (record, true)).collect() }.into()
+    }
+}
+
+/// The same with versions, but no branches.
+#[derive(Deserialize)]
+pub struct SecondOrders {
+    holds: BTreeMap<String, Hold>,
+    pruned: Vec<(Pruned, bool)>,
+}
+
+impl From<SecondOrders> for Orders {
+    fn from(SecondOrders { holds, pruned }: SecondOrders) -> Self {
+        let pruning = |(record, forked)| Pruning { record, forked, branches: BTreeSet::new() };
+        Self { holds, pruned: pruned.into_iter().map(pruning).collect() }
     }
 }
 
@@ -62,7 +79,9 @@ impl Orders {
         for it in self.pruned.iter().chain(shards.iter().flat_map(|shard| &shard.pruned)) {
             let which = (it.record.shard, it.record.leaves.start, it.record.day);
             // A restore that came after the pruning forked nothing that it took.
-            pruned.entry(which).or_insert_with(|| it.clone()).forked &= it.forked;
+            let known = pruned.entry(which).or_insert_with(|| it.clone());
+            known.forked &= it.forked;
+            known.branches.extend(&it.branches);
         }
         self.pruned = pruned.into_values().collect();
     }

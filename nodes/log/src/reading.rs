@@ -18,6 +18,7 @@ use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Page, Read, Refusal, Reply};
 use crate::machine::Log;
 use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
+use crate::witness::Witnesses;
 
 /// An audit asks each shard for one page at a time. A reader's further reads wait behind her own, and not before others'.
 const READS_A_READER: usize = 2;
@@ -29,6 +30,7 @@ pub struct Reading {
     pub directory: Follower,
     pub replica: Replica<Log>,
     pub calendar: Calendar,
+    pub witnesses: Witnesses,
     /// With the history that they were read from.
     dictionaries: Mutex<(Option<History>, Arc<Dictionaries>)>,
     turns: Arc<Semaphore>,
@@ -52,6 +54,7 @@ impl Reading {
             directory,
             replica,
             calendar,
+            witnesses: Witnesses::default(),
             dictionaries,
             turns,
             shares: Mutex::default(),
@@ -104,7 +107,11 @@ impl Reading {
             other => return Ok(Err(other.err().unwrap_or(Refusal::NotYours))),
         }
         let share = self.share_of(reader).acquire_owned().await;
-        Ok(match self.with_view(size, move |view| (view.page(&filter, size, cursor), share).0).await? {
+        let page = move |view: &mut View| {
+            view.given = given_to(&role);
+            (view.page(&filter, size, cursor), share).0
+        };
+        Ok(match self.with_view(size, page).await? {
             Err(Refusal::Pruned(record)) => {
                 let next = Cursor { leaf: record.pruned.leaves.end, contexts_from: 0 };
                 Ok(Page { pruned: Some(*record), next, ..Page::default() })
@@ -156,6 +163,11 @@ impl Reading {
     }
 }
 
+fn given_to(role: &Role) -> Filter {
+    let stories = if let Role::Editor { stories } = role { stories.as_ref() } else { None };
+    Filter { stories: stories.map(|given| given.iter().cloned().collect()), ..Filter::default() }
+}
+
 /// Confines a filter to what the reader may see. Asking for more by name is refused, so that it never looks empty.
 fn narrow(mut filter: Filter, reader: PublicKey, role: &Role) -> Result<Filter, Refusal> {
     let given = if let Role::Editor { stories: Some(given) } = role { given.len() } else { 0 };
@@ -166,8 +178,7 @@ fn narrow(mut filter: Filter, reader: PublicKey, role: &Role) -> Result<Filter, 
         Role::Editor { stories: None } => {}
         Role::Editor { stories: Some(given) } => {
             let asked = filter.stories.get_or_insert_with(|| given.iter().cloned().collect());
-            let given = Filter { stories: Some(given.iter().cloned().collect()), ..Filter::default() };
-            let given = given.matcher();
+            let given = given_to(role).matcher();
             if let Some(story) = asked.iter().find(|story| !given.takes_story(Some(story))) {
                 return Err(Refusal::NotYourStory(story.clone()));
             }

@@ -8,7 +8,7 @@ use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::Command;
-use crate::{Filter, FirstOrders, Orders};
+use crate::{Filter, FirstOrders, Orders, Pruning};
 
 /// A shard was restored, or went back to old disks, so it may lack receipts that it had saved on these days.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,13 +49,19 @@ pub async fn restore(
     orders: &Orders,
     start: u64,
 ) -> io::Result<()> {
-    let pruned = |forked| {
-        let own = orders.pruned.iter().filter(move |it| it.record.shard == shard && it.forked == forked);
-        own.map(|it| it.record.clone())
-    };
-    let unless_held = FirstOrders { pruned: pruned(true).collect(), ..FirstOrders::default() };
+    alibi_replica::restore(source, data, replicas, start, &carrying_out(orders, shard)).await
+}
+
+/// The commands by which a copy goes on.
+pub(crate) fn carrying_out(orders: &Orders, shard: u16) -> Vec<Command> {
+    let own = || orders.pruned.iter().filter(|it| it.record.shard == shard);
+    let again = own().map(|Pruning { record, forked, branches }| match forked {
+        true => Command::PruneShared(record.clone(), branches.iter().copied().collect()),
+        false => Command::PruneAgain(record.clone()),
+    });
+    let pruned = own().filter(|it| it.forked).map(|it| it.record.clone()).collect();
+    let unless_held = FirstOrders { pruned, ..FirstOrders::default() };
     let restored = Command::Restored { orders: unless_held, today: Loss::UNDATED };
     let holds = orders.holds.clone().into_iter().map(|(name, hold)| Command::Hold { name, hold });
-    let then = Vec::from_iter(holds.chain(pruned(false).map(Command::PruneAgain)).chain([restored]));
-    alibi_replica::restore(source, data, replicas, start, &then).await
+    holds.chain(again).chain([restored]).collect()
 }

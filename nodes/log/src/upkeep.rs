@@ -53,9 +53,13 @@ pub async fn report_size(replica: Replica<Log>, directory: Follower, own: Public
 }
 
 /// Notes each new day. That dates a restore, and shows through which day a copy of an idle shard is whole.
+/// It also names the log after a loss.
 pub async fn note_date(replica: Replica<Log>, calendar: Calendar) {
     loop {
         tokio::time::sleep(PAUSE).await;
+        if replica.leading().and_then(|_| replica.local(Log::name)) == Ok(None) {
+            drop(replica.propose(&Command::Name(rand::random())).await);
+        }
         if replica.leading().is_ok()
             && let Ok(today) = calendar.today().await
             && replica.local(|log| log.is_dated(today)) == Ok(false)

@@ -2,36 +2,74 @@
 //!
 //! The leader keeps the directory told of its tree. A shard whose tree does not extend one that the directory knows has
 //! lost receipts, and records that as it does a restore. The directory may be down, or go back with the shard, so each
-//! endpoint keeps a mark too.
+//! endpoint keeps a mark too, of all that it has called saved. An audit waits until they have shown theirs.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use alibi_base::PublicKey;
 use alibi_directory::{SetTidemark, Tidemark};
+use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::Nodes;
+use alibi_records::roster::Role;
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::Loss;
-use crate::calls::{Refusal, Reply};
+use crate::calls::{Losses, Refusal, Reply};
 use crate::machine::{Command, Log};
 use crate::reading::Reading;
+use crate::{Filter, Loss};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// The least time between two marks.
 const MARK_EVERY: Duration = Duration::from_millis(500);
 /// How often an idle shard looks whether the directory still has its mark.
 const CHECK_EVERY: Duration = Duration::from_secs(3);
+/// How long an audit waits for an endpoint that is not listed, which may be suspended and not dead.
+const UNLISTED_FOR: Duration = Duration::from_secs(3);
 
-/// From an endpoint to the leader: the mark that it last got. The reply is the present one, once any loss is recorded.
+/// A mark from one process of one replica. Disks cannot go back under that, so its later marks cover its earlier ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reached {
+    pub process: u64,
+    pub mark: Tidemark,
+}
+
+/// From an endpoint to the leader: the marks that it has. The reply covers them all, once any loss is recorded.
 #[derive(Serialize, Deserialize)]
-pub struct Witness(pub Option<Tidemark>);
+pub struct Witness(pub Vec<Tidemark>);
 
 impl Call for Witness {
-    const NAME: &'static str = "log.witness";
-    type Reply = Result<Option<Tidemark>, Unavailable>;
+    const NAME: &'static str = "log.witness.2";
+    type Reply = Result<Option<Reached>, Unavailable>;
+}
+
+/// The same to every replica of every shard, even with no mark, so that each knows when nobody knows of more.
+#[derive(Serialize, Deserialize)]
+pub struct Attest(pub Vec<Tidemark>);
+
+impl Call for Attest {
+    const NAME: &'static str = "log.attest";
+    type Reply = Result<(), Unavailable>;
+}
+
+/// What this process has heard.
+pub struct Witnesses {
+    process: u64,
+    /// The endpoints that know of no loss but those on record.
+    content: Mutex<BTreeSet<PublicKey>>,
+    /// When it caught up, and the first day of which it might then have lacked receipts.
+    caught_up: OnceLock<(Instant, Option<Day>)>,
+}
+
+impl Default for Witnesses {
+    fn default() -> Self {
+        Self { process: rand::random(), content: Mutex::default(), caught_up: OnceLock::new() }
+    }
 }
 
 /// How a shard's tree stands to some marks.
@@ -45,9 +83,28 @@ struct Comparison {
 
 impl Reading {
     /// Those that are recorded, and any that the leader has yet to find.
-    pub async fn losses(self: Arc<Self>) -> Reply<Vec<Loss>> {
+    pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
+        // An endpoint is content only once its loss is on record, so this is asked first.
+        let (has_heard_all, days) = (self.has_heard_all(), Filter { from, to, ..Filter::default() });
         let found = self.compare_with_directory().await?.loss;
-        self.replica.local(|log| Ok(log.losses().iter().copied().chain(found).collect()))
+        let mut losses: Vec<_> = self.replica.local(|log| log.losses().iter().copied().chain(found).collect())?;
+        losses.retain(|loss| loss.touches(&days));
+        let unknown = Loss { from: self.witnesses.caught_up.get().and_then(|(_, day)| *day), to: Loss::UNDATED };
+        if losses.is_empty() && !has_heard_all && unknown.touches(&days) {
+            return Err(Unavailable::NoWitness);
+        }
+        Ok(Ok(losses))
+    }
+
+    fn has_heard_all(&self) -> bool {
+        let (view, content) = (self.directory.view(), self.witnesses.content.lock());
+        let is_early = self.witnesses.caught_up.get().is_none_or(|(at, _)| at.elapsed() < UNLISTED_FOR);
+        let mut endpoints = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
+        endpoints.all(|it| content.contains(&it.key) || !is_early && view.anchors.get(&it.key).is_none())
+    }
+
+    pub fn reached(&self, log: &Log) -> Option<Reached> {
+        log.tidemark().map(|mark| Reached { process: self.witnesses.process, mark })
     }
 
     pub async fn keep_witness(self: Arc<Self>) {
@@ -55,6 +112,8 @@ impl Reading {
         let (mut marked, mut checked) = (None, Instant::now());
         loop {
             sleep(LOOK_EVERY).await;
+            let eve = |log: &Log| log.segments().last().map(|last| Day(last.day.0.saturating_sub(1)));
+            let _ = self.replica.local(|log| self.witnesses.caught_up.set((Instant::now(), eve(log))));
             marked = marked.filter(|_| checked.elapsed() < CHECK_EVERY);
             let now = self.replica.leading().and_then(|term| self.replica.local(|log| (log.tidemark(), term)));
             let Some((new, term)) = now.ok().filter(|now| Some(*now) != marked) else { continue };
@@ -72,22 +131,39 @@ impl Reading {
         }
     }
 
-    pub async fn hear_witness(self: Arc<Self>, Witness(seen): Witness) -> Result<Option<Tidemark>, Unavailable> {
+    pub async fn hear_witness(self: Arc<Self>, Witness(marks): Witness) -> <Witness as Call>::Reply {
         if let Some(why) = self.replica.leading().err().filter(|why| *why != Unavailable::DiskFull) {
             return Err(why);
         }
         let now = self.replica.read(Log::tidemark).await?;
-        if let Some(seen) = seen.filter(|seen| Some(*seen) != now)
-            && let Some(loss) = self.compare(vec![seen]).await?.loss
-        {
-            // A restore, or the directory's many marks, may say more closely which days were lost.
-            self.check_marks().await?;
-            let is_recorded = |log: &Log| log.losses().iter().skip(seen.losses).any(|loss| loss.to >= seen.day);
-            if !self.replica.read(is_recorded).await? {
-                self.record(loss).await?;
+        for seen in marks.into_iter().filter(|seen| Some(*seen) != now) {
+            if self.unrecorded(seen).await?.is_some() {
+                // A restore, or the directory's many marks, may say more closely which days were lost.
+                self.check_marks().await?;
+                if let Some(loss) = self.unrecorded(seen).await? {
+                    self.record(loss).await?;
+                }
             }
         }
-        Ok(now)
+        self.replica.local(|log| self.reached(log))
+    }
+
+    /// Once is enough, since disks do not go back under a running replica. The leader records any loss.
+    pub async fn hear_attest(self: Arc<Self>, endpoint: PublicKey, Attest(marks): Attest) -> Result<(), Unavailable> {
+        if !self.witnesses.content.lock().contains(&endpoint) {
+            for seen in marks {
+                self.unrecorded(seen).await?.is_none().then_some(()).ok_or(Unavailable::CatchingUp)?;
+            }
+            self.witnesses.content.lock().insert(endpoint);
+        }
+        Ok(())
+    }
+
+    /// The loss that an endpoint's mark shows, unless it is on record.
+    async fn unrecorded(&self, seen: Tidemark) -> Result<Option<Loss>, Unavailable> {
+        let loss = self.compare(vec![seen]).await?.loss;
+        let is_recorded = self.replica.local(|log| accounts_for(log.losses(), seen.day, seen.losses))?;
+        Ok(loss.filter(|_| !is_recorded))
     }
 
     async fn record(&self, loss: Loss) -> Result<(), Unavailable> {
@@ -129,5 +205,25 @@ impl Reading {
             loss = (!known.iter().any(covers)).then_some(Loss { from, to: Loss::UNDATED });
         }
         Ok(Comparison { marks, kept, loss })
+    }
+}
+
+/// Whether these losses cover whatever is missing of a mark that ends on this day, and that came after so many.
+///
+/// One of those may be another restore's than the mark knew. If it is the same, all that is missing came after it.
+fn accounts_for(losses: &[Loss], day: Day, earlier: usize) -> bool {
+    losses.iter().enumerate().any(|(number, loss)| loss.to >= day && (number >= earlier || loss.from <= Some(day)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_restore_from_one_backup_accounts_for_what_was_saved_since_the_first() {
+        let loss = |from, to| [Loss { from: Some(Day(from)), to: Day(to) }];
+        assert!(accounts_for(&loss(5, 8), Day(8), 1));
+        assert!(!accounts_for(&loss(5, 6), Day(8), 1), "its disks went back to after the first");
+        assert!(!accounts_for(&loss(90, 90), Day(8), 1), "the first was under a wrong date");
     }
 }

@@ -73,6 +73,11 @@ impl Heard {
                 return Some("it is working, and has all that the copy has".into());
             }
         }
+        let is_whole = |status: &Status| status.history.is_some() && status.logged == entries;
+        let whole = self.running(shard).filter(|(_, status)| is_whole(status)).count();
+        if copy.is_some() && 2 * whole > self.replicas.get(&shard).map_or(0, Vec::len) {
+            return Some("most of its replicas are running, and have all that the copy has".into());
+        }
         let saves = shard.is_some_and(|shard| self.saving.contains(&shard)) && !self.silent(shard).is_empty();
         saves.then(|| "this machine cannot reach all of it, but a bureau saves to it".into())
     }
@@ -86,6 +91,11 @@ impl Heard {
         let mut clocks = Vec::from_iter(self.statuses().map(|status| status.clock).chain([own]));
         clocks.sort();
         (clocks.len() > 1).then(|| clocks[clocks.len() / 2])
+    }
+
+    /// Whether a log replica has followed the directory since it started.
+    pub fn has_followed(&self) -> bool {
+        self.followed > 0
     }
 
     /// The highest term, entry or position that any has met.

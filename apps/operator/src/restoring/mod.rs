@@ -5,6 +5,7 @@
 
 mod heard;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -25,6 +26,8 @@ const MARGIN: u64 = 1 << 21;
 /// Two restores from copies of one folder, under one wrong date, must still differ in where they start.
 const SPREAD: u64 = 1 << 16;
 const DAY: Duration = Duration::from_secs(24 * 3600);
+/// Where no node can say how far the directory had counted, it goes on from this far past the date, which may be slow.
+const UNHEARD: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 /// What to restore.
 pub struct Restore {
@@ -84,7 +87,16 @@ impl Session {
         }
         let used = copies.iter().filter_map(Copy::examined).flat_map(|copy| [copy.term, copy.entries]);
         let floor = Duration::from_millis(used.fold(heard.highest(), u64::max) + MARGIN);
-        let start = folder.record(|orders| orders.leap(SystemTime::UNIX_EPOCH + now.max(floor)))?;
+        let has_directory = copies.iter().any(|copy| copy.group.shard.is_none());
+        let now = if has_directory && !heard.has_followed() { now + UNHEARD } else { now };
+        let start = folder.record(|orders| {
+            // A restore gives every member its vote.
+            copies.iter().flat_map(|it| &it.group.members).for_each(|it| _ = orders.rebuilding.remove(&it.address));
+            if has_directory {
+                orders.note_unstarted();
+            }
+            orders.leap(SystemTime::UNIX_EPOCH + now.max(floor))
+        })?;
         folder.fill_homes(&copies, start + rand::random_range(0..SPREAD)).await
     }
 
@@ -96,7 +108,7 @@ impl Session {
         moves: &[(SocketAddr, SocketAddr)],
         tell: impl Fn(String),
     ) -> anyhow::Result<()> {
-        let mut left = Vec::new();
+        let (mut left, mut named, moving) = (Vec::new(), BTreeSet::new(), self.folder.orders()?.moving);
         for &(old, new) in moves {
             let has = |group: &Group, address| group.members.iter().copied().find(|peer| peer.address == address);
             let group =
@@ -107,10 +119,17 @@ impl Session {
             ensure!(old != new, BadInput(format!("{old} needs no replacing, if its new host has the same address")));
             let advice = "the directory lists a shard's replicas, so restore and start it before you replace those";
             ensure!(group.shard.is_none() || copies.iter().all(|it| it.group.shard.is_some()), BadInput::new(advice));
+            let twice = [old, new].into_iter().find(|address| !named.insert(*address));
+            twice.map_or(Ok(()), |address| {
+                Err(BadInput(format!("{address} is named twice: give each a new address")))
+            })?;
             // An earlier try may have got further.
+            let is_taken = has(group, new).and(has(group, old)).is_some_and(|old| moving.get(&old.key) != Some(&new));
+            ensure!(!is_taken, BadInput(format!("{new} is already a replica of {group}: give a new address")));
             left.extend(has(group, old).map(|old| (group.shard, old, new)));
         }
         for &(shard, old, new) in &left {
+            self.folder.record(|orders| orders.moving.insert(old.key, new))?;
             self.prepare_replica(old.address, new).await?;
             self.unlist_replica(shard, old).await?;
         }

@@ -1,11 +1,13 @@
 //! Which receipts a read or a hold is about.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fmt;
 
 use alibi_base::PublicKey;
 use serde::{Deserialize, Serialize};
 
+use crate::receipts::story::caseless_key;
 use crate::receipts::{Day, Session, SessionId, story_key};
 
 /// A receipt must meet every condition that is set. The default takes them all.
@@ -24,6 +26,7 @@ pub struct Filter {
 pub struct Matcher {
     /// It has the keys of the stories, in place of their labels.
     keyed: Filter,
+    key: fn(&str) -> Cow<'_, str>,
 }
 
 impl Filter {
@@ -35,15 +38,23 @@ impl Filter {
     }
 
     pub fn matcher(&self) -> Matcher {
-        let stories =
-            self.stories.as_ref().map(|stories| stories.iter().map(|story| story_key(story).into()).collect());
-        Matcher { keyed: Self { stories, ..self.clone() } }
+        self.matcher_by(story_key)
+    }
+
+    /// It also takes the labels that differ from the filter's only in case.
+    pub fn caseless_matcher(&self) -> Matcher {
+        self.matcher_by(|label| caseless_key(label).into())
+    }
+
+    fn matcher_by(&self, key: fn(&str) -> Cow<'_, str>) -> Matcher {
+        let stories = self.stories.as_ref().map(|stories| stories.iter().map(|story| key(story).into()).collect());
+        Matcher { keyed: Self { stories, ..self.clone() }, key }
     }
 }
 
 impl Matcher {
     pub fn takes_story(&self, story: Option<&str>) -> bool {
-        let has = |stories: &BTreeSet<String>| story.is_some_and(|story| stories.contains(&*story_key(story)));
+        let has = |stories: &BTreeSet<String>| story.is_some_and(|story| stories.contains(&*(self.key)(story)));
         self.keyed.stories.as_ref().is_none_or(has)
     }
 

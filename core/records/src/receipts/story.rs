@@ -19,6 +19,13 @@ pub fn story_key(label: &str) -> Cow<'_, str> {
     composed.split_whitespace().collect::<Vec<_>>().join(" ").into()
 }
 
+/// What labels have in common that differ only in case. They are not one story, but one is easily typed for the other.
+pub(super) fn caseless_key(label: &str) -> String {
+    // Some letters, such as the German sharp s, meet only after both steps. Turkish has an I with a dot.
+    let capitals = story_key(label).to_lowercase().to_uppercase().replace("I\u{307}", "I");
+    story_key(&capitals).into()
+}
+
 /// White space is not: it parts words.
 fn is_invisible(letter: char) -> bool {
     const BLANK_BRAILLE: char = '\u{2800}';
@@ -61,6 +68,9 @@ mod tests {
             ("old harbour", "\u{feff}old  har\u{ad}bour\u{200f}\r"),
         ] {
             assert!(same_story(one, other), "{one:?} and {other:?}");
+        }
+        for (one, other) in [("harbour", "HARBOUR"), ("Stra\u{df}e", "STRASSE"), ("izmir", "\u{130}zmir")] {
+            assert!(!same_story(one, other) && caseless_key(one) == caseless_key(other), "{one:?} and {other:?}");
         }
         assert!(check_new_story("harbouu\u{8}r").is_err() && check_new_story("harbour\r").is_ok());
         assert!(!same_story("Auditor\u{ed}a", "Auditoria") && !same_story("a b", "ab"));

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use alibi_replica::{AdminError, Phase, create, examine, restore};
+use rustix::process::Signal;
 
 use crate::cluster::{Cluster, PATIENCE};
 use crate::disks::filled;
@@ -127,4 +129,43 @@ async fn a_backup_drops_a_file_that_the_machine_removed_and_none_that_a_restore_
     let refused = cluster.admin().backup(&nightly).await;
     assert!(matches!(&refused, Err(AdminError::Refused(why)) if why.contains("only copy")), "{refused:?}");
     assert!(nightly.join("files/rows-1").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_caller_finds_the_leader_of_a_group_whose_terms_went_back() {
+    let mut cluster = Cluster::new(3).await;
+    let (group, backup) = (cluster.group(), cluster.path("backup"));
+    cluster.admin().backup(&backup).await.unwrap();
+    (0..3).for_each(|host| cluster.back_up(host));
+    cluster.put_on(&backup, HIGH, &[0, 1, 2]).await;
+    let leader = cluster.settle(0..3).await;
+    group.call(&Write::DropFile(0), PATIENCE).await.unwrap();
+
+    (0..3).for_each(|host| cluster.signal(host, Signal::STOP));
+    (0..3).for_each(|host| cluster.roll_back(host));
+    cluster.settle(0..3).await;
+    cluster.kill(leader);
+    group.call(&Write::DropFile(0), PATIENCE / 3).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_that_is_down_is_not_said_to_have_caught_up() {
+    let mut cluster = Cluster::new(3).await;
+    let down = (cluster.settle(0..3).await + 1) % 3;
+    cluster.kill(down);
+    assert!(cluster.admin().add(cluster.peers[down], Duration::from_secs(1)).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_power_cut_just_after_a_removal_leaves_nobody_waiting_for_that_replica() {
+    let mut cluster = Cluster::new(3).await;
+    (0..2).for_each(|host| cluster.disk_fault(host, "slow 200"));
+    cluster.admin().remove(cluster.peers[2].key).await.unwrap();
+    (0..3).for_each(|host| cluster.kill(host));
+    for host in 0..2 {
+        assert!(!examine(&cluster.data(host)).unwrap().members.contains(&cluster.peers[2]));
+        cluster.disk_fault(host, "");
+        cluster.start(host);
+    }
+    cluster.settle(0..2).await;
 }

@@ -1,6 +1,7 @@
 //! The replicated state of one shard.
 
 mod appending;
+mod lineage;
 mod retaining;
 mod state;
 
@@ -13,6 +14,7 @@ use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
 pub use appending::Append;
+pub use lineage::Branch;
 use retaining::FirstRetain;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -67,6 +69,10 @@ pub enum Command {
     },
     /// Written by a restore. A hold that was placed after the pruning does not bring its receipts back.
     PruneAgain(Pruned),
+    /// The same for a day that had lost receipts, with what the log that was pruned had had.
+    PruneShared(Pruned, Vec<Branch>),
+    /// A random name for the log since its last loss, unless it has one.
+    Name(u64),
 }
 
 #[derive(Debug)]
@@ -110,6 +116,11 @@ impl Machine for Log {
                 Ok(Outcome::Done)
             }
             Command::PruneAgain(gone) => self.prune_again(&gone).map(|()| Outcome::Done),
+            Command::PruneShared(gone, branches) => self.prune_shared(&gone, &branches).map(|()| Outcome::Done),
+            Command::Name(name) => {
+                self.take_name(name);
+                Ok(Outcome::Done)
+            }
             Command::Prune { doomed, operator, today } => self.prune(&doomed, operator, today),
             Command::AddSnapshots { segment, snapshots, last } => {
                 self.add_snapshots(segment, &snapshots, last).map(|()| Outcome::Done)
@@ -122,11 +133,11 @@ impl Machine for Log {
                 // A batch that was under way at midnight may be filed under the day before the one noted.
                 let eve = self.state.date.map(|date| Day(date.0.saturating_sub(1)));
                 let from = self.state.segments.last().map(|last| last.day).max(eve).map(|day| day.min(today));
-                self.state.losses.push(Loss { from, to: today });
+                self.note_loss(Loss { from, to: today }, true);
                 self.repeat(orders).map(|()| Outcome::Done)
             }
             Command::Lost(loss) => {
-                self.state.losses.push(loss);
+                self.note_loss(loss, false);
                 Ok(Outcome::Done)
             }
             Command::Date(today) => {
@@ -192,7 +203,7 @@ impl Log {
     }
 
     pub fn view(&self, dictionaries: Arc<Dictionaries>) -> View {
-        View::new(self.files.clone(), self.state.segments.clone(), dictionaries)
+        View::new(self.files.clone(), self.state.segments.clone(), self.state.spared.clone(), dictionaries)
     }
 
     pub fn totals(&self) -> &Totals {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use alibi_base::{Hash, PublicKey};
 use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
-use super::{Log, Outcome};
+use super::{Branch, Log, Outcome};
 use crate::calls::{Doomed, Refusal};
 use crate::keeping::older;
 use crate::store::{Dictionaries, Recent, Segment};
@@ -58,7 +59,11 @@ impl Log {
         let same = |segment: &Segment| (&segment.leaves, segment.day) == (&doomed.leaves, doomed.day);
         match self.state.segments.iter().position(same) {
             Some(number) if self.state.segments[number].pruned.is_some() => {}
-            Some(number) if self.holds_mark() == doomed.holds => self.delete(number, operator, today)?,
+            Some(number) if self.holds_mark() == doomed.holds => {
+                let holds = self.state.holds.values().cloned().collect();
+                Arc::make_mut(&mut self.state.spared).note(&self.state.segments[number], holds);
+                self.delete(number, operator, today)?
+            }
             _ => return Ok(Outcome::Refused(Refusal::Changed)),
         }
         Ok(Outcome::Done)
@@ -87,7 +92,8 @@ impl Log {
     pub fn prunings(&self, shard: u16) -> Vec<Pruning> {
         let pruning = |record: Pruned| {
             let day = Filter { from: Some(record.day), to: Some(record.day), ..Filter::default() };
-            Pruning { forked: self.state.losses.iter().any(|loss| loss.touches(&day)), record }
+            let forked = self.state.losses.iter().any(|loss| loss.touches(&day));
+            Pruning { record, forked, branches: self.branches().filter(|_| forked).collect() }
         };
         self.state.segments.iter().filter_map(|segment| segment.pruning(shard)).map(pruning).collect()
     }
@@ -100,6 +106,12 @@ impl Log {
 
     pub(super) fn prune_again(&mut self, gone: &Pruned) -> io::Result<()> {
         self.still_has(gone).map_or(Ok(()), |number| self.delete(number, gone.ordered_by, gone.ordered_on))
+    }
+
+    /// The same, if this copy's segment has no receipt but those that were deleted.
+    pub(super) fn prune_shared(&mut self, gone: &Pruned, branches: &[Branch]) -> io::Result<()> {
+        let is_shared = |number: usize| self.shares(self.state.segments[number].leaves.end, branches);
+        if self.still_has(gone).is_some_and(is_shared) { self.prune_again(gone) } else { Ok(()) }
     }
 
     /// Carries out again what was ordered after this copy of the shard was made.

@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use alibi_base::{PublicKey, codec};
 use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Naming, Segment, StoredTree};
+use super::lineage::Lineage;
+use crate::store::{Naming, Segment, Spared, StoredTree};
 use crate::{Filter, Loss, Totals};
 
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -26,6 +28,8 @@ pub struct State {
     pub hold_versions: BTreeMap<String, u64>,
     /// The last day that a leader noted.
     pub date: Option<Day>,
+    pub spared: Arc<Spared>,
+    pub lineage: Lineage,
 }
 
 /// A segment in format 1.
@@ -53,6 +57,11 @@ impl State {
     pub fn decode(saved: &[u8]) -> io::Result<Self> {
         match codec::decode_prefix(saved).map_err(io::Error::other)? {
             (FORMAT, state) => codec::decode(state).map_err(io::Error::other),
+            (3, state) => {
+                let (tree, segments, open, totals, holds, losses, hold_versions, date) =
+                    codec::decode(state).map_err(io::Error::other)?;
+                Ok(Self { tree, segments, open, totals, holds, losses, hold_versions, date, ..Self::default() })
+            }
             (2, state) => {
                 let (tree, segments, open, totals, holds, losses) = codec::decode(state).map_err(io::Error::other)?;
                 Ok(Self { tree, segments, open, totals, holds, losses, ..Self::default() })

@@ -15,10 +15,11 @@ use rand::{Rng, SeedableRng};
 
 use super::state::FORMAT;
 use super::*;
-use crate::calls::{Cursor, Page, Read, Submit};
+use crate::calls::{Cursor, Page, Read, Retained, Submit};
 use crate::keeping::{older, unheld};
+use crate::restoring::carrying_out;
 use crate::store::{ReadError, Snapshot};
-use crate::{Filter, TILE_LEAVES};
+use crate::{Filter, Orders, TILE_LEAVES};
 
 const SMALL: Limits = Limits { runs_bytes: 30_000, parts_bytes: 4_000, recent_leaves: 150 };
 
@@ -361,6 +362,56 @@ async fn a_dated_hold_keeps_all_that_an_audit_of_its_dates_reads() {
     let mut log = log_of_days(&[(6, 1), (1, 2), (2, 3), (3, 4), (1, 5), (4, 6), (6, 7), (2, 8), (1, 9)]).await;
     hold(&mut log, "case", 1, Some(Filter { from: Some(Day(5)), to: Some(Day(6)), ..story(1) }));
     assert_eq!(Vec::from_iter(prunable(&log, Day(20)).iter().map(|doomed| doomed.day.0)), [1, 3, 7, 8]);
+}
+
+#[tokio::test]
+async fn a_read_passes_over_a_pruned_segment_only_if_all_that_it_seeks_was_held() {
+    let by = |clients: &[u8]| Filter {
+        clients: Some(clients.iter().map(|it| PublicKey([*it; 32])).collect()),
+        ..Filter::default()
+    };
+    let of = |labels: &[&str]| Filter {
+        stories: Some(labels.iter().map(|it| it.to_string()).collect()),
+        ..Filter::default()
+    };
+    let mut log = log_of_days(&[(4, 1), (1, 2), (9, 9)]).await;
+    let both = Filter { clients: by(&[9]).clients, ..story(0) };
+    let holds =
+        [of(&["STORY-1"]), story(2), by(&[7]), by(&[8]), both.clone(), Filter { from: Some(Day(3)), ..story(3) }];
+    holds.into_iter().enumerate().for_each(|(number, filter)| hold(&mut log, &number.to_string(), 1, Some(filter)));
+    prunable(&log, Day(5)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
+    assert_eq!(days_left(&log), [2, 9], "a hold keeps a label in another case");
+    let is_whole = |filter| log.view(Arc::default()).page(&filter, log.head().size, Cursor::default()).is_ok();
+    assert_eq!([of(&["story-1", "story-2"]), by(&[7, 8]), both].map(is_whole), [true; 3]);
+    let open = [Filter::default(), of(&["story-1", "story-4"]), by(&[7, 9]), story(0), story(3)];
+    assert_eq!(open.map(is_whole), [false; 5]);
+}
+
+#[tokio::test]
+async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
+    /// Receipts of one day, with a restore at each 0.
+    async fn log_of(clients: &[u8]) -> Log {
+        let mut log = new_log(SMALL).await;
+        for (place, &client) in clients.iter().enumerate() {
+            let (context, mut rng) = (context(client, 0), StdRng::seed_from_u64(client.into()));
+            let commands = match client {
+                0 => [carrying_out(&Orders::default(), 0), vec![Command::Name(clients[place + 1].into())]].concat(),
+                _ => vec![append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))])],
+            };
+            commands.into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+        }
+        log
+    }
+    let (mut pruned, mut orders) = (log_of(&[1, 0, 11, 21]).await, Orders::default());
+    prunable(&pruned, Day(9)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
+    hold(&mut pruned, "later", 1, Some(story(1)));
+    orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
+    // The last two have a held receipt that was lost, and that nobody had deleted.
+    for (copy, left) in [(&[1][..], 0), (&[1, 0, 11], 0), (&[1, 0, 11, 21], 0), (&[1, 6], 2), (&[1, 0, 6], 2)] {
+        let mut log = log_of(copy).await;
+        carrying_out(&orders, 0).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+        assert_eq!(days_left(&log).len(), left, "{copy:?}");
+    }
 }
 
 #[tokio::test]

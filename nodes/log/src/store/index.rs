@@ -3,7 +3,7 @@
 //! It only says which tiles to read. Labels are kept as they were typed, and the filter itself judges each label and
 //! each session, so a change to how stories are compared needs no new index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
@@ -161,6 +161,11 @@ impl Index {
         }
         let firsts = (self.first_leaf..).step_by(TILE_LEAVES as usize);
         Ok(Taken { contexts, tiles: firsts.zip(tiles).filter_map(|(first, taken)| taken.then_some(first)).collect() })
+    }
+
+    pub fn labels(&self) -> io::Result<BTreeSet<String>> {
+        let stories: Stories = decode(&self.index, self.section(Section::Stories))?;
+        Ok(stories.into_iter().filter_map(|(label, _)| label).collect())
     }
 
     pub fn context(&self, number: u32) -> io::Result<Context> {

@@ -1,5 +1,6 @@
 //! Finding the records of one segment that a filter takes: by its index if it has one yet, and else by a scan.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, LazyLock};
 
@@ -17,6 +18,7 @@ use crate::calls::Stored;
 
 /// One thread takes this many tiles at a time.
 const TILES_A_TASK: usize = 16;
+const MOST_NAMESAKES: usize = 10;
 
 /// All reads share these threads, which leaves the other cores to writes.
 pub static THREADS: LazyLock<ThreadPool> =
@@ -62,6 +64,29 @@ impl<'a> Search<'a> {
                 Ok(Taken { contexts, tiles: tiles.unwrap_or_default() })
             }
         }
+    }
+
+    /// The labels here that differ from one of the filter's only in case.
+    ///
+    /// A reader who was `given` only some stories learns nothing of who sent under any other.
+    pub fn namesakes(&self, filter: &Filter, given: &Filter) -> io::Result<BTreeSet<String>> {
+        let mut found = BTreeSet::new();
+        if filter.stories.is_none() || filter.sessions.is_some() {
+            return Ok(found);
+        }
+        let labels = match &self.contexts {
+            Contexts::Indexed(index) => index.labels()?,
+            Contexts::Whole(dictionary) => dictionary.sessions().filter_map(|it| it.story.clone()).collect(),
+        };
+        let (exact, caseless, given) = (filter.matcher(), filter.caseless_matcher(), given.matcher());
+        for label in labels.into_iter().filter(|it| caseless.takes_story(Some(it)) && !exact.takes_story(Some(it))) {
+            let clients = filter.clients.clone().filter(|_| given.takes_story(Some(&label)));
+            let under_it = Filter { stories: Some([label.clone()].into()), clients, ..Filter::default() };
+            if found.len() < MOST_NAMESAKES && !self.taken(&under_it)?.tiles.is_empty() {
+                found.insert(label);
+            }
+        }
+        Ok(found)
     }
 
     pub fn context(&self, number: u32) -> io::Result<Context> {

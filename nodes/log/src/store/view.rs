@@ -1,5 +1,6 @@
 //! Reading records and proofs, without holding up the writer.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use rayon::prelude::*;
 use super::index::Taken;
 use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
-use super::{Dictionaries, Naming, Segment, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
+use super::{Dictionaries, Naming, Segment, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree};
 use crate::Filter;
 use crate::calls::{Cursor, Page};
 
@@ -49,28 +50,34 @@ type TileHashes = HashMap<u64, Vec<Hash>>;
 pub struct View {
     files: Files,
     segments: Vec<Segment>,
+    spared: Arc<Spared>,
     dictionaries: Arc<Dictionaries>,
+    /// The stories that its reader may read.
+    pub given: Filter,
 }
 
 impl View {
-    pub fn new(files: Files, segments: Vec<Segment>, dictionaries: Arc<Dictionaries>) -> Self {
-        Self { files, segments, dictionaries }
+    pub fn new(files: Files, segments: Vec<Segment>, spared: Arc<Spared>, dictionaries: Arc<Dictionaries>) -> Self {
+        Self { files, segments, spared, dictionaries, given: Filter::default() }
     }
 
     fn segment_of(&self, leaf: u64) -> Result<&Segment, ReadError> {
         self.segments.get(self.segments.partition_point(|segment| segment.end() <= leaf)).ok_or(ReadError::OutOfRange)
     }
 
-    /// The next page in the tree of `size` leaves. A pruned segment on the filter's days is an error.
+    /// The next page in the tree of `size` leaves. A pruned segment that may have had some is an error.
     pub fn page(&mut self, filter: &Filter, size: u64, mut cursor: Cursor) -> Result<Page, ReadError> {
         if !cursor.leaf.is_multiple_of(TILE_LEAVES) {
             return Err(ReadError::OutOfRange);
         }
-        let mut searched = 0;
+        let (mut searched, mut namesakes) = (0, BTreeSet::new());
         while cursor.leaf < size && searched < PAGE_SEGMENTS {
             let segment = self.segment_of(cursor.leaf)?;
-            if filter.takes_day(segment.day) {
+            if filter.takes_day(segment.day) && !self.spared.had_none(segment, filter) {
                 searched += 1;
+                if cursor.leaf == segment.leaves.start {
+                    namesakes.extend(self.search(segment)?.namesakes(filter, &self.given)?);
+                }
                 let mut tiles = HashMap::default();
                 if let Some(mut page) = self.records(segment, filter, size, cursor, &mut tiles)? {
                     let leaves: Vec<u64> = page.records.iter().map(|(leaf, _)| *leaf).collect();
@@ -81,12 +88,12 @@ impl View {
                             other => other,
                         })?;
                     }
-                    return Ok(page);
+                    return Ok(Page { namesakes, ..page });
                 }
             }
             cursor = Cursor { leaf: segment.end(), contexts_from: 0 };
         }
-        Ok(Page { next: cursor, ..Page::default() })
+        Ok(Page { next: cursor, namesakes, ..Page::default() })
     }
 
     /// A page without its proof, or `None` if the filter takes nothing in the rest of the segment.

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::marks::Marks;
+use super::marks::{Kept, Marks};
 use super::{TRIAL_PAUSE, Waiting};
 use crate::calls::{Submit, Trial};
 use crate::intake::IDLE_CIRCUIT;
@@ -39,7 +39,7 @@ const REMEMBERED_CONTEXTS: usize = 65_536;
 pub struct Lines {
     node: Node,
     directory: Follower,
-    marks: Marks,
+    marks: Arc<Marks>,
     known: Mutex<HashMap<u16, Arc<Line>>>,
     /// Each endpoint ranks the other shards its own way, so that no one of them takes all of a dead one's load.
     ranking: RandomState,
@@ -56,10 +56,11 @@ pub struct Line {
     answered: Mutex<Instant>,
     is_down: AtomicBool,
     saved: Notify,
+    marks: Arc<Kept>,
 }
 
 impl Lines {
-    pub fn new(node: Node, directory: Follower, marks: Marks) -> Self {
+    pub fn new(node: Node, directory: Follower, marks: Arc<Marks>) -> Self {
         Self { node, directory, marks, known: Mutex::default(), ranking: RandomState::default() }
     }
 
@@ -99,9 +100,10 @@ impl Lines {
             answered: Mutex::new(Instant::now()),
             is_down: AtomicBool::new(false),
             saved: Notify::new(),
+            marks: self.marks.of(shard),
         };
         let line = place.insert(Arc::new(line));
-        tokio::spawn(Line::bear_witness(Arc::downgrade(line), shard, self.marks.clone()));
+        tokio::spawn(Line::bear_witness(Arc::downgrade(line)));
         if on_trial {
             line.put_on_trial();
         }
@@ -169,7 +171,11 @@ impl Line {
         };
         let added: Vec<_> = batch.iter().map(&mut add).collect();
         let outcomes = self.group().call(&call, CALL_TIME).await.inspect(|_| *self.answered.lock() = Instant::now());
+        if let Ok((_, Some(reached))) = outcomes {
+            self.marks.add(reached).await;
+        }
         self.saved.notify_one();
+        let outcomes = outcomes.map(|(answers, _)| answers);
         let mut outcomes = outcomes.unwrap_or_else(|why| vec![Err(not_saved(&why)); call.runs.len()]).into_iter();
         let settle = |context: Result<Hash, NotSaved>| {
             let (context, outcome) = (context?, outcomes.next().unwrap_or(Err(NotSaved::Unreachable)));
@@ -184,13 +190,14 @@ impl Line {
     }
 
     /// Keeps the shard's newest mark, and shows it to the shard, which thus learns if all of its disks have gone back.
-    async fn bear_witness(line: Weak<Self>, shard: u16, marks: Marks) {
-        let mut mark = marks.read(shard).await;
+    async fn bear_witness(line: Weak<Self>) {
+        let mut checked = None;
         while let Some(line) = line.upgrade() {
-            if let Ok(Some(new)) = line.group().call(&Witness(mark), CALL_TIME).await
-                && mark.replace(new) != Some(new)
+            let shown = line.marks.all().await;
+            if let Ok(Some(new)) = line.group().call(&Witness(shown.values().copied().collect()), CALL_TIME).await
+                && (checked.replace(new) != Some(new) || shown.len() > 1)
             {
-                marks.write(shard, new).await;
+                line.marks.replace(&shown, new).await;
             }
             sleep(WITNESS_PAUSE).await;
             let _ = timeout(WITNESS_IDLE, line.saved.notified()).await;

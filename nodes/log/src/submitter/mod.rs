@@ -38,6 +38,7 @@ pub struct Submitter {
     instance: PublicKey,
     directory: Follower,
     lines: Arc<Lines>,
+    marks: Arc<Marks>,
     /// By the shard that the runs should go to.
     queues: Arc<Mutex<HashMap<u16, Arc<Queue>>>>,
     last_trial: Arc<tokio::sync::Mutex<Option<Tried>>>,
@@ -60,10 +61,11 @@ struct Waiting {
 impl Submitter {
     /// It keeps the shards' marks in the endpoint's `data` folder.
     pub fn new(node: Node, directory: Follower, data: &Path) -> Self {
-        let (instance, marks) = (node.peer().key, Marks(data.join("marks")));
+        let (instance, marks) = (node.peer().key, Arc::new(Marks::new(data.join("marks"))));
+        tokio::spawn(Marks::attest(Arc::downgrade(&marks), node.clone(), directory.clone()));
         let lines = Arc::new(Lines::new(node, directory.clone(), marks.clone()));
         tokio::spawn(Lines::reopen(Arc::downgrade(&lines), marks.shards()));
-        Self { instance, directory, lines, queues: Arc::default(), last_trial: Arc::default() }
+        Self { instance, directory, lines, marks, queues: Arc::default(), last_trial: Arc::default() }
     }
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
@@ -78,6 +80,10 @@ impl Submitter {
         let _room = queue.room.try_acquire().map_err(|_| NotSaved::Busy)?;
         let mut lag_waits = LAG_WAITS_MS.into_iter();
         loop {
+            // A shard that is cut off from the directory would not know of her revocation.
+            if !self.directory.view().roster.is_client(&context.session.client) {
+                return Err(NotSaved::NotEnrolled);
+            }
             let (answer, answered) = oneshot::channel();
             queue.runs.push(Waiting { context: context.clone(), run: run.clone(), answer }, 1);
             match (answered.await.unwrap_or(Err(NotSaved::Unreachable)), lag_waits.next()) {
@@ -86,6 +92,11 @@ impl Submitter {
                 (outcome, _) => return outcome,
             }
         }
+    }
+
+    /// The shards in which it knows receipts to have been saved.
+    pub fn marked(&self) -> Vec<u16> {
+        self.marks.shards()
     }
 
     /// Finds out whether a claim under the newest snapshot would be saved in a shard, by a write that stores nothing.

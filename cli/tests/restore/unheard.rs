@@ -1,0 +1,77 @@
+//! What a restored directory cannot know from its copy.
+
+use std::fs;
+
+use crate::common::{Network, eventually};
+
+/// The newest snapshot before and after the last restore, which no replica answers.
+pub fn restore_twice_and_with_the_first_folder(log_runs: bool) -> (u64, u64) {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let orders = network.path("alibi-network/orders");
+    let old_orders = fs::read(&orders).unwrap();
+    // Each leaps hours past the clock, which is then as good as slow.
+    network.stop("directory");
+    let stopped = if log_runs { Vec::new() } else { network.stop("log") };
+    network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
+    network.restore(&["backup", "--group", "directory"]);
+    stopped.iter().for_each(|name| network.start_node(name));
+    let newest = network.snapshot();
+
+    network.names().iter().for_each(|name| network.kill(name));
+    fs::write(&orders, old_orders).unwrap();
+    network.restore(&["backup", "--group", "directory", "--group", "log-0"]);
+    let now = eventually("a snapshot", || {
+        let status = network.run(&["status"]).out;
+        let digits = status.split("snapshot ").nth(1).and_then(|rest| rest.split(|c: char| !c.is_ascii_digit()).next());
+        digits.and_then(|digits| digits.parse::<u64>().ok()).ok_or(status.clone())
+    });
+    (newest, now)
+}
+
+#[test]
+fn a_restore_with_an_old_folder_and_no_replica_running_uses_no_number_twice() {
+    let (newest, now) = restore_twice_and_with_the_first_folder(true);
+    assert!(now > newest, "snapshot {now} follows {newest}");
+}
+
+/// Adds a shard, lets `then` happen with no command of the operator's, and restores the directory from before that.
+fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network {
+    let mut network = Network::start();
+    network.join("ana");
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.run(&["admin", "add", "more.toml"]).ok();
+    then(&mut network);
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    eventually("the bureau is back", || network.run(&["status"]).out.find("1 endpoint").ok_or(()));
+    network
+}
+
+#[test]
+fn a_shard_that_never_started_is_taken_back_after_a_restore() {
+    let mut network = restore_after_adding_a_shard(|_| ());
+    network.kill("endpoint-7400");
+    network.run(&["admin", "remove-shard", "log-1"]).fails(2, "may hold receipts");
+    network.start_node("endpoint-7400");
+    eventually("its removal", || network.run(&["admin", "remove-shard", "log-1"]).code.filter(|it| *it == 0).ok_or(()));
+    network.await_status("log-0");
+    network.send("ana", "harbour", "hello").ok();
+    network.audit("harbour").0.ok();
+}
+
+#[test]
+fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() {
+    let network = restore_after_adding_a_shard(|network| {
+        let first = ["log-7100", "log-7101", "log-7102"];
+        first.iter().for_each(|name| network.kill(name));
+        network.start_node("log-7120");
+        eventually("a message", || network.send("ana", "harbour", "hello").code.filter(|it| *it == 0).ok_or(()));
+        network.kill("log-7120");
+        first.iter().for_each(|name| network.start_node(name));
+    });
+    eventually("the endpoint's word", || {
+        network.run(&["admin", "remove-shard", "log-1"]).err.find("it has started").ok_or(())
+    });
+}
