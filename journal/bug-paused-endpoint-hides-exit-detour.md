@@ -14,4 +14,4 @@ Case: `clocks/paused-endpoint-hides-exit-detour`.
 
 **Cost.** It shares [the rule's cost](stopped-clocks.md#what-the-rule-costs).
 
-**Still open.** Delay that moves from one direction to the other just as a clock stops hides that much of the stop. [The stricter bound](stopped-clocks.md#what-stays-open) leaves almost no never-twice proofs.
+**Later.** Delay that moved from one direction to the other [still hid part of a stop](bug-delay-changes-sides-hides-stop.md).

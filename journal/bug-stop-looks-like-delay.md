@@ -14,4 +14,4 @@ Case: `clocks/known-05-stop-looks-like-delay`.
 
 **Cost.** It shares [the rule's cost](stopped-clocks.md#what-the-rule-costs).
 
-**Still open.** [Both ends' clocks stopping](stopped-clocks.md#what-stays-open) around one round trip.
+**Still open.** [Both ends' clocks stopping](bug-both-ends-stop.md) around one round trip.

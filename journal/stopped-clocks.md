@@ -83,12 +83,6 @@ A busy client's control packets rose from under 0.64 to 1.2. A stop of either en
 - **Waiting for the next request however long.** It would save most of the packets, but each death of a circuit would cost every round trip that waited. Not built.
 - **Her hold by the shorter of her two clocks.** The hold may be seconds long, so a slew of 8% would swamp any limit. It is by the raw clock, as landmarks' stamps are.
 
-### What stays open
+### What it left open
 
-**Both ends stop.** If both clocks lose the same time, every reading at either end is that of a sound round trip. Only a third clock could tell, and a client has no way to one but through the same relays.
-With a steady endpoint no second clock stops, and with a steady landmark the round trip's own time is safe. The test `known_issue_both_ends_stopping_at_once_hides_no_detour` is expected to fail.
-
-**Never-twice, with delay in reserve.** A leg's limit says nothing of the middle, so the other clock can bound a stop only by how much longer a pair took than it *could* have. The rule takes that from the circuit's quickest pair.
-Relays that always add delay can drop it from one direction and add it to the other as a clock stops, and every reading is again that of a sound round trip. Taking light's time in place of the quickest pair closes that, and nothing less can.
-Worked out from the receipts of the two 0.5.0 runs above, it would leave 223 of 4,693 never-twice proofs on `fenwater` and 3 of 299 on `fenwater-internet`; with endpoints that are not steady, 8 and none. That would end never-twice, so it was not done.
-The test `known_issue_delay_that_changes_sides_hides_no_stop_on_a_leg` is expected to fail.
+[Both ends stopping at once](bug-both-ends-stop.md) is still open. [Delay that changes sides under never-twice](bug-delay-changes-sides-hides-stop.md) has been closed, at a further cost.

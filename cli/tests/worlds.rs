@@ -3,12 +3,16 @@
 mod lab_run;
 mod scratch;
 
-use alibi_world::{Action, Client, Event, Node, Place, Which};
+use alibi_world::{Action, Client, Event, Node, Place, Policy, Which, World};
 use lab_run::{run_honestly, small};
 
 /// Runs a world, and checks that each of these counts in its report is above zero: that its danger really arose.
 fn holds(name: &str, seed: u64, shown: &[&str]) {
-    let report = run_honestly(&small(name, seed));
+    holds_in(name, &small(name, seed), shown);
+}
+
+fn holds_in(name: &str, world: &World, shown: &[&str]) {
+    let report = run_honestly(world);
     for pointer in shown {
         assert!(report.pointer(pointer).and_then(|count| count.as_u64()) > Some(0), "{name} has no {pointer}");
     }
@@ -16,7 +20,11 @@ fn holds(name: &str, seed: u64, shown: &[&str]) {
 
 #[test]
 fn fenwater() {
-    holds("fenwater", 7, &["/by_policy/never_once/proved_saved", "/by_policy/never_twice/proved_saved"]);
+    // Its own never-twice clients have a millisecond or two to spare, which a busy machine takes. This one has over 15.
+    let (mut world, twice) = (small("fenwater", 7), Policy { never: Default::default(), never_twice: true });
+    let roomy = Client::new("minneapolis".into(), Place::new(44.98, -93.26), 0, twice);
+    world.clients.push(Client { per_minute: 120.0, ..roomy });
+    holds_in("fenwater", &world, &["/by_policy/never_once/proved_saved", "/by_policy/never_twice/proved_saved"]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The search for false proofs: one hostile world for each seed, of a kind and shape that the seed draws.
 
+mod sides;
+
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,6 +16,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 const KINDS: [&str; 5] = ["stages", "hostile", "seeded", "flicker", "graze"];
+/// One seed in this many stands for a world in which delay changes sides.
+const SIDES_EVERY: u64 = 15;
 /// Each world is small and busy, since a client's circuits and plans cost as much as hundreds of its round trips.
 const SCALES: [f64; 3] = [0.005, 0.01, 0.02];
 const OFFERED_AS_AT_SCALE: f64 = 0.1;
@@ -26,6 +30,9 @@ const LONG_STOP_MS: (f64, f64) = (0.002, 35_000.0);
 /// The world that a seed stands for, and its kind.
 fn world(seed: u64) -> Result<(&'static str, World), WorldError> {
     let random = &mut StdRng::seed_from_u64(seed);
+    if seed % SIDES_EVERY == SIDES_EVERY - 1 {
+        return Ok(("sides", sides::world(seed, DURATION_S)));
+    }
     let (kind, scale) = (one_of(&KINDS, random), one_of(&SCALES, random));
     let (load, duration_s) = (OFFERED_AS_AT_SCALE / scale, Some(DURATION_S));
     let generate = |kind| alibi_world::generate(kind, &Options { scale, load, seed, duration_s, ..Options::default() });

@@ -87,9 +87,8 @@ impl Core {
                         .as_ref()
                         .is_none_or(|it| !it.is_too_fast(own) || it.is_too_fast_by_both(*own, &crossings))
                 };
-                // A new circuit's few questions show only jitter, which must not refuse a client who would prove at times.
                 let forecast =
-                    |own| if circuit.role == Role::Trying { own } else { circuit.wire.dates().forecast(own) };
+                    |own| circuit.prover.as_ref().map_or(own, |it| circuit.wire.dates().forecast(own, &it.terms));
                 let timings = outcome.ok().filter(is_believed).map(forecast);
                 circuit.health.heard_endpoint(turn.now);
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));

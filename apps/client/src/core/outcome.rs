@@ -90,7 +90,8 @@ impl Core {
         let queue = own.ok().map(|timings| prover.queue(&timings, &circuit.health.slack));
         let too_fast = own.ok().filter(|timings| prover.is_too_fast(timings));
         let contradicts = too_fast.is_some_and(|timings| prover.is_too_fast_by_both(timings, &crossings));
-        let believed = own.ok().filter(|_| too_fast.is_none());
+        let believed =
+            own.ok().filter(|_| too_fast.is_none()).map(|own| circuit.wire.dates().forecast(own, &prover.terms));
         let slack_us = believed.and_then(|timings| prover.timed(timings, &mut circuit.health.slack));
         let is_held = matches!(circuit.role, Role::Active | Role::Standby);
         let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| circuit.health.timed(slack_us, turn));

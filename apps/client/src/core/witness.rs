@@ -122,7 +122,8 @@ impl Core {
     ) -> Option<Result<Timings, Reason>> {
         let Circuit { wire, witness, prover, health, .. } = &mut self.circuits[index];
         let (pending, terms) = (&mut witness.pending[place], &prover.as_ref()?.terms);
-        if let Some(timings) = is_news.then(|| wire.dates().bear_out(pending.own, &pending.crossings)).flatten() {
+        if let Some(timings) = is_news.then(|| wire.dates().bear_out(pending.own, &pending.crossings, terms)).flatten()
+        {
             pending.borne_out = Some(timings);
             let is_answer = witness.edition >= Some(pending.asked);
             pending.answers += u8::from(is_answer);

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use alibi_base::Stamp;
-use alibi_proof::{StageTimes, Timings};
+use alibi_proof::{Stage, StageTimes, Terms, Timings};
 
 use super::Route;
 use crate::create::Welcome;
@@ -110,6 +110,12 @@ fn own_rtt_us(out: Crossing, back: Crossing) -> Option<u32> {
     pair_rtt_us(back.own, out.own, (back.date_us - out.date_us).clamp(0, u32::MAX.into()) as u32)
 }
 
+/// The same pair's time beyond the first stage, by the clock of the landmark that ends it.
+fn later_stages_us(out: Crossing, back: Crossing) -> u32 {
+    let hold = date(back.date_us - out.date_us);
+    far_rtt_us(i64::from(back.stamp_us.wrapping_sub(out.stamp_us)) + 1, Stamp::default() + hold, Stamp::default())
+}
+
 /// The crossings of one round trip, and those that it is paired with.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Crossings {
@@ -141,14 +147,12 @@ impl Crossings {
 struct Question {
     number: u32,
     left: Departure,
-    back_before: Option<Crossing>,
 }
 
 /// What a circuit has seen of its endpoint's clock.
 #[derive(Default)]
 pub struct Dates {
-    /// If legs are timed, only questions and their answers are fit to compare clocks by. Other cells may wait for tokens,
-    /// or be quicker than any pair that `quickest_us` knows of, and so hide a stop.
+    /// If legs are timed, only questions and their answers are fit to compare clocks by. Other cells may wait for tokens.
     time_legs: bool,
     /// Whether the endpoint's clock is known never to stop.
     is_steady: bool,
@@ -161,9 +165,8 @@ pub struct Dates {
     out: Option<(Crossing, Crossing)>,
     /// The answer to the latest question.
     answer: Option<Crossing>,
-    /// The quickest pair that a question was in, by either clock, and the latest questions and their answers.
-    quickest_us: Option<u32>,
-    latest_us: [Option<u32>; LATER_CELLS],
+    /// What the latest questions and their answers took, from each end to the clock that bears out its leg.
+    latest_us: [Option<[u32; 2]>; LATER_CELLS],
     questions: VecDeque<Question>,
     asked: u32,
     /// When a question is to leave.
@@ -251,8 +254,7 @@ impl Dates {
     pub(super) fn ask(&mut self, now: Stamp) -> u32 {
         (self.due, self.asked) = (None, self.asked.wrapping_add(1));
         self.questions.truncate(MOST_QUESTIONS - 1);
-        let back_before = self.back.map(|(_, best)| best);
-        self.questions.push_front(Question { number: self.asked, left: self.depart(now), back_before });
+        self.questions.push_front(Question { number: self.asked, left: self.depart(now) });
         self.asked
     }
 
@@ -264,7 +266,7 @@ impl Dates {
         stamper: Option<usize>,
     ) -> Option<()> {
         let index = self.questions.iter().position(|question| question.number == number)?;
-        let Question { left, back_before, .. } = self.questions.remove(index)?;
+        let Question { left, .. } = self.questions.remove(index)?;
         let out = left.arrived(answer, held, stamper);
         self.note_stop(Some(out), answer);
         self.went(out, answer);
@@ -272,22 +274,19 @@ impl Dates {
         if self.out.is_some_and(|(latest, _)| latest == out) {
             self.answer = Some(answer);
         }
-        // An exchange in which her clock stopped says nothing of how quick its cells were, so they may have been any quicker.
+        let first_stage_us = pair_rtt_us(answer.own, out.own, answer.stamp_us.wrapping_sub(out.stamp_us));
         self.latest_us.rotate_right(1);
-        self.latest_us[0] = Some(own_rtt_us(out, answer).unwrap_or(0));
-        let far_us = back_before.map(|back| FarTimes::of(back, out).rtt_us);
-        self.quickest_us = [self.quickest_us, far_us, self.latest_us[0]].into_iter().flatten().min();
+        self.latest_us[0] = match stamper {
+            Some(_) => first_stage_us.map(|us| [us, later_stages_us(out, answer)]),
+            None => own_rtt_us(out, answer).map(|us| [us; 2]),
+        };
         Some(())
     }
 
     /// Since when the clocks may have drifted apart, for a round trip that leaves now. `None` if it could not be borne out.
     pub fn compared(&self) -> Option<Stamp> {
         let (back, _) = self.back?;
-        if self.time_legs {
-            self.quickest_us.and(self.out).map(|(out, _)| out.own.min(back.own))
-        } else {
-            Some(back.own)
-        }
+        if self.time_legs { self.out.map(|(out, _)| out.own.min(back.own)) } else { Some(back.own) }
     }
 
     /// Tells one forward cell whose arrival is known from the next.
@@ -297,33 +296,49 @@ impl Dates {
 
     /// Times that hold if either end's clock ran throughout, given the client's `own`. `None` until the arrival of a cell
     /// that left after the round trip's end is known. Each later cell gives times that hold as well.
-    pub fn bear_out(&self, own: Timings, crossings: &Crossings) -> Option<Timings> {
+    pub fn bear_out(&self, own: Timings, crossings: &Crossings, terms: &Terms) -> Option<Timings> {
         let (after, _) = self.out.filter(|(latest, _)| latest.heard >= crossings.heard)?;
         let way_back = crossings.reply.iter().map(|&back| FarTimes::of(back, after)).reduce(FarTimes::max)?;
         let timings = way_back.raise(crossings.way_out(own)?);
         if !self.time_legs {
             return Some(timings);
         }
-        let around_exit_us = own_rtt_us(crossings.out_before?, self.answer?).unwrap_or(0);
-        self.raise_legs(timings, FarTimes::of(crossings.back_before?, after).rtt_us, around_exit_us)
+        let (around_entry, out, answer) =
+            (FarTimes::of(crossings.back_before?, after), crossings.out_before?, self.answer?);
+        let around_us = match own.stages.is_empty() {
+            true => [around_entry.rtt_us, own_rtt_us(out, answer).unwrap_or(0)],
+            false => [around_entry.first_stage_us, later_stages_us(out, answer)],
+        };
+        self.raise_legs(timings, around_us, terms)
     }
 
-    /// Only one clock times each leg. It lost no more than the other clock saw a pair of cells around that leg's exchanges
-    /// take, beyond the circuit's quickest.
-    fn raise_legs(&self, own: Timings, around_entry_us: u32, around_exit_us: u32) -> Option<Timings> {
-        let raise = |leg_us: Option<u32>, us: u32| Some(leg_us?.saturating_add(us.saturating_sub(self.quickest_us?)));
-        let exit_rtt_us = if self.is_steady { own.exit_rtt_us? } else { raise(own.exit_rtt_us, around_exit_us)? };
+    /// Only one clock times each leg. The first steady landmark's, or else the other end's, timed a pair of cells around that
+    /// leg's exchanges, and saw it take longer by all that the first lost. So the first lost no more than that pair took
+    /// beyond light's time. The circuit's quickest pair will not do in place of that, since relays can keep delay in reserve.
+    fn raise_legs(&self, own: Timings, around_us: [u32; 2], terms: &Terms) -> Option<Timings> {
+        // Each least time was rounded up.
+        let light_us =
+            |stages: &[Stage]| stages.iter().map(|stage| stage.least_rtt_us().saturating_sub(1)).sum::<u32>();
+        let least_us = match own.stages.is_empty() {
+            true => [terms.least_rtt_us().saturating_sub(1); 2],
+            false => <[_; 2]>::from(terms.stages().split_at_checked(1)?).map(light_us),
+        };
+        let [entry_lost_us, exit_lost_us] = [0, 1].map(|end| around_us[end].saturating_sub(least_us[end]));
         Some(Timings {
-            entry_rtt_us: Some(raise(own.entry_rtt_us, around_entry_us)?),
-            exit_rtt_us: Some(exit_rtt_us),
+            entry_rtt_us: Some(own.entry_rtt_us?.saturating_add(entry_lost_us)),
+            exit_rtt_us: Some(own.exit_rtt_us?.saturating_add(if self.is_steady { 0 } else { exit_lost_us })),
             ..own
         })
     }
 
     /// What a round trip with a probe's times is likely to be raised to. It is advice, and never proof.
-    pub fn forecast(&self, probe: Timings) -> Timings {
-        let best_us = self.latest_us.into_iter().flatten().min();
-        best_us.and_then(|us| self.raise_legs(probe, us, us)).unwrap_or(probe)
+    pub fn forecast(&self, probe: Timings, terms: &Terms) -> Timings {
+        // Until a question has been answered, the probe's own time will do, less its waits for tokens.
+        let [entry_us, exit_us] = [probe.entry_rtt_us, probe.exit_rtt_us].map(|us| us.unwrap_or(0));
+        let whole_us = probe.rtt_us.saturating_sub(entry_us).saturating_sub(exit_us);
+        let first_us = probe.stages.first().map(|us| us.saturating_sub(entry_us));
+        let own_us = first_us.map_or([whole_us; 2], |us| [us, whole_us.saturating_sub(us)]);
+        self.raise_legs(probe, self.latest_us.into_iter().flatten().min().unwrap_or(own_us), terms).unwrap_or(probe)
     }
 
     /// Whether her clock has certainly stopped since about then. That only names a cause: no proof rests on it.

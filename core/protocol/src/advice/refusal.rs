@@ -33,7 +33,7 @@ pub enum Cause {
     SlowLastMile {
         adds_us: u32,
     },
-    /// Never-twice, with no relay near enough to one of the ends.
+    /// Never-twice, with no relay near enough to one of the ends, or no way quick enough to bear out a leg's time.
     NoNearRelay,
     /// There are not three usable relays of different operators.
     TooFewRelays,
@@ -119,7 +119,10 @@ impl fmt::Display for Cause {
             Self::SlowLastMile { adds_us } => {
                 write!(out, "your own connection adds {:.1} ms, which is too much; try a wired one", ms(adds_us))
             }
-            Self::NoNearRelay => write!(out, "never-twice needs a relay nearer to you or to the bureau than any is"),
+            Self::NoNearRelay => write!(
+                out,
+                "never-twice needs a nearer relay, or a quicker way to the bureau or a landmark, than there is"
+            ),
             Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
             Self::Busy => write!(out, "the relays that could prove this are full; try again shortly"),
             Self::ProbesFail => write!(out, "every circuit that was tried was too slow or broke"),

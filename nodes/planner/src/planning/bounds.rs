@@ -12,6 +12,8 @@ use alibi_protocol::advice::{Cause, Goal};
 pub(super) const UNLIMITED: i32 = 1 << 20;
 /// More than a cell of the border set is wide, by which a gap and a detour may disagree.
 const CELL_M: f32 = 20_000.0;
+/// The proof's lengths are about this share of the true ones.
+const PROOFS_SHARE: f32 = 0.997;
 /// A search this long follows an edge that is about equally far all along, so what it has by then is nearly exact.
 const MOST_STEPS: usize = 4096;
 /// Each takes a few hundred bytes at most, however long its policy is.
@@ -66,6 +68,14 @@ impl Leg {
 
     pub fn limit(self) -> i32 {
         ((self.straight + self.extra) as i32).min(UNLIMITED)
+    }
+}
+
+impl Bounds {
+    /// About the least that the proof allows for a way between two waypoints, there and back.
+    pub fn straight(&self, from: Disc, to: Disc) -> i32 {
+        let way_m = PROOFS_SHARE * from.centre.approx_distance_m(to.centre) as f32;
+        (2.0 * (way_m - from.radius_m as f32 - to.radius_m as f32) / self.metres_per_tick) as i32
     }
 }
 

@@ -53,13 +53,26 @@ impl Spare {
 impl<'a> Draw<'_, 'a> {
     /// It fails if few circuits fit, and operators or earlier draws rule out those that it tries.
     pub fn from(&self, shapes: &[(&Field<'a>, Shape<'a>)], random: &mut impl Rng) -> Option<Forecast<'a>> {
+        // Most time that is spent raises a never-twice leg, but a longer leg at the other end does not.
+        let is_raised = shapes.iter().any(|(_, shape)| shape.raised != [0; 2]);
+        self.attempt(shapes, true, random).or_else(|| is_raised.then(|| self.attempt(shapes, false, random))?)
+    }
+
+    fn attempt(
+        &self,
+        shapes: &[(&Field<'a>, Shape<'a>)],
+        straight: bool,
+        random: &mut impl Rng,
+    ) -> Option<Forecast<'a>> {
         let fastest = shapes.iter().map(|(_, shape)| shape.rtt()).min()?;
         let longest = fastest + WANDER;
         let shapes = shapes.iter().filter(|(_, shape)| shape.rtt() <= longest).choose_multiple(random, MIDDLES);
         let mut begun = Vec::new();
         for &&(field, shape) in &shapes {
-            let spare =
-                Spare { stages: shape.stages.spares(shape.least, self.weighed_slack), whole: longest - shape.rtt() };
+            let mut stages = shape.stages.spares(shape.least, self.weighed_slack);
+            let rooms = if straight { shape.rooms(field.leg_limits) } else { [WANDER; 2] };
+            stages[0] = stages[0].min(rooms[0]);
+            let spare = Spare { stages, whole: (longest - shape.rtt()).min(rooms[1]) };
             let begin = |(middle, spent)| Begun { field, shape, middle, spare: spare.less(0, spent) };
             match shape.landmarks {
                 [Some(middle), _] => begun.push(begin((middle, 0))),

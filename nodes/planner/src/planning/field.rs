@@ -22,6 +22,8 @@ pub(super) struct Field<'a> {
     pub ends: [Vec<Ticks>; 2],
     /// The same, with the link to the middle, by the middle's place.
     to_middle: [OnceCell<Vec<Ticks>>; 2],
+    /// The least of `ends`.
+    quickest: OnceCell<[Ticks; 2]>,
 }
 
 /// The circuits that have the same landmarks at the same hops.
@@ -34,13 +36,21 @@ pub(super) struct Shape<'a> {
     pub least: Parts,
     /// What that would leave, were the outer legs not limited.
     pub weighed_slack: i32,
+    /// About the least that never-twice makes of the outer legs. It is zero for one that is not raised.
+    pub raised: [i32; 2],
 }
 
 impl<'a> Field<'a> {
     /// `None` if no volunteer is near enough to the client.
     pub fn new(scene: &'a Scene<'a>, leg_limits: [Ticks; 2]) -> Option<Self> {
-        let mut field =
-            Self { scene, leg_limits, guard: None, ends: Default::default(), to_middle: Default::default() };
+        let mut field = Self {
+            scene,
+            leg_limits,
+            guard: None,
+            ends: Default::default(),
+            to_middle: Default::default(),
+            quickest: OnceCell::new(),
+        };
         field.ends = [0, 1].map(|end| {
             let places = scene.outer_links(end).iter().zip(scene.setting.least_delays(2 * end));
             places.map(|(&link, &delay)| field.end_time(end, link, delay)).collect()
@@ -53,7 +63,7 @@ impl<'a> Field<'a> {
         let mut entries = vec![NEVER; self.ends[0].len()];
         entries[guard.place] = self.end_time(0, self.scene.first[guard.place], guard.delay(self.scene.toward.traffic));
         let (ends, to_middle) = ([entries, self.ends[1].clone()], [OnceCell::new(), self.to_middle[1].clone()]);
-        Self { guard: Some(guard), ends, to_middle, ..*self }
+        Self { guard: Some(guard), ends, to_middle, quickest: OnceCell::new(), ..*self }
     }
 
     /// What an entry or an exit and its outer leg add, or [`NEVER`] if the leg is over its limit.
@@ -124,7 +134,21 @@ impl<'a> Field<'a> {
         (head.max(bridge) < NEVER).then_some(())?;
         let least = [head.into(), i32::from(bridge) + exit.map_or(0, |exit| scene.delay(exit)), last];
         let stages = scene.setting.stages(landmarks);
-        Some(Shape { landmarks, stages, least, weighed_slack: stages.weighed_slack(least) })
+        let raised = self.raised(landmarks, least);
+        Some(Shape { landmarks, stages, least, weighed_slack: stages.weighed_slack(least), raised })
+    }
+
+    fn raised(&self, landmarks: [Option<&Node>; 2], least: Parts) -> [i32; 2] {
+        let setting = self.scene.setting;
+        if !setting.request.goal.policy.never_twice {
+            return [0; 2];
+        }
+        let [entry, exit] =
+            *self.quickest.get_or_init(|| self.ends.each_ref().map(|it| it.iter().copied().fold(NEVER, Ticks::min)));
+        let legs = [entry.into(), landmarks[1].map_or(exit.into(), |_| least[2])]
+            .map(|time| time / i32::from(setting.crossings()));
+        let [entry, exit] = setting.raised_legs(landmarks, least, legs);
+        [entry, if setting.endpoint.entry.is_steady() { 0 } else { exit }]
     }
 
     /// For each place, the least time by way of a volunteer there as the middle, as far as this exit or the endpoint.
@@ -169,6 +193,15 @@ fn capped_sum(time: Ticks, more: i32) -> Ticks {
 }
 
 impl Shape<'_> {
+    /// How much more each outer leg could be raised by, within these limits.
+    pub fn rooms(&self, leg_limits: [Ticks; 2]) -> [i32; 2] {
+        [0, 1].map(|end| if self.raised[end] > 0 { i32::from(leg_limits[end]) - self.raised[end] } else { UNLIMITED })
+    }
+
+    pub fn is_within(&self, leg_limits: [Ticks; 2]) -> bool {
+        self.rooms(leg_limits).iter().all(|&room| room >= 0)
+    }
+
     pub fn rtt(&self) -> i32 {
         self.least.iter().sum()
     }

@@ -94,11 +94,12 @@ impl<'a> Scene<'a> {
         let inner = |end: &Node| i32::from(self.row(middle.place)[end.place]) + self.delay(end) + delays[1];
         let parts = [crossings * legs[0] + inner(entry), inner(exit), crossings * legs[1]];
 
-        let jitters = setting.leg_jitters();
+        let landmarks = [middle, exit].map(|node| node.entry.is_anchor().then_some(node));
+        let (legs, jitters) = (setting.raised_legs(landmarks, parts, legs), setting.leg_jitters());
         let by_way = |way: &[i32; 2]| [0, 1].map(|end| (way[end] - legs[end], jitters[end]));
         let weigh = |(slack, jitter): (i32, Jitter)| jitter.weigh(slack);
         let way = setting.ways.iter().map(by_way).max_by_key(|way| weigh(way[0]).min(weigh(way[1])))?;
-        let stages = setting.stages([middle, exit].map(|node| node.entry.is_anchor().then_some(node)));
+        let stages = setting.stages(landmarks);
         let weighed_slack = stages.slacks(parts).chain(way).map(weigh).min()?;
         Some(Forecast { hops, rtt: parts.iter().sum(), weighed_slack })
     }

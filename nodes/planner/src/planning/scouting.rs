@@ -5,7 +5,6 @@ use alibi_base::Peer;
 use super::bounds::capped;
 use super::field::{Field, Shape};
 use super::scene::Scene;
-use super::score::Class;
 use super::search::Search;
 use crate::map::{MANY_PLACES, NEVER, Outlook, Spot, TICK_US, Ticks};
 use alibi_protocol::advice::GOOD_US;
@@ -39,11 +38,7 @@ pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
 fn promising(sure: &Scene, slack: i32) -> Vec<(f32, usize)> {
     let lucky = sure.with_first(sure.setting.first_links(Outlook::Lucky));
     let (search, mut rooms) = (Search::new(&lucky), vec![i32::MIN; lucky.first.len()]);
-    let never_once = sure.setting.request.goal.policy.never_once();
-    // Under never-twice alone the middle is free, so a landmark there adds nothing.
-    let classes =
-        sure.setting.likely_classes().filter(|class| never_once || matches!(class, Class::Direct | Class::Exit));
-    for class in classes {
+    for class in sure.setting.likely_classes() {
         search.fitting(class, slack, |shapes| {
             shapes.chunk_by(|a, b| std::ptr::eq(a.0, b.0)).for_each(|shapes| widen(&mut rooms, shapes, slack));
         });
@@ -65,7 +60,8 @@ fn widen(rooms: &mut [i32], shapes: &[(&Field, Shape)], slack: i32) {
     // By the middle's place: what the first stage takes from there on, less all that it may take.
     let mut onward = vec![NEVER; rooms.len()];
     for (_, shape) in shapes {
-        let most = capped(shape.least[0] + shape.stages.spares(shape.least, slack)[0]);
+        let most =
+            capped(shape.least[0] + shape.stages.spares(shape.least, slack)[0].min(shape.rooms(field.leg_limits)[0]));
         match shape.landmarks {
             [Some(middle), _] => {
                 let time = middle.delay(scene.toward.traffic).saturating_sub(most);

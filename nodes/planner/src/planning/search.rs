@@ -41,11 +41,18 @@ impl<'a> Search<'a> {
     /// never-once and never-twice apart, so no circuit may keep the promise.
     pub fn promise(&self) -> i32 {
         let (jitters, least) = (self.scene.setting.leg_jitters(), self.least_legs());
-        let by_way = |way: &[i32; 2]| jitters[0].weigh(way[0] - least[0]).min(jitters[1].weigh(way[1] - least[1]));
-        let most = self.scene.setting.ways.iter().map(by_way).max().unwrap_or(i32::MIN).min(SAFE_SLACK);
+        let by_legs = |raised: [i32; 2]| {
+            let at = |way: &[i32; 2], end: usize| jitters[end].weigh(way[end] - least[end].max(raised[end]));
+            self.scene.setting.ways.iter().map(|way| at(way, 0).min(at(way, 1))).max().unwrap_or(i32::MIN)
+        };
+        let most = by_legs([0; 2]).min(SAFE_SLACK);
         let mut best = i32::MIN;
         for class in self.scene.setting.likely_classes().take_while(|_| most >= LEAST_SLACK) {
-            best = self.shapes(class).iter().map(|shape| shape.weighed_slack).fold(best, i32::max);
+            best = self
+                .shapes(class)
+                .iter()
+                .map(|shape| shape.weighed_slack.min(by_legs(shape.raised)))
+                .fold(best, i32::max);
             if best >= most {
                 break;
             }
@@ -91,11 +98,13 @@ impl<'a> Search<'a> {
                 self.field.iter().flat_map(|field| shapes().map(move |shape| (field, shape))),
             ));
         }
-        let limits = self.leg_limits(slack).take_while(|_| shapes().next().is_some());
-        let fields: Vec<Field> = limits.filter_map(|limits| Field::new(self.scene, limits.map(capped))).collect();
-        let limited =
-            fields.iter().flat_map(|field| shapes().filter_map(move |it| Some((field, field.shape(it.landmarks)?))));
-        with(&Vec::from_iter(limited.filter(|(_, shape)| fits(shape))))
+        let within = |limits: [Ticks; 2]| shapes().filter(move |shape| shape.is_within(limits));
+        let limits = self.leg_limits(slack).map(|limits| limits.map(capped)).filter(|&it| within(it).next().is_some());
+        let fields: Vec<Field> = limits.filter_map(|limits| Field::new(self.scene, limits)).collect();
+        let limited = fields
+            .iter()
+            .flat_map(|field| within(field.leg_limits).filter_map(move |it| Some((field, field.shape(it.landmarks)?))));
+        with(&Vec::from_iter(limited.filter(|(field, shape)| fits(shape) && shape.is_within(field.leg_limits))))
     }
 
     /// Circuits from the grades with at least this weighed slack. The better come first.

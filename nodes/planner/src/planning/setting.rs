@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use super::Planning;
 use super::bounds::{Bounds, Leg};
 use super::scene::First;
-use super::score::{Class, Deviations, Jitter, Stages};
+use super::score::{Class, Deviations, Jitter, Parts, Stages};
 use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, TICK_US, Ticks, Traffic, ticks};
 use alibi_protocol::advice::{Cause, Request};
 
@@ -113,6 +113,24 @@ impl<'a> Setting<'a> {
             _ => self.leg(from, self.discs[1]),
         };
         Stages::new(led_to, last, self.crossings().into(), self.deviations)
+    }
+
+    /// What never-twice makes of the outer legs, which take so long in a circuit of these parts. Each is raised by what the
+    /// way to the clock that bears it out takes beyond light's time: see `docs/proof.md`.
+    pub fn raised_legs(&self, landmarks: [Option<&Node>; 2], parts: Parts, legs: [i32; 2]) -> [i32; 2] {
+        if !self.request.goal.policy.never_twice {
+            return legs;
+        }
+        // The cells that do it wait for no token.
+        let ways = [parts[0] - legs[0], parts[1], parts[2] - legs[1]];
+        let (mut from, mut beyond, mut first_stage) = (self.discs[0], 0, None);
+        for (way, waypoint) in ways.into_iter().zip(landmarks.into_iter().chain([Some(self.endpoint)])) {
+            beyond +=
+                way - waypoint.map_or(0, |to| self.bounds.straight(std::mem::replace(&mut from, disc(to)), disc(to)));
+            first_stage = first_stage.or(waypoint.filter(|it| it.entry.is_steady()).map(|_| beyond));
+        }
+        let exit_beyond = if self.endpoint.entry.is_steady() { 0 } else { beyond - first_stage.unwrap_or(0) };
+        [legs[0] + first_stage.unwrap_or(beyond).max(0), legs[1] + exit_beyond.max(0)]
     }
 
     /// Whether the leg between an end and a landmark could prove in this time.

@@ -127,10 +127,14 @@ fn plans_for_a_client_with_only_ipv6_match_brute_force_too() {
 
 fn match_brute_force(ipv6_only: bool) {
     let (mut refused, mut by_landmark, mut direct) = (0, 0, 0);
-    for seed in 0..2000 {
+    for seed in 0..3000 {
         let random = &mut StdRng::seed_from_u64(seed);
         let planning = Planning::new(Settings::default());
-        let mut map = charted_map_of([&endpoint(ENDPOINT, "bureau", city(random))]);
+        let mut bureau = endpoint(ENDPOINT, "bureau", city(random));
+        if let Kind::Endpoint { steady, .. } = &mut bureau.kind {
+            *steady |= seed >= 2000;
+        }
+        let mut map = charted_map_of([&bureau]);
         (0..random.random_range(3..20)).for_each(|number| map.list(&any_relay(number, random)));
         survey(&mut map, |entry| if entry.key.0[0] < 40 { 20 * u32::from(entry.key.0[1]) } else { 0 });
         let request = Request { ipv6_only, ..any_request(random) };

@@ -407,29 +407,50 @@ fn an_earlier_stop_of_the_endpoint_does_not_hide_hers() {
     }
 }
 
-/// The way back has always had delay to spare, and one cell that answers no question comes without it.
-#[test]
-fn one_quick_cell_hides_no_stop_on_a_leg() {
-    let in_reserve =
-        || -> Detour { Box::new(|from, to, _| Some(FAR * u32::from(from % 3 == 2 && to % 3 == 1 && to < RELAYS))) };
-    let mut sim = Sim::new(78, |profile| {
+/// A never-twice client whose circuits have had this `reserve` from the start. It is `None` if that has her refused.
+fn with_delay_in_reserve(seed: u64, reserve: Detour) -> Option<Sim> {
+    let mut sim = Sim::new(seed, |profile| {
         ask_twice(profile, true);
         profile.policy.never.clear();
     });
-    sim.detour = in_reserve();
-    assert!(sim.try_one().is_proved());
-    let (_, receipts) = (leave(&mut sim), sim.bureau.receipts.len());
-    while sim.bureau.receipts.len() == receipts {
-        sim.run(ms(1));
-    }
-    straighten(&mut sim);
-    sim.run(ms(100));
-    (sim.detour, sim.diversion) = (in_reserve(), FAR);
+    sim.detour = reserve;
+    let first = sim.try_one();
+    assert!(first.is_proved() || first.sent.is_none());
+    first.is_proved().then_some(sim)
+}
+
+/// Diverts her next request on the entry leg, and stops her clocks for as long.
+fn assert_a_stop_hides_nothing_on_the_leg(mut sim: Sim, by: Duration) {
+    sim.diversion = by;
     let caught = leave(&mut sim);
     sim.run(LINK);
-    sim.stop_clocks(FAR);
+    sim.stop_clocks(by);
     sim.run_s(8);
-    assert!(is_unproved(&sim.history()[&caught]));
+    let (claim, verdict) = sim.bureau.receipts[&sim.history()[&caught].sent.unwrap().id];
+    let true_us = (2 * LINK + by).as_micros() as u32;
+    assert!(!verdict.is_proved() || claim.measured.unwrap().entry_rtt_us >= Some(true_us), "{claim:?}");
+}
+
+/// The way back has always had delay to spare, and one cell that answers no question comes without it.
+#[test]
+fn one_quick_cell_hides_no_stop_on_a_leg() {
+    for by in [ms(1), FAR] {
+        let in_reserve = || -> Detour {
+            Box::new(move |from, to, _| Some(by * u32::from(from % 3 == 2 && to % 3 == 1 && to < RELAYS)))
+        };
+        let Some(mut sim) = with_delay_in_reserve(78, in_reserve()) else {
+            assert_eq!(by, FAR);
+            continue;
+        };
+        let (_, receipts) = (leave(&mut sim), sim.bureau.receipts.len());
+        while sim.bureau.receipts.len() == receipts {
+            sim.run(ms(1));
+        }
+        straighten(&mut sim);
+        sim.run(ms(100));
+        sim.detour = in_reserve();
+        assert_a_stop_hides_nothing_on_the_leg(sim, by);
+    }
 }
 
 #[test]
@@ -446,28 +467,23 @@ fn known_issue_both_ends_stopping_at_once_hides_no_detour() {
 
 /// The way to the middle relay has always had delay to spare. It moves to the way back as her clocks stop.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_delay_that_changes_sides_hides_no_stop_on_a_leg() {
-    let in_reserve = |outward: bool| -> Detour {
-        let (entry, middle) = (|node| node < RELAYS && node % 3 == 0, |node| node < RELAYS && node % 3 == 1);
-        Box::new(move |from, to, _| {
-            Some(FAR * u32::from(if outward { entry(from) && middle(to) } else { middle(from) && entry(to) }))
-        })
-    };
-    let mut sim = Sim::new(77, |profile| {
-        ask_twice(profile, true);
-        profile.policy.never.clear();
-    });
-    sim.detour = in_reserve(true);
-    assert!(sim.try_one().is_proved());
-    leave(&mut sim);
-    sim.run_s(1);
-    (sim.detour, sim.diversion) = (in_reserve(false), FAR);
-    let caught = leave(&mut sim);
-    sim.run(LINK);
-    sim.stop_clocks(FAR);
-    sim.run_s(8);
-    assert!(is_unproved(&sim.history()[&caught]), "a known issue");
+fn delay_that_changes_sides_hides_no_stop_on_a_leg() {
+    for by in [ms(1), FAR] {
+        let in_reserve = |outward: bool| -> Detour {
+            let (entry, middle) = (|node| node < RELAYS && node % 3 == 0, |node| node < RELAYS && node % 3 == 1);
+            Box::new(move |from, to, _| {
+                Some(by * u32::from(if outward { entry(from) && middle(to) } else { middle(from) && entry(to) }))
+            })
+        };
+        let Some(mut sim) = with_delay_in_reserve(77, in_reserve(true)) else {
+            assert_eq!(by, FAR);
+            continue;
+        };
+        leave(&mut sim);
+        sim.run_s(1);
+        sim.detour = in_reserve(false);
+        assert_a_stop_hides_nothing_on_the_leg(sim, by);
+    }
 }
 
 #[test]

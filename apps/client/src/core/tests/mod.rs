@@ -38,10 +38,10 @@ fn working_with(seed: u64, adjust: impl FnOnce(&mut Profile)) -> Sim {
     sim
 }
 
-/// Berlin is too near Paris for never-twice.
+/// Berlin is too near Paris for never-twice, and the rig's links are too slow for it. From near Kharkiv they are nearly straight.
 fn ask_twice(profile: &mut Profile, never_twice: bool) {
     if never_twice {
-        (profile.policy.never_twice, profile.position.disc) = (true, Disc::coarse(place("50.45,30.52")).into());
+        (profile.policy.never_twice, profile.position.disc) = (true, Disc::coarse(place("49.46,36.84")).into());
     }
 }
 
