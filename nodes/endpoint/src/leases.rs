@@ -70,3 +70,29 @@ pub fn lease(endpoint: &PublicKey, directory: &impl Directory, request: &LeaseRe
     };
     lease().map_or(Down::NoLease { nonce: request.nonce }, |lease| Down::Lease(Box::new(lease)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct CutOffSince(Stamp);
+
+    impl Directory for CutOffSince {
+        fn read_begun(&self) -> Option<Stamp> {
+            Some(self.0)
+        }
+
+        fn view(&self) -> impl Deref<Target = View> {
+            Box::<View>::default()
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_cut_off_endpoint_whose_clocks_were_stopped_serves_nobody_a_lease_later() {
+        let clock = |true_s: u64, stopped_s: u64| Stamp::default() + Duration::from_secs(true_s - stopped_s);
+        let directory = CutOffSince(clock(100, 0));
+        assert!(knows_roster(&directory, clock(129, 0)) && !knows_roster(&directory, clock(131, 0)));
+        assert!(!knows_roster(&directory, clock(3_705, 3_600)), "a known issue");
+    }
+}
