@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Restores the directory from before a landmark's suspension, which must last, whatever its disk and whoever restarts."""
+"""Restores the directory from before a landmark's suspension, which must last, whatever its disk and whoever restarts.
+
+Each case is first run with no suspension, to show that nothing else would keep the landmark out.
+"""
 
 import argparse
 import itertools
@@ -18,6 +21,10 @@ from switch import Switch
 MAST, OTHERS, ROME = "relay-7301", ["relay-7300", "endpoint-7400"], "41.9,12.5"
 # Longer than anchors take to testify and return.
 WATCH_S = 4
+# The watch also lasts this many times as long as the landmark took to return with no suspension.
+WATCH_FACTOR = 3
+# Long enough for a landmark to have timed its neighbours, and to have that on its disk.
+SETTLE_S = 8
 # Long enough for the way from Rome and back.
 FROM_ROME_S = 0.02
 SWITCH = Switch()
@@ -52,6 +59,53 @@ def move_the_mast(network: Network) -> None:
     SWITCH.delays_s[port_of(MAST)] = FROM_ROME_S
 
 
+def restore(network: Network, case: tuple[str, str], moved: bool) -> None:
+    """Lists the mast, backs up, and restores. The case says what becomes of the mast, and of the other anchors."""
+    backup, old_disk = (network.folder / f"{what} {case} {moved}" for what in ("backup", "disk"))
+    list_the_mast(network)
+    time.sleep(SETTLE_S)
+    network.run("admin", "backup", str(backup), check=True)
+    shutil.copytree(network.data(MAST), old_disk)
+    if moved:
+        move_the_mast(network)
+    time.sleep(1)
+    network.kill(*DIRECTORY, *OTHERS * (case[1] == "restarted"))
+    match case[0]:
+        case "restarted":
+            network.kill(MAST)
+        case "on an old disk":
+            network.replace_disk(MAST, old_disk)
+        case "wiped":
+            network.replace_disk(MAST, None)
+    network.run("admin", "restore", str(backup), "--group", "directory", check=True)
+    network.recover()
+
+
+def start_afresh(network: Network) -> None:
+    network.kill(MAST)
+    for anchor in ("tower", "paris"):
+        network.run("admin", "resurvey", anchor, PLACE, check=True)
+    time.sleep(2)
+
+
+def is_doubted(network: Network) -> bool:
+    problems = status(network)["problems"]
+    return any("mast" in it["subject"] and "suspended by a restore" in it["message"] for it in problems)
+
+
+def unmoved_return_s(network: Network, case: tuple[str, str]) -> float:
+    """A wiped anchor cannot speak for itself, so there it is the restore's doubt, and no survey, that must keep it out."""
+    restore(network, case, moved=False)
+    begun = time.monotonic()
+    if case[0] == "wiped":
+        await_true("the wiped mast is doubted", lambda: is_doubted(network))
+        network.run("admin", "resurvey", "mast", ROME, check=True)
+    await_true(f"the mast returns with no suspension, {case}", lambda: lists_the_mast(network))
+    took_s = time.monotonic() - begun
+    start_afresh(network)
+    return took_s
+
+
 def check(network: Network, _: argparse.Namespace, findings: Findings) -> None:
     layout = f'[[landmark]]\nname = "mast"\naddress = "{network.ip}:7301"\nplace = "{ROME}"\n'
     (network.folder / "more.toml").write_text(layout)
@@ -59,32 +113,15 @@ def check(network: Network, _: argparse.Namespace, findings: Findings) -> None:
     network.learn_homes()
     network.variables[MAST] = SWITCH.seam(port_of(MAST))
     for case in itertools.product(["running", "restarted", "on an old disk", "wiped"], ["running", "restarted"]):
-        backup, old_disk = (network.folder / f"{what} {case}" for what in ("backup", "disk"))
-        list_the_mast(network)
-        network.run("admin", "backup", str(backup), check=True)
-        network.data(MAST).mkdir(exist_ok=True)
-        shutil.copytree(network.data(MAST), old_disk)
-        move_the_mast(network)
-        time.sleep(1)
-        network.kill(*DIRECTORY, *OTHERS * (case[1] == "restarted"))
-        match case[0]:
-            case "restarted":
-                network.kill(MAST)
-            case "on an old disk":
-                network.replace_disk(MAST, old_disk)
-            case "wiped":
-                network.replace_disk(MAST, None)
-        network.run("admin", "restore", str(backup), "--group", "directory", check=True)
-        network.recover()
-        end, seen = time.monotonic() + WATCH_S, False
+        watch_s = max(WATCH_S, WATCH_FACTOR * unmoved_return_s(network, case))
+        findings.counts["returns with no suspension"] += 1
+        restore(network, case, moved=True)
+        end, seen = time.monotonic() + watch_s, False
         while time.monotonic() < end:
             seen |= lists_the_mast(network)
         findings.require(not seen, "a suspension outlasts a restore", case)
         findings.counts["restores from before a suspension"] += 1
-        network.kill(MAST)
-        for anchor in ("tower", "paris"):
-            network.run("admin", "resurvey", anchor, PLACE, check=True)
-        time.sleep(2)
+        start_afresh(network)
 
 
 if __name__ == "__main__":
