@@ -16,13 +16,13 @@ Three things keep never-twice usable:
 **Tests.** `delay_that_changes_sides_hides_no_stop_on_a_leg`, and the simulator's `delay_that_changes_sides_hides_no_stop_of_either_end`. The search draws that world for every fifteenth seed.
 Without the fix, 15 s of it gave 5 false proofs with the clients stopped, and 12 with the endpoint.
 
-**Cost.** Round trips Proved under never-twice alone, simulated at scale 0.02 for 40 s with the default seed, once each. Never-once changed by under 2%.
+**Cost.** Round trips Proved under never-twice alone, simulated at scale 0.02 for 40 s with the default seed, once each. Never-once changed by under 1%.
 
 | Share of anchors that are steady | `fenwater`, of 4,356 offered: before | After | `fenwater-internet`, of 3,662: before | After |
 |---|---|---|---|---|
-| All | 2,553 | @f | 186 | @i |
-| Half | 2,544 | @fh | 183 | @ih |
-| None | 2,413 | @fu | 154 | @iu |
+| All | 2,553 | 2,184 | 186 | 67 |
+| Half | 2,544 | 2,153 | 183 | 7 |
+| None | 2,413 | 221 | 154 | 0 |
 
 The rest are refused, and fewer are Unproved than before. On real routes never-twice therefore needs a steady bureau, and mostly a steady landmark near her.
 
@@ -31,7 +31,7 @@ The rest are refused, and fewer are Unproved than before. On real routes never-t
 | Option | Result |
 |---|---|
 | The strict bound with the planner unchanged | Estimated from receipts at 223 of 4,693 proofs on `fenwater`. That counted the waits for tokens, and circuits that wandered. |
-| Bearing out an unsteady endpoint's leg by her clock alone | With half the anchors steady, 1,737 on `fenwater`, against 2,150 by the landmark's. |
+| Bearing out an unsteady endpoint's leg by her clock alone | With half the anchors steady, 1,737 on `fenwater`, against about 2,150 by the landmark's. |
 | More questions | They take out jitter, but not the reserve, which every one of them may carry. |
 | Judging each end's stop by itself, since only one stops | It would spare a network with no steady anchor, but the signed times would bound neither case, and editors judge them under other policies. |
 | Sparing a machine that shows no hypervisor, or that she calls steady | Not built. A host can hide itself, so some false proofs would stay. |
