@@ -1,7 +1,8 @@
 //! Which cores each part of a run gets.
 //!
 //! Under load the Earth's workers take some cores, and share them with the relays alone. On the others, what is on a
-//! round trip's path goes before what is not, but is kept off a few, so that a full machine does not starve the rest.
+//! round trip's path is woken before what is not, and is kept off a few. But every node has an equal claim on a full
+//! core: a log or directory that ran last would stop, which in life no load on other machines could bring about.
 
 use std::io;
 use std::sync::LazyLock;
@@ -67,10 +68,15 @@ impl Seating {
         self.start(take_rank, start)
     }
 
-    /// Starts a node that is on no round trip's path. Under load any other thread takes the core from it at once.
+    /// Starts a node that is on no round trip's path. Under load it takes no core by waking, and still gets its share.
     pub fn behind<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
-        let last = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
-        self.start(|| _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, last), start)
+        let take_rank = || {
+            let patient = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Batch);
+            // The policy takes hold even if the priority is refused.
+            let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Max, patient);
+            let _unprivileged = setpriority_process(Some(gettid()), AHEAD_NICE);
+        };
+        self.start(take_rank, start)
     }
 
     /// What a thread starts takes its priority, and only a privileged thread can change back.
@@ -91,4 +97,20 @@ fn take_last(set: &mut CpuSet, count: usize) -> Vec<usize> {
     let taken: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| set.is_set(core)).take(count).collect();
     taken.iter().for_each(|&core| set.unset(core));
     taken
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::getpriority_process;
+    use thread_priority::thread_schedule_policy;
+
+    use super::*;
+
+    #[test]
+    fn replicas_have_the_same_claim_on_a_full_core_as_clients() {
+        let seating = Seating { cores: vec![0], ahead: sched_getaffinity(None).unwrap() };
+        let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+        let claim = || (getpriority_process(Some(gettid())).unwrap(), thread_schedule_policy().unwrap() == idle);
+        assert_eq!(seating.behind(claim), seating.ahead(claim));
+    }
 }
