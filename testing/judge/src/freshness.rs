@@ -17,8 +17,8 @@ pub(crate) struct Freshness {
     replicas: Vec<Replica>,
     /// Links cut in at least one direction. None at the far end means everyone.
     cuts: HashSet<(Node, Option<Node>)>,
-    /// For each endpoint, the times when no such read was possible.
-    outages: Vec<Vec<Range<i64>>>,
+    /// For each instance of each endpoint, the times when no such read was possible.
+    outages: Vec<Vec<Vec<Range<i64>>>>,
     /// When each snapshot is known to have existed. Times rise with the numbers.
     first_used_us: BTreeMap<u64, i64>,
 }
@@ -34,7 +34,7 @@ impl Freshness {
         Self {
             replicas: vec![Replica::default(); world.settings.infrastructure.replicas],
             cuts: HashSet::default(),
-            outages: vec![Vec::new(); world.endpoints.len()],
+            outages: vec![vec![Vec::new(); world.settings.infrastructure.endpoint_instances]; world.endpoints.len()],
             first_used_us: BTreeMap::new(),
         }
     }
@@ -57,9 +57,9 @@ impl Freshness {
             }
             _ => return,
         }
-        for endpoint in 0..self.outages.len() {
-            let readable = self.readable(Node::Endpoint(endpoint));
-            let outages = &mut self.outages[endpoint];
+        for instance in Vec::from_iter((0..self.outages.len()).flat_map(|index| self.members(Node::Endpoint(index)))) {
+            let (readable, Node::Instance(endpoint, number)) = (self.readable(instance), instance) else { continue };
+            let outages = &mut self.outages[endpoint][number];
             match outages.last_mut().filter(|outage| outage.end == i64::MAX) {
                 Some(outage) if readable => outage.end = at_us,
                 None if !readable => outages.push(at_us..i64::MAX),
@@ -68,10 +68,11 @@ impl Freshness {
         }
     }
 
-    /// The replicas that a target names, or else the target itself.
+    /// The replicas or instances that a target names, or else the target itself.
     fn members(&self, node: Node) -> Vec<Node> {
         match node {
             Node::Directory(Which::All) => (0..self.replicas.len()).map(replica).collect(),
+            Node::Endpoint(index) => (0..self.outages[index].len()).map(|it| Node::Instance(index, it)).collect(),
             _ => vec![node],
         }
     }
@@ -107,7 +108,10 @@ impl Freshness {
             self.first_used_us.insert(sent.snapshot, sent.sent_us);
         }
         let ended_us = sent.replied_us.unwrap_or(sent.sent_us);
-        if self.outages[endpoint].iter().any(|outage| (outage.start + GRACE_US..outage.end).contains(&ended_us)) {
+        let is_stale =
+            |outages: &Vec<Range<i64>>| outages.iter().any(|it| (it.start + GRACE_US..it.end).contains(&ended_us));
+        // A client may hold a lease that one instance gave while she sends to another.
+        if self.outages[endpoint].iter().all(is_stale) {
             return Some(Fault::DirectoryUnreachable);
         }
         let (_, replaced_us) = self.first_used_us.range(sent.snapshot + 1..).next()?;

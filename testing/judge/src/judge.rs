@@ -196,9 +196,12 @@ fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
     let least_us = |span: Range<usize>| {
         let (near, far, one_way_m) = (disc(span.start), disc(span.end), shortest_m[span.clone()].iter().sum::<f64>());
         let straight_m = near.centre.distance_m(far.centre) - f64::from(near.radius_m) - f64::from(far.radius_m);
-        let excess_m = span.map(|leg| routes.longest_m(legs, leg) - shortest_m[leg]).fold(0.0, f64::max);
+        let excess_m = |leg: usize| match routes.stood_still(legs) {
+            true => routes.longest_m(legs, leg) - shortest_m[leg],
+            false => routes.longest_between_m(legs, leg, near, far) - one_way_m,
+        };
         // This is for near misses. A route that makes the receipt false is reported as that.
-        let excess_m = if faults.is_empty() && routes.stood_still(legs) { excess_m } else { 0.0 };
+        let excess_m = if faults.is_empty() { span.map(excess_m).fold(0.0, f64::max) } else { 0.0 };
         (one_way_m + one_way_m.max(excess_m + straight_m)) / FIBRE_M_PER_US
     };
     let least_us = std::iter::once(0..4).chain(terms.stages()).map(least_us).collect();

@@ -95,6 +95,17 @@ impl Routes {
         })
     }
 
+    /// The longest way from `near` to `far` that one cell surely took, by any route of a leg between them, and
+    /// wherever the relays stood for its other legs.
+    pub fn longest_between_m(&self, legs: &Legs, leg: usize, near: Disc, far: Disc) -> f64 {
+        let to_m = |disc: Disc, place: Place| (disc.centre.distance_m(place) - f64::from(disc.radius_m)).max(0.0);
+        let way_m = |(route, measured): (&Route, &Measured)| {
+            let (&a, &b) = route.first().zip(route.last()).filter(|_| route.len() <= 3)?;
+            Some(measured.length_m + (to_m(near, a) + to_m(far, b)).min(to_m(near, b) + to_m(far, a)))
+        };
+        self.on(legs, leg as u8).filter_map(way_m).fold(0.0, f64::max)
+    }
+
     /// The shortest way over each leg, or none if a leg has no route.
     pub fn shortest_m(&self, legs: &Legs) -> Option<[f64; 4]> {
         let [a, b, c, d] = [0, 1, 2, 3].map(|leg| self.on(legs, leg).map(|(_, route)| route.length_m).reduce(f64::min));

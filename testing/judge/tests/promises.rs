@@ -373,3 +373,32 @@ fn a_round_trip_that_never_ended_has_a_cell_in_the_history() {
     unended.write_history(&world(), |_| Default::default(), &mut line).unwrap();
     assert_eq!(serde_json::from_slice::<serde_json::Value>(&line).unwrap()["cells"], 1);
 }
+
+#[test]
+fn a_near_miss_is_seen_although_a_relay_moved_in_flight() {
+    // For one cell the exit stood in Marseille, which takes the round trip from 13.5 ms to over 15.
+    let marseille = Place::new(43.30, 5.37);
+    for (rtt_us, faults) in [(14_600, &[Fault::FasterThanFibre][..]), (18_000, &[])] {
+        let mut record = edited(0, |r| r.rtts_us[0] = Some(rtt_us));
+        (record.asked.never_twice, record.terms.policy.never_twice) = (false, false);
+        record.sent.legs[2].push(vec![MADRID, marseille]);
+        record.sent.legs[3].push(vec![marseille, PARIS]);
+        expect(&[], &[record], faults);
+    }
+}
+
+#[test]
+fn a_bureau_is_cut_off_only_if_each_of_its_instances_is() {
+    let mut world = World::clone(&world());
+    world.settings.infrastructure.endpoint_instances = 2;
+    let (first, second) = (Node::Instance(0, 0), Node::Instance(0, 1));
+    for (nodes, found) in [(&[first][..], 0), (&[first, second], 1), (&[Node::Endpoint(0)], 1)] {
+        let (mut judge, record) = (Judge::new(world.clone().into()), honest(41));
+        for &node in nodes {
+            judge.applied(10 * SECOND, &Action::Cut { node, from: Some(Node::Directory(Which::All)), one_way: false });
+        }
+        judge.offer(&[trip(&record)]);
+        judge.receipt(&receipt(&record));
+        assert_eq!(judge.finish().found(Fault::DirectoryUnreachable), found, "{nodes:?}");
+    }
+}

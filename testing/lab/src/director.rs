@@ -192,7 +192,7 @@ impl<'a> Director<'a> {
     }
 
     fn node(&self, id: NodeId) -> Node {
-        self.stage.cast.member(id).part.node().expect("no event names a runner")
+        self.stage.cast.node(id).expect("no event names a runner")
     }
 
     fn pairs(&mut self, cue: Cue, node: Node, from: Option<Node>, restoring: bool) -> Vec<(NodeId, Option<NodeId>)> {

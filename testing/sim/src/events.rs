@@ -166,7 +166,7 @@ impl Simulation<'_> {
     }
 
     fn node(&self, id: NodeId) -> Node {
-        self.scenery.cast.member(id).part.node().expect("no event names a runner")
+        self.scenery.cast.node(id).expect("no event names a runner")
     }
 
     fn pairs(&mut self, node: Node, from: Option<Node>, restoring: bool) -> Vec<(NodeId, Option<NodeId>)> {

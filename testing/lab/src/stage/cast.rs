@@ -148,6 +148,11 @@ impl Cast {
         self.planners.end + host as NodeId
     }
 
+    /// What the world calls this member alone: one instance is not its whole bureau.
+    pub fn node(&self, id: NodeId) -> Option<Node> {
+        self.instance(id).map(|(endpoint, instance)| Node::Instance(endpoint, instance)).or(self.member(id).part.node())
+    }
+
     /// The members that an event's target may stand for. For a leader, these are all its group's replicas.
     pub fn named(&self, node: Node) -> Vec<NodeId> {
         let group = |ids: Range<NodeId>, size: usize, which| match which {
