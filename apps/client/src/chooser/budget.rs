@@ -21,6 +21,8 @@ const SECONDS_PER_TRY: f32 = 20.0;
 pub(super) struct Budget {
     debt: f32,
     since: Stamp,
+    /// Whether a debt was forgiven since she last proved.
+    was_forgiven: bool,
 }
 
 impl Budget {
@@ -32,6 +34,16 @@ impl Budget {
 
     pub fn earn(&mut self, proved_cells: u32) {
         self.debt = (self.debt - proved_cells as f32 / CELLS_PER_TRY).max(0.0);
+        self.was_forgiven = false;
+    }
+
+    /// Clears the debt, unless that was done before and nothing has proved since. Returns whether it did.
+    pub fn forgive(&mut self) -> bool {
+        let forgives = !std::mem::replace(&mut self.was_forgiven, true);
+        if forgives {
+            self.debt = 0.0;
+        }
+        forgives
     }
 
     /// Whether a try that is not needed yet can be afforded.

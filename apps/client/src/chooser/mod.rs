@@ -42,6 +42,11 @@ const LEAST_WAIT_IN_A_CROWD: Duration = Duration::from_secs(2);
 const FIRST_REFUSAL: Duration = Duration::from_millis(1500);
 const LONGEST_REFUSAL: Duration = Duration::from_secs(300);
 const LASTING_REFUSAL: Duration = Duration::from_secs(600);
+/// A refusal that is to stand this long is no slow spell's, and is not cut short by chance.
+const SLOW_SPELL: Duration = Duration::from_secs(90);
+/// One who has proved knows that there is a way. So many of her refusals stand no longer than the second.
+const DOUBTED_REFUSALS: u8 = 20;
+const LONGEST_DOUBTED_REFUSAL: Duration = Duration::from_secs(15);
 /// No change of load makes up this much.
 const FAR_TOO_SLOW_US: u32 = 5_000;
 const SCOUTING_ROUNDS: u32 = 3;
@@ -82,6 +87,8 @@ pub struct Chooser {
     /// Since a circuit last passed its probes: the planner's refusals, and why the latest circuit failed.
     refusals: u32,
     trouble: Option<Cause>,
+    /// The refusals that she will still doubt.
+    doubts: u8,
     feedback: Vec<Feedback>,
 }
 
@@ -103,6 +110,7 @@ impl Chooser {
             pings: Pings::default(),
             budget: Budget::default(),
             refusals: 0,
+            doubts: 0,
             trouble: None,
             feedback: Vec::new(),
         }
@@ -221,6 +229,7 @@ impl Chooser {
     /// Counts a Proved round trip of so many cells, which is the `nth` of its circuit.
     pub fn proved(&mut self, choice: &Choice, nth: u32, cells: u32) {
         self.budget.earn(cells);
+        self.doubts = DOUBTED_REFUSALS;
         if nth == GOOD_SPELL {
             self.memory.guards.forgive(choice.relays[0]);
         }
@@ -281,6 +290,18 @@ impl Chooser {
         self.pending =
             Some(if wait <= LONGEST_QUIET_WAIT { Step::Wait(until) } else { Step::Refuse { refusal, until } });
         self.trouble = Some(cause);
+    }
+
+    /// Takes word that the network answers after a spell in which nothing did. The circuits that broke meanwhile say
+    /// nothing against their relays, or against the next try. Returns whether that ends a wait.
+    pub fn reconnected(&mut self, now: Stamp) -> bool {
+        let ends = self.trouble == Some(Cause::ProbesFail) && !self.budget.has_spare(now) && self.budget.forgive();
+        if ends {
+            self.avoided.clear();
+            self.pending.take_if(|step| matches!(step, Step::Wait(_) | Step::Refuse { .. }));
+            self.tries_left = 0;
+        }
+        ends
     }
 
     /// Takes word that the snapshot has dropped a relay, which shows that the plan is out of date.
@@ -445,10 +466,20 @@ impl Chooser {
             Cause::TooSlow { .. } | Cause::SlowLastMile { .. } => leaping(1),
             _ => doubled(self.refusals.min(6)),
         };
+        let wait = match wait {
+            // An overload misleads the planners too, and she must be back soon after it.
+            _ if self.doubts > 0 && !refusal.cause.is_lasting() => {
+                self.doubts -= 1;
+                self.jittered(wait.min(LONGEST_DOUBTED_REFUSAL))
+            }
+            wait if wait > 2 * SLOW_SPELL => self.jittered(wait.max(LONGEST_REFUSAL)).max(LONGEST_REFUSAL),
+            wait if wait > SLOW_SPELL => self.jittered(wait).max(wait),
+            wait => self.jittered(wait),
+        };
         self.refusals += u32::from(refusal.cause != Cause::Busy && !pings_met_queues);
         let rests_on_pings =
             pings_met_queues || matches!(refusal.cause, Cause::SlowLastMile { .. }) && self.refusals > 1;
-        self.pending = Some(Step::Refuse { refusal, until: now + self.jittered(wait) });
+        self.pending = Some(Step::Refuse { refusal, until: now + wait });
         if rests_on_pings || self.scouting_rounds == 0 || self.refusals.max(1).is_multiple_of(REFUSALS_PER_SCOUTING) {
             (self.pings, self.scouting_rounds) = Default::default();
         }

@@ -205,17 +205,10 @@ fn asks_when_refused(second_ping_us: u32) -> usize {
 
 #[test]
 fn a_refusal_stands_for_minutes_unless_it_rests_on_pings_that_met_queues() {
-    for (second_ping_us, asks) in [(21_000, 4..12), (60_000, 40..100)] {
+    for (second_ping_us, asks) in [(21_000, 4..10), (60_000, 40..100)] {
         let asked = asks_when_refused(second_ping_us);
         assert!(asks.contains(&asked), "{asked}");
     }
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_refused_client_asks_at_most_nine_times_in_ten_minutes() {
-    let asked = asks_when_refused(21_000);
-    assert!(asked <= 9, "a known issue: {asked}");
 }
 
 #[test]
@@ -270,4 +263,32 @@ fn relays_are_drawn_by_a_cryptographic_generator_with_a_seed_of_its_own() {
     }
     let [one, other] = [1, 2].map(|seed| next(&mut Client::new(Memory::default(), seed).chooser.random));
     assert_ne!(one, other);
+}
+
+#[test]
+fn one_who_has_proved_asks_again_within_half_a_minute_after_each_of_twenty_refusals() {
+    let mut client = Client::new(Memory::default(), 1);
+    let choice = client.build().unwrap();
+    client.chooser.proved(&choice, 1, 2);
+    let refuse = |_| {
+        client.chooser.answered(client.now, Some(Answer::Refused(Cause::NoNearRelay.into())), client.standpoint);
+        let Step::Refuse { until, .. } = client.chooser.next(client.now, client.standpoint) else { panic!() };
+        until.at_least_since(std::mem::replace(&mut client.now, until)).as_secs()
+    };
+    let waits_s: Vec<_> = (0..21).map(refuse).collect();
+    assert!(waits_s[..20].iter().all(|&wait_s| wait_s < 30) && waits_s[20] >= 300, "{waits_s:?}");
+}
+
+#[test]
+fn a_network_that_is_back_ends_her_back_off_once_for_each_time_that_she_has_proved() {
+    let mut client = Client::new(Memory::default(), 1);
+    let mut forgives = |proves: bool| {
+        let choice = (0..10).find_map(|_| client.build().ok()).unwrap();
+        if proves {
+            client.chooser.proved(&choice, 1, 2);
+        }
+        (0..8).for_each(|_| client.chooser.ended(client.now, &choice, Ending::Broken { hop: None }));
+        client.chooser.reconnected(client.now) && !client.chooser.is_refusing()
+    };
+    assert_eq!([false, false, true, false].map(&mut forgives), [true, false, true, false]);
 }

@@ -7,10 +7,13 @@
 //!
 //! The longer a queue, the more of her rate it takes, and the more slowly answers that met none give it back. So a
 //! hiccup costs a few round trips, and thousands who have filled one network come back to it gently.
+//!
+//! Queues that keep coming are an *overload*. Then the allowance stays until what it held back has left. If it ended
+//! with the queue, everybody's claims, probes and builds would leave at once, and make the next.
 
 use std::time::Duration;
 
-use alibi_base::Stamp;
+use alibi_base::{PublicKey, Stamp};
 use rand::Rng;
 
 use super::turn::Turn;
@@ -23,7 +26,9 @@ const AHEAD: f32 = 5.0;
 /// The allowance begins at this many times her usual rate. The most caution leaves her half of that.
 const FIRST_TIMES: f32 = 1.2;
 /// Enough to find out whether the trouble is only her circuit's. The further ahead she is, the fewer she gets.
-const FIRST_CELLS: f32 = 5.5;
+const FIRST_CELLS: f32 = 6.5;
+/// No queue cuts her rate below this, or one who sends seldom could not find out that it has passed.
+const LEAST_PER_S: f32 = 1.0;
 /// A shorter queue than this may be her own, at a small relay.
 const CROWD_QUEUE: Duration = Duration::from_millis(12);
 /// A queue of this length halves her rate. Answers that come within the second time met the same one.
@@ -34,8 +39,12 @@ const CAUTION_PER_QUEUE: f32 = 4.0;
 const CAUTION_KEPT: f32 = 0.95;
 const LEAST_CAUTION_S: f32 = 0.05;
 const MOST_CAUTION_S: f32 = 4.0;
-/// How long it outlasts its cause, at most.
+/// How long it outlasts any other cause than an overload, at most.
 const LASTS: Duration = Duration::from_secs(2);
+/// A second queue that leaves her more caution than this is an overload's.
+const OVERLOADED_S: f32 = 1.0;
+/// How long she remembers a queue. The allowance outlasts an overload's by one to three times this.
+const REMEMBERED: Duration = Duration::from_secs(10);
 /// How long it waits for any answer at all. By then an overload would have let one through.
 const AWAITS: Duration = Duration::from_millis(1_200);
 /// How long she leaves a relay alone that has shed her, on average.
@@ -56,6 +65,13 @@ pub struct Allowance {
     queued_until: Stamp,
     awaits_until: Stamp,
     paced_until: Stamp,
+    /// Until then it is in force too, and her caution does not fade.
+    overloaded_until: Stamp,
+    /// Her own part of that time, so that clients come out of one overload apart.
+    lingers: Duration,
+    /// Until then she has lately met a queue.
+    wary_until: Stamp,
+    last_queue: Duration,
     /// Until then nothing but messages leaves.
     quiet_until: Stamp,
     per_s: f32,
@@ -77,8 +93,16 @@ struct Cut {
 }
 
 impl Allowance {
+    pub fn new(client: &PublicKey) -> Self {
+        Self { lingers: 2 * REMEMBERED * client.0[0].into() / u8::MAX.into(), ..Self::default() }
+    }
+
     fn until(&self) -> Stamp {
-        self.queued_until.max(self.awaits_until).max(self.paced_until)
+        self.queued_until.max(self.awaits_until).max(self.paced_until).max(self.overloaded_until)
+    }
+
+    pub fn has_met_queue(&self, now: Stamp) -> bool {
+        now < self.wary_until
     }
 
     pub fn is_in_force(&self, now: Stamp) -> bool {
@@ -108,8 +132,15 @@ impl Allowance {
             self.surplus = (self.surplus - seconds * room_per_s).max(0.0);
             (self.offers, self.seconds) = (self.offers * kept, self.seconds * kept + USUAL_S * (1.0 - kept));
         }
-        (self.recent, self.caution_s) = (self.recent * (-seconds).exp(), self.caution_s * kept);
+        self.recent *= (-seconds).exp();
+        self.fade(kept, now);
         (self.ahead, self.updated) = ((self.ahead - seconds * room_per_s).max(0.0), self.updated.max(now));
+    }
+
+    fn fade(&mut self, kept: f32, now: Stamp) {
+        if self.overloaded_until <= now {
+            self.caution_s *= kept;
+        }
     }
 
     /// Call it before any of the times is put off.
@@ -147,7 +178,7 @@ impl Allowance {
 
     /// Takes word that a relay is full. Then the queue is that relay's, which does its own shedding.
     pub fn lift(&mut self) {
-        (self.queued_until, self.awaits_until, self.paced_until) = Default::default();
+        (self.queued_until, self.awaits_until, self.paced_until, self.overloaded_until) = Default::default();
     }
 
     /// Takes word that a relay has shed her. Whatever she sent it now would have another client shed in turn.
@@ -167,11 +198,20 @@ impl Allowance {
             if self.is_in_force(now) && self.saved < 1.0 {
                 self.per_s += 1.0 / self.caution_s.max(LEAST_CAUTION_S);
             }
-            self.caution_s *= CAUTION_KEPT;
+            self.fade(CAUTION_KEPT, now);
         } else if queue > CROWD_QUEUE {
             self.begin(now);
             self.cut_for(queue, now);
             self.queued_until = self.queued_until.max(now + Duration::from_secs_f32(2.0 * self.caution_s).min(LASTS));
+            self.wary_until = now + REMEMBERED;
+            // A detour, or a route that has grown longer, adds the same time to each answer.
+            let varies = std::mem::replace(&mut self.last_queue, queue).abs_diff(queue) > CROWD_QUEUE;
+            if varies && self.caution_s > OVERLOADED_S && self.cut.number > 1 {
+                self.overloaded_until = now + REMEMBERED + self.lingers;
+                if self.has_sped_up() {
+                    self.caution_s = MOST_CAUTION_S;
+                }
+            }
         } else if self.is_in_force(now) {
             self.cut_for(queue, now);
         }
@@ -187,7 +227,7 @@ impl Allowance {
         self.cut.queue_s += longer_s;
         self.grow_cautious(longer_s);
         let least_per_s = FIRST_TIMES * self.usual_per_s() / (1.0 + self.caution_s / MOST_CAUTION_S);
-        self.per_s = (self.cut.from_per_s / (1.0 + self.cut.queue_s / HALVING_S)).max(least_per_s);
+        self.per_s = (self.cut.from_per_s / (1.0 + self.cut.queue_s / HALVING_S)).max(least_per_s).max(LEAST_PER_S);
     }
 
     fn grow_cautious(&mut self, queue_s: f32) {

@@ -9,6 +9,7 @@ mod build;
 mod bureaus;
 mod circuit;
 mod clocks;
+mod comeback;
 mod control;
 mod counts;
 mod dial;
@@ -78,6 +79,8 @@ pub struct Core {
     own_link: service::OwnLink,
     /// When any circuit last took a datagram.
     last_heard: Stamp,
+    /// Whether no circuit answered at the last turn.
+    is_cut_off: bool,
     lateness: lateness::Lateness,
     standby: standby::Search,
     dialer: Dialer,
@@ -152,6 +155,7 @@ impl Core {
             counts: counts::Counts::new(&profile),
             own_link: service::OwnLink::default(),
             last_heard: now,
+            is_cut_off: false,
             lateness: lateness::Lateness::default(),
             standby: standby::Search::default(),
             dialer,
@@ -161,7 +165,7 @@ impl Core {
             circuits: Vec::new(),
             waiting: VecDeque::new(),
             backlog: backlog::Backlog::default(),
-            allowance: allowance::Allowance::default(),
+            allowance: allowance::Allowance::new(&profile.identity.public()),
             pace: None,
             status: Status::Waiting(now + payload::PATIENCE),
             contacts_due: now,
@@ -345,6 +349,7 @@ impl Core {
             self.hear_witnesses(turn);
             self.count_withdrawn(turn);
             self.check_circuits(turn);
+            self.mind_comeback(now);
             self.choose(turn);
             self.refuse_hushed(turn);
             riding |= self.dispatch(turn);

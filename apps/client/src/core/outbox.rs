@@ -21,6 +21,8 @@ use crate::store::{Kept, Slot};
 
 /// The unsaved claims at which payload is held back. Those of round trips in flight come on top.
 pub const CAPACITY: usize = 4096;
+/// A run that has waited this long is behind. A change of the log's leader takes less.
+const BEHIND: Duration = Duration::from_secs(5);
 /// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip,
 /// so a shorter time costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
 const GATHER: Duration = Duration::from_millis(1_800);
@@ -80,11 +82,17 @@ struct Signed {
     marks: Vec<Mark>,
     /// Whether the log has turned it away for a cause of its own.
     is_refused: bool,
+    /// When it was signed, unless an earlier run of the program did that, or the log has ever turned it away so.
+    since: Option<Stamp>,
 }
 
 impl Signed {
     fn new(context: Arc<Sealed>, run: Run, marks: Vec<Mark>) -> Self {
-        Self { context, id: run.id(), run, marks, is_refused: false }
+        Self { context, id: run.id(), run, marks, is_refused: false, since: None }
+    }
+
+    fn is_behind(&self, now: Stamp) -> bool {
+        self.since.is_some_and(|since| since + BEHIND <= now)
     }
 }
 
@@ -105,6 +113,8 @@ pub struct Outbox {
     stalls: u32,
     /// When the latest of them was counted. Runs that had left by then met the same trouble.
     stalled_at: Stamp,
+    /// Until then the log is known to run, and not to keep up.
+    slow_until: Stamp,
     /// Why the latest attempt came to nothing.
     trouble: NotSaved,
     /// The time from a run's leaving to its notice. It rises faster than it falls.
@@ -135,6 +145,7 @@ impl Outbox {
             claims: queued.iter().map(|signed| signed.run.claims().len()).sum(),
             stalls: 0,
             stalled_at: Stamp::default(),
+            slow_until: Stamp::default(),
             queued,
             flying: Vec::new(),
             saving: None,
@@ -148,9 +159,12 @@ impl Outbox {
         self.drafts.is_empty() && self.queued.is_empty() && self.flying.is_empty()
     }
 
-    /// Why it has no room for claims, if it has none.
-    pub fn full(&self) -> Option<NotSaved> {
-        (self.claims >= CAPACITY).then_some(self.trouble)
+    /// Why it has no room for claims, if it has none. A log that is down is sat out until the outbox is full. But while
+    /// runs are behind for an overload, of the log or of a network that has `queued`, more payload would only add to it.
+    pub fn full(&self, queued: bool, now: Stamp) -> Option<NotSaved> {
+        let mut runs = self.queued.iter().chain(self.flying.iter().map(|flying| &flying.signed));
+        let is_swamped = (queued || now < self.slow_until) && runs.any(|signed| signed.is_behind(now));
+        (self.claims >= CAPACITY || is_swamped).then_some(self.trouble)
     }
 
     /// Why the latest attempt to save came to nothing.
@@ -240,7 +254,7 @@ impl Outbox {
     }
 
     fn queue(&mut self, context: Arc<Sealed>, run: Run, marks: Vec<Mark>, turn: &mut Turn) {
-        let signed = Signed::new(context, run, marks);
+        let signed = Signed { since: Some(turn.now), ..Signed::new(context, run, marks) };
         turn.keep(Slot::Run(signed.id), &(&signed.context.context, &signed.run));
         self.queued.push_back(signed);
     }
@@ -314,7 +328,11 @@ impl Outbox {
             self.saving =
                 Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_ANSWER_WAIT));
         }
-        let Signed { context, run, marks, .. } = self.forget(saved.run(), turn)?;
+        let signed = self.forget(saved.run(), turn)?;
+        if signed.is_behind(turn.now) {
+            self.slow_until = turn.now + 2 * BEHIND;
+        }
+        let Signed { context, run, marks, .. } = signed;
         self.trouble = NotSaved::Unreachable;
         let session = marks.first().map_or_else(|| context.context.session.id(), |mark| mark.id.session);
         let settle = |(claim, &verdict): (&Claim, &Verdict)| {
@@ -337,8 +355,12 @@ impl Outbox {
             self.trouble = why;
         } else {
             self.trouble = why;
+            if why == NotSaved::Busy {
+                self.slow_until = turn.now + 2 * BEHIND;
+            }
             if let Some(flying) = self.flying.iter_mut().find(|flying| flying.signed.id == id) {
                 flying.signed.is_refused = !matches!(why, NotSaved::Unreachable | NotSaved::Busy | NotSaved::DiskFull);
+                flying.signed.since.take_if(|_| flying.signed.is_refused);
             }
         }
     }

@@ -123,7 +123,8 @@ impl Core {
         if let Some(trial) = &self.trial {
             return Err(Refusal::NotOpened(trial.trouble));
         }
-        self.outbox.full().map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
+        let full = self.outbox.full(self.allowance.has_met_queue(turn.now), turn.now);
+        full.map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
     }
 
     /// Opens the session as soon as an offer waits on a circuit, so that the log has saved that by the end of the
@@ -165,11 +166,12 @@ impl Core {
                 },
                 Err(cause) => (attempt, cause.clone()),
             };
-            // A retry sits out a back-off, since its refusal would leave her not knowing whether the message arrived.
+            // A retry sits out a back-off or a pause, since its refusal would leave her not knowing if it arrived.
             let is_retry = attempt.earlier.is_some();
-            let hopeless = bar.as_ref().is_some_and(|bar| !is_retry || !matches!(bar, Refusal::Plan(_)))
-                || self.abandoned
-                || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
+            let hopeless =
+                bar.as_ref().is_some_and(|bar| !is_retry || !matches!(bar, Refusal::Plan(_) | Refusal::Paused(_)))
+                    || self.abandoned
+                    || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
             let patience = if blocked && !is_retry && !self.waiting.is_empty() { BLOCKED_PATIENCE } else { PATIENCE };
             if !hopeless && !turn.reached(attempt.since + patience) {
                 self.waiting.push_front(attempt);

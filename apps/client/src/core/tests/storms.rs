@@ -54,6 +54,7 @@ fn one_that_speeds_up_into_a_long_queue_comes_back_gently_and_is_free_once_she_s
         sim.load(3, 8.0 * USUAL_PER_S);
         assert!(cells(&sim) < 3 * 3 * USUAL_PER_S as u64, "seed {seed}: {} cells", cells(&sim));
         sim.load(6, 8.0 * USUAL_PER_S);
+        assert!(cells(&sim) < 9 * 3 * USUAL_PER_S as u64, "seed {seed}: {} cells", cells(&sim));
         assert!(sent_since(&sim, start).len() as u64 > cells(&sim) / 2, "seed {seed}");
         sim.load(5, USUAL_PER_S);
         assert!(is_back(&mut sim), "seed {seed}");
@@ -140,4 +141,59 @@ fn offers_that_piled_up_while_her_program_was_stopped_leave_little_faster_than_u
         assert!(is_back(&mut sim), "seed {seed}");
         assert!(sent_since(&sim, start).iter().all(Trip::is_proved), "seed {seed}");
     }
+}
+
+fn sent(sim: &Sim) -> usize {
+    sim.history().values().filter(|trip| trip.sent.is_some()).count()
+}
+
+#[test]
+fn while_every_shard_is_down_on_a_quiet_network_payload_goes_on_and_the_session_ends_whole() {
+    let mut sim = usual(2);
+    sim.bureau.log_down = true;
+    sim.load(120, USUAL_PER_S);
+    sim.bureau.log_down = false;
+    sim.run_s(60);
+    sim.core.close();
+    sim.run_s(10);
+    assert!(sim.history().values().all(Trip::is_proved));
+    assert!(sim.bureau.counts.values().eq([&(sim.bureau.receipts.len() as u64)]));
+}
+
+#[test]
+fn on_a_network_that_queues_she_stops_sending_what_is_not_saved() {
+    let mut sim = usual(3);
+    // These queues spoil no proof.
+    (sim.bureau.log_down, sim.slow) = (true, Some((ENDPOINT, 20..=24)));
+    sim.load(8, USUAL_PER_S);
+    let before = sent(&sim);
+    sim.load(8, USUAL_PER_S);
+    assert_eq!(sent(&sim), before);
+    (sim.bureau.log_down, sim.slow) = (false, None);
+    sim.load(15, USUAL_PER_S);
+    assert!(
+        sim.try_one().is_proved() && sim.history().values().all(|trip| trip.sent.is_some() == trip.saved.is_some())
+    );
+}
+
+#[test]
+fn a_log_that_saves_late_holds_her_back_until_it_has_caught_up() {
+    let mut sim = usual(4);
+    sim.run_s(3);
+    let runs = sim.bureau.runs;
+    sim.bureau.log_down = true;
+    sim.load(20, USUAL_PER_S);
+    sim.bureau.log_down = false;
+    assert!((0..10_000).any(|_| {
+        sim.run(Duration::from_millis(1));
+        sim.bureau.runs > runs
+    }));
+    sim.bureau.log_down = true;
+    sim.run_s(1);
+    let before = sent(&sim);
+    sim.load(5, USUAL_PER_S);
+    assert_eq!(sent(&sim), before);
+    sim.bureau.log_down = false;
+    sim.load(15, USUAL_PER_S);
+    assert!(is_back(&mut sim) && sim.history().values().all(|trip| trip.sent.is_some() == trip.saved.is_some()));
 }

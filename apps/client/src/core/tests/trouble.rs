@@ -40,8 +40,7 @@ pub(super) fn cost(sim: &mut Sim) -> (usize, usize) {
 }
 
 #[test]
-fn a_passing_queue_on_every_circuit_costs_one_round_trip_and_seldom_a_change_of_circuit() {
-    let mut changes = 0;
+fn a_passing_queue_on_every_circuit_costs_one_round_trip_and_no_change_of_circuit() {
     for seed in 200..300 {
         let mut sim = working(seed);
         sim.slow = Some((ENDPOINT, 30..=150));
@@ -49,13 +48,24 @@ fn a_passing_queue_on_every_circuit_costs_one_round_trip_and_seldom_a_change_of_
         sim.slow = None;
         offer_each_half_second(&mut sim, 10);
         assert!(sim.try_one().is_proved());
-        let (circuits, unproved) = cost(&mut sim);
-        assert_eq!(unproved, 1, "seed {seed}");
+        assert_eq!(cost(&mut sim), (1, 1), "seed {seed}");
         assert!(sim.history().values().filter_map(|trip| trip.refused.as_ref()).all(Refusal::is_busy));
-        changes += circuits - 1;
     }
-    // Two probes of a queue may agree by chance, and a standby may be the first to find it gone.
-    assert!(changes <= 10, "{changes}");
+}
+
+#[test]
+fn of_thousands_of_passing_queues_only_one_as_steady_as_a_detour_costs_a_circuit() {
+    let changes = |&seed: &u64| {
+        let mut sim = working(seed);
+        sim.slow = Some((ENDPOINT, 30..=150));
+        offer_each_half_second(&mut sim, 5);
+        sim.slow = None;
+        offer_each_half_second(&mut sim, 10);
+        cost(&mut sim).0 > 1
+    };
+    // Four times in a row agree by chance about once in these, and nothing then tells the queue from a detour.
+    let changed: Vec<_> = (200..3_200).filter(changes).collect();
+    assert!(changed.len() <= 1, "{changed:?}");
 }
 
 #[test]
@@ -384,4 +394,25 @@ fn endless_false_warnings_cost_a_probe_now_and_then() {
         sim.packet_count
     });
     assert!(packets[0] < packets[1] && packets[1] < 2 * packets[0], "{packets:?}");
+}
+
+#[test]
+fn a_message_whose_reply_was_withheld_is_sent_again_after_a_pause() {
+    let mut sim = working(470);
+    sim.drops_payload = true;
+    let is_paused =
+        |sim: &Sim| sim.events.iter().any(|(_, it)| matches!(it, crate::Event::Blocked(Refusal::Paused(_))));
+    for _ in 0..600 {
+        if is_paused(&sim) {
+            break;
+        }
+        sim.offer();
+        sim.run(Duration::from_millis(100));
+    }
+    assert!(is_paused(&sim));
+    sim.drops_payload = false;
+    sim.run_s(15);
+    let trips = sim.history();
+    let retries = || trips.range(Offer::TAGS..).map(|(_, trip)| trip);
+    assert!(retries().all(|trip| trip.refused.is_none()) && retries().any(|trip| trip.replied.is_some()));
 }

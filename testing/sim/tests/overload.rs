@@ -1,4 +1,4 @@
-//! Open bugs that take a whole world to show. Each test asks for what should hold, and is expected to fail.
+//! A world gets over an overload, an outage or a hostile relay soon.
 
 use std::ops::Range;
 
@@ -33,8 +33,7 @@ fn share_proved(report: &Report, seconds: Range<usize>) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_nearly_full_machine_regains_its_rate_after_a_burst() {
+fn a_nearly_full_machine_regains_its_rate_after_a_burst() {
     let usual = alibi_sim::simulate(&easy(10.0, 0.015), None).unwrap().packets.for_each_of(1);
     let packets_per_s = 1.4 * usual.values().sum::<f64>() / 10.0;
     let mut world = easy(32.0, 0.015);
@@ -43,12 +42,22 @@ fn known_issue_a_nearly_full_machine_regains_its_rate_after_a_burst() {
     let report = run(&world, Some(packets_per_s as u32));
     let (before, after) = (share_proved(&report, 0..8), share_proved(&report, 20..30));
     assert!(before > 0.9, "the machine cannot carry the usual load: {before}");
-    assert!(after > 0.9 * before, "a known issue: {after} Proved, against {before} before");
+    assert!(after > 0.9 * before, "{after} Proved, against {before} before");
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_clients_send_again_within_three_seconds_of_every_nodes_return() {
+fn the_rate_is_back_and_stays_after_a_long_overload() {
+    let usual = alibi_sim::simulate(&easy(10.0, 0.01), None).unwrap().packets.for_each_of(1);
+    let mut world = easy(75.0, 0.01);
+    let rate = |(at_s, factor)| Event { at_s, action: Action::Rate { client: None, factor } };
+    world.events = [(5.0, 3.0), (35.0, 1.0)].map(rate).into();
+    let report = run(&world, Some((1.4 * usual.values().sum::<f64>() / 10.0) as u32));
+    let [before, after] = [0..4, 45..75].map(|seconds| share_proved(&report, seconds));
+    assert!(before > 0.9 && after > 0.95 * before, "{after} Proved, against {before} before");
+}
+
+#[test]
+fn clients_send_again_within_three_seconds_of_every_nodes_return() {
     let mut world = easy(30.0, 0.005);
     let nodes = (0..world.relays.len()).map(Node::Relay).chain((0..world.endpoints.len()).map(Node::Endpoint));
     let kills = nodes.clone().map(|node| Event { at_s: 6.0, action: Action::Kill(node) });
@@ -56,7 +65,7 @@ fn known_issue_clients_send_again_within_three_seconds_of_every_nodes_return() {
     let report = run(&world, None);
     let [before, after, at_last] = [0..4, 19..22, 27..30].map(|seconds| share_proved(&report, seconds));
     assert!(before > 0.9 && at_last > 0.5, "{before} {at_last}");
-    assert!(after > 0.9 * before, "a known issue: {after} Proved, against {before} before");
+    assert!(after > 0.9 * before, "{after} Proved, against {before} before");
 }
 
 #[test]

@@ -1,0 +1,49 @@
+# A full machine collapsed, and stayed so
+
+**Found by** the benchmarks of 0.5.0 ([storms](storms.md), [claims](claims.md)). `deaths` at scale 1 on 24 cores saved nothing in its two scored minutes, and receipts waited 50 s with no fault at all.
+
+## The lab's part
+
+The lab ran the log, the directory and the planners under the idle policy, so a full machine gave them no time at all. They now have the same share as clients and endpoints, and only do not take a core by waking.
+
+`storms` on seed 3 had four times its load from 10 s to 40 s, on 8 cores, in the development profile. Four such runs shared a host that withheld a tenth of their time or more. The client was unchanged, and each figure is one run.
+
+| Scale | Longest gap in saving, log last | With its share | Sent and never saved, log last | With its share |
+|---|---|---|---|---|
+| 0.10 | 44 s | 0.7 s | 1,512 | 0 |
+| 0.14 | 26 s | 0.5 s | 0 | 0 |
+| 0.18 | 70 s, to the end | 1.3 s | 110,707 | 1 |
+
+So the stop in saving was the lab's. On 4 cores, where the lab ranks nothing, an overloaded run's longest gap was 1.6 s. At scale 0.18 the rate still stayed at a third after the burst.
+
+## The product's part
+
+The simulator has no log that starves, and showed the rest. Counted by the second, the machine was not steadily full. It swung, with a period of about 3 s.
+
+| Cause | Fix |
+|---|---|
+| Each client's allowance ended 2 s after the last queue, which is the same moment for all. Their held claims, probes and builds then left together, and made the next queue. | After long queues that keep coming and vary, it stays for 10 to 30 s, by her key, and her caution does not fade meanwhile. |
+| A client sent on until 4,096 claims waited, which is an hour of them, and her messages went before her claims. | Payload waits while a run is over 5 s old, if she has lately met a queue or the log has been late or busy. |
+| Planners that an overload misled refused clients for minutes. | One who has proved asks again within about 15 s, twenty times. |
+
+The share Proved in each 5 s, of a burst of eight times from 10 s to 15 s, on a simulated machine with 1.4 times the usual packets:
+
+| | 10 s | 15 s | 20 s | 25 s | 30 s | 35 s | 40 s |
+|---|---|---|---|---|---|---|---|
+| Before | 3% | 40% | 63% | 50% | 53% | 63% | 85% |
+| Only with an allowance that lasts 12 s | 4% | 71% | 97% | 99% | 99% | 99% | 99% |
+
+**Tests.** `testing/sim/tests/overload.rs` has the burst and a long overload. The client's `storms.rs` has a log that is late, on a network that queues and on one that does not. The lab's `cores.rs` compares the ranks.
+
+**Cost.** For up to 30 s after an overload she builds no standby. Payload can be refused because receipts are late. A client whose route is truly gone asks for twenty more plans.
+The lab's figures from before this change were taken with the log out of the way of everything else.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Pacing everybody's messages in an overload, with the allowance ending as before | Worse: 30% to 55% for good. More was held, so more left at once. |
+| The same, with the lasting allowance | Back about 10 s sooner after a long overload. But a queue at one relay then held her offers, which a test forbids. |
+| The same 12 s for every client | A second collapse, to 53%, when they ran out together |
+| Taking any repeated delay for an overload | A steady detour held a slow sender's probes for over 10 s. So the delay must vary, and no queue cuts her below a cell a second. |
+| Holding payload whenever the log is silent | Not built. A log that is simply down would then stop every message, where the outbox is meant to sit it out. |
