@@ -49,6 +49,22 @@ fn people_are_invited_once_and_revoked_and_relays_are_banned() {
 }
 
 #[test]
+fn an_operator_is_banned_while_none_of_his_relays_is_listed() {
+    let mut network = Network::start();
+    network.kill("volunteer-0");
+    network.spawn("volunteer-0", &["relay", "--home", "volunteer-0", "--operator-key", "his.key"]);
+    let [relay, operator] = common::eventually("its new operator", || {
+        let relays = network.run(&["admin", "relays"]).ok();
+        let keys = |line: &str| [line[..12].to_owned(), line[line.len() - 12..].to_owned()];
+        let mut volunteers = relays.lines().filter(|line| line.contains("listed as a volunteer")).map(keys);
+        volunteers.find(|[relay, operator]| relay != operator).ok_or(relays.clone())
+    });
+    network.run(&["admin", "ban", &relay]).ok();
+    network.await_status("5 volunteer relays");
+    network.run(&["admin", "ban", &operator]).ok();
+}
+
+#[test]
 fn revoking_a_landmark_does_not_take_the_bureau_of_its_name() {
     let network = Network::start();
     let more =

@@ -107,7 +107,7 @@ impl Session {
     pub async fn ban(&self, key: &str) -> anyhow::Result<PublicKey> {
         let registered = self.relays().await?;
         let relays = registered.iter().map(|(key, ..)| *key);
-        let operators = registered.iter().filter_map(|(.., entry)| Some(entry.as_ref()?.operator));
+        let operators = self.directory.operators().await?;
         let known = relays.chain(operators).chain(key.parse().ok());
         let matching: Vec<PublicKey> =
             BTreeSet::from_iter(known.filter(|known| names_key(key, known))).into_iter().collect();

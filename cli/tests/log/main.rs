@@ -5,9 +5,9 @@ mod counting;
 mod cut_off;
 mod faults;
 mod operating;
-mod pardoning;
 mod rewinding;
 mod sharing;
+mod standings;
 mod tampering;
 mod writing;
 

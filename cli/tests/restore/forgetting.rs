@@ -3,6 +3,9 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use alibi_base::codec;
+use alibi_directory::{Seen, Testimony};
+use alibi_operator::{Folder, Session};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -167,8 +170,66 @@ fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() 
 }
 
 #[test]
+fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_reads() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("sacked");
+    network.send("ana", "harbour", "hello").ok();
+    let replicas = network.keep_directory_disks();
+    let note = network.home_of("relay-7300").join("data/testimony-1");
+    // By then its times have settled, and are no reason to write the note again.
+    std::thread::sleep(Duration::from_secs(3));
+    ["ana", "sacked"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
+    let position = || codec::decode_prefix::<Testimony>(&fs::read(&note).unwrap()).unwrap().0.position;
+    let newest = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        Session::open(Folder::open(&network.path("alibi-network")).unwrap()).unwrap().view().await.unwrap().position
+    });
+    eventually("the landmark's note", || (position() >= newest).then_some(()).ok_or(()));
+
+    let others = ["relay-7300", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
+    others.iter().for_each(|name| network.kill(name));
+    network.roll_back(&replicas);
+    others.iter().for_each(|name| network.start_node(name));
+    let knows = || replicas.iter().any(|name| network.log_of(name).contains("is on old disks"));
+    eventually("the directory to know", || knows().then_some(()).ok_or(()));
+    network.await_log("relay-7300", "by a restore of the directory");
+    assert_ne!(network.run(&["audit", "--home", "sacked", "--story", "harbour", "--export", "leak"]).code, Some(0));
+    assert_eq!(fs::read_to_string(network.path("leak")).unwrap_or_default(), "");
+}
+
+#[test]
+fn a_reporter_whose_joining_old_disks_lack_stays_enrolled_however_long_they_ran() {
+    let mut network = Network::start();
+    let orders = || fs::read(network.path("alibi-network/orders")).unwrap();
+    let has_an_id = |seen: Seen| (!seen.orders.is_empty()).then_some(()).ok_or(());
+    eventually("the folder to know the directory's history, though it has given no order", || {
+        network.run(&["admin", "members"]).ok();
+        has_an_id(codec::decode_prefix(&orders()[1..]).unwrap().0)
+    });
+    let invitation = network.invite("ana");
+    let replicas = network.keep_directory_disks();
+    network.run(&["join", &invitation, "--home", "ana", "--at", PLACE, "--fixed"]).ok();
+    assert!(network.run(&["admin", "members"]).ok().contains("ana: reporter"));
+
+    network.roll_back(&replicas);
+    for _ in 0..3 {
+        network.kill("volunteer-0");
+        network.start_volunteer(0);
+        network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "2"]);
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    network.run(&["admin", "members"]).fails(1, "may have forgotten orders");
+    network.stop("directory");
+    network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
+    let members = eventually("the roster", || {
+        Some(network.run(&["admin", "members"])).filter(|ran| ran.code == Some(0)).ok_or(())
+    });
+    assert!(members.out.contains("ana: reporter"), "{members:?}");
+}
+
+#[test]
 #[should_panic(expected = "a known issue")]
-fn a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more() {
+fn known_issue_a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more() {
     let mut network = Network::start();
     network.join("ana");
     let replicas = network.keep_directory_disks();

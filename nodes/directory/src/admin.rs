@@ -1,5 +1,6 @@
 //! Calls that people make: the operator's changes, and a reader's way to the log.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
@@ -9,7 +10,7 @@ use alibi_records::roster::Member;
 use alibi_replica::Group;
 use alibi_rpc::Node;
 
-use crate::calls::{GetLedger, GetLogShards, GetStandings};
+use crate::calls::{GetLedger, GetLogShards, GetOperators, GetStandings};
 use crate::{Error, Ledger, Order};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -49,6 +50,11 @@ impl Admin {
 
     pub async fn remove(&self, keys: Vec<PublicKey>) -> Result<(), Error> {
         self.order(&Order { id: rand::random(), turn: None, enrolled: Vec::new(), removed: keys }).await.map(drop)
+    }
+
+    /// The operators of all relays that have registered, listed or not.
+    pub async fn operators(&self) -> Result<BTreeSet<PublicKey>, Error> {
+        self.0.call_any(&GetOperators, TIMEOUT).await
     }
 
     /// Every node that has registered, listed or not.

@@ -1,5 +1,6 @@
 //! What a directory replica can be asked. Every call may be repeated safely.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,8 @@ pub enum Feed {
     Events(Vec<Event>),
     /// For a follower that is too far behind, or ahead.
     Whole(Box<View>),
+    /// For a log replica, from a directory that is known to be on old disks. It may have lost any order.
+    Unvouched(Box<Feed>),
 }
 
 /// An old snapshot's head and anchors; `None` if there is none of that number.
@@ -134,3 +137,8 @@ call!(GetLedger, "directory.ledger", (Ledger, u64), 0);
 #[derive(Serialize, Deserialize)]
 pub struct GetStandings;
 call!(GetStandings, "directory.standings", Vec<(PublicKey, Standing)>, 0);
+
+/// From the operator: the operators of all registered relays, listed or not.
+#[derive(Serialize, Deserialize)]
+pub struct GetOperators;
+call!(GetOperators, "directory.operators", BTreeSet<PublicKey>, 0);

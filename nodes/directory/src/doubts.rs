@@ -9,6 +9,8 @@ use alibi_base::PublicKey;
 use alibi_records::snapshot::SignedHead;
 use serde::{Deserialize, Serialize};
 
+use crate::View;
+
 /// The last that an anchor saw of the directory before a gap in what it followed.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Testimony {
@@ -20,6 +22,15 @@ pub struct Testimony {
     pub rtts_us: Option<Vec<(PublicKey, u32)>>,
     /// Whether an earlier run left this.
     pub from_disk: bool,
+}
+
+impl Testimony {
+    /// Whether it has seen more changes of the roster than this view has. Positions count snapshots too, so those of a
+    /// directory on old disks soon pass any.
+    pub(crate) fn is_ahead_of(&self, view: &View) -> bool {
+        let changes = self.position.saturating_sub(self.head.head.number);
+        view.position < self.position || view.position.saturating_sub(view.number()) < changes
+    }
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -55,6 +66,12 @@ impl Doubts {
             self.anchors =
                 anchors.map(|key| (key, Evidence { missing_from: u64::MAX, ..Evidence::default() })).collect();
         }
+    }
+
+    /// Whether it has gone back without a restore, and the operator has surveyed none of these since. She can do so only
+    /// if it has all that her folder has.
+    pub fn may_lack_orders(&self, mut anchors: impl Iterator<Item = PublicKey>) -> bool {
+        !self.gone_back_from.is_empty() && anchors.all(|anchor| self.anchors.contains_key(&anchor))
     }
 
     pub fn suspends(&self, anchor: &PublicKey) -> bool {
@@ -151,11 +168,21 @@ mod tests {
     }
 
     #[test]
+    fn no_later_snapshots_hide_a_lost_change_of_the_roster() {
+        let testimony = Testimony { position: 8, ..saw(5, &KEYS, true) };
+        let view = |number, position| View { head: Some(saw(number, &KEYS, true).head), position, ..View::default() };
+        let views = [view(5, 8), view(50, 53), view(5, 9), view(5, 7), view(50, 52)];
+        assert_eq!(views.map(|view| testimony.is_ahead_of(&view)), [false, false, false, true, true]);
+    }
+
+    #[test]
     fn a_survey_outlasts_late_word_of_the_same_loss() {
         let ([a, b, c], mut doubts) = (KEYS, Doubts::default());
         doubts.gone_back(7, KEYS.into_iter());
+        assert!(doubts.may_lack_orders(KEYS.into_iter()));
         doubts.surveyed(&a);
         doubts.gone_back(7, KEYS.into_iter());
+        assert!(!doubts.may_lack_orders(KEYS.into_iter()));
         assert_eq!(doubts.hear(&b, saw(7, &[b], true)), Some([(b, 9), (c, 9)].into()));
         assert_eq!(KEYS.map(|key| doubts.suspends(&key)), [false, true, true]);
     }

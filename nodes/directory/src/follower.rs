@@ -49,6 +49,8 @@ struct Following {
     read: watch::Sender<Option<Read>>,
     /// While the directory is behind this view, as on old disks: the last read of it, and the roster that it had.
     behind: Mutex<Option<(Read, Arc<Roster>)>>,
+    /// The newest read, and whether the directory then said that it is on old disks.
+    unvouched: Mutex<Option<(Read, bool)>>,
     /// The view as it was when the directory first stopped following on from it.
     before_gap: Mutex<Option<View>>,
     updates: broadcast::Sender<Update>,
@@ -66,6 +68,7 @@ impl Follower {
             view: RwLock::default(),
             read: watch::Sender::new(None),
             behind: Mutex::default(),
+            unvouched: Mutex::default(),
             before_gap: Mutex::default(),
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
@@ -112,9 +115,13 @@ impl Follower {
     /// A key's role, by a read that begins after this call does.
     ///
     /// A directory that has gone backwards may have lost a revocation or taken a new one, so it must agree with the view.
+    /// One that knows that it has is not believed at all, since this node may have restarted and have no newer view.
     pub async fn role_now(&self, key: &PublicKey) -> Result<Option<Role>, Error> {
         let asked = Read { begun: clock::now() };
         let refreshed = self.refresh().await;
+        if self.0.unvouched.lock().is_some_and(|(_, is_so)| is_so) {
+            return Err(Unavailable::CatchingUp.into());
+        }
         let role = self.view().roster.role(key).cloned();
         let agrees = |(read, roster): &(Read, Arc<Roster>)| *read > asked && roster.role(key) == role.as_ref();
         if self.0.behind.lock().as_ref().is_some_and(agrees) { Ok(role) } else { refreshed.map(|()| role) }
@@ -209,8 +216,15 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.behind.lock().is_some() { 0 } else { seen };
-        let feed = self.group.call_any(&Follow { after, wait }, TIMEOUT).await?;
+        let (feed, is_unvouched) = match self.group.call_any(&Follow { after, wait }, TIMEOUT).await? {
+            Feed::Unvouched(feed) => (*feed, true),
+            feed => (feed, false),
+        };
+        let mut unvouched = self.unvouched.lock();
+        *unvouched = Some((read, is_unvouched)).max(*unvouched);
+        drop(unvouched);
         let refused = match feed {
+            Feed::Unvouched(_) => return Err(Unavailable::CatchingUp.into()),
             Feed::Whole(whole) if whole.position < seen || whole.number() < newest => Some(whole.roster),
             Feed::Whole(whole) => {
                 self.take_whole(*whole);

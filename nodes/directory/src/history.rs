@@ -1,8 +1,9 @@
 //! Every snapshot ever published, in three append-only files, so that memory does not grow with them.
 
+use std::collections::BTreeSet;
 use std::io;
 
-use alibi_base::codec;
+use alibi_base::{PublicKey, codec};
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 use alibi_replica::Files;
 use serde::de::DeserializeOwned;
@@ -55,12 +56,26 @@ impl History {
         Ok(self.rows_from(first)?.map(|row| self.read(DELTAS, row?.delta)))
     }
 
+    /// Every key that a snapshot has listed as an anchor.
+    pub fn anchors_ever(&self) -> io::Result<BTreeSet<PublicKey>> {
+        let (mut keys, mut offset) = (BTreeSet::new(), 0);
+        while let Some(row) = self.rows_after(move |row| row.anchors.offset < offset)?.next().transpose()? {
+            keys.extend(self.read::<Anchors>(ANCHORS, row.anchors)?.entries().map(|entry| entry.key));
+            offset = row.anchors.offset + 1;
+        }
+        Ok(keys)
+    }
+
     /// Numbers rise, but leap at each restore.
     fn rows_from(&self, number: u64) -> io::Result<impl Iterator<Item = io::Result<Row>>> {
+        self.rows_after(move |row| row.head.head.number < number)
+    }
+
+    fn rows_after(&self, is_early: impl Fn(&Row) -> bool) -> io::Result<impl Iterator<Item = io::Result<Row>>> {
         let (mut low, mut high) = (0, self.rows());
         while low < high {
             let middle = low.midpoint(high);
-            if self.row(middle)?.head.head.number < number { low = middle + 1 } else { high = middle }
+            if is_early(&self.row(middle)?) { low = middle + 1 } else { high = middle }
         }
         Ok((low..self.rows()).map(|place| self.row(place)))
     }

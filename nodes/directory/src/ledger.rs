@@ -22,7 +22,7 @@ pub struct Order {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    /// The id of every order that was carried out.
+    /// The id of every order that was carried out, and one for each invitation that was used.
     pub done: BTreeSet<u64>,
     /// It moves on with each order that names it, and leaps at a restore.
     pub turn: u64,
@@ -47,6 +47,11 @@ impl Ledger {
             self.last_about.extend(changed.map(|it| &it.key).chain(&order.removed).map(|key| (*key, order.id)));
         }
         admitted
+    }
+
+    /// Notes a reporter's joining like an order, so that a directory which has lost it is known by the lack.
+    pub(crate) fn joined(&mut self, invitation: &PublicKey) {
+        self.done.insert(u64::from_le_bytes(*invitation.0.first_chunk().expect("a key is longer")));
     }
 
     /// Takes note, in a restore, of orders that the operator saw carried out.

@@ -10,6 +10,7 @@ mod checkup;
 mod doubts;
 mod follower;
 mod history;
+mod inheriting;
 mod ledger;
 mod listing;
 mod memory;

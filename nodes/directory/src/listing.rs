@@ -156,7 +156,7 @@ impl Listing {
 
     /// The standing of a node whose application would change nothing.
     pub fn settled(&self, application: &Application, roster: &Roster) -> Option<Standing> {
-        if self.bars.revoked.contains(&application.key) {
+        if self.is_revoked(&application.key) {
             return Some(Standing::Revoked);
         }
         let record = self.records.get(&application.key)?;
@@ -225,6 +225,14 @@ impl Listing {
     pub fn revoke(&mut self, key: PublicKey) {
         self.bars.revoked.insert(key);
         self.replace(key, None);
+    }
+
+    pub(crate) fn is_revoked(&self, key: &PublicKey) -> bool {
+        self.bars.revoked.contains(key)
+    }
+
+    pub(crate) fn operators(&self) -> BTreeSet<PublicKey> {
+        self.records.values().map(|record| record.descriptor.endorsement.operator).collect()
     }
 
     /// What registered before it became a node did so as a volunteer, with no check of its place.

@@ -13,8 +13,8 @@ use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{
-    Accuse, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetSnapshot, GetStandings, Redeem, Register, Remember,
-    Report, SetFull, Testify, WriteNothing,
+    Accuse, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetSnapshot, GetStandings, Redeem,
+    Register, Remember, Report, SetFull, Testify, WriteNothing,
 };
 use crate::charges::Accusation;
 use crate::checkup::Examine;
@@ -24,7 +24,7 @@ use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
 use crate::tidemarks::{GetTidemarks, SetTidemark};
-use crate::{Case, Recalled};
+use crate::{Case, Recalled, inheriting};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -76,6 +76,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         found(&replica, founders).await;
         let own = replica.clone();
         node.ready_when(move || own.local(|_| ()).is_ok());
+        tokio::spawn(inheriting::catch_up(replica.clone()));
         publish(&replica, &signing_key).await
     })
 }
@@ -233,7 +234,7 @@ impl Server {
             server.replica.local(|state| state.tidemarks.of(shard).last() == new.as_ref())
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
-            server.replica.propose(&Command::Redeem { invitation, client }).await?;
+            server.replica.propose(&Command::Join { invitation, client }).await?;
             server.replica.local(|state| state.view.roster.is_client(&client))
         });
         self.serve(Callers::Operator, |server, _, order: Order| async move {
@@ -245,6 +246,9 @@ impl Server {
             server.replica.read(|state| (state.ledger.clone(), state.leapt_to)).await
         });
         self.serve(Callers::Operator, |server, _, call: Examine| call.pass_on(server.node));
+        self.serve(Callers::Operator, |server, _, GetOperators| async move {
+            server.replica.read(|state| state.listing.operators()).await
+        });
         self.serve(Callers::Operator, |server, _, GetStandings| async move {
             server.replica.read(|state| state.listing.standings(&state.view.roster).collect()).await
         });
@@ -266,8 +270,12 @@ impl Server {
         self.reads.confirm(&self.replica, arrived).await?;
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
-        let feed = self.replica.local(|state| (!state.is_stale()).then(|| state.feed(after, with_people)))?;
-        feed.ok_or(Unavailable::CatchingUp)
+        let feed = |state: &State| {
+            let (feed, is_log) =
+                (state.feed(after, with_people), matches!(state.view.roster.role(&caller), Some(Role::Log { .. })));
+            if is_log && state.may_lack_orders() { Feed::Unvouched(feed.into()) } else { feed }
+        };
+        self.replica.local(|state| (!state.is_stale()).then(|| feed(state)))?.ok_or(Unavailable::CatchingUp)
     }
 
     async fn remember(self, anchor: PublicKey, Remember { learned, word }: Remember) -> Result<Recalled, Unavailable> {
@@ -301,8 +309,10 @@ impl Server {
         let Ok(head) = testimony.head.verify(&self.network.snapshot_keys).map(|_| testimony.head.head) else {
             return Ok(false);
         };
-        let (restored, position) =
-            self.replica.read(|state| (state.is_before_restore(head.number), state.view.position)).await?;
+        let (restored, is_ahead) = self
+            .replica
+            .read(|state| (state.is_before_restore(head.number), testimony.is_ahead_of(&state.view)))
+            .await?;
         if restored {
             self.reminder.ask(lost);
             return self
@@ -312,7 +322,7 @@ impl Server {
                 .map(|_| false);
         }
         let known = self.read_history(head.number, move |history| history.snapshot(head.number)).await?;
-        let gone_back = position < testimony.position || known.is_none_or(|(known, _)| known.head != head);
+        let gone_back = is_ahead || known.is_none_or(|(known, _)| known.head != head);
         if gone_back {
             tracing::error!("the directory is on old disks, so it suspends every anchor; run `alibi admin restore`");
             self.replica.propose(&Command::GoneBack(testimony.position)).await?;

@@ -52,6 +52,7 @@ pub enum Command {
         enrolled: Vec<Member>,
         removed: Vec<PublicKey>,
     },
+    /// A [`Command::Join`] that the ledger does not note, as earlier releases logged it.
     Redeem {
         invitation: PublicKey,
         client: PublicKey,
@@ -97,6 +98,12 @@ pub enum Command {
         shard: u16,
         set: SetTidemark,
     },
+    Join {
+        invitation: PublicKey,
+        client: PublicKey,
+    },
+    /// Keys that were once anchors'. Those that are no nodes' any more were revoked.
+    WereAnchors(Vec<PublicKey>),
 }
 
 impl Machine for State {
@@ -151,7 +158,15 @@ impl Machine for State {
                 }
             }
             Command::RecallOrders(ids) => self.ledger.recall(ids),
-            Command::Redeem { invitation, client } => self.redeem(invitation, client),
+            Command::Redeem { invitation, client } => _ = self.redeem(invitation, client),
+            Command::Join { invitation, client } => {
+                if self.redeem(invitation, client) {
+                    self.ledger.joined(&invitation);
+                }
+            }
+            Command::WereAnchors(keys) => {
+                keys.into_iter().filter(|key| !self.view.roster.is_node(key)).for_each(|key| self.listing.revoke(key));
+            }
             Command::Register(applications) => {
                 return Ok(applications.into_iter().map(|one| self.register(one)).collect());
             }
@@ -207,6 +222,10 @@ impl State {
     /// Whether it was restored, and has published nothing since. Its newest snapshot is then older than clients have used.
     pub fn is_stale(&self) -> bool {
         self.is_before_restore(self.view.number())
+    }
+
+    pub fn may_lack_orders(&self) -> bool {
+        self.listing.doubts().may_lack_orders(anchors_of(&self.view.roster))
     }
 
     pub fn is_before_restore(&self, snapshot: u64) -> bool {
@@ -333,14 +352,17 @@ impl State {
         }
     }
 
-    fn redeem(&mut self, invitation: PublicKey, client: PublicKey) {
+    /// Returns whether the invitation was still to be used.
+    fn redeem(&mut self, invitation: PublicKey, client: PublicKey) -> bool {
         let roster = &self.view.roster;
         if let (Some(Member { role: Role::Invitation, name, .. }), None) =
             (roster.get(&invitation), roster.get(&client))
         {
             let member = Member { key: client, name: name.clone(), role: Role::Client };
             self.record(Event::Roster { enrolled: vec![member], removed: vec![invitation] });
+            return true;
         }
+        false
     }
 
     fn publish(&mut self, delta: Arc<Delta>) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! Tells the directory what this anchor last saw of it, in case it has been restored or has gone back to old disks.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::{Hash, Home, PublicKey, codec};
 use alibi_directory::calls::Testify;
@@ -12,8 +12,10 @@ use tokio::task::JoinHandle;
 
 use crate::note::Note;
 
-/// Holds a testimony, from when the anchors or this one's times last changed.
+/// Holds its latest testimony.
 const FILE: &str = "testimony-1";
+/// News of the anchors or of this one's times is written at once, and any other no more often than this.
+const WRITE_EVERY: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
 
 type Times = Vec<(PublicKey, u32)>;
@@ -25,6 +27,8 @@ pub(crate) struct Testifier {
     note: Note,
     /// The root of the anchors in the file, and its times.
     written: (Hash, Times),
+    /// Its position, and when it was written.
+    written_at: (u64, Instant),
     /// What it has told, or is telling. It is kept for a restore while the directory admits to having gone back.
     testimony: Option<Testimony>,
     telling: Option<JoinHandle<bool>>,
@@ -39,7 +43,8 @@ impl Testifier {
             runtime.block_on(tell(key, directory.clone(), testimony, Vec::new()));
         }
         let (testimony, telling) = Default::default();
-        Self { key, directory, runtime, note, written: (Hash::ZERO, Times::new()), testimony, telling }
+        let (written, written_at) = ((Hash::ZERO, Times::new()), (0, Instant::now()));
+        Self { key, directory, runtime, note, written, written_at, testimony, telling }
     }
 
     /// Returns whether the directory has heard all that there is to tell. Until then its memory is not to be taken.
@@ -73,12 +78,15 @@ impl Testifier {
     fn write(&mut self, run: CircuitKey, rtts_us: Times) {
         let view = self.directory.view();
         let news = (view.anchors.root(), rtts_us);
+        let has_moved_on = view.position > self.written_at.0 && self.written_at.1.elapsed() >= WRITE_EVERY;
         // While an earlier run is still listed, what it left holds.
-        if news == self.written || view.anchors.get(&self.key).is_some_and(|entry| entry.circuit_key != run) {
+        if news == self.written && !has_moved_on
+            || view.anchors.get(&self.key).is_some_and(|entry| entry.circuit_key != run)
+        {
             return;
         }
         let Some(testimony) = self.testimony_of(&view, run, &news.1) else { return };
-        self.written = news;
+        (self.written, self.written_at) = (news, (view.position, Instant::now()));
         self.note.write(&Testimony { from_disk: true, ..testimony });
     }
 

@@ -2,6 +2,7 @@
 
 use alibi_directory::{Fault, Finding};
 use alibi_records::registration::Standing;
+use alibi_records::roster::Member;
 
 use super::*;
 
@@ -19,4 +20,22 @@ async fn any_anchor_s_survey_pardons_a_volunteer_that_was_found_misplaced() {
     let surveyed = rig.directory.view().roster.get(&landmark.key).unwrap().clone();
     rig.admin().enrol(vec![surveyed]).await.unwrap();
     assert!(rig.admin().standings().await.unwrap().contains(&(key, Standing::Silent)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_anchor_whose_revocation_was_not_recorded_is_barred_by_the_old_snapshots() {
+    let Newsroom { mut rig, endpoint: (identity, entry), .. } = Newsroom::start().await;
+    // It leaves the roster as no node, so only the snapshots show what it was, as after a revocation by 0.5.0.
+    rig.admin().enrol(vec![Member { key: entry.key, name: "was".into(), role: Role::Client }]).await.unwrap();
+    rig.admin().remove(vec![entry.key]).await.unwrap();
+    rig.directory.refresh().await.unwrap();
+    rig.register(&identity, point(PARIS)).await.unwrap();
+    rig.add_anchors(&[(None, point(BERLIN))]).await.unwrap();
+
+    rig.directories.clear();
+    rig.start_directory(0).unwrap();
+    let is_dropped = async || (!rig.directory.view().entries.contains_key(&entry.key)).then_some(());
+    eventually("its drop", is_dropped).await.unwrap();
+    assert!(rig.register(&identity, point(PARIS)).await.unwrap_err().to_string().contains("revoked"));
+    assert_eq!(rig.directory.view().anchors.count(), 2);
 }
