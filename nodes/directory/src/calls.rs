@@ -103,7 +103,7 @@ call!(Accuse, "directory.accuse", Case, 1 << 20);
 pub struct WriteNothing;
 call!(WriteNothing, "directory.write-nothing", (), 0);
 
-/// From an anchor. The reply says whether the directory has gone back without a restore.
+/// From an anchor. The reply says whether the directory has gone back without a restore, by its word or another's.
 #[derive(Serialize, Deserialize)]
 pub struct Testify {
     pub testimony: Testimony,

@@ -327,7 +327,7 @@ impl Server {
             tracing::error!("the directory is on old disks, so it suspends every anchor; run `alibi admin restore`");
             self.replica.propose(&Command::GoneBack(testimony.position)).await?;
         }
-        Ok(gone_back)
+        self.replica.local(|state| gone_back || state.may_lack_orders())
     }
 
     /// Gives `read` the files.
