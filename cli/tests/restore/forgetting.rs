@@ -3,9 +3,11 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use alibi_base::codec;
+use alibi_base::{Home, codec};
 use alibi_directory::{Seen, Testimony};
+use alibi_log::calls::Latest;
 use alibi_operator::{Folder, Session};
+use alibi_rpc::{Error, Node};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -172,19 +174,17 @@ fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() 
 #[test]
 fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_reads() {
     let mut network = Network::start();
-    network.join("ana");
     network.add_editor("sacked");
-    network.send("ana", "harbour", "hello").ok();
     let replicas = network.keep_directory_disks();
     let note = network.home_of("relay-7300").join("data/testimony-1");
     // By then its times have settled, and are no reason to write the note again.
     std::thread::sleep(Duration::from_secs(3));
-    ["ana", "sacked"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
+    network.run(&["admin", "revoke", "sacked"]).ok();
     let position = || codec::decode_prefix::<Testimony>(&fs::read(&note).unwrap()).unwrap().0.position;
-    let newest = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        Session::open(Folder::open(&network.path("alibi-network")).unwrap()).unwrap().view().await.unwrap().position
-    });
-    eventually("the landmark's note", || (position() >= newest).then_some(()).ok_or(()));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let folder = Folder::open(&network.path("alibi-network")).unwrap();
+    let view = runtime.block_on(async { Session::open(folder).unwrap().view().await.unwrap() });
+    eventually("the landmark's note", || (position() >= view.position).then_some(()).ok_or(()));
 
     let others = ["relay-7300", "endpoint-7400", "log-7100", "log-7101", "log-7102", "planner-7200"];
     others.iter().for_each(|name| network.kill(name));
@@ -193,8 +193,11 @@ fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_r
     let knows = || replicas.iter().any(|name| network.log_of(name).contains("is on old disks"));
     eventually("the directory to know", || knows().then_some(()).ok_or(()));
     network.await_log("relay-7300", "by a restore of the directory");
-    assert_ne!(network.run(&["audit", "--home", "sacked", "--story", "harbour", "--export", "leak"]).code, Some(0));
-    assert_eq!(fs::read_to_string(network.path("leak")).unwrap_or_default(), "");
+    let (sacked, log) = (Home::new(network.path("sacked")).identity().unwrap(), view.roster.log_replicas(0)[0]);
+    let read = async || Node::caller(&sacked, log.address).unwrap().call(log, &Latest, Duration::from_secs(30)).await;
+    let is_final = |answer: &Result<_, _>| matches!(answer, Ok(()) | Err(Error::CutOff));
+    let answer = eventually("an answer", || Some(runtime.block_on(read()).map(drop)).filter(is_final).ok_or(()));
+    assert_eq!(answer, Err(Error::CutOff));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use alibi_base::{Hash, PublicKey};
 use alibi_judge::{Disc, Judge, Receipt, Terms};
 use alibi_proof::{Country, SPEED_M_PER_S, Verdict};
 use alibi_records::receipts::{Circuit, Claim, ClaimId, Context, SessionId};
+use alibi_records::registration::Standing;
 use alibi_world::{Countries, Place, Policy};
 
 use super::output::Sink;
@@ -37,6 +38,7 @@ pub fn read_back(
         return Ok(());
     }
     stage.runtime.block_on(async {
+        vouch_for_the_directory(stage).await?;
         let editor = Editor::connect(stage.network.clone(), stage.cast.identity(stage.cast.runner(stage.host))).await?;
         let mut reader = Reader::default();
         editor.scan(&all, |circuit, claim, verdict| reader.tell(judge, circuit, claim, verdict)).await?;
@@ -45,6 +47,15 @@ pub fn read_back(
         }
         Ok(export.flush()?)
     })
+}
+
+/// Nobody may read while the directory knows that it is on old disks. A run gives no orders for it to lose, so its
+/// operator can say so, by surveying an anchor.
+async fn vouch_for_the_directory(stage: &Stage) -> anyhow::Result<()> {
+    let standings = stage.admin.standings().await.unwrap_or_default();
+    let forgotten = standings.iter().find(|(_, standing)| *standing == Standing::Forgotten);
+    let anchor = forgotten.and_then(|(key, _)| stage.directory.view().roster.get(key).cloned());
+    Ok(stage.admin.enrol(anchor.into_iter().collect()).await?)
 }
 
 /// Puts receipts into the judge's words. It remembers each circuit's terms.
