@@ -12,6 +12,9 @@ Cases: `replicas/grown-group-splits`, with and without `--directory`. The indepe
 
 **Cost.** A lone replica that restarts while another is listed but was never started waits for that one, and `status` names it.
 
+**It did not heal.** A founder that had led alone kept the group down even once it had the present `network.toml`, since its entries have the same ids as the group's. A disk that names no other replica is therefore set aside and
+refilled when the group turns out to have other voters. `a_founder_that_has_led_alone_on_its_first_disk_is_set_aside_once_it_hears_of_the_others` shows it. That costs a refill of such a disk.
+
 **Left.** A directory replica with its first disk and its first `network.toml` knows of nobody, and leads alone. `known_issue_a_founder_with_its_first_disk_and_its_first_hints_does_not_lead_alone` is expected to fail.
 
 **Why the replica cannot be made to tell.** While the others are down, it has the same key, disk, settings and packets as a lone directory after a restart, which must lead. Nothing that was written later is on that disk. A new key

@@ -126,19 +126,22 @@ impl Member {
             sound = (2 * survey.sound > self.roll.others().len() + 1).then_some(survey.history);
         };
         tracing::warn!("no replica can repair the files; starting empty, and copying the group's state");
-        self.start_empty(history).await
+        self.start_empty(self.roll.history().is_some_and(|own| own != history)).await
     }
 
-    /// A disk of another history than the group's is set aside, since it may hold the only copy of what a restore lost.
-    async fn start_empty(&self, history: History) -> io::Result<()> {
+    /// A disk that has parted from the group's log is set aside, since it may hold the only copy of something.
+    async fn start_empty(&self, set_aside: bool) -> io::Result<()> {
         let (state, wal, _receiving) = (self.state.clone(), self.wal.clone(), self.state.receiving().await);
-        let set_aside = state.saved().history().is_some_and(|own| own != history);
+        let set_aside = set_aside && state.saved().history().is_some();
         self.wal.write(Vec::new()).await?;
         self.roll.set_history(None);
         blocking(move || {
             if set_aside {
                 let folder = state.set_aside()?;
-                tracing::warn!(?folder, "most of the group is on another restore than this disk, which is set aside");
+                tracing::warn!(
+                    ?folder,
+                    "this disk is of another restore than most of the group, or from before it grew, and is set aside"
+                );
             }
             wal.clear();
             state.adopt(Arc::default()).and_then(|()| state.open())
@@ -166,8 +169,8 @@ impl Member {
             }
         };
         match self.roll.history() {
-            Some(own) if own == history => term = term.max(self.wal.suffix().term()),
-            Some(_) => self.start_empty(history).await?,
+            Some(own) if own == history && !self.is_outgrown() => term = term.max(self.wal.suffix().term()),
+            Some(_) => self.start_empty(true).await?,
             None => {}
         }
         self.wal.write(vec![Record::Vote(raft::spent_vote(term))]).await?;
@@ -175,6 +178,14 @@ impl Member {
         self.roll.set_history(Some(history));
         self.settle(history).await;
         Ok(history)
+    }
+
+    /// Whether this disk is from when the group had no other replica. It may have led alone since, and its entries would
+    /// then pass for the group's.
+    fn is_outgrown(&self) -> bool {
+        let Report { committed, newest, .. } = self.report();
+        let mut known = raft::nodes(&committed).chain(raft::nodes(&newest));
+        known.all(|peer| peer.key == self.node.peer().key) && self.roll.has_other_voters()
     }
 
     pub async fn start_raft(&self, history: History) -> io::Result<Raft> {

@@ -166,6 +166,12 @@ impl Roll {
         others.into_iter().collect()
     }
 
+    pub fn has_other_voters(&self) -> bool {
+        let known = self.known.read();
+        let lists = known.history.and_then(|history| known.lists.get(&history));
+        lists.is_some_and(|lists| raft::voters(&lists.committed).any(|voter| voter.key != self.own))
+    }
+
     /// The others in any history, and those named in the settings, which this disk may be too old to know.
     pub fn everyone(&self) -> BTreeSet<Peer> {
         let known = self.known.read();

@@ -169,3 +169,17 @@ async fn a_power_cut_just_after_a_removal_leaves_nobody_waiting_for_that_replica
     }
     cluster.settle(0..2).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founder_that_has_led_alone_on_its_first_disk_is_set_aside_once_it_hears_of_the_others() {
+    let (mut cluster, history) = grown_with_first_disk().await;
+    cluster.hints = cluster.peers[..1].into();
+    cluster.start(0);
+    History::default().fill(&cluster.group(), 40, 1).await;
+    cluster.admin().backup(&cluster.path("backup")).await.unwrap();
+    cluster.kill(0);
+    cluster.hints = cluster.peers[..3].into();
+    (0..3).for_each(|host| cluster.start(host));
+    history.check(&cluster, 0..3).await;
+    assert!(examine(&cluster.data(0).join("aside-1")).unwrap().entries > 40);
+}
