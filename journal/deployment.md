@@ -30,5 +30,4 @@ address, anchors' entries and receipts are unchanged, and no proof depends on it
 Lists of contacts keep their encoding by naming a relay twice. The planner keeps its search, with the least delay of each place taken
 over the relays that she can reach; its plans are checked against brute force for such clients too.
 
-A running client does not change family until she gives her position again. A link that is coming back often has IPv6 before IPv4,
-and that would look like a move to another network.
+A running client [changes family](bug-running-client-keeps-its-family.md) when she gives her position again, or once the other has been her only one for 30 s.

@@ -7,16 +7,6 @@ use std::fs::{self, File};
 use common::{FAR, Network, Ran};
 
 #[test]
-fn join_reads_an_area_only_once() {
-    let network = Network::start();
-    let (pipe, mut writer) = std::io::pipe().unwrap();
-    std::io::Write::write_all(&mut writer, br#"{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,0]]]}"#).unwrap();
-    drop(writer);
-    let mut join = network.command(&["join", &network.invite("ana"), "--home", "ana", "--never-area", "/dev/stdin"]);
-    Ran::from(join.stdin(pipe).output().unwrap()).ok();
-}
-
-#[test]
 fn a_stray_word_is_never_sent_in_place_of_the_note() {
     let network = Network::start();
     network.join("ana");
@@ -55,4 +45,23 @@ fn a_stray_word_is_never_sent_in_place_of_the_note() {
     assert_eq!(sent.ok(), "the note");
     assert_eq!(send(&format!("--never {FAR} -- BY"), "note").ok(), "BY");
     assert_eq!(send(&format!("--never {FAR} hello"), "/dev/null").ok(), "hello");
+}
+
+#[test]
+fn an_area_is_read_only_once_and_settings_shows_where_it_lies() {
+    let network = Network::start();
+    let save = |command: &[&str], south: u8| {
+        let ((pipe, mut writer), north) = (std::io::pipe().unwrap(), south - 1);
+        let ring = format!("[[[-172,-{south}],[-171,-{south}],[-171,-{north}],[-172,-{south}]]]");
+        std::io::Write::write_all(&mut writer, format!(r#"{{"type":"Polygon","coordinates":{ring}}}"#).as_bytes())
+            .unwrap();
+        drop(writer);
+        let mut command = network.command(&[command, &["--home", "ana", "--never-area", "/dev/stdin"]].concat());
+        Ran::from(command.stdin(pipe).output().unwrap()).ok();
+        network.run(&["settings", "--home", "ana"]).ok()
+    };
+    let first = save(&["join", &network.invite("ana"), "--never", FAR], 14);
+    assert!(first.contains("°S"), "{first}");
+    assert_ne!(save(&["join", &network.invite("ana again")], 24), first);
+    assert_eq!(save(&["settings"], 14), first);
 }

@@ -1,5 +1,7 @@
 //! Runs any number of clients on one socket and one thread. Each packet, order or timer costs only its own client.
 
+mod family;
+
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -16,6 +18,7 @@ use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use self::family::Stranded;
 use crate::confirmation::Follower;
 use crate::core::{Action, Core, DriverState};
 use crate::keeping::{Keeping, KeptClaim};
@@ -72,9 +75,9 @@ struct Seat {
 enum Source {
     /// One of the many addresses that the socket serves.
     Given(IpAddr),
-    /// Whichever address the machine uses toward a relay. The family is chosen only as a position is given: a link that
-    /// is coming back often has IPv6 first, and would seem to be another network.
-    Machine { relay: Option<SocketAddr>, toward: Option<SocketAddr>, looked: Stamp, asked: Stamp },
+    /// Whichever address the machine uses toward a relay. The family is chosen as a position is given, or once she is
+    /// stranded in hers.
+    Machine { relay: Option<SocketAddr>, toward: Option<SocketAddr>, looked: Stamp, asked: Stamp, stranded: Stranded },
 }
 
 impl Source {
@@ -134,7 +137,13 @@ impl Driver {
             None => {
                 let toward = relay.map(machine::toward);
                 (
-                    Source::Machine { relay, toward, looked: Stamp::default(), asked: Stamp::default() },
+                    Source::Machine {
+                        relay,
+                        toward,
+                        looked: Stamp::default(),
+                        asked: Stamp::default(),
+                        stranded: Stranded::default(),
+                    },
                     toward
                         .and_then(|toward| machine::link_against(toward, &profile.position.link).ok())
                         .unwrap_or_default(),
@@ -376,9 +385,14 @@ impl Driver {
         *stirred = false;
         let local = match source {
             Source::Given(address) => Some(*address),
-            Source::Machine { toward, looked, asked, .. } => {
-                if let Some(toward) = toward.filter(|_| now.at_most_since(*looked) >= LINK_LOOK_EVERY) {
-                    let link = machine::link(toward).unwrap_or_default();
+            Source::Machine { relay, toward, looked, asked, stranded } => {
+                if let Some(toward) = toward.as_mut().filter(|_| now.at_most_since(*looked) >= LINK_LOOK_EVERY) {
+                    let link = machine::link(*toward).unwrap_or_default();
+                    let other = relay.filter(|_| link.source.is_none()).map(machine::toward);
+                    let other = other.filter(|&it| machine::link(it).is_ok_and(|link| link.source.is_some()));
+                    if stranded.has_lasted(other.is_some(), now) {
+                        *toward = other.unwrap_or(*toward);
+                    }
                     // A new network's router shows only once a packet has passed it, so look again after each.
                     if !core.misses_router(&link) {
                         *looked = now;

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use alibi_base::BadInput;
 use alibi_places::{Location, PolicyText, country_name, describe, locate_for_forecast};
@@ -60,6 +61,9 @@ pub struct PolicyArgs {
     /// How much faster than fibre a signal may be; 45% covers radio and hollow-core links [default: 2%]
     #[arg(long, value_name = "PERCENT", help_heading = "Policy")]
     margin: Option<String>,
+    /// What the areas' files held. Each is read only once, since it may be a pipe.
+    #[arg(skip)]
+    areas_read: OnceLock<Vec<Disc>>,
 }
 
 impl PolicyArgs {
@@ -70,9 +74,14 @@ impl PolicyArgs {
 
     /// The policy, with a saved one's parts where no option was given. It shows back where a drawn area lies.
     pub fn policy_over(&self, saved: Option<&Policy>) -> Result<Policy, BadInput> {
+        if let Some(areas) = self.areas_read.get().cloned() {
+            let saved = Policy { areas, ..saved.cloned().unwrap_or_default() };
+            return PolicyText { areas: Vec::new(), ..self.text() }.parse_over(Some(&saved));
+        }
         let policy = self.text().parse_over(saved)?;
         if let Some(area) = alibi_places::describe_area(&policy).filter(|_| !self.never_area.is_empty()) {
             eprintln!("The forbidden area lies {area}.");
+            self.areas_read.get_or_init(|| policy.areas.clone());
         }
         Ok(policy)
     }
@@ -93,7 +102,7 @@ impl PolicyArgs {
 
     /// The options as typed: equal to the default when none was given.
     pub fn text(&self) -> PolicyText {
-        let Self { never, only, never_area, never_twice, alliance, margin } = self.clone();
+        let Self { never, only, never_area, never_twice, alliance, margin, .. } = self.clone();
         PolicyText { never, only, never_twice, alliances: alliance, areas: never_area, margin }
     }
 }

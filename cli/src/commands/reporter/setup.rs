@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use alibi_base::BadInput;
 use alibi_client::{Bureaus, DEFAULT_MAX_UNPROVED, Refusal, Reporter, Settings};
-use alibi_places::{Location, describe, locate, nearest_town};
+use alibi_places::{Location, describe, describe_area, locate, nearest_town};
 use alibi_protocol::Invitation;
 
 use super::way_in::WayIn;
@@ -74,7 +74,6 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     }
     let home = asked.defaults.home.home()?;
     let was_in_use = home.config_path().exists();
-    // An area may come through a pipe, so the options are read again only if a saved policy has parts to keep.
     let change = |saved: &Settings| match saved.policy {
         Some(_) => Ok(asked.defaults.settings.given(saved)?.over(saved)),
         None => Ok(settings.clone().over(saved)),
@@ -154,6 +153,7 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     writeln!(stdout(), "Your key, which an editor gives to --reporter: {}", reporter.identity.public())?;
     writeln!(stdout(), "Bureau: {bureau}")?;
     writeln!(stdout(), "Policy: {}", policy.as_ref().map_or("none".to_owned(), describe))?;
+    policy.as_ref().and_then(describe_area).map(|area| writeln!(stdout(), "Area: {area}")).transpose()?;
     writeln!(stdout(), "Unproved round trips allowed on a circuit: {}", max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED))?;
     if let Some(count) = stop_after {
         writeln!(stdout(), "Unproved round trips that stop a session: {count}")?;
