@@ -10,7 +10,7 @@ There is no case. **Found by** the check of the promises, in reading.
 to the folder anyway. `--allow-user` adds a user, and the inbox's `--allow` another host. A socket that is already closed has no owner, and the
 kernel calls it root's, so it is never served. Neither starts on a kernel that cannot answer.
 
-**Tests.** `a_far_end_has_an_owner_only_while_a_program_holds_it` and `only_its_own_user_and_its_guests_are_let_in`. As root,
+**Tests.** `a_far_end_has_an_owner_only_while_a_program_holds_it` and `only_its_own_user_and_its_guests_are_let_in`; `an_inbox_stores_only_for_its_own_host_and_those_that_it_is_told_of` in `deployment`. As root,
 `cli/tests/transfer/strangers.rs`. The inbox's earlier test connected as the inbox's own user, whom no secret could keep out; it connects as another.
 
 **Cost.** One question to the kernel for each connection. An inbox that endpoints reach from other hosts, or as another user, needs an option.

@@ -1,4 +1,4 @@
-//! A network on hosts as people have them: behind NAT, known by name, or with only IPv6. It needs `ip` and `nft`.
+//! A network on hosts as people have them: behind NAT, known by name, or with only IPv6. It needs `ip`, `nft` and `python3`.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -10,7 +10,7 @@ use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
 
-use common::{BUREAU, FAR, Network, PLACE, Ran, THIS_BUILD};
+use common::{BUREAU, FAR, Network, PLACE, Ran, THIS_BUILD, eventually};
 
 const OPERATOR: u8 = 3;
 const IPV4_ONLY: u8 = 4;
@@ -116,4 +116,52 @@ fn every_role_runs_behind_nat_and_a_reporter_with_only_ipv6_is_served() {
     internet.on(IPV6_ONLY).run(&["send", "--home", "ann", "news"]).fails(1, "another network");
     internet.on(IPV6_ONLY).run(&["confirm", "--home", "ann"]).ok();
     internet.send(IPV6_ONLY, "ann");
+}
+
+impl Internet {
+    /// What a line of shell prints on this host.
+    fn shell(&self, host: u8, line: &str) -> String {
+        let enter =
+            format!("-t {} --user --preserve-credentials --mount --net ip netns exec {host} sh -c", self.router.id());
+        String::from_utf8(Command::new("nsenter").args(enter.split(' ')).arg(line).output().unwrap().stdout).unwrap()
+    }
+}
+
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+fn an_inbox_stores_only_for_its_own_host_and_those_that_it_is_told_of() {
+    let mut internet = Internet::start();
+    let options = ["--listen", "[::]:7800", "--allow", "198.51.100.2"];
+    internet.on(BOTH).spawn("inbox", &[&["inbox", "--folder", "inbox"], &options[..]].concat());
+    let stores = |(host, inbox)| {
+        let call = format!("c = socket.create_connection(('{inbox}', 7800)); c.send(b'news'); c.shutdown(1)");
+        internet.shell(host, &format!("python3 -c \"import socket; {call}; print(c.recv(99))\"")).contains("Stored as")
+    };
+    eventually("the inbox listens", || stores((BOTH, "127.0.0.1")).then_some(()).ok_or(()));
+    assert_eq!([(BOTH, "::1"), (BOTH, "10.0.5.2"), (2, "host5.test")].map(stores), [true; 3]);
+    assert_eq!([(IPV4_ONLY, "host5.test"), (IPV6_ONLY, "2001:db8:5::3")].map(stores), [false; 2]);
+}
+
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+fn a_running_proxy_turns_to_ipv6_when_ipv4_is_gone() {
+    let mut internet = Internet::start();
+    internet.found();
+    internet.start_volunteer(IPV4_ONLY, "0.0.0.0:7400");
+    internet.start_volunteer(IPV4_ONLY, "0.0.0.0:7401");
+    internet.start_volunteer(BOTH, "0.0.0.0:7400");
+    internet.on(OPERATOR).await_status("3 volunteer relays");
+    internet.shell(2, "ip address add 2001:db8:2::2/64 dev eth0 && ip route add default via 2001:db8:2::1");
+    let router = format!(
+        "-t {} --user --preserve-credentials --net ip address add 2001:db8:2::1/64 dev to2",
+        internet.router.id()
+    );
+    assert!(Command::new("nsenter").args(router.split(' ')).status().unwrap().success());
+    internet.join(2, "ann").ok();
+    internet.on(2).spawn("proxy", &["proxy", "--home", "ann"]);
+    let says =
+        |words| eventually(words, || Some(internet.network.log_of("proxy")).filter(|it| it.contains(words)).ok_or(()));
+    says("Listening");
+    internet.shell(2, "ip -4 route del default");
+    says("another network");
 }
