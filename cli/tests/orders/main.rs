@@ -3,7 +3,6 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod killed;
-mod known_issues;
 mod replacing;
 mod restored;
 mod shards;

@@ -32,7 +32,7 @@ fn the_proxy_serves_no_other_user_of_her_machine() {
 
 #[test]
 #[ignore = "needs root and nc"]
-fn the_inbox_stores_nothing_for_another_user() {
+fn the_inbox_serves_no_other_user_of_its_host() {
     let bureau = Bureau::start();
     eventually("the inbox listens", || TcpStream::connect(&bureau.inbox_address));
     let line = format!("echo not from a reporter | nc -N {}", bureau.inbox_address.replace(':', " "));
