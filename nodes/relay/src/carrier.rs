@@ -101,3 +101,36 @@ impl<H: Hook> Carrier<H> {
         &mut self.uplink.outbox
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use alibi_base::Peer;
+    use alibi_onion::ClientCircuit;
+    use alibi_onion::client::Route;
+
+    use super::*;
+    use crate::hook::Honest;
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_one_stranger_cannot_fill_a_relays_circuits() {
+        let (now, identity, random) = (Stamp::default(), Identity::from_seed([1; 32]), &mut rand::rng());
+        let (operator_keys, snapshot_keys, log_keys, directory) = Default::default();
+        let network = Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys, directory };
+        let config = "listen = '127.0.0.1:7400'\nposition = { lat = 1.0, lon = 2.0 }\ncapacity = 400";
+        let mut carrier = Carrier::new(&toml::from_str(config).unwrap(), &identity, &network, Honest, random);
+        let limits = Limits { circuits: 8, ..Limits::default() };
+        carrier.relay = Relay::new(NodeKeys::new(&identity, random), limits, random);
+        let route = Route::new([Peer { key: identity.public(), address: ([127, 0, 0, 1], 7401).into() }.into(); 4]);
+        let mut is_admitted = |host| {
+            let (before, from) = (carrier.uplink.totals.circuits_admitted, ([127, 0, 0, host], 1).into());
+            let mut client = ClientCircuit::new(now, random, &route, |_| Vec::new()).unwrap();
+            client.transmit(now, &mut |it| {
+                _ = carrier.receive(now, Incoming { from, bytes: &mut it.bytes.to_vec(), tag: 0 })
+            });
+            carrier.uplink.totals.circuits_admitted > before
+        };
+        assert_ne!((0..limits.circuits).filter(|_| is_admitted(2)).count(), 0);
+        assert!(is_admitted(3), "a known issue");
+    }
+}
