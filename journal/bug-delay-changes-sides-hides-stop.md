@@ -15,6 +15,7 @@ Three things keep never-twice usable:
 
 **Tests.** `delay_that_changes_sides_hides_no_stop_on_a_leg`, and the simulator's `delay_that_changes_sides_hides_no_stop_of_either_end`. The search draws that world for every fifteenth seed.
 Without the fix, 15 s of it gave 5 false proofs with the clients stopped, and 12 with the endpoint.
+No test failed when the exit leg was left unraised, since long stops also spoil the entry leg. `a_short_stop_of_the_endpoint_counts_in_full_on_its_leg` and the simulator's `no_stop_of_the_endpoint_hides_a_diverted_exit_leg` do, the second with 16 false proofs.
 
 **Cost.** Round trips Proved under never-twice alone, simulated at scale 0.02 for 40 s with the default seed, once each. Never-once changed by under 1%.
 

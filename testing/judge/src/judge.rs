@@ -32,6 +32,8 @@ pub struct Judge {
     snapshots: Vec<SnapshotUse>,
     sessions: HashMap<u128, SessionUse>,
     blows: Vec<Blow>,
+    /// When each client's clocks are stopped, in microseconds.
+    clock_stops: Vec<Vec<Range<i64>>>,
     trips: SentTrips,
     reference: Reference,
     limits: IndexMap<Terms, Limits, RandomState>,
@@ -55,6 +57,7 @@ impl Judge {
             snapshots: vec![SnapshotUse::default(); world.clients.len()],
             sessions: HashMap::default(),
             blows: Blow::all(&world),
+            clock_stops: clock_stops(&world),
             trips: SentTrips::default(),
             reference: Reference::default(),
             limits: IndexMap::default(),
@@ -97,10 +100,12 @@ impl Judge {
         let legs = self.routes.legs(&sent.legs);
         let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
         self.summary.totals.whole_run.detoured += u64::from(detoured);
+        let is_in_flight = |stop: &Range<i64>| sent.sent_us < stop.end && Some(stop.start) < sent.replied_us;
         let facts = Facts {
             policy: trip.policy,
             legs,
             detoured,
+            stopped: self.clock_stops[trip.client].iter().any(is_in_flight),
             landmarks: sent.relays.map(|relay| self.world.relays[relay].landmark),
             steady: sent.relays.map(|relay| self.world.is_steady(Node::Relay(relay))),
             saved: sent.saved_us.map(|_| trip.outcome),
@@ -194,6 +199,7 @@ fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
     };
     // A time is that of the worst pair. Some cell took the longest route, and its partner at least the straight way.
     let least_us = |span: Range<usize>| {
+        let from_client = span.start == 0;
         let (near, far, one_way_m) = (disc(span.start), disc(span.end), shortest_m[span.clone()].iter().sum::<f64>());
         let straight_m = near.centre.distance_m(far.centre) - f64::from(near.radius_m) - f64::from(far.radius_m);
         let excess_m = |leg: usize| match routes.stood_still(legs) {
@@ -202,8 +208,22 @@ fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
         };
         // This is for near misses. A route that makes the receipt false is reported as that.
         let excess_m = if faults.is_empty() { span.map(excess_m).fold(0.0, f64::max) } else { 0.0 };
-        (one_way_m + one_way_m.max(excess_m + straight_m)) / FIBRE_M_PER_US
+        // After a stop of her clocks the far one times it, and there the partner has no payload, and may have gone another way.
+        let partner_m = if facts.stopped && from_client { 0.0 } else { one_way_m };
+        (one_way_m + partner_m.max(excess_m + straight_m)) / FIBRE_M_PER_US
     };
     let least_us = std::iter::once(0..4).chain(terms.stages()).map(least_us).collect();
     Comparison { faults, least_us }
+}
+
+fn clock_stops(world: &World) -> Vec<Vec<Range<i64>>> {
+    let mut stops = vec![Vec::new(); world.clients.len()];
+    for event in &world.events {
+        if let Action::Clock { node: Node::Client(client), stop_ms, .. } = event.action
+            && stop_ms > 0.0
+        {
+            stops[client].push((event.at_s * 1e6) as i64..(event.at_s * 1e6 + stop_ms * 1e3) as i64);
+        }
+    }
+    stops
 }

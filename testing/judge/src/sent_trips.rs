@@ -19,6 +19,8 @@ pub(crate) struct Facts {
     pub legs: Legs,
     /// Whether those legs break that policy.
     pub detoured: bool,
+    /// Whether the client's clocks were stopped while it was on its way.
+    pub stopped: bool,
     pub landmarks: [bool; 3],
     pub steady: [bool; 3],
     /// The verdict that the client was told had been saved.

@@ -200,6 +200,21 @@ fn each_stage_answers_for_itself_and_only_a_steady_landmark_ends_one() {
     assert_eq!(judge.finish().found(Fault::FalselySteady), 1);
 }
 
+/// All the payload goes by Seville, which takes 8.8 ms each way where the straight way takes 7.3.
+#[test]
+fn only_a_stop_of_her_clocks_in_flight_lets_a_payload_cells_partner_go_straight() {
+    for (stop_s, rtt_us, found) in [(0.005, 16_500, 0), (0.005, 15_800, 1), (0.5, 16_500, 1), (0.5, 18_000, 0)] {
+        let mut record = edited(0, |r| r.rtts_us[0] = Some(rtt_us));
+        record.sent.legs[1] = vec![vec![LISBON, Place::new(37.39, -5.99), MADRID]];
+        let stop = Action::Clock { node: Node::Client(0), step_ms: 0.0, slew_ppm: 0.0, stop_ms: 3.0 };
+        let events = vec![Event { at_s: stop_s, action: stop }];
+        let mut judge = Judge::new(World { events, ..World::clone(&world()) }.into());
+        judge.offer(&[trip(&record)]);
+        judge.receipt(&receipt(&record));
+        assert_eq!(judge.finish().found(Fault::FasterThanFibre), found, "{stop_s} {rtt_us}");
+    }
+}
+
 #[test]
 fn a_detour_that_is_unproved_breaks_nothing() {
     let mut record = unproved(0);

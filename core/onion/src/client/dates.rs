@@ -331,7 +331,7 @@ impl Dates {
         })
     }
 
-    /// What a round trip with a probe's times is likely to be raised to. It is advice, and never proof.
+    /// What a round trip with these times of her own is likely to be raised to. It is advice, and never proof.
     pub fn forecast(&self, probe: Timings, terms: &Terms) -> Timings {
         // Until a question has been answered, the probe's own time will do, less its waits for tokens.
         let [entry_us, exit_us] = [probe.entry_rtt_us, probe.exit_rtt_us].map(|us| us.unwrap_or(0));

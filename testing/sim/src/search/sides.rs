@@ -24,6 +24,10 @@ fn stops_clients(seed: u64) -> bool {
 }
 
 pub(super) fn world(seed: u64, duration_s: f64) -> World {
+    stopping(seed, duration_s, STOP_MS, Some(RESERVE))
+}
+
+fn stopping(seed: u64, duration_s: f64, stop_ms: f64, reserve: Option<&str>) -> World {
     let (mut world, random) = (calm(seed, duration_s), &mut StdRng::seed_from_u64(seed));
     let stopped = match stops_clients(seed) {
         true => Vec::from_iter((0..world.clients.len()).map(Node::Client)),
@@ -38,15 +42,16 @@ pub(super) fn world(seed: u64, duration_s: f64) -> World {
     let beats = Vec::from_iter(beats.map(|at_s| (at_s, at_s + EVERY_S * random.random_range(0.7..0.9))));
     for &(begins_s, stop_s) in &beats {
         for (near, far) in (0..RELAYS).flat_map(|near| (RELAYS..2 * RELAYS).map(move |far| (near, far))) {
+            let Some(reserve) = reserve else { break };
             let [own, other] = [near, far].map(Node::Relay);
-            hijack(begins_s, stop_s - begins_s, RESERVE, own, Some(other));
-            hijack(stop_s, begins_s + EVERY_S - stop_s, RESERVE, other, Some(own));
+            hijack(begins_s, stop_s - begins_s, reserve, own, Some(other));
+            hijack(stop_s, begins_s + EVERY_S - stop_s, reserve, other, Some(own));
         }
         stopped.iter().for_each(|&node| hijack(stop_s - DIVERTED_S, DIVERTED_S, "ES", node, None));
     }
     for (at_s, node) in beats.iter().flat_map(|&(_, at_s)| stopped.iter().map(move |&node| (at_s, node))) {
-        let stop = Action::Clock { node, step_ms: 0.0, slew_ppm: 0.0, stop_ms: STOP_MS };
-        let events = [(at_s, stop), (at_s, Action::Pause(node)), (at_s + STOP_MS / 1e3, Action::Resume(node))];
+        let stop = Action::Clock { node, step_ms: 0.0, slew_ppm: 0.0, stop_ms };
+        let events = [(at_s, stop), (at_s, Action::Pause(node)), (at_s + stop_ms / 1e3, Action::Resume(node))];
         world.events.extend(events.map(|(at_s, action)| Event { at_s, action }));
     }
     world.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
@@ -92,5 +97,15 @@ mod tests {
         };
         (0..2).for_each(|seed| _ = proved(world(seed, 15.0)));
         assert!(proved(calm(0, 6.0)) > 1_000);
+    }
+
+    /// The stop is shorter than the circuit's RTT, so the endpoint's own readings stay possible.
+    #[test]
+    fn no_stop_of_the_endpoint_hides_a_diverted_exit_leg() {
+        let world = stopping(1, 12.0, 22.0, None);
+        let findings = crate::simulate(&world, None).unwrap();
+        let (counts, proved) = (findings.summary.whole_run(), findings.report(&world).unwrap().proved_saved);
+        assert_eq!(findings.summary.broken_promises(), [""; 0], "{counts}");
+        assert!(counts.detoured > 3 && proved > 1_000, "{counts}; {proved} Proved");
     }
 }

@@ -431,6 +431,23 @@ fn assert_a_stop_hides_nothing_on_the_leg(mut sim: Sim, by: Duration) {
     assert!(!verdict.is_proved() || claim.measured.unwrap().entry_rtt_us >= Some(true_us), "{claim:?}");
 }
 
+#[test]
+fn a_short_stop_of_the_endpoint_counts_in_full_on_its_leg() {
+    for links in 0..14 {
+        let mut sim = working_with(82, |profile| ask_twice(profile, true));
+        let caught = leave(&mut sim);
+        sim.detour = detour(ENDPOINT, true, false, ms(1));
+        sim.run(LINK * links + LINK / 2);
+        sim.stop_endpoints_clocks(ms(1));
+        sim.run_s(8);
+        let (claim, _) = sim.bureau.receipts[&sim.history()[&caught].sent.unwrap().id];
+        assert!(
+            claim.measured.unwrap().exit_rtt_us >= Some((2 * LINK + ms(1)).as_micros() as u32),
+            "{links}: {claim:?}"
+        );
+    }
+}
+
 /// The way back has always had delay to spare, and one cell that answers no question comes without it.
 #[test]
 fn one_quick_cell_hides_no_stop_on_a_leg() {
