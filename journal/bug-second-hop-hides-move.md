@@ -1,12 +1,14 @@
 # Under a VPN, a second next hop or the other family hid a move
 
-Found by the independent test of 0.6.0's clients and connectors. Cases: `proof/second-hop-hides-move`, also with `--ipv6`.
+Found by the independent test of 0.6.0's clients and connectors. Cases: `proof/second-hop-hides-move`, also with `--ipv6`. The test of its fix added `proof/lingering-prefix-hides-move` and `proof/late-ipv6-expires-position`.
 
 **How it showed.** A fixed position in Lisbon was Proved from Tunis. In one case her Wi-Fi was the second hop of a default route whose first was an unplugged cable. In the other, a hotspot kept its router and IPv4 address, and changed its IPv6 prefix.
 
 **Cause.** Only a route's first hop was read, and only one family of each device. An address of one family could also stand for one of the other behind the same router.
 
 **Fix.** Each hop is a route, each device counts once in each family, and a way is matched only by its own address. The allowance for a link that comes back with IPv6 first needs no such match, since both families are stored.
+
+That fix missed a real renumbering, in which the kernel keeps the old prefix for hours, so that no way goes. It also expired a position under a VPN whenever IPv6 came back after IPv4. Both ended with taking a router for its link: a new prefix behind a known router is another network, and any one way behind a router shows that she is still on its link.
 
 **Tests.** `every_next_hop_is_a_route_with_a_carrier_of_its_own` and `one_family_on_a_link_hides_no_change_of_the_other`, which failed first.
 

@@ -35,6 +35,10 @@ impl Way {
     fn may_be(&self, now: &Self) -> bool {
         (now.address.is_none() || now.address == self.address) && (now.router.is_none() || now.router == self.router)
     }
+
+    fn shares_router(&self, other: &Self) -> bool {
+        self.router.is_some() && self.router == other.router
+    }
 }
 
 /// A link that is coming back often has IPv6 first, and then only its router can tell.
@@ -64,7 +68,10 @@ impl Link {
         // A VPN comes back later than the link beneath it, and until then packets leave from that.
         let is_new_source = now.source != self.source && now.source != self.uplink;
         now.source.is_some()
-            && (is_new_source || self.leads_elsewhere(self.router, now) || self.has_way_replaced_in(now))
+            && (is_new_source
+                || self.leads_elsewhere(self.router, now)
+                || self.has_way_replaced_in(now)
+                || self.is_renumbered_in(now))
     }
 
     /// Whether `now` is the same as far as both go. A router that only one of them has seen is passed over.
@@ -92,6 +99,14 @@ impl Link {
             && now.ways.iter().any(|now| !self.ways.iter().any(|then| is_same(then, now)))
     }
 
+    /// Whether a router that she had gives her a new IPv6 prefix. The kernel keeps the old one for hours.
+    fn is_renumbered_in(&self, now: &Self) -> bool {
+        let is_new = |now: &&Way| {
+            now.address.is_some_and(|it| it.is_ipv6()) && self.ways.iter().all(|then| then.address != now.address)
+        };
+        now.ways.iter().filter(is_new).any(|now| self.ways.iter().any(|then| then.shares_router(now)))
+    }
+
     /// Whether `now` lacks something by which this network is recognised.
     pub(crate) fn is_missed_in(&self, now: &Self) -> bool {
         // What seems a VPN that is late may be a line that she has left, with a spare link beneath it.
@@ -108,8 +123,12 @@ impl Link {
             && self.keeps_ways(now, |then, now| then.address == now.address && then.may_be(now))
     }
 
+    /// Whether she is still on every link that a VPN may use. Any one of her ways behind a router shows that link.
     fn keeps_ways(&self, now: &Self, is_same: impl Fn(&Way, &Way) -> bool) -> bool {
-        !self.is_tunnelled() || self.ways.iter().all(|then| now.ways.iter().any(|now| is_same(then, now)))
+        let is_kept = |then: &Way| now.ways.iter().any(|now| is_same(then, now));
+        let is_shown =
+            |then: &Way| is_kept(then) || self.ways.iter().any(|kin| kin.shares_router(then) && is_kept(kin));
+        !self.is_tunnelled() || self.ways.iter().all(is_shown)
     }
 
     /// Whether the relays are on this very machine, so that their packets pass no router.

@@ -322,7 +322,10 @@ mod tests {
             let hotspot = |addresses: &[&str]| {
                 let routes = [route(WIFI, "172.20.10.1", true), route(WIFI, "fe80::1", true)];
                 let tables = Tables {
-                    routes: routes.into(),
+                    routes: routes
+                        .into_iter()
+                        .filter(|it| addresses.iter().any(|own| ip(own).is_ipv6() == it.is_ipv6))
+                        .collect(),
                     addresses: addresses.iter().map(|address| (WIFI, ip(address))).collect(),
                     neighbours: routes.map(|route| (WIFI, route.gateway.unwrap(), [4; 6])).into(),
                 };
@@ -330,8 +333,12 @@ mod tests {
             };
             let home = hotspot(&["172.20.10.2", "2001:db8:1::"]);
             assert!(home.is_left_for(&hotspot(&["172.20.10.2", "2001:db8:2::"])), "{source}");
+            // The kernel keeps an old prefix for hours beside the new one.
+            assert!(home.is_left_for(&hotspot(&["172.20.10.2", "2001:db8:1::", "2001:db8:2::"])), "{source}");
             // As it comes back, either address may be late.
-            assert!([["172.20.10.2"], ["2001:db8:1::"]].iter().all(|it| !home.is_left_for(&hotspot(it))), "{source}");
+            for late in [["172.20.10.2"], ["2001:db8:1::"]].map(|it| hotspot(&it)) {
+                assert!(!home.is_left_for(&late) && !home.is_missed_in(&late), "{source} {late:?}");
+            }
         }
     }
 
