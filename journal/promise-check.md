@@ -151,6 +151,7 @@ moved while the cell flew to it.
 some withholding doorbells, only its clients that forbid a country and send several cells, and a hijack every 25 ms. The earlier wire gave that very objection twice
 in 176,000 round trips offered, again by a hop that cannot fit. It gave none in 352,000 with one cell each way, and the new wire none in 176,000. With the world's own few
 hostile relays it gave none in 293,000. A fresh reading of the client's and endpoint's timing found no way for an accepted cell to go untimed.
+For 0.6.0, what that seed then drew was simulated at scale 0.03 and load 5: 656,684 sent, 2,777 of them detoured, and no objection. That does not decide the original case.
 
 ## The check of 0.2.0
 
