@@ -86,11 +86,12 @@ def write_reaches(cities: list[City], towns: list[City], path: Path) -> None:
     """How far from each city lies the farthest town of the province or county that has the city's own name."""
     within: dict[tuple[str, str], list[list[City]]] = defaultdict(list)
     divisions: dict[tuple[str, ...], list[City]] = defaultdict(list)
-    # With its hamlets Tokyo would reach 990 km out to sea.
-    for town in (town for town in towns if town["population"] >= LEAST_POPULATION):
+    for town in towns:
         province = town["country_code"], town.get("state", "")
-        divisions[province].append(town)
         divisions[*province, town.get("county", "")].append(town)
+        # With its hamlets the province of Tokyo would reach 990 km out to sea.
+        if town["population"] >= LEAST_POPULATION:
+            divisions[province].append(town)
     for (country, *_, name), members in divisions.items():
         within[country, letters(MUNICIPAL.sub("", name))].append(members)
     with path.open("w", encoding="utf-8", newline="\n") as file:

@@ -185,7 +185,15 @@ fn a_citys_disc_holds_its_far_districts() {
         ("Los Angeles, CA, US", "34.257,-118.601"),
         ("Chongqing, CN", "30.81,108.41"),
         ("Harbin, CN", "45.21,127.97"),
+        ("Tianjin, CN", "40.045,117.408"),
     ] {
         assert!(holds(locate(city).unwrap().disc, district.parse().unwrap()), "{city}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_citys_disc_holds_the_districts_that_the_gazetteer_does_not_give_it() {
+    let zhalantun = locate("Zhalantun, CN").unwrap().point;
+    assert!(holds(locate("Hulunbuir, CN").unwrap().disc, zhalantun), "a known issue");
 }
