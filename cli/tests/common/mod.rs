@@ -221,6 +221,15 @@ impl Network {
         })
     }
 
+    /// Waits until an anchor's disk has its times to so many others. Without any, no restore takes its word.
+    pub fn await_times(&self, name: &str, count: usize) {
+        eventually("an anchor's times to be remembered", || {
+            let note = fs::read(self.home_of(name).join("data/testimony-1")).unwrap_or_default();
+            let testimony = alibi_base::codec::decode_prefix::<alibi_directory::Testimony>(&note).ok();
+            testimony.and_then(|(it, _)| it.rtts_us).filter(|rtts_us| rtts_us.len() == count).map(drop).ok_or(())
+        });
+    }
+
     pub fn invite(&self, name: &str) -> String {
         self.run(&["admin", "invite", name]).ok().trim().to_owned()
     }

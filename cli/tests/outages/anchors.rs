@@ -3,8 +3,6 @@
 use std::fs;
 use std::time::Duration;
 
-use alibi_base::codec;
-use alibi_directory::Testimony;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::common::{DIRECTORY_PORTS, Network, PLACE, eventually};
@@ -67,13 +65,7 @@ fn two_sites_that_move_at_once_stop_although_their_lone_witness_takes_the_blame(
         network.start_node(&format!("relay-{port}"));
     }
     network.await_status("3 landmarks");
-    for (_, port, _) in movers {
-        eventually("its times to the other three to be remembered", || {
-            let note = fs::read(network.home_of(&format!("relay-{port}")).join("data/testimony-1")).unwrap_or_default();
-            let rtts_us = codec::decode_prefix::<Testimony>(&note).ok().and_then(|(testimony, _)| testimony.rtts_us);
-            rtts_us.filter(|rtts_us| rtts_us.len() == 3).ok_or(())
-        });
-    }
+    movers.iter().for_each(|(_, port, _)| network.await_times(&format!("relay-{port}"), 3));
     // That is too soon for Paris, but not for each other.
     movers.iter().for_each(|&(_, port, _)| switch.delay(port, 1));
     eventually("no landmark to be listed, and none to return", || {
