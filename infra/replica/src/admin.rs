@@ -163,7 +163,14 @@ impl Admin {
         }
         let (held, mut tries) = (held.unwrap_or_default(), self.first.len());
         let save = loop {
-            let (from, save) = self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await?;
+            let (from, save) = match self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await {
+                // Its disk is slow, and the next call goes to another.
+                Err(crate::GroupError::Rpc(alibi_rpc::Error::TimedOut)) if tries > 1 => {
+                    tries -= 1;
+                    continue;
+                }
+                saved => saved?,
+            };
             let copy = Copy { node: &self.node, from, disk: &disk, save: &save };
             let copied = match copy.extends(&held).await {
                 Ok(false) => return refused("holds what the group does not, and may be its only copy"),

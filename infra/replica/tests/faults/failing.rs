@@ -146,3 +146,17 @@ async fn a_leader_whose_reads_fail_says_so_hands_over_and_keeps_no_replica_from_
     cluster.settle(others).await;
     history.check(&cluster, others).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_whose_writes_are_slow_fails_no_backup() {
+    let cluster = Cluster::plain(3, None).await;
+    let leader = cluster.settle(0..3).await;
+    cluster.disk_fault(leader, "slow 7000");
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    // A save writes each file in turn.
+    for file in 0..6 {
+        cluster.group().call(&Write::SkipTo(file * ROWS_PER_FILE), PATIENCE).await.unwrap();
+    }
+    let backup = async |number| cluster.admin().backup(&cluster.path(&format!("backup-{number}"))).await.unwrap();
+    futures_util::future::join_all((0..12).map(backup)).await;
+}
