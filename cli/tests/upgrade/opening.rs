@@ -102,7 +102,10 @@ fn nodes_start(network: &mut Network) {
     network.await_status("5 volunteer relays");
     assert!(network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "50"]).ok().contains("of 500 GB"));
     for (name, command) in LISTINGS {
-        assert_eq!(network.run(command).ok(), read(network, name));
+        // Releases up to 0.5.0 did not say where an area lies.
+        let listed = network.run(command).ok();
+        let older_lines = listed.split_inclusive('\n').filter(|line| !line.starts_with("Area: "));
+        assert_eq!(String::from_iter(older_lines), read(network, name));
     }
     assert!(network.run(&["retention", "show"]).ok().contains("case-17"));
     log_holds(network, "all.jsonl");
