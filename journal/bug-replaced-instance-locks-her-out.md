@@ -15,3 +15,5 @@ instance answers, and starts from all the landmarks that she knows. It replaces 
 `a_signpost_names_only_what_a_signed_snapshot_lists_and_only_to_a_whole_question`.
 
 **Cost.** A landmark sees her address, so she must agree. Anyone can ask one for a few hosts' addresses. It makes a pass over all relays now and then. If her landmarks are all gone too, she needs a new invitation.
+
+**A bug of the fix.** Its independent test (`transfer/way-back-blames-her-network`) found that signs under a key that she lacks were taken for silence. She is told of the key, which the second test above checks.

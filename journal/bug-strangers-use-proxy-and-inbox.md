@@ -19,3 +19,6 @@ kernel calls it root's, so it is never served. Neither starts on a kernel that c
 
 **Passed over.** A secret that the endpoint sends first. No default could supply it, so every inbox would refuse everything until its operator had copied it, and any other program that is
 listed as `inbox` would take it for part of the message. A password on the proxy: Chromium cannot send one.
+
+**A bug of the fix.** Its independent test (`transfer/bound-socket-is-a-stranger`) found that her own `curl --interface lo` was reset, and that an inbox on a link-local address did not start. The kernel finds a socket that is
+bound to a device only under that device, so the question names the address's zone, or else loopback. Test: `a_socket_that_is_bound_to_the_loopback_device_has_its_owner`.

@@ -151,6 +151,8 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
         let told = alibi_client::find_hosts(&invited, &reporter.network.snapshot_keys).unwrap();
         told.volunteers.iter().all(|(it, _)| it.address.port() >= 7600).then_some(()).ok_or(told)
     });
+    let unsigned = alibi_client::find_hosts(&invited, &[]).unwrap_err();
+    assert_eq!(unsigned.downcast_ref(), Some(&alibi_client::Refusal::UnknownSigner));
     reporter.find_hosts().unwrap();
     network.send("ana", "harbour", "hello").ok();
 

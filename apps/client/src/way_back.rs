@@ -9,7 +9,7 @@ use alibi_protocol::{Contacts, signpost};
 use alibi_records::snapshot::Entry;
 use anyhow::ensure;
 
-use crate::{Reporter, machine};
+use crate::{Refusal, Reporter, machine};
 
 /// Each landmark gets this long before the next is asked, so that few see her address.
 const ROUND: Duration = Duration::from_millis(400);
@@ -23,7 +23,7 @@ pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::R
     ensure!(is_reachable, "this network has only IPv6, and landmarks are reached over IPv4; try another");
 
     let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
-    let (nonce, mut entries) = (rand::random(), Vec::<Entry>::new());
+    let (nonce, mut entries, mut is_answered) = (rand::random(), Vec::<Entry>::new(), false);
     // One that is cut off from the directory names old hosts, so another try starts from another.
     for &landmark in landmarks.iter().cycle().skip(rand::random_range(0..landmarks.len())).take(ROUNDS) {
         (0..signpost::SIGNS).for_each(|number| outbox.push(landmark, None, 0, &signpost::question(nonce, number)));
@@ -31,7 +31,9 @@ pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::R
         let until = clock::now() + ROUND;
         while clock::now() < until {
             socket.receive(&mut inbox, Some(clock::until(until)))?;
-            for entry in inbox.datagrams().filter_map(|datagram| signpost::read(datagram.bytes, nonce, snapshot_keys)) {
+            let answers =
+                inbox.datagrams().inspect(|datagram| is_answered |= signpost::is_answer(datagram.bytes, nonce));
+            for entry in answers.filter_map(|datagram| signpost::read(datagram.bytes, nonce, snapshot_keys)) {
                 entries.retain(|known| known.key != entry.key);
                 entries.push(entry);
             }
@@ -43,7 +45,8 @@ pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::R
             return Ok(Contacts { volunteers, bureaus, landmarks: contacts.landmarks.clone() });
         }
     }
-    ensure!(!entries.is_empty(), "no landmark answers either, so this network is down or blocks UDP; try another");
+    ensure!(is_answered, "no landmark answers either, so this network is down or blocks UDP; try another");
+    ensure!(!entries.is_empty(), Refusal::UnknownSigner);
     let lacking = if entries.iter().any(Entry::is_anchor) { "volunteer's relay" } else { "bureau" };
     anyhow::bail!("the network has no {lacking} in service; tell the operator")
 }

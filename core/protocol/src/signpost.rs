@@ -63,6 +63,11 @@ pub fn question(nonce: [u8; 8], number: u8) -> Vec<u8> {
     question
 }
 
+/// Whether a datagram answers a question with this nonce, truly or not.
+pub fn is_answer(datagram: &[u8], nonce: [u8; 8]) -> bool {
+    datagram.strip_prefix(ANSWER_MARK).is_some_and(|rest| rest.starts_with(&nonce))
+}
+
 /// The volunteer or instance that an answer names, if a snapshot that one of these keys signed lists it as such.
 pub fn read(datagram: &[u8], nonce: [u8; 8], snapshot_keys: &[PublicKey]) -> Option<Entry> {
     match codec::decode(datagram.strip_prefix(ANSWER_MARK)?.strip_prefix(&nonce)?).ok()? {

@@ -11,6 +11,7 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const NLM_F_REQUEST: u16 = 1;
 const ESTABLISHED: u8 = 1;
 const LISTENING: u8 = 10;
+const LOOPBACK_DEVICE: u32 = 1;
 
 /// The far end of a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,7 +29,7 @@ impl FarEnd {
     pub fn of(connection: &TcpStream) -> io::Result<Self> {
         let (near, far) = (connection.local_addr()?, connection.peer_addr()?);
         let (near_ip, far_ip) = (near.ip().to_canonical(), far.ip().to_canonical());
-        if let Some(found) = look_up((far_ip, far.port()).into(), (near_ip, near.port()).into())? {
+        if let Some(found) = look_up((far_ip, far.port()).into(), (near_ip, near.port()).into(), device(far))? {
             return Ok(found);
         }
         // A socket of this machine's that went away meanwhile has reset the connection, which then has no peer.
@@ -78,15 +79,23 @@ impl Guests {
 
     /// Fails on a kernel that does not know even this listener of ours, where every connection would be turned away.
     pub fn can_be_told_at(listener: SocketAddr) -> io::Result<()> {
-        let listener = SocketAddr::new(listener.ip().to_canonical(), listener.port());
-        let found = ask(listener, SocketAddr::new(listener.ip(), 0))?;
+        let ip = listener.ip().to_canonical();
+        let found = ask((ip, listener.port()).into(), (ip, 0).into(), device(listener))?;
         found.map(drop).ok_or_else(|| io::Error::other("the kernel does not say whose sockets are whose (tcp_diag)"))
     }
 }
 
+/// A socket that is bound to a device is found only under that, and any other under every device.
+fn device(address: SocketAddr) -> u32 {
+    match address {
+        SocketAddr::V6(address) if address.scope_id() != 0 => address.scope_id(),
+        _ => LOOPBACK_DEVICE,
+    }
+}
+
 /// The connected socket at `own`, if this machine has it.
-fn look_up(own: SocketAddr, peer: SocketAddr) -> io::Result<Option<FarEnd>> {
-    Ok(ask(own, peer)?.and_then(|(state, user, inode)| match (state, inode) {
+fn look_up(own: SocketAddr, peer: SocketAddr, device: u32) -> io::Result<Option<FarEnd>> {
+    Ok(ask(own, peer, device)?.and_then(|(state, user, inode)| match (state, inode) {
         // For want of the connection, the kernel gives a listener on its port.
         (LISTENING, _) => None,
         (ESTABLISHED, 0) => Some(FarEnd::Unaccepted),
@@ -96,13 +105,13 @@ fn look_up(own: SocketAddr, peer: SocketAddr) -> io::Result<Option<FarEnd>> {
 }
 
 /// One socket's state, user and inode. The answer is there as soon as the question is written.
-fn ask(own: SocketAddr, peer: SocketAddr) -> io::Result<Option<(u8, u32, u32)>> {
+fn ask(own: SocketAddr, peer: SocketAddr, device: u32) -> io::Result<Option<(u8, u32, u32)>> {
     let family = if own.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let padded = |address: SocketAddr| match address.ip() {
         IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
         IpAddr::V6(ip) => ip.octets(),
     };
-    let (sequence_and_sender, all_states, any_device, no_cookie) = ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let (sequence_and_sender, all_states, no_cookie) = ([0; 8], [0xff; 4], [0xff; 8]);
     let request: [&[u8]; _] = [
         &REQUEST_BYTES.to_ne_bytes(),
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
@@ -114,7 +123,7 @@ fn ask(own: SocketAddr, peer: SocketAddr) -> io::Result<Option<(u8, u32, u32)>> 
         &peer.port().to_be_bytes(),
         &padded(own),
         &padded(peer),
-        &any_device,
+        &device.to_ne_bytes(),
         &no_cookie,
     ];
     let kernel = socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG))?;
@@ -153,6 +162,15 @@ mod tests {
         // The kernel calls a closed socket root's.
         drop(caller);
         assert!(matches!(Guests { users: vec![0], hosts: Vec::new() }.admit(&served), Err(Stranger::Gone)));
+    }
+
+    #[tokio::test]
+    async fn a_socket_that_is_bound_to_the_loopback_device_has_its_owner() {
+        let (listener, socket) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), tokio::net::TcpSocket::new_v4().unwrap());
+        socket.bind_device(Some(b"lo")).unwrap();
+        let _caller = socket.connect(listener.local_addr().unwrap()).await.unwrap();
+        Guests::default().admit(&listener.accept().await.unwrap().0).unwrap();
     }
 
     #[test]
