@@ -50,7 +50,7 @@ impl Member {
     pub async fn hand_over_when_unfit(&self, raft: &Raft) {
         loop {
             sleep(LOOK_EVERY).await;
-            if raft.is_leader()
+            if self.leads(raft)
                 && let Some(why) = self.fitness.flaw()
                 && let Some(heir) = self.heir().await
             {

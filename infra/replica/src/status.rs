@@ -9,6 +9,7 @@ use openraft::{Instant, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
 use crate::member::Member;
+use crate::raft::Raft;
 use crate::{Examined, History, raft};
 
 /// A group counts as having its majority if it showed one this recently.
@@ -115,12 +116,19 @@ impl Member {
         }
     }
 
+    /// Raft's own word stays as it was for as long as a later term cannot be written down.
+    pub fn leads(&self, raft: &Raft) -> bool {
+        let heard_of = self.wal.suffix().term();
+        raft.is_leader() && raft.server_metrics().borrow_watched().vote.leader_id.term >= heard_of
+    }
+
     pub fn status(&self) -> Status {
         let report = self.report();
+        let is_current = self.leadership.borrow().term >= report.term;
         let (phase, has_quorum) = match self.raft() {
             Err(_) => (self.roll.phase(), false),
             Ok(_) if !self.is_caught_up() => (Phase::CatchingUp, false),
-            Ok(raft) if raft.is_leader() => {
+            Ok(raft) if self.leads(&raft) => {
                 let acknowledged = raft.metrics().borrow_watched().last_quorum_acked;
                 let is_alone = raft::voters(&report.committed).count() == 1;
                 (Phase::Leading, is_alone || acknowledged.is_some_and(|at| at.into_inner().elapsed() < RECENTLY))
@@ -132,7 +140,7 @@ impl Member {
         Status {
             phase,
             term: report.term,
-            leader: self.leader(),
+            leader: self.leader().filter(|_| is_current),
             has_quorum,
             joining: raft::nodes(&report.newest).filter(|peer| !voters.contains(peer)).collect(),
             voters,

@@ -47,6 +47,7 @@ impl Member {
                 tokio::join!(
                     self.publish_leadership(raft, history),
                     self.tick(raft),
+                    self.measure_disk(),
                     self.catch_up(),
                     self.hand_over_when_unfit(raft),
                     self.scrub(),
@@ -92,10 +93,18 @@ impl Member {
         }
     }
 
+    /// Whatever else runs in this task, such as handing over the lead, must not wait for the disk.
+    async fn measure_disk(&self) {
+        loop {
+            let disk = self.disk.clone();
+            let _ = tokio::task::spawn_blocking(move || disk.measure()).await;
+            sleep(TICK).await;
+        }
+    }
+
     async fn tick(&self, raft: &Raft) {
         let (mut last_save, mut last_purge, mut saves) = (Instant::now(), Instant::now(), VecDeque::new());
         loop {
-            self.disk.measure();
             // On slow disks, standing again after the usual timeout would cut every election short.
             let may_stand = self.may_stand() && !self.wal.is_election_syncing();
             if raft.runtime_config().is_elect_enabled() != may_stand {
@@ -144,7 +153,7 @@ impl Member {
     async fn ask_when_lonely(&self, history: History) {
         loop {
             sleep(LONELY / 2).await;
-            let leads = self.raft().is_ok_and(|raft| raft.is_leader());
+            let leads = self.raft().is_ok_and(|raft| self.leads(&raft));
             if self.heard.lock().elapsed() <= LONELY || leads && self.status().has_quorum {
                 continue;
             }

@@ -135,8 +135,12 @@ impl Disk {
         Ok(())
     }
 
-    /// Reads the free space, and the fault to act out.
+    /// Reads the free space, and the fault to act out. A mount that hangs here takes no write either.
     pub fn measure(&self) {
+        self.writes.watch(|| self.read_space());
+    }
+
+    fn read_space(&self) {
         let fault = self.fault_file.as_ref().and_then(|path| Fault::parse(&fs::read_to_string(path).ok()?));
         *self.fault.lock() = fault;
         let free = rustix::fs::statvfs(&self.folder).map_or(0, |stats| stats.f_bavail.saturating_mul(stats.f_frsize));

@@ -75,6 +75,29 @@ async fn a_leader_whose_writes_hang_says_so_and_hands_over() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_cannot_even_measure_its_disk_says_so_and_hands_over() {
+    let cluster = Cluster::new(3).await;
+    let leader = cluster.settle(0..3).await;
+    // Each measurement opens this file.
+    mknodat(CWD, cluster.path("pipe"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+    fs::rename(cluster.path("pipe"), cluster.path(&format!("disk-{leader}"))).unwrap();
+    cluster.wait_for(leader, "failing", |status| !status.takes_commands).await;
+    cluster.settle([(leader + 1) % 3, (leader + 2) % 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_cannot_write_down_its_successor_does_not_say_that_it_leads() {
+    let (cluster, history) = (Cluster::new(3).await, History::default());
+    let (_load, leader) = (history.load(&cluster), cluster.settle(0..3).await);
+    cluster.disk_fault(leader, "fail-before");
+    cluster.wait_for(leader, "failing", |status| !status.takes_commands).await;
+    let heir = cluster.settle([(leader + 1) % 3, (leader + 2) % 3]).await;
+    let term = cluster.wait_for(heir, "leading", |status| status.phase == Phase::Leading).await.term;
+    let status = cluster.wait_for(leader, "in the new term", |status| status.term >= term).await;
+    assert!(status.phase != Phase::Leading && status.leader != Some(cluster.peers[leader]), "{status:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_whose_reads_hang_keeps_no_replica_from_being_refilled_and_no_backup_from_ending() {
     let (mut cluster, history) = filled().await;
     let leader = cluster.settle(0..3).await;
