@@ -7,10 +7,11 @@ mod commands;
 mod scrapes;
 mod signals;
 
+use std::backtrace::Backtrace;
 use std::net::SocketAddr;
 use std::process::ExitCode;
 
-use alibi_base::BadInput;
+use alibi_base::{BadInput, stderr};
 use anyhow::Context;
 use clap::Parser;
 use commands::{explain, inbox, lab, nodes, operator, planner, receipts, relay, reporter};
@@ -65,11 +66,26 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging(cli.log_level);
     abort_on_panic();
+    // A command's reader may be slow, but a node that has failed must end, so that it is started again.
+    let is_node = matches!(
+        cli.command,
+        Command::Relay(_)
+            | Command::Nodes(_)
+            | Command::Planner(_)
+            | Command::Inbox(_)
+            | Command::Receipts(receipts::Command::Log { .. })
+    );
     let printed = |code| output::outcome().map(|()| code).context("cannot write to standard output");
-    run(cli).and_then(printed).unwrap_or_else(|error| {
+    let code = run(cli).and_then(printed).unwrap_or_else(|error| {
         eprintln!("alibi: {error:#}");
         ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
-    })
+    });
+    if is_node {
+        stderr::flush_unless_stalled()
+    } else {
+        stderr::flush()
+    }
+    code
 }
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
@@ -91,9 +107,9 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
 
 /// A broken invariant stops the whole process, rather than one of its threads or tasks.
 fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        eprintln!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or("<unnamed>"));
         std::process::abort();
     }));
 }
@@ -102,7 +118,7 @@ fn abort_on_panic() {
 fn start_logging(level: tracing::Level) {
     use tracing_subscriber::prelude::*;
     let ours = tracing_subscriber::filter::Targets::new().with_target("alibi", level);
-    let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+    let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(|| stderr::Lines);
     tracing_subscriber::registry().with(lines).with(ours).init();
 }
 

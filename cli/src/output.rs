@@ -7,6 +7,8 @@ use std::fmt::Arguments;
 use std::io::{self, Write};
 use std::sync::OnceLock;
 
+use alibi_base::stderr;
+
 static FAILURE: OnceLock<io::ErrorKind> = OnceLock::new();
 
 macro_rules! print {
@@ -28,10 +30,11 @@ pub fn print(text: Arguments) {
     }
 }
 
-/// A remark may quote a file or a peer, so it can hold no terminal's escape. If standard error is gone, there is nobody left to tell.
+/// A remark may quote a file or a peer, so it can hold no terminal's escape.
 pub fn remark(line: Arguments) {
     let line = line.to_string().replace(|c: char| c.is_control() && c != '\n', " ");
-    writeln!(io::stderr(), "{line}").ok();
+    stderr::Lines.write_all((line + "\n").as_bytes()).ok();
+    stderr::flush_unless_stalled();
 }
 
 /// Whether all that was printed was written.

@@ -14,6 +14,7 @@ mod prefetch;
 mod private;
 mod shares;
 mod stamp;
+pub mod stderr;
 pub mod version;
 
 pub use hash::Hash;

@@ -2,9 +2,13 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Duration;
+use std::{io, thread};
 
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
 use serde::{Deserialize, Serialize};
+
+const REREAD_EVERY: Duration = Duration::from_secs(3);
 
 /// A network's public keys, and the way to its directory. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +35,12 @@ pub struct DirectoryReplica {
     pub registry: SocketAddr,
 }
 
+impl DirectoryReplica {
+    pub fn peer(&self) -> Peer {
+        Peer { key: self.key, address: self.address }
+    }
+}
+
 impl Network {
     pub const FORMAT: u32 = 1;
 
@@ -47,6 +57,33 @@ impl Network {
     }
 
     pub fn directory_peers(&self) -> Vec<Peer> {
-        self.directory.iter().map(|replica| Peer { key: replica.key, address: replica.address }).collect()
+        self.directory.iter().map(DirectoryReplica::peer).collect()
+    }
+
+    pub fn registries(&self) -> Vec<SocketAddr> {
+        self.directory.iter().map(|replica| replica.registry).collect()
+    }
+
+    /// Passes on each file with other replicas that is handed out to a running node, from a thread of its own.
+    ///
+    /// One that cannot be read, or is another network's, changes nothing.
+    pub fn follow_file(mut self, home: &Home, mut take: impl FnMut(&Self) + Send + 'static) -> io::Result<()> {
+        let home = home.clone();
+        let follow = move || {
+            loop {
+                thread::sleep(REREAD_EVERY);
+                if let Some(handed_out) = Self::of(&home).ok().filter(|it| self.is_changed_in(it)) {
+                    tracing::info!("network.toml names other replicas of the directory");
+                    self = handed_out;
+                    take(&self);
+                }
+            }
+        };
+        thread::Builder::new().name("network.toml".into()).spawn(follow).map(drop)
+    }
+
+    fn is_changed_in(&self, file: &Self) -> bool {
+        let is_same_network = self.snapshot_keys.iter().any(|key| file.snapshot_keys.contains(key));
+        is_same_network && !file.directory.is_empty() && file.directory != self.directory
     }
 }

@@ -264,12 +264,11 @@ pub struct Hold {
 
 impl Registrar {
     pub fn new(network: &Network, identity: Identity, descriptor: Descriptor, random: &mut impl CryptoRng) -> Self {
-        let registries = network.directory.iter().map(|replica| replica.registry).collect();
         let (nonce, due) = (random.random(), Stamp::default());
         Self {
             identity,
             descriptor,
-            registries,
+            registries: network.registries(),
             tried: Vec::new(),
             nonce,
             due,
@@ -281,6 +280,12 @@ impl Registrar {
             random: StdRng::from_rng(random),
             confirmation: None,
         }
+    }
+
+    /// Takes the directory's replicas from a newer file.
+    pub fn turn_to(&mut self, network: &Network) {
+        self.registries = network.registries();
+        self.tried.clear();
     }
 
     /// From now on it registers only while the returned confirmation is confirmed.

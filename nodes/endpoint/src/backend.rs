@@ -1,6 +1,5 @@
 //! What an endpoint's threads share: its links to the rest of the cooperative.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use alibi_base::PublicKey;
@@ -10,10 +9,10 @@ use alibi_net::clock;
 use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
 use alibi_protocol::{Down, Vouched, advice};
-use alibi_records::Confirmation;
 use alibi_records::registration::Registrar;
+use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_stream::Streams;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{Question, Senders, Summary, lease, read_patience};
 
@@ -25,7 +24,8 @@ pub struct Backend {
     pub streams: Streams,
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,
-    pub registries: Vec<SocketAddr>,
+    /// As the newest `network.toml` names them.
+    pub replicas: RwLock<Vec<DirectoryReplica>>,
     pub registrar: Mutex<Registrar>,
     pub confirmation: Confirmation,
     pub summary: Arc<tokio::sync::Mutex<Arc<Summary>>>,

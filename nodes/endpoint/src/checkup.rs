@@ -8,6 +8,7 @@ use std::time::Duration;
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::{Checkup, Examine};
 use alibi_net::clock;
+use alibi_records::DirectoryReplica;
 use alibi_rpc::{Error, GetRelease, Node};
 use futures_util::future::join_all;
 use quick_cache::sync::Cache;
@@ -23,18 +24,16 @@ const KEPT_CHECKUPS: usize = 64;
 struct Examinee {
     node: Node,
     backend: Arc<Backend>,
-    directory: Vec<Peer>,
     services: BTreeMap<String, Service>,
     /// By nonce. A question waits only for its own checkup, since one can take most of the time allowed.
     checkups: Cache<u64, Checkup>,
 }
 
 /// Answers the directory's replicas, which pass on the operator's question.
-pub fn serve(node: &Node, backend: Arc<Backend>, directory: Vec<Peer>, services: BTreeMap<String, Service>) {
-    let examinee =
-        Arc::new(Examinee { node: node.clone(), backend, directory, services, checkups: Cache::new(KEPT_CHECKUPS) });
+pub fn serve(node: &Node, backend: Arc<Backend>, services: BTreeMap<String, Service>) {
+    let examinee = Arc::new(Examinee { node: node.clone(), backend, services, checkups: Cache::new(KEPT_CHECKUPS) });
     let gate = examinee.clone();
-    let is_replica = move |key: &PublicKey| gate.directory.iter().any(|replica| replica.key == *key);
+    let is_replica = move |key: &PublicKey| gate.backend.replicas.read().iter().any(|replica| replica.key == *key);
     node.serve(is_replica, move |_, Examine { nonce, .. }| {
         let examinee = examinee.clone();
         async move { Ok(Some(examinee.answer(nonce).await)) }
@@ -51,8 +50,9 @@ impl Examinee {
     async fn check(&self) -> Checkup {
         let Backend { directory, log, confirmation, .. } = &*self.backend;
         let roster = directory.view().roster.clone();
+        let of_directory = Vec::from_iter(self.backend.replicas.read().iter().map(DirectoryReplica::peer));
         let shards = 0..roster.log_shards();
-        let replicas = shards.clone().flat_map(|shard| roster.log_replicas(shard)).chain(self.directory.clone());
+        let replicas = shards.clone().flat_map(|shard| roster.log_replicas(shard)).chain(of_directory);
         let unreached = async |replica: Peer| {
             let answer = self.node.call(replica, &GetRelease, PING_TIMEOUT).await;
             matches!(answer, Err(Error::TimedOut | Error::Unreachable(_))).then_some(replica.address)

@@ -58,12 +58,17 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             streams: Streams::new(Handle::current()),
             senders: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),
-            registries: network.directory.iter().map(|replica| replica.registry).collect(),
+            replicas: network.directory.clone().into(),
             registrar: Mutex::new(registrar),
             confirmation,
             summary: Arc::default(),
         });
-        checkup::serve(&node, backend.clone(), network.directory_peers(), config.services.clone());
+        checkup::serve(&node, backend.clone(), config.services.clone());
+        let follower = backend.clone();
+        network.follow_file(home, move |network| {
+            follower.replicas.write().clone_from(&network.directory);
+            follower.registrar.lock().turn_to(network);
+        })?;
         let mut workers = JoinSet::new();
         for (index, socket) in sockets.into_iter().enumerate() {
             let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());

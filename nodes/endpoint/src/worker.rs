@@ -126,7 +126,9 @@ impl Worker {
         self.circuits.see_date(clock::wall(), now);
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
-            if backend.registries.contains(&datagram.peer) {
+            if datagram.bytes.len() != alibi_onion::CELL_BYTES
+                && backend.replicas.read().iter().any(|replica| replica.registry == datagram.peer)
+            {
                 if let Some(answer) = backend.registrar.lock().handle(datagram.peer, datagram.bytes, now) {
                     self.outbox.push(datagram.peer, None, 0, &answer);
                 }

@@ -50,8 +50,13 @@ pub struct Neighbourhood {
 
 impl Neighbourhood {
     pub fn new(network: &Network, links: Links, nonce: u64) -> Self {
-        let registries = network.directory.iter().map(|replica| replica.registry).collect();
+        let registries = network.registries();
         Self { links, near: None, seen_at: None, registries, nonce, renewed: Stamp::default(), told: HashMap::new() }
+    }
+
+    /// Takes the directory's replicas from a newer file.
+    pub fn turn_to(&mut self, network: &Network) {
+        self.registries = network.registries();
     }
 
     /// Whether a circuit may go on to this address, or `None` if that is not known yet.

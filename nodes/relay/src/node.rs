@@ -1,6 +1,7 @@
 //! The packet loop.
 
 use std::net::Ipv6Addr;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use alibi_base::{Home, PublicKey, Stamp, codec};
@@ -31,6 +32,7 @@ pub struct Node<H> {
     carrier: Carrier<H>,
     month: Option<Month>,
     home: Home,
+    handed_out: mpsc::Receiver<Network>,
     /// Until it is started.
     survey: Option<Survey>,
     signpost: Signpost,
@@ -59,11 +61,14 @@ impl<H: Hook> Node<H> {
             carrier.uplink.neighbourhood = Some(Neighbourhood::new(&network, links::addresses, rand::random()));
         }
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
+        let (hand_out, handed_out) = mpsc::channel();
+        network.follow_file(home, move |network| drop(hand_out.send(network.clone())))?;
         let mut node = Self {
             socket,
             carrier,
             month,
             home: home.clone(),
+            handed_out,
             survey,
             signpost: Signpost::default(),
             key: identity.public(),
@@ -87,7 +92,7 @@ impl<H: Hook> Node<H> {
         let survey = move || {
             if let Err(error) = survey(&home, hold, signpost) {
                 tracing::error!("the survey failed: {error:#}");
-                std::process::exit(1);
+                alibi_base::stderr::exit_failing();
             }
         };
         std::thread::Builder::new().name("survey".into()).spawn(survey)?;
@@ -110,12 +115,19 @@ impl<H: Hook> Node<H> {
             self.socket.send(&mut self.carrier.uplink.outbox);
             if now >= self.next_report || self.is_resting() {
                 self.report(now);
+                self.take_handed_out();
                 // The roster says what is a landmark, whatever its own options do.
                 if self.survey.is_some() && self.carrier.registrar.standing() == Some(Standing::Unchecked) {
                     self.start_survey()?;
                 }
             }
         }
+    }
+
+    fn take_handed_out(&mut self) {
+        let Some(network) = self.handed_out.try_iter().last() else { return };
+        self.carrier.registrar.turn_to(&network);
+        self.carrier.uplink.neighbourhood.iter_mut().for_each(|near| near.turn_to(&network));
     }
 
     fn is_resting(&self) -> bool {

@@ -79,7 +79,7 @@ pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold) -> io::Re
     let survey = move || {
         let Err(error) = driver.run(&home, key, hold);
         tracing::error!(%error, "the survey has stopped");
-        std::process::exit(1);
+        alibi_base::stderr::exit_failing();
     };
     std::thread::Builder::new().name("survey".into()).spawn(survey).map(drop)
 }
