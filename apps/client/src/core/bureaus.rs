@@ -200,6 +200,12 @@ impl Core {
 
     /// Takes word that an instance cannot read the directory. Her circuits stay, since the directory may be down for all.
     pub(super) fn lease_declined(&mut self, endpoint: PublicKey, turn: &mut Turn) {
+        match errand!(self, turn.now).current {
+            Some(current) if current == endpoint && !self.leases.is_from(endpoint) => self.leases.want_read(),
+            // The one that had the directory in its stead has lost it too.
+            Some(current) if current != endpoint && self.leases.is_from(endpoint) => self.prospects.excuse(current),
+            _ => {}
+        }
         let left_alone = LEASELESS_FOR[usize::from(self.waiting.is_empty())];
         self.leaseless.retain(|(key, at)| *key != endpoint && turn.now < *at + left_alone);
         self.leaseless.push((endpoint, turn.now));
@@ -217,16 +223,24 @@ impl Core {
     }
 
     /// Takes word that an instance can read the directory. If the one in hand could not, it is cut off, and is left.
+    ///
+    /// Any instance may be the last to notice that the directory is back, so one that has her streams is asked again first.
     pub(super) fn lease_given(&mut self, endpoint: PublicKey, turn: &mut Turn) {
         let errand = errand!(self, turn.now);
+        self.prospects.excuse(endpoint);
         let Some(current) = errand.current.filter(|key| *key != endpoint && self.gives_no_lease(*key)) else {
             return self.leaseless.clear();
         };
         self.leaseless.retain(|(key, _)| *key != endpoint);
+        if self.leases.wants_read() {
+            return;
+        }
         let passed: Vec<_> = self.leaseless.iter().filter(|(key, _)| self.prospects.silent(*key, errand)).collect();
         if passed.iter().any(|(key, _)| *key == current) {
             let way = self.way_that_served(turn.now);
             self.leave_instance(current, way, turn);
+        } else if errand.has_streams {
+            self.leaseless.retain(|(key, _)| *key != current);
         }
     }
 

@@ -152,6 +152,8 @@ pub struct Leases {
     asks: Vec<Ask>,
     /// The latest, while the two ends' clocks agree on its age.
     read: Option<Read>,
+    /// Another instance has declined since that read was asked for.
+    wants_read: bool,
     /// No request leaves before this.
     quiet_until: Stamp,
     /// Answers in a row that left the client in need.
@@ -171,6 +173,7 @@ impl Leases {
             next: None,
             asks: Vec::new(),
             read: None,
+            wants_read: false,
             quiet_until: Stamp::default(),
             fruitless: 0,
             doubted: false,
@@ -264,6 +267,15 @@ impl Leases {
         self.read.is_some_and(|read| read.endpoint == endpoint)
     }
 
+    /// Has the next instance read the directory anew, since a renewal does not show that it still can.
+    pub fn want_read(&mut self) {
+        self.wants_read = true;
+    }
+
+    pub fn wants_read(&self) -> bool {
+        self.wants_read
+    }
+
     pub fn is_doubted(&self) -> bool {
         self.doubted
     }
@@ -322,7 +334,7 @@ impl Leases {
             return None;
         }
         let answer_within = if needs.riding && !urgent { REPLY_WAIT } else { Duration::ZERO };
-        let after = self.read.filter(|read| read.endpoint == needs.endpoint && !self.doubted);
+        let after = self.read.filter(|read| read.endpoint == needs.endpoint && !self.doubted && !self.wants_read);
         let request = LeaseRequest {
             nonce: turn.shared.random.random(),
             // Only a read begun after she asks has an age that her own clocks can tell. And the disk may be old, so only
@@ -374,6 +386,7 @@ impl Leases {
         let rewound = (number < self.newest || forked) && !planted(Fault::OlderSnapshot);
         self.fault = rewound.then_some(Refusal::Rewound { used: self.newest, offered: number });
         self.read = None;
+        self.wants_read &= ask.after.is_some();
         let Some(grant) = self.check(ask, lease, head).filter(|_| !rewound) else { return false };
         let is_old = |grant: &Grant| grant.freshness.age(turn.now) >= RENEW_AT[0];
         if self.current().is_some_and(is_old) && !is_old(&grant) {

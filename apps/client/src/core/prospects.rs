@@ -225,6 +225,11 @@ impl Prospects {
         next.and_then(|next| self.get_mut(next)).map(|next| next.passed_until = Stamp::default()).is_some()
     }
 
+    /// Takes word that its silences so far show nothing against it.
+    pub fn excuse(&mut self, key: PublicKey) {
+        self.get_mut(key).into_iter().for_each(|it| it.silences = 0);
+    }
+
     /// Stops passing one over, until it is silent once more. Returns whether it is still allowed.
     pub fn try_again(&mut self, key: PublicKey) -> bool {
         self.get_mut(key).map(|it| (it.passed_until, it.silences) = (Stamp::default(), 1)).is_some()

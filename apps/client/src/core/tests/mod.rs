@@ -6,6 +6,7 @@ mod entries;
 mod growth;
 mod history;
 mod home;
+mod instances;
 mod known_issues;
 mod printing;
 mod room;
