@@ -225,3 +225,25 @@ async fn an_opening_that_comes_after_its_stream_has_closed_connects_nowhere() {
     services.accept().await.unwrap().0.read_u8().await.unwrap_err();
     assert_eq!(open(&streams, client, 7, service).await, Err(Failure::StreamGone));
 }
+
+#[tokio::test]
+async fn a_program_that_has_gone_is_not_waited_for_with_a_silent_service() {
+    let (mut program, mut service, path, _) = joined(0, 0.0).await;
+    let mut heard = Vec::new();
+    program.write_all(b"request").await.and(program.shutdown().await).unwrap();
+    service.read_to_end(&mut heard).await.unwrap();
+    // One that only awaits its answer stays.
+    sleep(Duration::from_millis(300)).await;
+    service.write_u8(7).await.unwrap();
+    assert_eq!((program.read_u8().await.unwrap(), &heard[..]), (7, &b"request"[..]));
+
+    // This brings the reset at once that a probe gets a minute after a close.
+    program.set_zero_linger().unwrap();
+    drop(program);
+    let let_go = async {
+        while Arc::strong_count(&path.0) > 1 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, let_go).await.expect("the stream is kept");
+}
