@@ -18,6 +18,8 @@ use crate::doubts::Doubts;
 /// Anyone may register, so the table is bounded, and one machine cannot fill it.
 const MAX_VOLUNTEERS: usize = 200_000;
 const MAX_VOLUNTEERS_AT_AN_ADDRESS: u32 = 64;
+/// A change must fit in one command, even if it also drops every volunteer.
+const MAX_NEW_VOLUNTEERS: usize = 40_000;
 
 /// A surveyor's word that one run of a node should be dropped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -288,12 +290,17 @@ impl Listing {
 
     /// The snapshot that should follow the view's, unless it would list the same and have the next number.
     pub fn next_snapshot(&self, view: &View, number: u64, signing_key: &Identity) -> Option<Delta> {
-        let wanted: BTreeMap<PublicKey, Entry> = self
+        let mut wanted: BTreeMap<PublicKey, Entry> = self
             .records
             .iter()
             .filter_map(|(key, record)| Some((*key, self.entry(key, record, &view.roster).ok()?)))
             .collect();
-        let listed: Vec<Entry> = wanted.values().filter(|e| view.entries.get(&e.key) != Some(e)).cloned().collect();
+        let mut listed: Vec<Entry> = wanted.values().filter(|e| view.entries.get(&e.key) != Some(e)).cloned().collect();
+        // The rest are left to the next snapshots.
+        let mut places = 0..;
+        for waiting in listed.extract_if(.., |entry| !entry.is_anchor() && places.next() >= Some(MAX_NEW_VOLUNTEERS)) {
+            wanted.remove(&waiting.key);
+        }
         let dropped: Vec<PublicKey> = view.entries.keys().filter(|key| !wanted.contains_key(key)).copied().collect();
         if listed.is_empty() && dropped.is_empty() && number == view.number() + 1 {
             return None;

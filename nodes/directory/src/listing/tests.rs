@@ -170,3 +170,23 @@ fn known_issue_a_relay_is_listed_at_no_ipv6_address_that_it_has_not_shown_to_be_
     directory.publish();
     assert_eq!(directory.view.entries[&node(1).public()].as_entry(true), None, "a known issue");
 }
+
+#[test]
+fn a_change_too_large_for_one_command_is_published_in_parts() {
+    let mut directory = Directory::default();
+    let mut pattern = directory.application(1, 1, PARIS);
+    pattern.descriptor.ipv6 = Some("2a01:ffff:ffff:ffff:ffff:ffff:ffff:ffff".parse().unwrap());
+    let count = 130_000;
+    for number in 0..count as u32 {
+        let (mut key, ip) = (pattern.key, IpAddr::from([0x2a01, 1, 1, 1, 1, 1, (number >> 16) as u16, number as u16]));
+        key.0[..4].copy_from_slice(&number.to_be_bytes());
+        directory.listing.register(Application { key, ip, ..pattern.clone() }, &directory.view.roster);
+    }
+    directory.enrol(2, landmark(PARIS));
+    directory.register(2, 1, PARIS);
+    let mut first = directory.listing.next_snapshot(&directory.view, 1, &node(255)).unwrap();
+    assert!(first.listed.iter().any(Entry::is_anchor));
+    first.dropped = vec![pattern.key; MAX_VOLUNTEERS];
+    assert!(alibi_base::codec::encode(&first).len() < alibi_replica::MAX_COMMAND);
+    assert_eq!((0..4).map(|_| directory.publish()).last(), Some((count + 1, 1)));
+}
