@@ -84,3 +84,14 @@ fn no_node_runs_in_another_users_home() {
     }
     assert_eq!(fs::read_dir(home).unwrap().count(), 2);
 }
+
+#[test]
+fn a_home_does_not_take_the_unit_of_another_with_its_name() {
+    let root = host(&["a", "a/relay", "b", "b/relay"]);
+    let root = root.path();
+    let code = |homes: &[&str]| service(root, homes).status.code().unwrap();
+    assert_eq!([&["a/relay", "b/relay"][..], &["a/relay"], &["a/relay"], &["b/relay"]].map(code), [2, 0, 0, 2]);
+    assert!(fs::read_to_string(root.join("units/alibi-relay.service")).unwrap().contains("/a/relay\n"));
+    fs::remove_dir_all(root.join("a")).unwrap();
+    assert_eq!(code(&["b/relay"]), 0, "a home that was moved keeps its unit");
+}

@@ -49,11 +49,20 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
     let nodes = asked.homes.iter().map(|home| Unit::of_node(home));
     let inbox = asked.inbox.as_deref().map(|folder| Unit::of_inbox(folder, asked.listen, &asked.guests.typed()));
     let units: Vec<Unit> = nodes.chain(inbox).collect::<Result<_, _>>()?;
-    for Unit { name, folder, arguments } in units {
+    for (place, unit) in units.iter().enumerate() {
+        let earlier = units[..place].iter().filter(|other| other.name == unit.name).map(|other| other.folder.clone());
+        let mut rivals = earlier.chain(unit.installed_for(&asked.units));
+        if let Some(other) = rivals.find(|other| *other != unit.folder && Path::new(other).exists()) {
+            let why = format!("would take the unit {} of {other}; rename a folder, or remove that unit", unit.file());
+            return Err(files::blame(Path::new(&unit.folder), why).into());
+        }
+    }
+    for unit in units {
+        let (file, Unit { name, folder, arguments }) = (unit.file(), unit);
         let text = include_str!("node.service").replace("{name}", &name).replace("{folder}", &folder);
         let is_temporary = TEMPORARY.iter().any(|temporary| Path::new(&folder).starts_with(temporary));
         let text = text.replace("{private_tmp}", &(!is_temporary).to_string());
-        let (text, file) = (text.replace("{arguments}", &arguments), format!("alibi-{name}.service"));
+        let text = text.replace("{arguments}", &arguments);
         let path = asked.units.join(&file);
         // This replaces a link to a unit in a node's home, and does not write through it.
         files::write_durably(&path, text.as_bytes())
@@ -77,6 +86,16 @@ pub fn own_home(folder: PathBuf) -> Result<Home, BadInput> {
 }
 
 impl Unit {
+    fn file(&self) -> String {
+        format!("alibi-{}.service", self.name)
+    }
+
+    /// The folder that an installed unit of this name serves. A link leads to what a node can write, and so says nothing.
+    fn installed_for(&self, units: &Path) -> Option<String> {
+        let path = Some(units.join(self.file())).filter(|path| !path.is_symlink())?;
+        fs::read_to_string(path).ok()?.lines().find_map(|line| line.strip_prefix("ReadWritePaths=")).map(str::to_owned)
+    }
+
     fn of_node(home: &Path) -> Result<Self, BadInput> {
         let folder = lasting_path(home)?;
         if !Home::new(home).config_path().exists() {

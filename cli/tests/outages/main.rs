@@ -117,6 +117,13 @@ fn status_names_a_follower_that_is_cut_off_or_lagging_and_a_bureau_that_cannot_s
 }
 
 #[test]
+fn status_names_a_planner_that_cannot_read_the_directory() {
+    let (network, switch) = start();
+    switch.cut(&DIRECTORY_PORTS, &[PLANNER]);
+    await_problem(&network, &["cut_off_from_directory"], &format!("planner {}", network.address(PLANNER)));
+}
+
+#[test]
 fn status_names_a_planner_that_the_bureau_cannot_reach() {
     let (network, switch) = start();
     switch.cut(&[ENDPOINT], &[PLANNER]);

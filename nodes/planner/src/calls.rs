@@ -18,6 +18,15 @@ impl Call for Ask {
     type Reply = Option<(Answer, Duration)>;
 }
 
+/// The operator's question, whether a planner has read the directory lately.
+#[derive(Serialize, Deserialize)]
+pub struct ReadsDirectory;
+
+impl Call for ReadsDirectory {
+    const NAME: &str = "planner.reads_directory";
+    type Reply = bool;
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tell(pub Vec<Report>);
 

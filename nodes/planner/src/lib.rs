@@ -16,6 +16,7 @@ mod planning;
 #[cfg(test)]
 mod tests;
 
+pub use calls::ReadsDirectory;
 pub use desk::NEWS_EVERY;
 pub use hub::sample_feedback;
 pub use map::{Area, Map, Report};

@@ -13,7 +13,7 @@ use alibi_rpc::Node;
 use tokio::time::MissedTickBehavior;
 
 use crate::Config;
-use crate::calls::{Ask, News, Survey, Tell};
+use crate::calls::{Ask, News, ReadsDirectory, Survey, Tell};
 use crate::desk::Desk;
 use crate::hub::Hub;
 use crate::intake::Intake;
@@ -22,6 +22,8 @@ use crate::intake::Intake;
 const CALLS_PER_LANDMARK: u32 = 32;
 /// Enough for the tables that are made again every second.
 const REUSED_BYTES: i32 = 1 << 20;
+/// Several times as long as a read takes.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(10);
 
 struct Planner(Arc<Desk>);
 
@@ -42,6 +44,11 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let (node, roster) = (Node::bind_for(&identity, address, CALLS_PER_LANDMARK)?, directory.clone());
         node.allow_many_calls(move |key| !matches!(roster.view().roster.role(key), Some(Role::Landmark { .. })));
         planner.serve(&node, &directory);
+        let (operators, follower) = (network.operator_keys.clone(), directory.clone());
+        node.serve(
+            move |key| operators.contains(key),
+            move |_, ReadsDirectory| std::future::ready(follower.is_fresher_than(CUT_OFF_AFTER)),
+        );
         tracing::info!(%address, "planning");
 
         // This loop runs on the main thread, which serves no calls, so it may wait for the map.

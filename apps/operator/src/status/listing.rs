@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::View;
+use alibi_planner::ReadsDirectory;
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
 use alibi_rpc::{Error, GetRelease};
@@ -45,6 +46,8 @@ pub struct Listing {
 struct Planner {
     address: SocketAddr,
     up: bool,
+    #[serde(skip)]
+    is_cut_off: bool,
 }
 
 impl Session {
@@ -68,7 +71,8 @@ impl Session {
         let planner = async |planner: Peer| {
             // A planner that refuses the operator's key has at least answered.
             let up = matches!(self.node.call(planner, &GetRelease, TIMEOUT).await, Ok(_) | Err(Error::Denied));
-            Planner { address: planner.address, up }
+            let is_cut_off = up && self.node.call(planner, &ReadsDirectory, TIMEOUT).await == Ok(false);
+            Planner { address: planner.address, up, is_cut_off }
         };
         let full_shard = |node: &Member| match node.role {
             Role::Log { shard, full: true, .. } => Some(shard),
@@ -154,13 +158,17 @@ impl Listing {
         let down = self.planners.iter().filter(|planner| !planner.up);
         let down =
             down.map(|planner| Cause::PlannerDown.of(format!("planner {}", planner.address), "it does not answer"));
+        let cut_off = self.planners.iter().filter(|planner| planner.is_cut_off).map(|planner| {
+            let why = "it cannot read the directory, so it plans with an old list of relays";
+            Cause::CutOffFromDirectory.of(format!("planner {}", planner.address), why)
+        });
         let full = self.is_log_full.then(|| Cause::LogFull.of("log", "every shard is full, and still grows: add one"));
         let unheard = (self.unheard > 0).then(|| {
             let why =
                 "they have not registered since the restore, and any that restarted after the copy are out until then";
             Cause::VolunteersUnheard.of(format!("{} volunteer relays", self.unheard), why)
         });
-        self.landmark_problems.iter().cloned().chain(unheard).chain(down).chain(full)
+        self.landmark_problems.iter().cloned().chain(unheard).chain(down).chain(cut_off).chain(full)
     }
 }
 
@@ -178,7 +186,7 @@ impl fmt::Display for Listing {
         for shard in &self.full_shards {
             writeln!(f, "log-{shard} is full")?;
         }
-        for Planner { address, up } in &self.planners {
+        for Planner { address, up, .. } in &self.planners {
             writeln!(f, "planner {address} is {}", if *up { "up" } else { "down" })?;
         }
         let Self { reporters, editors, invitations, .. } = self;
