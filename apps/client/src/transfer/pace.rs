@@ -177,9 +177,13 @@ fn ceiling(outlook: &Outlook) -> f64 {
 }
 
 /// How long these bytes take on a circuit: at the fastest that the pace can become, and at the pace that it starts at.
+/// Where a busy machine's own delays pass for a queue, the second is at the slowest that the pace can become.
 pub fn forecast(outlook: &Outlook, bytes: u64) -> [Duration; 2] {
     let cells = bytes as f64 / CELL_BYTES as f64;
-    [ceiling(outlook), ceiling(outlook).min(FIRST_RATE)].map(|rate| Duration::from_secs_f64(cells / rate))
+    let mut pace = Pace::new(Instant::now());
+    pace.change_circuit(outlook, Instant::now());
+    [pace.ceiling, if pace.allowance <= USUAL_QUEUE { pace.floor() } else { pace.rate }]
+        .map(|rate| Duration::from_secs_f64(cells / rate))
 }
 
 #[cfg(test)]
@@ -191,6 +195,23 @@ mod tests {
     use super::*;
 
     const PIECE_CELLS: u32 = 32;
+
+    #[test]
+    fn the_forecast_under_never_twice_covers_the_pace_of_a_machine_that_is_always_late() {
+        let (now, rtt) = (Instant::now(), Duration::from_millis(40));
+        let (bureau, relays) = Default::default();
+        let outlook = Outlook { bureau, relays, rtt, max_rtt: None, landmarks: 0, cells_per_s: 50_000 };
+        let mut pace = Pace::new(now);
+        pace.change_circuit(&outlook, now);
+        for step in 0..100 {
+            let at = now + step * rtt;
+            pace.proved(at, rtt + 2 * step * USUAL_QUEUE, SAMPLE_CELLS, at + rtt);
+        }
+        let [_, longest] = forecast(&outlook, 10_000 * CELL_BYTES as u64);
+        assert!(pace.gap() * 9_999 <= longest, "{:?} a cell, and {longest:?} in all", pace.gap());
+        let ample = Outlook { max_rtt: Some(2 * rtt), ..outlook };
+        assert!(forecast(&ample, 10_000 * CELL_BYTES as u64)[1] < longest / 2);
+    }
 
     /// Sends pieces for a minute through a relay that claims far more than its `capacity`, on a 40 ms circuit.
     /// Returns the share of that capacity that was used, and the longest queue.
