@@ -33,10 +33,28 @@ The share Proved in each 5 s, of a burst of eight times from 10 s to 15 s, on a 
 | Before | 3% | 40% | 63% | 50% | 53% | 63% | 85% |
 | Only with an allowance that lasts 12 s | 4% | 71% | 97% | 99% | 99% | 99% | 99% |
 
-**Tests.** `testing/sim/tests/overload.rs` has the burst and a long overload. The client's `storms.rs` has a log that is late, on a network that queues and on one that does not. The lab's `cores.rs` compares the ranks.
+After 40 s at three times the load, that machine was back to 95% in 25 s before, and is little quicker with a lasting allowance: the tail is the clients' back-off.
+
+## Both, on real processes
+
+82e2ad3 against da02c97, in the development profile, one run each, with the two worlds side by side on a 32-core machine.
+
+| | Before | After |
+|---|---|---|
+| `deaths` at scale 1, seed 9001, on 24 cores: Proved and saved a second, of 33,400 offered | 774 | 9,748 |
+| Longest gap in saving | 125 s | 0.8 s |
+| Sent and never saved | 414,712 | 7 |
+| Reply to saved at p99 | 134 s | 12 s |
+| `storms` at scale 0.14 on 8 cores, with four times the load for 30 s: longest gap in saving | 39 s | 1.1 s |
+| Share Proved before the burst | 76% | 70% |
+| In each 5 s after it | 53, 62, 42, 51, 61, 64, 65, 70 | 62, 67, 69, 68, 69, 70, 69, 70 |
+
+`deaths` is more than that machine carries, and proved 19% to 46% of its offers. Scale 0.18 was not run again with the final client.
+
+**Tests.** `testing/sim/tests/overload.rs` has the burst. The client's `storms.rs` has a log that is late, on a network that queues and on one that does not. The lab's `cores.rs` compares the ranks.
 
 **Cost.** For up to 30 s after an overload she builds no standby. Payload can be refused because receipts are late. A client whose route is truly gone asks for twenty more plans.
-The lab's figures from before this change were taken with the log out of the way of everything else.
+A nearly full lab proves less when calm, since the log takes its share. The lab's figures from before this change were taken with the log out of the way of everything else.
 
 ## What failed
 

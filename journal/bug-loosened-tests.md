@@ -4,7 +4,7 @@
 
 | Test | Cause | Now |
 |---|---|---|
-| A passing queue costs no circuit | The standby took over when it was only the first to find the queue gone. Three times could agree by chance. A probe in time could still fail a circuit. | The circuit in use gets one more probe, a detour takes four times that agree, and a convincing probe passes. The test allows no change in its 100 seeds. |
+| A passing queue costs no circuit | Three times could agree by chance. A probe in time could still fail a circuit. | A detour takes four times that agree, and a convincing probe passes. The test allows no change in its 100 seeds. |
 | A client that speeds up is held back for 9 s | Her caution faded with each answer. | It does not fade [in an overload](bug-full-machine-collapses.md). The test has its 9 s again. |
 | A refused client asks 9 times | Chance could halve the long waits. | Those of over 90 s are only lengthened, and 192 s became 300. The test allows 9. |
 | The judge's near misses | It skipped a round trip whose relay moved. | It takes the longest leg, and the straight ways to and from that leg's own ends. |
@@ -14,8 +14,10 @@
 
 **Cost.** Leaving a detour with no standby takes one more probe, so the allowance begins with one more cell.
 
-**One passing queue in 3,000 still costs a circuit.** On seed 771 four times in a row lie within 1 ms, which is all that a detour shows. A fifth would make it rarer and never impossible, and would slow every detour's end.
+**One passing queue in 3,000 still costs a circuit,** where six did. On seed 771 four times in a row lie within 1 ms, which is all that a detour shows. A fifth would make it rarer and never impossible, and would slow every detour's end.
 So the test of those 3,000 seeds allows one.
+
+Having the standby wait for one more probe of the circuit in use changed nothing, and was taken out.
 
 ## Not changed
 

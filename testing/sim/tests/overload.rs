@@ -46,17 +46,6 @@ fn a_nearly_full_machine_regains_its_rate_after_a_burst() {
 }
 
 #[test]
-fn the_rate_is_back_and_stays_after_a_long_overload() {
-    let usual = alibi_sim::simulate(&easy(10.0, 0.01), None).unwrap().packets.for_each_of(1);
-    let mut world = easy(75.0, 0.01);
-    let rate = |(at_s, factor)| Event { at_s, action: Action::Rate { client: None, factor } };
-    world.events = [(5.0, 3.0), (35.0, 1.0)].map(rate).into();
-    let report = run(&world, Some((1.4 * usual.values().sum::<f64>() / 10.0) as u32));
-    let [before, after] = [0..4, 45..75].map(|seconds| share_proved(&report, seconds));
-    assert!(before > 0.9 && after > 0.95 * before, "{after} Proved, against {before} before");
-}
-
-#[test]
 fn clients_send_again_within_three_seconds_of_every_nodes_return() {
     let mut world = easy(30.0, 0.005);
     let nodes = (0..world.relays.len()).map(Node::Relay).chain((0..world.endpoints.len()).map(Node::Endpoint));

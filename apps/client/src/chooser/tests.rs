@@ -292,3 +292,25 @@ fn a_network_that_is_back_ends_her_back_off_once_for_each_time_that_she_has_prov
     };
     assert_eq!([false, false, true, false].map(&mut forgives), [true, false, true, false]);
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_crowd_does_not_tell_her_relays_what_she_has_to_spare() {
+    let mut client = Client::new(Memory::default(), 1);
+    let choice = client.build().unwrap();
+    client.chooser.ended(client.now, &choice, Ending::Full { hop: 1 });
+    assert!(!client.build().unwrap().is_tolerant(), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_spoiled_circuit_shows_her_address_to_no_other_entry() {
+    let mut client = Client::new(Memory::default(), 1);
+    let spoil = |_| {
+        let choice = (0..10).find_map(|_| client.build().ok()).unwrap();
+        client.chooser.accepted(&choice);
+        client.chooser.ended(client.now, &choice, DIVERTED);
+        choice.relays[0]
+    };
+    assert_eq!((0..4).map(spoil).collect::<BTreeSet<_>>().len(), 1, "a known issue");
+}

@@ -50,9 +50,6 @@ pub struct Health {
     /// When the next probe leaves. If one is `awaited`, it is overdue then.
     probe_at: Stamp,
     awaited: bool,
-    probe_left: Stamp,
-    /// When it last became fit.
-    pub fit_since: Stamp,
     give_up_at: Stamp,
     silence: Option<Silence>,
     heeds_warnings_at: Stamp,
@@ -90,8 +87,6 @@ impl Health {
             probes: 0,
             probe_at: now,
             awaited: false,
-            probe_left: now,
-            fit_since: now,
             give_up_at: now,
             silence: None,
             heeds_warnings_at: now,
@@ -120,14 +115,6 @@ impl Health {
     pub fn doubt(&mut self, turn: &mut Turn) {
         self.begin(turn);
         self.score = self.score.min(PASS - 1);
-    }
-
-    /// Whether a probe that left at `since` or later was late. If none has left, the next leaves now.
-    pub fn is_still_late(&mut self, since: Stamp) -> bool {
-        if self.probe_left < since && !self.awaited {
-            self.probe_at = self.probe_at.min(since);
-        }
-        self.probe_left >= since && !self.awaited
     }
 
     /// Takes word that something went unanswered. No payload leaves until the endpoint is heard again.
@@ -240,9 +227,7 @@ impl Health {
         if !(self.passed && far) && self.probes >= MANY_PROBES && self.score != 0 {
             self.score = if self.score > 0 { PASS } else { FAIL };
         }
-        if self.score >= PASS {
-            (self.passed, self.fit_since) = (true, turn.now);
-        }
+        self.passed |= self.score >= PASS;
         if self.score <= FAIL || if self.passed { far && self.give_up_at <= turn.now } else { queued } {
             return Err(TooLate { by_us: self.last_miss_us.map_or(0, i32::unsigned_abs), far, queued });
         }
@@ -279,7 +264,6 @@ impl Health {
         let doublings = lost.saturating_sub(WITNESSED.into());
         let wait = (timeout * (1 << doublings.min(8))).min(timeout.max(LONGEST_GAP / 4));
         (self.probes, self.awaited, self.probe_at) = (self.probes + 1, true, turn.after(wait));
-        self.probe_left = turn.now;
         // Most silences come of one lost packet, or stall, and a probe or two end them. While nothing at all answers,
         // every other client may be asking too, and the entry is the first to show a queue.
         let pinged = match unheard {

@@ -81,13 +81,7 @@ impl Core {
             // The two may share whatever has failed.
             Some(since) if heard < since => return standby.health.doubt(turn),
             // Most doubts come of one stall or lost packet, and end with the first probe. A queue lengthens its own time-out.
-            Some(since) => {
-                // The standby may only have been the first to find a queue gone.
-                turn.reached(since + active.wire.timeout().min(standby.wire.timeout()))
-                    && (active.health.is_silent()
-                        || standby.health.probes <= 1
-                        || active.health.is_still_late(standby.health.fit_since))
-            }
+            Some(since) => turn.reached(since + active.wire.timeout().min(standby.wire.timeout())),
             None if turn.reached(heard + PROBE_EVERY) => return standby.health.doubt(turn),
             None => false,
         };
