@@ -7,7 +7,6 @@ mod growth;
 mod history;
 mod home;
 mod instances;
-mod known_issues;
 mod printing;
 mod room;
 mod sim;
