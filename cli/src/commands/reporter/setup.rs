@@ -20,7 +20,7 @@ pub struct Join {
     /// Where you are: a city, or LAT,LON
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     at: Option<String>,
-    /// This machine never moves, so its position needs no confirming
+    /// This machine never moves, so its disc does not grow. A long sleep or another network still expires it
     #[arg(long, requires = "at")]
     fixed: bool,
     #[command(flatten)]
@@ -34,7 +34,7 @@ pub struct Position {
     /// A city such as "Paris, FR", or LAT,LON
     #[arg(allow_hyphen_values = true)]
     place: Option<String>,
-    /// This machine never moves, so its position needs no confirming
+    /// This machine never moves, so its disc does not grow. A long sleep or another network still expires it
     #[arg(long, requires = "place")]
     fixed: bool,
     #[command(flatten)]
@@ -43,7 +43,7 @@ pub struct Position {
 
 #[derive(clap::Args)]
 pub struct Confirm {
-    /// This machine never moves, so its position needs no more confirming
+    /// This machine never moves, so its disc does not grow. A long sleep or another network still expires it
     #[arg(long)]
     fixed: bool,
     #[command(flatten)]
