@@ -66,8 +66,8 @@ impl Sighting {
 
     /// How far the date is ahead of hers at the least, whatever stops and restarts of her machine lie between.
     fn certain_lead_s(&self, now: &Reading) -> i64 {
-        let since_s = if now.boot == self.at.boot { self.at.steady_s } else { 0 };
-        let passed_s = (now.steady_s - since_s).max(0);
+        // Another boot may be another machine's, which was running before the date was told.
+        let passed_s = if now.boot == self.at.boot { (now.steady_s - self.at.steady_s).max(0) } else { 0 };
         self.date_s + passed_s - passed_s / DRIFT_PART - now.wall_s
     }
 

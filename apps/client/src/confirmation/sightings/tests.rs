@@ -132,6 +132,8 @@ impl World {
             world.stir(random);
             if random.random_ratio(1, 8) {
                 world.restart(*SPANS_MS.choose(random).unwrap());
+                // She may have taken her home to a machine that was running already.
+                world.own.origin_ms -= SPANS_MS.choose(random).unwrap() * random.random_range(0..2);
             }
         }
         world
