@@ -11,7 +11,7 @@ There is no case. **Found by** the check of the promises, in reading.
 
 **Test.** `no_list_of_contacts_leads_her_to_the_cooperative`.
 
-**Cost.** Contacts that name a new volunteer take a second round trip, and are then longer, by about 100 bytes for each volunteer and by the proof, which grows with the network. Those that an earlier release cached are used until new ones come.
+**Cost.** Contacts that name a new volunteer take a second round trip, and are then longer, by about 100 bytes for each volunteer and by the proof, which grows with the network. Where that would not fit a message, fewer are named (`vouched_contacts_fit_a_message_in_a_vast_network`). Those that an earlier release cached are used until new ones come.
 
 **Options that failed.** Sending the proof every time. Each command then cost several more cells even where nothing had changed, and with those the simulator's
 `clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory` held 62 offers of 6,037 for over 300 ms, where it allows 60. All of them fell in the change of bureau, so that test has little to spare.

@@ -17,3 +17,4 @@ instance answers, and starts from all the landmarks that she knows. It replaces 
 **Cost.** A landmark sees her address, so she must agree. Anyone can ask one for a few hosts' addresses. It makes a pass over all relays now and then. If her landmarks are all gone too, she needs a new invitation.
 
 **A bug of the fix.** Its independent test (`transfer/way-back-blames-her-network`) found that signs under a key that she lacks were taken for silence. She is told of the key, which the second test above checks.
+The same test pointed out that a cut-off landmark's old signs could take the place of newer contacts. She keeps the hosts that the signs do not name; that has no test of its own.

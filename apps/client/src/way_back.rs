@@ -52,8 +52,16 @@ pub fn find_hosts(contacts: &Contacts, snapshot_keys: &[PublicKey]) -> anyhow::R
 }
 
 impl Reporter {
-    /// Runs [`find_hosts`], and keeps what it finds.
+    /// Runs [`find_hosts`], and keeps what it finds before what she knew.
     pub fn find_hosts(&self) -> anyhow::Result<()> {
-        self.start_from(&find_hosts(&self.all_contacts()?, &self.network.snapshot_keys)?)
+        let known = self.all_contacts()?;
+        let mut found = find_hosts(&known, &self.network.snapshot_keys)?;
+        // The landmark may be cut off from the directory, and know less than she does.
+        let named =
+            found.volunteers.iter().map(|(relay, _)| relay.key).chain(found.bureaus.iter().map(|it| it.peer.key));
+        let named = Vec::from_iter(named);
+        found.volunteers.extend(known.volunteers.into_iter().filter(|(relay, _)| !named.contains(&relay.key)));
+        found.bureaus.extend(known.bureaus.into_iter().filter(|bureau| !named.contains(&bureau.peer.key)));
+        self.start_from(&found)
     }
 }

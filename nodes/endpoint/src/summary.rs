@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::{PublicKey, Stamp, codec};
 use alibi_directory::View;
+use alibi_onion::MAX_CONTROL_BYTES;
 use alibi_protocol::advice::Answer;
 use alibi_protocol::{Contacts, Down, Vouched, VouchedContacts};
 use alibi_records::snapshot::{Entry, SignedHead};
@@ -56,11 +57,17 @@ impl Summary {
 
     /// What this instance sends a client. `None` before the first snapshot.
     pub fn contacts(&self, client: &PublicKey, sender: &PublicKey, vouched: bool) -> Option<Down> {
-        let (contacts, listed) = (self.contacts.sent_to(client, sender), self.volunteers.as_ref()?);
-        Some(match vouched {
-            true => Down::VouchedContacts(VouchedContacts::new(contacts, listed).into()),
-            false => Down::Contacts(contacts),
-        })
+        let (mut contacts, listed) = (self.contacts.sent_to(client, sender), self.volunteers.as_ref()?);
+        if !vouched {
+            return Some(Down::Contacts(contacts));
+        }
+        // In a vast network, the proof of them all would not fit a message beside the bureaus.
+        loop {
+            let answer = Down::VouchedContacts(VouchedContacts::new(contacts.clone(), listed).into());
+            if codec::encode(&answer).len() <= MAX_CONTROL_BYTES || contacts.volunteers.pop().is_none() {
+                return Some(answer);
+            }
+        }
     }
 
     /// A planner's answer, with the proof that the client needs. `None` before the first snapshot.
@@ -107,5 +114,22 @@ mod tests {
 
         publish(&mut view, Vec::new(), vec![summary.contacts.volunteers[0].0.key]);
         assert!(summary.is_outdated(&view, None, start));
+    }
+
+    #[test]
+    fn vouched_contacts_fit_a_message_in_a_vast_network() {
+        let entry = |number: u32| {
+            let (key, surveyed) =
+                (PublicKey(Hash::of("key", &number).0), alibi_proof::Disc::new("1,2".parse().unwrap(), 1));
+            let mut entry = Entry { key, operator: key, address: (number.to_be_bytes(), 1).into(), ..volunteer(0, 0) };
+            if number < 256 {
+                entry.kind = Kind::Endpoint { name: "a".repeat(50), surveyed, steady: false };
+            }
+            entry
+        };
+        let (mut view, entries, anyone) = (View::default(), Vec::from_iter((0..20_000).map(entry)), PublicKey([0; 32]));
+        publish(&mut view, Vec::new(), Vec::new());
+        let sent = Summary::new(view.head, entries.iter(), 0, Stamp::default()).contacts(&anyone, &anyone, true);
+        assert!((MAX_CONTROL_BYTES - 1_000..=MAX_CONTROL_BYTES).contains(&codec::encode(&sent.unwrap()).len()));
     }
 }
