@@ -58,6 +58,7 @@ pub async fn restore(
         disk::sync(&disk.files())?;
 
         let start = start.max(tail.term().max(tail.last().next_index()) + LEAP);
+        save.removed.extend(save.files.iter().map(|(name, extent)| (save.history.end_of(name), *extent)));
         (save.applied, save.history) = (Some(raft::log_id(start, start)), History::restored_at(start));
         let before = std::mem::replace(&mut save.members, founders(save.applied, &members)?);
         raft::note_departures(&mut save.departed, &before, &save.members);

@@ -21,6 +21,11 @@ impl History {
         Self(start | 1 << 63)
     }
 
+    /// The name under which a manifest keeps how a file stood when this history ended. No file can have it.
+    pub(crate) fn end_of(self, file: &str) -> String {
+        format!("{file}@{}", self.0)
+    }
+
     /// For a disk of a release before 0.6, whose restores show only as leaps in its term.
     pub(crate) fn of_term(term: u64) -> Self {
         Self(term / LEAP)

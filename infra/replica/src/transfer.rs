@@ -115,7 +115,9 @@ impl Copy<'_> {
             let Some(new) = wanted.files.get(name) else {
                 // After a restore, a file of that name may have held something else.
                 let is_it = |last: &Extent| last == old || last.len > old.len && held.history == wanted.history;
-                if wanted.removed.get(name).is_some_and(is_it) {
+                let was_whole = |end: &Extent| end == old || end.len > old.len;
+                let at_restore = wanted.removed.get(&held.history.end_of(name));
+                if wanted.removed.get(name).is_some_and(|last| is_it(last) || at_restore.is_some_and(was_whole)) {
                     continue;
                 }
                 return Ok(false);

@@ -29,7 +29,7 @@ pub struct Manifest {
     pub blob: Option<Bytes>,
     pub files: Extents,
     pub history: History,
-    /// How the files that the machine has removed ended. A backup drops no others.
+    /// How the files that the machine has removed ended, and how each stood at each restore. A backup drops no others.
     pub removed: Extents,
     /// The [`RULES`] by which all replicas apply the commands that follow.
     pub rules: u32,

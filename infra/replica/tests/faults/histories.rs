@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, PATIENCE};
 use crate::disks::filled;
 use crate::history::{History, read_file};
-use crate::table::{ROW_BYTES, Write};
+use crate::table::{ROW_BYTES, ROWS_PER_FILE, Write};
 
 /// Far above any term that a test's group reaches.
 const HIGH: u64 = 1 << 40;
@@ -129,6 +129,27 @@ async fn a_backup_drops_a_file_that_the_machine_removed_and_none_that_a_restore_
     let refused = cluster.admin().backup(&nightly).await;
     assert!(matches!(&refused, Err(AdminError::Refused(why)) if why.contains("only copy")), "{refused:?}");
     assert!(nightly.join("files/rows-1").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_drops_a_file_that_grew_after_a_restore_and_was_removed_only_if_the_restore_lost_none_of_it() {
+    let (mut cluster, history) = (Cluster::new(3).await, History::default());
+    let folders = ["older", "source", "newer"].map(|name| cluster.path(name));
+    for folder in &folders {
+        history.fill(&cluster.group(), 1, 1).await;
+        cluster.admin().backup(folder).await.unwrap();
+    }
+    let [older, source, newer] = &folders;
+    cluster.put_on(source, HIGH, &[0, 1, 2]).await;
+    history.fill(&cluster.group(), 1, 5).await;
+    cluster.group().call(&Write::SkipTo(ROWS_PER_FILE), PATIENCE).await.unwrap();
+    cluster.group().call(&Write::DropFile(0), PATIENCE).await.unwrap();
+    for folder in [older, source] {
+        cluster.admin().backup(folder).await.unwrap();
+        assert!(!folder.join("files/rows-0").exists());
+    }
+    let refused = cluster.admin().backup(newer).await;
+    assert!(matches!(&refused, Err(AdminError::Refused(why)) if why.contains("only copy")), "{refused:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
