@@ -198,6 +198,11 @@ fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_r
     let is_final = |answer: &Result<_, _>| matches!(answer, Ok(()) | Err(Error::CutOff));
     let answer = eventually("an answer", || Some(runtime.block_on(read()).map(drop)).filter(is_final).ok_or(()));
     assert_eq!(answer, Err(Error::CutOff));
+
+    // The restore that is to come will need what the landmark saw before, also after one more restart.
+    std::thread::sleep(Duration::from_secs(2));
+    let kept = codec::decode_prefix::<Testimony>(&fs::read(&note).unwrap()).unwrap().0;
+    assert!(kept.position >= view.position && kept.rtts_us.is_some());
 }
 
 #[test]

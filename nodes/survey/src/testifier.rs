@@ -29,7 +29,7 @@ pub(crate) struct Testifier {
     written: (Hash, Times),
     /// Its position, and when it was written.
     written_at: (u64, Instant),
-    /// What it has told, or is telling. It is kept for a restore while the directory admits to having gone back.
+    /// What it has told, or is telling. While the directory admits to having gone back, it and the file are kept for a restore.
     testimony: Option<Testimony>,
     telling: Option<JoinHandle<bool>>,
 }
@@ -39,10 +39,8 @@ impl Testifier {
     pub fn start(key: PublicKey, home: &Home, directory: Follower, runtime: Handle) -> Self {
         runtime.block_on(directory.ready());
         let note = Note::new(home, FILE, runtime.clone());
-        if let Some(testimony) = read(&note) {
-            runtime.block_on(tell(key, directory.clone(), testimony, Vec::new()));
-        }
-        let (testimony, telling) = Default::default();
+        let has_gone_back = |it: &Testimony| runtime.block_on(tell(key, directory.clone(), it.clone(), Vec::new()));
+        let (testimony, telling) = (read(&note).filter(has_gone_back), None);
         let (written, written_at) = ((Hash::ZERO, Times::new()), (0, Instant::now()));
         Self { key, directory, runtime, note, written, written_at, testimony, telling }
     }
@@ -64,7 +62,7 @@ impl Testifier {
             let tell = |testimony| self.runtime.spawn(tell(self.key, self.directory.clone(), testimony, lost));
             self.telling = self.testimony.clone().map(tell);
         }
-        if self.telling.is_none() && self.note.is_idle() {
+        if self.testimony.is_none() && self.note.is_idle() {
             self.write(run, rtts_us);
         }
         self.telling.is_none()

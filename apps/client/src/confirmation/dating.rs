@@ -23,6 +23,13 @@ pub fn keep(home: &Home, told: Told) -> anyhow::Result<Sighting> {
     write(&path(home), &sighting).map(|()| sighting)
 }
 
+/// The stored sightings of two programs that share a home, as one list.
+pub fn united(one: &[u8], other: &[u8]) -> Option<Vec<u8>> {
+    let (one, mut all): (Sightings, Sightings) = (codec::decode(one).ok()?, codec::decode(other).ok()?);
+    all.merge_all(one, &reading().ok()?.0);
+    Some(codec::encode(&all))
+}
+
 fn path(home: &Home) -> PathBuf {
     home.path().join("date.toml")
 }

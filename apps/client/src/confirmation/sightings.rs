@@ -108,6 +108,11 @@ impl Sightings {
         }
     }
 
+    pub fn merge_all(&mut self, others: Self, now: &Reading) {
+        others.0.into_iter().rev().for_each(|sighting| self.merge(sighting, now));
+        self.0.truncate(MOST_KEPT);
+    }
+
     pub fn latest(&self) -> Option<PublicKey> {
         self.0.first().map(|sighting| sighting.endpoint)
     }

@@ -20,6 +20,7 @@ use serde_bytes::{ByteBuf, Bytes};
 use super::others::Others;
 use super::{Changes, Slot};
 use crate::Refusal;
+use crate::confirmation::dating;
 
 const HEADER: &[u8] = b"alibi client ledger 1\n";
 const EXTENSION: &str = "ledger";
@@ -80,16 +81,9 @@ impl Ledger {
     }
 
     fn merge(&mut self, values: Values, with_runs: bool) {
-        let number = |value: &[u8]| codec::decode::<u64>(value).ok();
-        for (key, value) in values {
-            let wanted = match key.1 {
-                Slot::Snapshot => self.values.get(&key).is_none_or(|known| number(known) < number(&value)),
-                Slot::Run(_) => with_runs,
-                _ => true,
-            };
-            if wanted {
-                self.values.insert(key, value);
-            }
+        for (key, value) in values.into_iter().filter(|((_, slot), _)| with_runs || !matches!(slot, Slot::Run(_))) {
+            let value = combined(key.1, self.values.remove(&key), value);
+            self.values.insert(key, value);
         }
     }
 
@@ -156,12 +150,24 @@ fn claim(path: &Path, file: &File) -> io::Result<bool> {
     }
 }
 
-/// One value as some program last wrote it. No file is taken over.
+/// What stands of a value that one program wrote after another did.
+fn combined(slot: Slot, earlier: Option<Vec<u8>>, later: Vec<u8>) -> Vec<u8> {
+    let number = |value: &[u8]| codec::decode::<u64>(value).ok();
+    match (slot, earlier) {
+        (Slot::Snapshot, Some(earlier)) if number(&earlier) >= number(&later) => earlier,
+        (Slot::Sightings, Some(earlier)) => dating::united(&earlier, &later).unwrap_or(later),
+        _ => later,
+    }
+}
+
+/// One value as the home's programs have written it. No file is taken over.
 pub fn peek(folder: &Path, client: PublicKey, slot: Slot) -> io::Result<Option<Vec<u8>>> {
     let mut newest = None;
     if folder.try_exists()? {
         for (_, mut file) in open_all(folder, false)? {
-            newest = replay(&mut file)?.and_then(|mut values| values.remove(&(client, slot))).or(newest);
+            if let Some(value) = replay(&mut file)?.and_then(|mut values| values.remove(&(client, slot))) {
+                newest = Some(combined(slot, newest, value));
+            }
         }
     }
     Ok(newest)

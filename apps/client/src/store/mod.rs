@@ -248,6 +248,26 @@ mod tests {
     }
 
     #[test]
+    fn the_program_that_writes_last_hides_no_date_that_another_heard() {
+        use crate::confirmation::sightings::{Reading, Sighting, Sightings, Told};
+        let heard = |endpoint: u8, second| {
+            let (mut sightings, time) = (Sightings::default(), Duration::from_secs(second));
+            let told = Told { endpoint: PublicKey([endpoint; 32]), date: time, setting_s: 0 };
+            sightings.note(Sighting::new(told, Reading::new("boot".into(), Default::default(), time)));
+            Some(alibi_base::codec::encode(&sightings))
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let [(proxy, _), (send, _)] = [(); 2].map(|()| open(folder.path()));
+        put(&proxy, Slot::Sightings, heard(1, 100));
+        put(&send, Slot::Sightings, heard(2, 200));
+        std::thread::sleep(Duration::from_millis(20));
+        put(&proxy, RUN, Some(vec![9]));
+        let looked = peek(folder.path(), CLIENT, Slot::Sightings).unwrap().unwrap();
+        assert_eq!(alibi_base::codec::decode::<Sightings>(&looked).unwrap().latest(), Some(PublicKey([2; 32])));
+        assert_eq!(open(folder.path()).1[&Slot::Sightings], looked);
+    }
+
+    #[test]
     fn a_program_that_is_stopped_with_any_lock_holds_up_no_other() {
         let folder = tempfile::tempdir().unwrap();
         let (stopped, _) = open(folder.path());
