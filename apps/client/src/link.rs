@@ -36,6 +36,11 @@ impl Way {
         (now.address.is_none() || now.address == self.address) && (now.router.is_none() || now.router == self.router)
     }
 
+    /// A private prefix is the router's own, and says nothing of where that is.
+    fn has_public_prefix(&self) -> bool {
+        matches!(self.address, Some(Private(IpAddr::V6(prefix))) if !prefix.is_unique_local())
+    }
+
     fn shares_router(&self, other: &Self) -> bool {
         self.router.is_some() && self.router == other.router
     }
@@ -99,12 +104,13 @@ impl Link {
             && now.ways.iter().any(|now| !self.ways.iter().any(|then| is_same(then, now)))
     }
 
-    /// Whether a router that she had gives her a new IPv6 prefix. The kernel keeps the old one for hours.
+    /// Whether a new public IPv6 prefix stands beside one that she had, which the kernel keeps for hours.
     fn is_renumbered_in(&self, now: &Self) -> bool {
-        let is_new = |now: &&Way| {
-            now.address.is_some_and(|it| it.is_ipv6()) && self.ways.iter().all(|then| then.address != now.address)
-        };
-        now.ways.iter().filter(is_new).any(|now| self.ways.iter().any(|then| then.shares_router(now)))
+        let public = now.ways.iter().filter(|way| way.has_public_prefix());
+        let (old, new): (Vec<&Way>, Vec<_>) =
+            public.partition(|now| self.ways.iter().any(|then| then.address == now.address));
+        // One device's ways have the same router, or all lack it.
+        new.iter().any(|new| old.iter().any(|old| old.router == new.router))
     }
 
     /// Whether `now` lacks something by which this network is recognised.
@@ -160,6 +166,20 @@ mod tests {
             (&under_vpn("", Some(1)), modem.clone()),
         ] {
             assert!(then.is_left_for(&now), "{then:?} {now:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_public_prefix_beside_her_old_one_is_a_renumbering_whether_or_not_the_router_is_known() {
+        for router in [None, Some([1; 6].into())] {
+            let with = |prefixes: &[&str]| {
+                let way = |address: &&str| Way { address: address.parse().ok().map(Private), router };
+                let ways = ["192.168.1.2"].iter().chain(prefixes).map(way).collect();
+                Link { ways, source: way(&"192.168.1.2").address, ..under_vpn("192.168.1.2", Some(1)) }
+            };
+            assert!(with(&["2001:db8:1::"]).is_left_for(&with(&["2001:db8:1::", "2001:db8:2::"])));
+            assert!(!with(&["2001:db8:1::"]).is_left_for(&with(&["2001:db8:1::", "fd00::"])));
+            assert!(!with(&[]).is_left_for(&with(&["2001:db8:1::"])));
         }
     }
 

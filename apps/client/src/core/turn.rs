@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use serde::Serialize;
 
 use crate::Event;
+use crate::confirmation::sightings::Boot;
 use crate::store::Slot;
 
 const HEADS_REMEMBERED: usize = 8;
@@ -35,8 +36,7 @@ pub struct DriverState {
     pub random: StdRng,
     pub actions: Vec<Action>,
     pub store_failing: bool,
-    /// Names this boot of the machine.
-    pub boot: String,
+    pub(crate) boot: Boot,
     /// Names this run of the program to endpoints.
     pub(super) sender: u64,
     /// The offers that it has taken.
@@ -54,7 +54,7 @@ impl DriverState {
             random,
             actions: Vec::new(),
             store_failing: false,
-            boot: String::new(),
+            boot: Boot::default(),
             snapshot_keys,
             heads: VecDeque::new(),
         }

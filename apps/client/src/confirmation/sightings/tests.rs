@@ -58,7 +58,7 @@ impl World {
     }
 
     fn reading(&self) -> Reading {
-        Reading::new(self.own.era.to_string(), self.now(), self.wall())
+        Reading::new(&Boot { name: self.own.era.to_string(), ..Boot::default() }, self.now(), self.wall())
     }
 
     fn pause(&mut self, ms: i64) {
@@ -252,6 +252,19 @@ fn one_bureaus_wrong_date_makes_her_position_no_older_at_another_whether_or_not_
         world.set_date(1, later_ms);
         assert!((0..3).all(|_| world.sends_at_once(Some(1), 0)));
     }
+}
+
+#[test]
+fn a_sleep_counts_alike_for_a_program_that_lived_through_it_and_one_that_started_after_it() {
+    let (mut world, nap) = (World::new(), time(2 * HOUR_MS));
+    let told = world.hear(0);
+    let boot = |asleep_before| Boot { name: "0".into(), asleep_before };
+    let started_after = Reading::new(&boot(nap), world.now(), world.wall() + nap);
+    assert!(!world.sightings.wants_a_call(&started_after));
+    let woken = Stamp { asleep_ns: nap.as_nanos() as u64, ..world.now() };
+    let lived_through = Reading::new(&boot(Duration::ZERO), woken, world.wall() + nap);
+    world.sightings.note(Sighting::new(Told { date: told.date + nap, ..told }, lived_through));
+    assert_eq!(world.sightings.0[0].certain_lead_s(&started_after), 0);
 }
 
 #[test]
