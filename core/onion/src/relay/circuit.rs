@@ -6,6 +6,7 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use rand::rngs::StdRng;
 
+use super::shares::Tenant;
 use super::waiting::WaitingRoom;
 use super::{Host, Passing};
 use crate::channel::Channel;
@@ -92,6 +93,15 @@ impl Circuit {
 
     pub fn onward_id(&self) -> LinkId {
         self.onward.id
+    }
+
+    pub fn tenant(&self) -> Tenant {
+        Tenant {
+            id: self.back.id,
+            source: self.back.peer.0.into(),
+            is_live: self.building.is_none(),
+            heard: self.heard,
+        }
     }
 
     pub fn expires(&self) -> Stamp {

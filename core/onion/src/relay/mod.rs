@@ -4,6 +4,7 @@
 //! resends, and a packet from someone who knows no circuit's ids makes it send at most one, and none longer.
 
 mod circuit;
+mod shares;
 mod waiting;
 
 use std::net::SocketAddr;
@@ -14,6 +15,7 @@ use foldhash::HashMap;
 use rand::CryptoRng;
 
 use self::circuit::{Circuit, Context, Fate};
+use self::shares::Shares;
 use self::waiting::WaitingRoom;
 use crate::client::Cause;
 use crate::create::{self, Create, Gate, ORDERS_BYTES, RelayOrders};
@@ -98,6 +100,7 @@ pub struct Relay {
     /// From the aliases by which warnings name its links to endpoints, to their ids.
     aliases: HashMap<LinkId, LinkId>,
     waiting: WaitingRoom,
+    shares: Shares,
     next_sweep: Stamp,
 }
 
@@ -110,6 +113,7 @@ impl Relay {
             onward: HashMap::default(),
             aliases: HashMap::default(),
             waiting: WaitingRoom::default(),
+            shares: Shares::new(limits.circuits),
             next_sweep: Stamp::default(),
         }
     }
@@ -191,6 +195,7 @@ impl Relay {
         self.circuits.clear();
         self.onward.clear();
         self.aliases.clear();
+        self.shares = Shares::new(self.limits.circuits);
     }
 
     /// When to call [`Self::tick`]. A relay with no circuits needs no timer.
@@ -210,6 +215,10 @@ impl Relay {
         self.waiting.sweep(now);
         for (_, circuit) in self.circuits.extract_if(|_, circuit| circuit.expires() <= now) {
             self.onward.remove(&circuit.onward_id());
+            self.shares.ended(circuit.tenant());
+        }
+        if self.circuits.len() < self.limits.circuits / 2 {
+            self.shares = Shares::new(self.limits.circuits);
         }
         self.aliases.retain(|_, id| self.onward.contains_key(id));
     }
@@ -222,7 +231,9 @@ impl Relay {
     }
 
     fn admit(&mut self, now: Stamp, create: &Create<'_>, host: &mut impl Host) -> Option<()> {
-        let opened = self.gate.open(now, create, self.circuits.len() < self.limits.circuits);
+        let is_full = self.circuits.len() >= self.limits.circuits;
+        let yielding = if is_full { self.yielding(now, create.from) } else { None };
+        let opened = self.gate.open(now, create, !is_full || yielding.is_some());
         let opened = opened
             .map_err(|cause| self.gate.reject(now, create.from, create.id, cause, &mut |packet| host.send(packet)))
             .ok()?;
@@ -237,12 +248,28 @@ impl Relay {
         if let Err(cause) = if taken { Err(Cause::Busy) } else { host.admit(now, &application) } {
             return circuit.refuse(host, Note::Refused(cause));
         }
+        // In silence, since one packet causes at most one. Its client learns of it when she next sends.
+        yielding.into_iter().for_each(|id| self.remove(id));
         if carries_payload && create.depth + 1 == RELAYS {
             self.aliases.insert(watch::alias(circuit.onward_id()), circuit.onward_id());
         }
         self.onward.insert(circuit.onward_id(), create.id);
         self.circuits.insert(create.id, Box::new(circuit));
         Some(())
+    }
+
+    #[cold]
+    fn yielding(&mut self, now: Stamp, newcomer: SocketAddr) -> Option<LinkId> {
+        self.shares.count(now, self.circuits.values().map(|circuit| circuit.tenant()));
+        self.shares.yielding(now, newcomer.into(), |id| self.circuits.get(&id).map(|circuit| circuit.tenant()))
+    }
+
+    #[cold]
+    fn remove(&mut self, id: LinkId) {
+        if let Some(circuit) = self.circuits.remove(&id) {
+            self.onward.remove(&circuit.onward_id());
+            self.shares.ended(circuit.tenant());
+        }
     }
 
     /// Runs a step on a circuit, and returns whether there is one. A step that gives `None` dropped its packet.
@@ -257,8 +284,7 @@ impl Relay {
         let Some(circuit) = self.circuits.get_mut(&id) else { return false };
         let mut cx = Context { now, circuits, host, waiting: &mut self.waiting, rng: &mut self.gate.rng };
         if step(circuit, &mut cx) == Some(Fate::Ends) {
-            self.onward.remove(&circuit.onward_id());
-            self.circuits.remove(&id);
+            self.remove(id);
         }
         true
     }

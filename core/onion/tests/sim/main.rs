@@ -5,5 +5,6 @@ mod control;
 mod hostile;
 mod junk;
 mod network;
+mod shares;
 mod stages;
 mod trips;
