@@ -18,6 +18,8 @@ const LEAST_ADVANCE_BYTES: u64 = 16 << 10;
 const MONTHS_KEPT: usize = 12;
 /// A relay that runs through midnight sees the new month within this long.
 const NOTICED_WITHIN: Duration = Duration::from_secs(300);
+/// A date that is put right comes back to where it left, plus the time that has passed, to within this.
+const PUT_RIGHT_WITHIN_S: u64 = 24 * 3600;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +39,9 @@ struct Record {
     seen_s: u64,
     #[serde(default)]
     came_from_s: u64,
+    /// The date with which it last came to this month.
+    #[serde(default)]
+    arrived_s: u64,
     /// Whether the date fell back to this month, and did not just go on here after a leap ahead.
     #[serde(default)]
     fell: bool,
@@ -92,7 +97,10 @@ impl Month {
         let mut next = Record::at(wall)?;
         let ((starts, ends), mut left) = (next.span()?, std::mem::take(&mut self.saved.left));
         let seen = left.iter().position(|&(year, month, _)| (year, month) == (next.year, next.month));
-        let goes_on = (starts..=wall).contains(&Duration::from_secs(self.saved.came_from_s));
+        let Record { came_from_s, arrived_s, seen_s, .. } = self.saved;
+        let expected_s = came_from_s.saturating_add(seen_s.saturating_sub(arrived_s));
+        let goes_on = (starts..=wall).contains(&Duration::from_secs(came_from_s))
+            && wall.as_secs().abs_diff(expected_s) <= PUT_RIGHT_WITHIN_S;
         (next.came_from_s, next.fell) = (self.saved.seen_s, starts < self.starts && !goes_on);
         next.brought = match seen.map(|index| left.remove(index).2) {
             Some(bytes) if !self.saved.fell && (self.ends..self.ends + NOTICED_WITHIN).contains(&wall) => bytes,
@@ -110,7 +118,13 @@ impl Month {
 impl Record {
     fn at(wall: Duration) -> Result<Self, jiff::Error> {
         let date = jiff::tz::Offset::UTC.to_datetime(jiff::Timestamp::UNIX_EPOCH.checked_add(wall)?);
-        Ok(Self { format: FORMAT, year: date.year(), month: date.month(), ..Self::default() })
+        Ok(Self {
+            format: FORMAT,
+            year: date.year(),
+            month: date.month(),
+            arrived_s: wall.as_secs(),
+            ..Self::default()
+        })
     }
 
     fn span(&self) -> Result<(Duration, Duration), jiff::Error> {
@@ -207,11 +221,27 @@ mod tests {
         assert!(stays_spent("2031-12-31T23:59:00Z"));
     }
 
-    /// It sees just the same dates if January's was the wrong one.
+    #[test]
+    fn the_cap_holds_when_the_date_falls_back_into_days_on_which_the_relay_was_off() {
+        assert!(stays_spent("2031-12-20T00:00:00Z"));
+    }
+
+    #[test]
+    fn the_month_ends_on_time_after_days_under_a_date_in_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |day| Month::open(folder.path(), 1.0, at(&format!("{day}T00:00:00Z"))).unwrap();
+        for (day, bytes) in [("2031-12-10", 1), ("2032-01-10", 1), ("2032-01-15", 20_000_000), ("2031-12-15", 1 << 30)]
+        {
+            open(day).count(bytes, at(&format!("{day}T00:00:00Z"))).unwrap();
+        }
+        assert!(open("2031-12-31").is_spent() && !open("2032-01-01").is_spent());
+    }
+
+    /// It sees just the same dates if January's was the wrong one, and was put right within hours.
     #[test]
     #[should_panic(expected = "a known issue")]
-    fn known_issue_the_cap_holds_when_the_date_falls_back_into_days_on_which_the_relay_was_off() {
-        assert!(stays_spent("2031-12-20T00:00:00Z"), "a known issue");
+    fn known_issue_the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off() {
+        assert!(stays_spent("2031-12-31T00:00:00Z"), "a known issue");
     }
 
     #[test]
