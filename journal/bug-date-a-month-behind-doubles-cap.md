@@ -19,5 +19,8 @@ Case: `nodes/date-a-month-behind-doubles-cap`.
 **Also.** A date that fell behind and ran on through its own month's end dropped that count. The relay keeps the last date that it saw in the month before. If the date comes back to that month at an earlier one, or it never saw that month,
 the date has fallen, and the next midnight is no true turn: `the_cap_holds_when_a_date_that_fell_behind_runs_into_the_month_again`. So a relay that was first started with next month's date counts its first month's bytes in the second too.
 
-**Still open.** A fall into days on which the relay was off gives the same dates as a leap ahead that was put right, after which the month must end on time:
-`known_issue_the_cap_holds_when_the_date_falls_back_into_days_on_which_the_relay_was_off`.
+**Also.** A fall into days on which the relay was off was taken for a leap ahead that was put right. But that comes back to where it left, plus the time that the relay ran meanwhile. Any return more than a day from there is a fall:
+`the_cap_holds_when_the_date_falls_back_into_days_on_which_the_relay_was_off`. So a relay whose date was in the next month, and which was off for over a day around that, counts the rest of this month in the next too.
+
+**Still open.** A fall to within that day gives the same dates as a leap that was put right, after which the month must end on time:
+`known_issue_the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off`.

@@ -10,7 +10,7 @@ Case: `nodes/relay-reaches-own-machine`.
 
 **Fix.** In a public network a relay takes no hop in a family that the directory does not use. An address is *near* if it is on one of the machine's links, or within a /24 or /48 of
 one of its own or of the one at which the directory sees it, which is its router's. A create toward a near address is dropped, and the relay asks the directory whether it lists a node at
-that address and port. The create's repeat then passes or is refused. The directory tells only a node's neighbours.
+that address and port. The create's repeat then passes or is refused. The directory tells only a node's neighbours, and [listed hosts](bug-second-address-bars-listed-neighbour.md).
 
 **Passed over.** Refusing every near address would part a landmark from the endpoint on its own host, and relays behind one NAT from each other. Challenging the address first would itself reach it.
 Holding the create for the answer would make one stranger's packet cause two.
@@ -18,9 +18,9 @@ Holding the create for the answer would make one stranger's packet cause two.
 **Tests.** Those of `nodes/relay/src/neighbourhood.rs`. In `deployment`, relays behind one NAT share circuits.
 
 **Cost.** The first circuit from a relay to each near node waits for one repeat of its create, and the directory learns of that hop. A public network that is behind the
-same firewall, but neither on a link nor within those prefixes, is still taken for the Internet.
+same firewall, but neither on a link nor within those prefixes, is still taken for the Internet: `known_issue_a_public_host_behind_its_firewall_is_near_beyond_its_links_and_its_24`.
 
-**One rule for every address** would end that, and the faults of [a router's new address](bug-unheard-relay-reaches-its-router.md) and [a wide link](bug-second-address-bars-listed-neighbour.md). Each form of it was weighed, and none built:
+**One rule for every address** would end that, and what is left of the fault of [a router's new address](bug-unheard-relay-reaches-its-router.md). Each form of it was weighed, and none built:
 
 | Send only to an address | Why not |
 |---|---|

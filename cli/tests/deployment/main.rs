@@ -1,5 +1,6 @@
 //! A network on hosts as people have them: behind NAT, known by name, or with only IPv6. It needs `ip`, `nft` and `python3`.
 
+mod addresses;
 #[path = "../common/mod.rs"]
 mod common;
 mod links;

@@ -2,14 +2,19 @@
 //!
 //! Both datagrams have fixed lengths, which no other of the registry's has. The reply is the shorter.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
-use alibi_base::codec;
+use alibi_base::{Stamp, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// A node's neighbours are within this prefix of it: see [`Prefix::around`].
 pub const NEIGHBOUR_BITS: u32 = 16;
+/// How often a listed host may ask in vain about addresses beyond that, in this long.
+const MISSES: u8 = 16;
+const MISSES_IN: Duration = Duration::from_secs(60);
 const INQUIRY_BYTES: usize = 96;
 const REPLY_BYTES: usize = 80;
 
@@ -64,6 +69,36 @@ impl Inquiry {
     }
 }
 
+/// A relay's links may reach beyond its neighbours. So a listed host is told of any node, but too seldom of none to search.
+#[derive(Default)]
+pub struct Discretion {
+    since: Stamp,
+    misses: HashMap<IpAddr, u8>,
+}
+
+impl Discretion {
+    pub fn reply(
+        &mut self,
+        now: Stamp,
+        inquiry: Inquiry,
+        from: IpAddr,
+        from_is_listed: bool,
+        is_listed: impl Fn(SocketAddr) -> bool,
+    ) -> Reply {
+        if now >= self.since + MISSES_IN {
+            *self = Self { since: now, misses: HashMap::new() };
+        }
+        let mut reply = inquiry.reply(from, &is_listed);
+        let beyond = inquiry.about.filter(|about| !Prefix::around(from, NEIGHBOUR_BITS).contains(about.ip()));
+        if let Some(about) = beyond.filter(|_| from_is_listed) {
+            let misses = self.misses.entry(from).or_default();
+            reply.is_listed = *misses < MISSES && is_listed(about);
+            *misses = misses.saturating_add(u8::from(!reply.is_listed));
+        }
+        reply
+    }
+}
+
 impl Reply {
     pub fn encode(&self) -> Vec<u8> {
         padded(self, REPLY_BYTES)
@@ -82,4 +117,23 @@ fn padded(message: &impl Serialize, length: usize) -> Vec<u8> {
 
 fn unpadded<T: DeserializeOwned>(bytes: &[u8], length: usize) -> Option<T> {
     (bytes.len() == length).then(|| Some(codec::decode_prefix(bytes).ok()?.0))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_listed_host_is_told_of_far_nodes_and_it_cannot_search_for_them() {
+        let mut discretion = Discretion::default();
+        let mut is_told = |minute: u32, from_is_listed, about: &str| {
+            let (now, inquiry) =
+                (Stamp::default() + MISSES_IN * minute, Inquiry { nonce: 0, about: about.parse().ok() });
+            discretion.reply(now, inquiry, [192, 0, 2, 1].into(), from_is_listed, |it| it.port() == 7400).is_listed
+        };
+        assert!(!is_told(0, false, "203.0.113.1:7400") && (0..100).all(|_| is_told(0, true, "203.0.113.1:7400")));
+        assert!((0..MISSES).all(|_| !is_told(0, true, "203.0.113.1:53")));
+        assert!(!is_told(0, true, "203.0.113.1:7400") && is_told(0, true, "192.0.2.9:7400"));
+        assert!(is_told(1, true, "203.0.113.1:7400"));
+    }
 }

@@ -57,11 +57,8 @@ impl Node {
         let endpoint = transport::endpoint(identity, address, server, calls)
             .map_err(|why| io::Error::new(why.kind(), format!("cannot listen on {address}: {why}")))?;
         let own = Peer { key: identity.public(), address: endpoint.local_addr()? };
-        if own.address.ip().is_unspecified() && !address.ip().is_unspecified() {
-            tracing::warn!(
-                "{} is not this host's: unless NAT brings it here, this home is on the wrong host",
-                address.ip()
-            );
+        if let Some(doubt) = alibi_net::udp::wrong_host(address, own.address) {
+            tracing::warn!("{doubt}");
         }
         tokio::spawn(serve::accept(endpoint.clone(), routes.clone()));
         let dialler = Dialler::new(identity.clone(), endpoint.clone());

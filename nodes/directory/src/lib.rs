@@ -18,6 +18,7 @@ mod node;
 mod reads;
 mod registry;
 mod restoring;
+mod second_address;
 mod sites;
 mod state;
 mod tidemarks;

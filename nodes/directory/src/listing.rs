@@ -360,7 +360,7 @@ impl Record {
             Some(Member { role: Role::Endpoint { surveyed, steady }, name, .. }) => {
                 Kind::Endpoint { name: name.clone(), surveyed: *surveyed, steady: *steady }
             }
-            // Nothing shows that the address is the relay's, so it must not lead into a reporter's own network.
+            // The address may be unchecked, so it must not lead into a reporter's own network.
             _ => Kind::Volunteer { claimed, ipv6: ipv6.filter(|&ipv6| Scope::of(self.ip).allows_ipv6(ipv6)) },
         };
         let address = SocketAddr::new(self.ip, port);

@@ -12,16 +12,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::{Hash, Identity, codec};
+use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
-use alibi_records::inquiry::Inquiry;
+use alibi_records::inquiry::{Discretion, Inquiry, Reply};
 use alibi_records::registration::{Answer, Request, Standing, Ticket};
 use alibi_replica::{Group, Replica};
 use aws_lc_rs::{constant_time, hmac};
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
 
 use crate::calls::Register;
 use crate::listing::Application;
+use crate::second_address::{self, WITNESSES};
 use crate::state::State;
 
 /// Applications beyond this are dropped, and their senders try again.
@@ -40,15 +43,18 @@ const INDEX_EVERY: Duration = Duration::from_millis(250);
 struct Addresses {
     made: Option<(u64, Instant)>,
     listed: HashSet<SocketAddr>,
+    hosts: HashSet<IpAddr>,
+    discretion: Discretion,
 }
 
 impl Addresses {
-    fn lists(&mut self, state: &State, address: SocketAddr) -> bool {
+    fn reply(&mut self, state: &State, inquiry: Inquiry, from: IpAddr) -> Reply {
         if self.made.is_none_or(|(position, at)| position != state.view.position && at.elapsed() > INDEX_EVERY) {
             self.listed = state.view.entries.values().map(|entry| entry.address).collect();
+            self.hosts = self.listed.iter().map(SocketAddr::ip).collect();
             self.made = Some((state.view.position, Instant::now()));
         }
-        self.listed.contains(&address)
+        self.discretion.reply(clock::now(), inquiry, from, self.hosts.contains(&from), |it| self.listed.contains(&it))
     }
 }
 
@@ -58,6 +64,12 @@ struct Waiting {
     local: Option<IpAddr>,
     nonce: u64,
     application: Application,
+}
+
+impl AsMut<Application> for Waiting {
+    fn as_mut(&mut self) -> &mut Application {
+        &mut self.application
+    }
 }
 
 #[derive(Clone)]
@@ -74,6 +86,8 @@ struct Registry {
     sealer: Sealer,
     replica: Replica<State>,
     waiting: mpsc::Sender<Waiting>,
+    /// For those that state an IPv6 address.
+    unchecked: std::sync::mpsc::SyncSender<Waiting>,
 }
 
 /// Asks nodes to register again.
@@ -138,7 +152,14 @@ pub fn start(
     tokio::spawn(reminder.clone().remind_unheard());
     let (waiting, queue) = mpsc::channel(MAX_WAITING);
     tokio::spawn(commit(queue, replica.clone(), group, socket.clone()));
-    let registry = Registry { sealer, replica, waiting };
+    let (listing, checked) = (replica.clone(), waiting.clone());
+    let pick = |state: &State| {
+        let seconds = state.view.entries.values().filter_map(|entry| entry.as_entry(true));
+        seconds.choose_multiple(&mut rand::rng(), WITNESSES)
+    };
+    let witnesses = move || listing.local(pick).unwrap_or_default();
+    let unchecked = second_address::start(witnesses, move |it| drop(checked.try_send(it)))?;
+    let registry = Registry { sealer, replica, waiting, unchecked };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
         let (mut inbox, mut outbox, mut addresses) = (Inbox::default(), Outbox::default(), Addresses::default());
         loop {
@@ -148,7 +169,7 @@ pub fn start(
             }
             for datagram in inbox.datagrams() {
                 if let Some(inquiry) = Inquiry::decode(datagram.bytes) {
-                    let reply = |state: &State| inquiry.reply(datagram.peer.ip(), |it| addresses.lists(state, it));
+                    let reply = |state: &State| addresses.reply(state, inquiry, datagram.peer.ip());
                     if let Ok(reply) = registry.replica.local(reply) {
                         outbox.push(datagram.peer, datagram.local, 0, &reply.encode());
                     }
@@ -187,8 +208,10 @@ impl Registry {
             standing.filter(|standing| *standing == Standing::Revoked)?;
         }
         let place = self.waiting.try_reserve().ok()?;
-        if registration.is_signed() {
-            place.send(Waiting { from, local, nonce, application });
+        let waiting = registration.is_signed().then_some(Waiting { from, local, nonce, application })?;
+        match second_address::stated(&waiting.application) {
+            Some(_) if !is_anchor => drop(self.unchecked.try_send(waiting)),
+            _ => place.send(waiting),
         }
         None
     }

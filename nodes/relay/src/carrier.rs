@@ -20,6 +20,8 @@ pub struct Carrier<H> {
     pub(crate) relay: Relay,
     pub(crate) uplink: Uplink,
     pub(crate) registrar: Registrar,
+    /// Whether the network's nodes, and so its surveyors, use IPv4.
+    has_ipv4: bool,
     pub hook: H,
 }
 
@@ -46,6 +48,7 @@ impl<H: Hook> Carrier<H> {
             registrar: Registrar::new(network, identity.clone(), descriptor, random),
             relay: Relay::new(keys, Limits::default(), random),
             uplink: Uplink::new(config, Scope::narrowest(config.listen, network)),
+            has_ipv4: network.registries().iter().any(|registry| registry.is_ipv4()),
             hook,
         }
     }
@@ -69,9 +72,11 @@ impl<H: Hook> Carrier<H> {
         } else if self.registrar.is_held(now) {
             return None;
         }
+        let is_second = self.has_ipv4 && packet.from.ip().to_canonical().is_ipv6();
         let challenged = self.hook.incoming(now, &mut packet)
             && self.relay.receive(now, packet, &mut Hooked { uplink: &mut self.uplink, hook: &mut self.hook });
-        challenged.then(|| {
+        // The directory's check of a second address shows nothing about the first.
+        (challenged && !is_second).then(|| {
             self.registrar.challenged(now);
             Heard::Challenge
         })
@@ -87,14 +92,16 @@ impl<H: Hook> Carrier<H> {
             let inquiry = self.uplink.neighbourhood.as_ref().map(Neighbourhood::whereabouts);
             inquiry.iter().chain([request]).for_each(|datagram| self.uplink.push(*registry, 0, datagram));
         }
-        let renewals = self.uplink.neighbourhood.as_mut().map(|near| near.renew(now));
+        let renewals =
+            self.uplink.neighbourhood.as_mut().map(|near| near.locate(now).into_iter().chain(near.renew(now)));
         renewals.into_iter().flatten().for_each(|question| self.uplink.ask(question));
         !requests.is_empty()
     }
 
     /// When the next tick is due, if the hook wants none sooner.
     pub fn deadline(&self) -> Stamp {
-        self.relay.deadline().into_iter().fold(self.registrar.deadline(), Stamp::min)
+        let locating = self.uplink.neighbourhood.as_ref().map(Neighbourhood::deadline);
+        self.relay.deadline().into_iter().chain(locating).fold(self.registrar.deadline(), Stamp::min)
     }
 
     pub fn outbox(&mut self) -> &mut Outbox {
@@ -107,18 +114,35 @@ mod tests {
     use alibi_base::Peer;
     use alibi_onion::ClientCircuit;
     use alibi_onion::client::Route;
+    use alibi_onion::survey::Challenge;
+    use alibi_records::DirectoryReplica;
 
     use super::*;
     use crate::hook::Honest;
 
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_one_stranger_cannot_fill_a_relays_circuits() {
-        let (now, identity, random) = (Stamp::default(), Identity::from_seed([1; 32]), &mut rand::rng());
-        let (operator_keys, snapshot_keys, log_keys, directory) = Default::default();
+    fn a_challenge_at_its_second_address_is_answered_and_shows_nothing_of_its_first() {
+        let (identity, address) = (Identity::from_seed([1; 32]), ([127, 0, 0, 1], 7001).into());
+        let mut carrier =
+            carrier(&identity, vec![DirectoryReplica { key: identity.public(), address, registry: address }]);
+        let counts = ["[2001:db8::1]:9", "127.0.0.2:9"].map(|from| {
+            let bytes = &mut Challenge { node: identity.public(), nonce: 1 }.encode();
+            carrier.receive(Stamp::default(), Incoming { from: from.parse().unwrap(), bytes, tag: 0 }).is_some()
+        });
+        assert_eq!((counts, carrier.uplink.totals.packets_sent), ([false, true], 2));
+    }
+
+    fn carrier(identity: &Identity, directory: Vec<DirectoryReplica>) -> Carrier<Honest> {
+        let (operator_keys, snapshot_keys, log_keys) = Default::default();
         let network = Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys, directory };
         let config = "listen = '127.0.0.1:7400'\nposition = { lat = 1.0, lon = 2.0 }\ncapacity = 400";
-        let mut carrier = Carrier::new(&toml::from_str(config).unwrap(), &identity, &network, Honest, random);
+        Carrier::new(&toml::from_str(config).unwrap(), identity, &network, Honest, &mut rand::rng())
+    }
+
+    #[test]
+    fn one_stranger_cannot_fill_a_relays_circuits() {
+        let (now, identity, random) = (Stamp::default(), Identity::from_seed([1; 32]), &mut rand::rng());
+        let mut carrier = carrier(&identity, Vec::new());
         let limits = Limits { circuits: 8, ..Limits::default() };
         carrier.relay = Relay::new(NodeKeys::new(&identity, random), limits, random);
         let route = Route::new([Peer { key: identity.public(), address: ([127, 0, 0, 1], 7401).into() }.into(); 4]);
@@ -131,6 +155,6 @@ mod tests {
             carrier.uplink.totals.circuits_admitted > before
         };
         assert_ne!((0..limits.circuits).filter(|_| is_admitted(2)).count(), 0);
-        assert!(is_admitted(3), "a known issue");
+        assert!(is_admitted(3));
     }
 }

@@ -17,7 +17,8 @@ const SITE_BITS: u32 = 24;
 const READ_EVERY: Duration = Duration::from_secs(1);
 /// The directory is asked again this often about each listed neighbour. No create causes that, or waits for it.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
-/// And this often where it sees the relay from, until it has said.
+/// It is asked this often where it sees the relay from, since a router's address can change, and sooner until it says.
+const RELOCATE_EVERY: Duration = Duration::from_secs(10);
 const LOCATE_EVERY: Duration = Duration::from_secs(2);
 const LISTED_FOR: Duration = Duration::from_secs(600);
 /// Long enough for the create to come again, and be refused.
@@ -39,6 +40,11 @@ pub struct Neighbourhood {
     /// With when they were read.
     near: Option<(Stamp, Vec<Prefix>)>,
     seen_at: Option<IpAddr>,
+    /// When it was last told that, and when it first and last asked since.
+    located: Stamp,
+    asked: Option<(Stamp, Stamp)>,
+    /// Whether its socket hears a reply at any of the machine's addresses.
+    pub listens_everywhere: bool,
     /// The first is the next to be asked.
     registries: Vec<SocketAddr>,
     /// An inquiry from a second address has its complement, since the reply does not show the router's address.
@@ -50,8 +56,8 @@ pub struct Neighbourhood {
 
 impl Neighbourhood {
     pub fn new(network: &Network, links: Links, nonce: u64) -> Self {
-        let registries = network.registries();
-        Self { links, near: None, seen_at: None, registries, nonce, renewed: Stamp::default(), told: HashMap::new() }
+        let (registries, (near, seen_at, located, asked, renewed, told)) = (network.registries(), Default::default());
+        Self { links, near, seen_at, located, asked, listens_everywhere: true, registries, nonce, renewed, told }
     }
 
     /// Takes the directory's replicas from a newer file.
@@ -80,16 +86,44 @@ impl Neighbourhood {
         self.seen_at.is_some()
     }
 
-    /// Any questions that are due: on where it is seen from, or on whether its neighbours are still listed.
+    /// When to ask next where it is seen from.
+    pub fn deadline(&self) -> Stamp {
+        match self.asked {
+            Some((_, last)) => {
+                last + if self.is_located() && self.is_unanswered(last) { RELOCATE_EVERY } else { LOCATE_EVERY }
+            }
+            None => self.located + if self.is_located() { RELOCATE_EVERY } else { LOCATE_EVERY },
+        }
+    }
+
+    /// Whether every replica has had its turn to say where it is seen from.
+    fn is_unanswered(&self, now: Stamp) -> bool {
+        self.asked.is_some_and(|(first, _)| now >= first + LOCATE_EVERY * self.registries.len() as u32)
+    }
+
+    /// Its router's address, unless it has been stopped for so long that it must ask first. A silent directory does not
+    /// stop it.
+    fn router(&self, now: Stamp) -> Option<IpAddr> {
+        let has_waited = self.asked.is_some_and(|(first, _)| now >= first + LOCATE_EVERY);
+        self.seen_at.filter(|_| has_waited || now.at_most_since(self.located) < 2 * RELOCATE_EVERY)
+    }
+
+    /// The question on where it is seen from, if that is due.
+    pub fn locate(&mut self, now: Stamp) -> Option<Question> {
+        let is_stale = self.is_located() && self.asked.is_none() && self.router(now).is_none();
+        (now >= self.deadline() || is_stale).then_some(())?;
+        self.asked = Some((self.asked.map_or(now, |(first, _)| first), now));
+        let registry = self.registries[0];
+        self.registries.rotate_left(1);
+        Some(Question { registry, from: None, bytes: self.whereabouts() })
+    }
+
+    /// Any questions that are due on whether its neighbours are still listed.
     pub fn renew(&mut self, now: Stamp) -> Vec<Question> {
-        if now < self.renewed + if self.is_located() { RENEW_EVERY } else { LOCATE_EVERY } {
+        if now < self.renewed + RENEW_EVERY {
             return Vec::new();
         }
         self.renewed = now;
-        if !self.is_located() {
-            self.registries.rotate_left(1);
-            return vec![Question { registry: self.registries[0], from: None, bytes: self.whereabouts() }];
-        }
         let listed = self.told.iter().filter(|&(_, &told)| told.1 && stands(told, now));
         let mut listed = Vec::from_iter(listed.map(|(address, _)| *address));
         listed.retain(|address| self.is_near(now, address.ip()));
@@ -101,12 +135,15 @@ impl Neighbourhood {
         Inquiry { nonce: self.nonce, about: None }.encode()
     }
 
-    /// The directory tells only a node's neighbours, so this leaves from an address that is one. A registry that leaves
-    /// it unanswered loses its turn.
+    /// The directory tells a node's neighbours most freely, so this leaves from an address that is one, if it can. A
+    /// registry that leaves it unanswered loses its turn.
     fn question(&mut self, about: SocketAddr) -> Question {
         let is_neighbour = |own: &IpAddr| Prefix::around(*own, NEIGHBOUR_BITS).contains(about.ip());
         let mut own = self.near.iter().flat_map(|(_, near)| near).map(|prefix| prefix.0);
-        let from = self.seen_at.filter(|usual| !is_neighbour(usual)).and_then(|_| own.find(is_neighbour));
+        let from = self
+            .seen_at
+            .filter(|usual| self.listens_everywhere && !is_neighbour(usual))
+            .and_then(|_| own.find(is_neighbour));
         let (registry, nonce) = (self.registries[0], if from.is_some() { !self.nonce } else { self.nonce });
         self.registries.rotate_left(1);
         Question { registry, from, bytes: Inquiry { nonce, about: Some(about) }.encode() }
@@ -116,7 +153,7 @@ impl Neighbourhood {
     pub fn receive(&mut self, now: Stamp, from: SocketAddr, bytes: &[u8]) -> bool {
         let Some(Reply { inquiry, seen_at, is_listed }) = Reply::decode(bytes) else { return false };
         if inquiry.nonce == self.nonce {
-            self.seen_at = Some(seen_at);
+            (self.seen_at, self.located, self.asked) = (Some(seen_at), now, None);
         }
         if [self.nonce, !self.nonce].contains(&inquiry.nonce) {
             self.registries.sort_by_key(|registry| *registry != from);
@@ -139,7 +176,7 @@ impl Neighbourhood {
             let both = |(own, bits)| [Prefix(own, bits), Prefix::around(own, SITE_BITS)];
             self.near = (self.links)().ok().map(|links| (now, links.into_iter().flat_map(both).collect()));
         }
-        self.seen_at.is_none_or(|own| Prefix::around(own, SITE_BITS).contains(ip))
+        self.router(now).is_none_or(|own| Prefix::around(own, SITE_BITS).contains(ip))
             || self.near.as_ref().is_none_or(|(_, near)| near.iter().any(|prefix| prefix.contains(ip)))
     }
 }
@@ -154,6 +191,7 @@ mod tests {
     use alibi_onion::client::Route;
     use alibi_onion::{ClientCircuit, Incoming};
     use alibi_records::DirectoryReplica;
+    use alibi_records::inquiry::Discretion;
 
     use super::*;
     use crate::Carrier;
@@ -188,8 +226,8 @@ mod tests {
     }
 
     fn answer(relay: &mut Neighbourhood, now: Stamp, usual: &str, Question { registry, from, bytes }: Question) {
-        let from = from.unwrap_or(usual.parse().unwrap());
-        let reply = Inquiry::decode(&bytes).unwrap().reply(from, |it| it.port() == 7400).encode();
+        let (inquiry, source) = (Inquiry::decode(&bytes).unwrap(), from.unwrap_or(usual.parse().unwrap()));
+        let reply = Discretion::default().reply(now, inquiry, source, from.is_none(), |it| it.port() == 7400).encode();
         assert!(reply.len() < bytes.len() && relay.receive(now, registry, &reply));
     }
 
@@ -213,13 +251,13 @@ mod tests {
         let (mut now, mut relay) = (Stamp::default(), relay(&["192.0.2.1:7001"], home));
         for is_answered in [false, true] {
             now = now + LOCATE_EVERY;
-            let [question] = relay.renew(now).try_into().ok().unwrap();
+            let question = relay.locate(now).unwrap();
             if is_answered {
                 answer(&mut relay, now, "203.0.113.10", question);
             }
             assert_eq!(relay.is_located(), is_answered);
         }
-        assert!(relay.renew(now + RENEW_EVERY).is_empty());
+        assert!(relay.locate(now + LOCATE_EVERY).is_none() && relay.renew(now + RENEW_EVERY).is_empty());
     }
 
     #[test]
@@ -233,21 +271,71 @@ mod tests {
         );
     }
 
+    fn behind_a_router() -> Neighbourhood {
+        let links: Links = || Ok(vec![([10, 0, 4, 2].into(), 24)]);
+        seen_at("203.0.113.4", relay(&["192.0.2.1:7001", "192.0.2.2:7001", "192.0.2.3:7001"], links))
+    }
+
+    /// Follows its timer for ten minutes, in which no far address waits. Returns when it first takes its router's new
+    /// address for near.
+    fn notices(answers: impl Fn(SocketAddr) -> bool) -> Option<Duration> {
+        let (mut relay, mut noticed) = (behind_a_router(), None);
+        for passed in (0..600).map(Duration::from_secs) {
+            let now = Stamp::default() + passed;
+            assert_eq!(relay.allows(now, at("192.0.2.200:7400")), Some(true));
+            if let Some(question) = relay.locate(now).filter(|question| answers(question.registry)) {
+                answer(&mut relay, now, "198.51.100.4", question);
+            }
+            assert!(relay.deadline() > now);
+            noticed = noticed.or(relay.allows(now, at("198.51.100.4:53")).is_none().then_some(passed));
+        }
+        noticed
+    }
+
+    #[test]
+    fn its_routers_new_address_is_near_within_seconds_and_no_circuit_waits_for_the_directory() {
+        assert_eq!(notices(|_| true), Some(RELOCATE_EVERY));
+        assert_eq!(notices(|registry| registry == at("192.0.2.3:7001")), Some(RELOCATE_EVERY + 2 * LOCATE_EVERY));
+        notices(|_| false);
+    }
+
     /// A relay cannot stop whenever the directory is silent, and nothing else tells it of the change.
     #[test]
     #[should_panic(expected = "a known issue")]
-    fn known_issue_its_router_is_near_at_an_address_that_the_directory_has_not_seen_yet() {
-        let mut relay = seen_at("203.0.113.4", relay(&["192.0.2.1:7001"], || Ok(vec![([10, 0, 4, 2].into(), 24)])));
-        let fate = twice(&mut relay, Stamp::default() + LISTED_FOR, "198.51.100.4", "198.51.100.4:53");
+    fn known_issue_its_routers_new_address_is_near_while_the_directory_is_down() {
+        assert!(notices(|_| false).is_some(), "a known issue");
+    }
+
+    /// Nothing on the machine shows which other networks its firewall guards.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_public_host_behind_its_firewall_is_near_beyond_its_links_and_its_24() {
+        let fate = twice(&mut behind_a_router(), Stamp::default(), "203.0.113.4", "203.0.114.9:53");
         assert!(!fate.contains(&Some(true)), "a known issue");
     }
 
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_listed_nodes_are_reached_all_over_a_link_that_is_wider_than_a_16() {
+    fn after_a_long_stop_it_asks_for_its_routers_address_before_it_forwards() {
+        let mut relay = behind_a_router();
+        let fate = twice(&mut relay, Stamp::default() + LISTED_FOR, "198.51.100.4", "198.51.100.4:53");
+        assert_eq!(fate, [None, Some(false)]);
+    }
+
+    #[test]
+    fn a_relay_that_listens_on_one_address_asks_from_it_about_a_second_link() {
+        let links: Links = || Ok(vec![([203, 0, 113, 4].into(), 24), ([198, 51, 100, 10].into(), 24)]);
+        let mut relay = seen_at("203.0.113.4", relay(&["192.0.2.1:7001"], links));
+        relay.listens_everywhere = false;
+        let (now, next) = (Stamp::default(), "198.51.100.1:7400");
+        assert_eq!(relay.inquire(now, at(next)).unwrap().from, None);
+        assert_eq!(twice(&mut relay, now, "203.0.113.4", next), [None, Some(true)]);
+    }
+
+    #[test]
+    fn listed_nodes_are_reached_all_over_a_link_that_is_wider_than_a_16() {
         let mut relay = seen_at("198.18.0.1", relay(&["192.0.2.1:7001"], || Ok(vec![([198, 18, 0, 1].into(), 15)])));
         let fate = twice(&mut relay, Stamp::default(), "198.18.0.1", "198.19.0.1:7400");
-        assert_eq!(fate[1], Some(true), "a known issue");
+        assert_eq!(fate[1], Some(true));
     }
 
     #[test]

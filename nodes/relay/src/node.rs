@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use alibi_base::{Home, PublicKey, Stamp, codec};
-use alibi_net::udp::{Datagram, Inbox, Socket};
+use alibi_net::udp::{self, Datagram, Inbox, Socket};
 use alibi_net::{clock, links};
 use alibi_onion::relay::Host;
 use alibi_onion::{Incoming, Outgoing, Purpose};
@@ -55,10 +55,15 @@ impl<H: Hook> Node<H> {
             listen => Socket::bind(listen),
         };
         let socket = socket.with_context(|| format!("cannot listen on UDP {}", config.listen))?;
+        if let Some(doubt) = udp::wrong_host(config.listen, socket.local_addr()) {
+            tracing::warn!("{doubt}");
+        }
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, clock::wall())).transpose()?;
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         if carrier.uplink.scope == Scope::Public {
-            carrier.uplink.neighbourhood = Some(Neighbourhood::new(&network, links::addresses, rand::random()));
+            let near =
+                carrier.uplink.neighbourhood.insert(Neighbourhood::new(&network, links::addresses, rand::random()));
+            near.listens_everywhere = socket.local_addr().ip().is_unspecified();
         }
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
         let (hand_out, handed_out) = mpsc::channel();

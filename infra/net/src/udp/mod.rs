@@ -181,6 +181,13 @@ pub fn every_address(like: SocketAddr) -> IpAddr {
     if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
+/// What a node must say if its address is on none of the host's interfaces. It cannot refuse, since NAT looks the same.
+pub fn wrong_host(wanted: SocketAddr, bound: SocketAddr) -> Option<String> {
+    (bound.ip().is_unspecified() && !wanted.ip().is_unspecified()).then(|| {
+        format!("{} is not this host's: unless NAT brings it here, this home is on the wrong host", wanted.ip())
+    })
+}
+
 /// A bound socket with large buffers. `shared` lets others of this user bind the same address.
 ///
 /// Behind 1:1 NAT, the address that others use is on none of the host's interfaces. The port is then taken on them all.

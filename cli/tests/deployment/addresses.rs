@@ -1,0 +1,67 @@
+//! Nodes at addresses that are not theirs.
+
+use super::*;
+
+impl Internet {
+    /// Gives a host IPv6, as `2001:db8:HOST::2`.
+    fn connect_ipv6(&self, host: u8) {
+        let prefix = format!("2001:db8:{host}:");
+        self.shell(host, &format!("ip address add {prefix}:2/64 dev eth0 && ip route add default via {prefix}:1"));
+        let line = format!("{} ip address add {prefix}:1/64 dev to{host}", self.enter());
+        assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
+    }
+}
+
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+fn a_directory_that_has_ipv6_sends_no_reporter_to_a_strangers_address() {
+    let mut internet = Internet::start();
+    [1, 2, 3].into_iter().for_each(|host| internet.connect_ipv6(host));
+    internet.found();
+    internet.start_volunteer(BOTH, "0.0.0.0:7400");
+    internet.on(OPERATOR).await_status("1 volunteer relay");
+    // These state an address of host 2, which counts what comes to their ports from the reporter.
+    let count = "add table ip6 t; add chain ip6 t c { type filter hook input priority 0; }; \
+                 add rule ip6 t c ip6 saddr 2001:db8:6::3 udp dport 7400-7403 counter";
+    internet.shell(2, &format!("nft '{count}'"));
+    internet.shell(IPV4_ONLY, "ip address add 2001:db8:2::2/128 dev eth0");
+    (7400..7404).for_each(|port| internet.start_volunteer(IPV4_ONLY, &format!("0.0.0.0:{port}")));
+    internet.on(OPERATOR).await_status("5 volunteer relays");
+    for name in ["ann", "bea"] {
+        internet.join(IPV6_ONLY, name).ok();
+        internet.send(IPV6_ONLY, name);
+    }
+    let counted = internet.shell(2, "nft list table ip6 t");
+    assert!(counted.contains("packets 0 "), "{counted}");
+}
+
+/// The nodes get a network of their own with no link, on which every address is foreign.
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+fn every_node_says_that_its_address_is_not_this_hosts() {
+    let mut network = Network::empty([198, 51, 100, 1].into(), THIS_BUILD.into());
+    let [directory, log, planner, landmark, endpoint] =
+        [7000, 7100, 7200, 7300, 7400].map(|port| network.address(port));
+    let layout = format!(
+        "name = 'test'\ndirectory = ['{directory}']\nlog_shards = [['{log}']]\nplanners = ['{planner}']\n\
+         [[landmark]]\nname = 'tower'\naddress = '{landmark}'\nplace = '{PLACE}'\n\
+         [[endpoint]]\nname = '{BUREAU}'\naddress = '{endpoint}'\nplace = '{PLACE}'\n\
+         services.inbox.address = 'localhost:7800'\n"
+    );
+    fs::write(network.path("layout.toml"), layout).unwrap();
+    let told = network.run(&["init", "layout.toml"]).ok();
+    network.program = "unshare".into();
+    for home in told.lines().filter_map(|line| line.strip_prefix("  ")) {
+        let name = home.rsplit_once('/').unwrap().1;
+        let program = name.split_once('-').unwrap().0;
+        let script = "ip link set lo up && exec \"$0\" \"$@\"";
+        network.spawn(name, &["--map-root-user", "--net", "sh", "-c", script, THIS_BUILD, program, "--home", home]);
+    }
+    assert_eq!(network.names().len(), 5);
+    for name in network.names() {
+        eventually(&name, || match network.log_of(&name) {
+            log if log.contains("198.51.100.1 is not this host's") && log.contains("wrong host") => Ok(()),
+            log => Err(log),
+        });
+    }
+}

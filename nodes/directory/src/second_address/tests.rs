@@ -1,0 +1,78 @@
+use alibi_base::Identity;
+use alibi_records::registration::{Descriptor, Endorsement, REQUEST_BYTES};
+
+use super::*;
+
+const OWN: &str = "2001:db8::1";
+const STRANGERS: &str = "2001:db8::53";
+
+impl AsMut<Self> for Application {
+    fn as_mut(&mut self) -> &mut Self {
+        self
+    }
+}
+
+fn application(start: u8, ipv6: &str) -> Application {
+    let (node, claimed) = (Identity::from_seed([1; 32]), "1,2".parse().unwrap());
+    let (circuit_key, endorsement) = (CircuitKey([start; 32]), Endorsement::new(&node, &node.public()));
+    let descriptor = Descriptor { port: 1, ipv6: ipv6.parse().ok(), circuit_key, claimed, capacity: 1, endorsement };
+    Application { key: node.public(), ip: [192, 0, 2, 1].into(), descriptor, ticket_position: 0 }
+}
+
+/// Whether an address is kept, and how many bytes go there. `answer` says from where a challenge to an address is
+/// answered, if at all. One relay is listed at [`OWN`].
+fn check(
+    checks: &mut Checks<Application>,
+    application: Application,
+    mut answer: impl FnMut(SocketAddr) -> Option<SocketAddr>,
+) -> (bool, usize) {
+    let (mut now, mut outbox, mut sent) = (Instant::now(), Outbox::default(), 0);
+    let (address, circuit_key) = (stated(&application), application.descriptor.circuit_key.0);
+    let witness = Peer { key: application.key, address: own() };
+    let mut done = checks.take(now, application, |_| true);
+    while done.is_none() {
+        done = checks.tick(now, || vec![witness], &mut outbox).pop();
+        outbox.drain(|to, _, bytes| {
+            sent += if Some(to) == address { bytes.len() } else { 0 };
+            let reply =
+                Answer { nonce: Challenge::decode(bytes).unwrap().nonce, circuit_key, load: Default::default() };
+            done = answer(to).and_then(|from| checks.receive(now, from, &reply.encode())).or(done.take());
+        });
+        now += POLL;
+    }
+    (done.unwrap().descriptor.ipv6.is_some(), sent)
+}
+
+fn own() -> SocketAddr {
+    SocketAddr::new(OWN.parse().unwrap(), 1)
+}
+
+fn only_own(to: SocketAddr) -> Option<SocketAddr> {
+    (to == own()).then_some(to)
+}
+
+#[test]
+fn a_strangers_address_is_left_out_and_gets_less_than_the_liar_sent() {
+    let (is_kept, sent) = check(&mut Checks::new(), application(1, STRANGERS), only_own);
+    assert!(!is_kept && sent < REQUEST_BYTES, "{sent}");
+    assert!(!check(&mut Checks::new(), application(1, STRANGERS), |_| Some(own())).0, "answered from elsewhere");
+}
+
+#[test]
+fn an_address_is_checked_once_for_each_run_and_again_when_it_changes() {
+    let (mut checks, mut losses) = (Checks::new(), 0..3);
+    assert!(check(&mut checks, application(1, OWN), |to| losses.next().is_none().then_some(to)).0);
+    assert_eq!(check(&mut checks, application(1, OWN), |_| None), (true, 0));
+    assert!(!check(&mut checks, application(1, STRANGERS), only_own).0);
+    assert!(!check(&mut checks, application(2, OWN), |_| None).0);
+    assert!(check(&mut checks, application(2, OWN), only_own).0);
+}
+
+#[test]
+fn a_replica_whose_ipv6_is_missing_or_broken_takes_no_entry_away() {
+    let honest = application(1, OWN);
+    assert_eq!(Checks::new().take(Instant::now(), honest.clone(), |_| false), Some(honest.clone()));
+    assert!(check(&mut Checks::new(), honest.clone(), |_| None).0);
+    let mut once_working = Checks { answered: Instant::now().checked_sub(WORKS_FOR), ..Checks::new() };
+    assert!(check(&mut once_working, honest, |_| None).0);
+}
