@@ -1,12 +1,12 @@
-# A landmark on the wrong host did not say so
+# A landmark or endpoint on the wrong host did not say so
 
 **Found by** [the work on NAT](deployment.md).
 
 **It showed** as a node that starts, and only seems unreachable.
 
-**Cause.** A node whose address is on none of its interfaces listens on them all, as it must behind 1:1 NAT. The warning came from the port for calls, and a landmark binds none at its address.
+**Cause.** A node whose address is on none of its interfaces listens on them all, as it must behind 1:1 NAT. The warning came from the port for calls, and these bind none at their address.
 
-**Fix.** A relay gives the same warning for its own socket.
+**Fix.** Relays and endpoints give the same warning for their own sockets. A planner gives it once the directory has told it its address.
 
 **Passed over.** Refusing to start: a lone node behind a NAT that turns no packets around sees just the same.
 

@@ -35,28 +35,27 @@ fn a_directory_that_has_ipv6_sends_no_reporter_to_a_strangers_address() {
     assert!(counted.contains("packets 0 "), "{counted}");
 }
 
-/// The nodes get a network of their own with no link, on which every address is foreign.
+/// The directory stays at its host, behind NAT, since a planner has its address from there.
 #[test]
 #[ignore = "needs iproute2, nftables and user namespaces"]
 fn every_node_says_that_its_address_is_not_this_hosts() {
-    let mut network = Network::empty([198, 51, 100, 1].into(), THIS_BUILD.into());
+    let mut internet = Internet::start();
     let [directory, log, planner, landmark, endpoint] =
-        [7000, 7100, 7200, 7300, 7400].map(|port| network.address(port));
+        [7000, 7100, 7200, 7300, 7400].map(|port| format!("198.51.100.1:{port}"));
     let layout = format!(
         "name = 'test'\ndirectory = ['{directory}']\nlog_shards = [['{log}']]\nplanners = ['{planner}']\n\
          [[landmark]]\nname = 'tower'\naddress = '{landmark}'\nplace = '{PLACE}'\n\
          [[endpoint]]\nname = '{BUREAU}'\naddress = '{endpoint}'\nplace = '{PLACE}'\n\
          services.inbox.address = 'localhost:7800'\n"
     );
-    fs::write(network.path("layout.toml"), layout).unwrap();
-    let told = network.run(&["init", "layout.toml"]).ok();
-    network.program = "unshare".into();
+    fs::write(internet.network.path("layout.toml"), layout).unwrap();
+    let told = internet.on(OPERATOR).run(&["init", "layout.toml"]).ok();
     for home in told.lines().filter_map(|line| line.strip_prefix("  ")) {
         let name = home.rsplit_once('/').unwrap().1;
         let program = name.split_once('-').unwrap().0;
-        let script = "ip link set lo up && exec \"$0\" \"$@\"";
-        network.spawn(name, &["--map-root-user", "--net", "sh", "-c", script, THIS_BUILD, program, "--home", home]);
+        internet.on(if program == "directory" { 1 } else { IPV4_ONLY }).spawn(name, &[program, "--home", home]);
     }
+    let network = &internet.network;
     assert_eq!(network.names().len(), 5);
     for name in network.names() {
         eventually(&name, || match network.log_of(&name) {

@@ -6,7 +6,7 @@ use std::thread;
 use alibi_base::Home;
 use alibi_directory::Follower;
 use alibi_log::Submitter;
-use alibi_net::udp::Socket;
+use alibi_net::udp::{self, Socket};
 use alibi_onion::NodeKeys;
 use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
@@ -32,6 +32,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
     let threads = config.threads.map_or_else(thread::available_parallelism, Ok)?.get();
     let sockets =
         Socket::bind_group(config.listen, threads).with_context(|| format!("cannot listen on {}", config.listen))?;
+    if let Some(doubt) = udp::wrong_host(config.listen, sockets[0].local_addr()) {
+        tracing::warn!("{doubt}");
+    }
     let keys = NodeKeys::new(&identity, &mut rand::rng());
     let descriptor = Descriptor {
         port: sockets[0].local_addr().port(),
