@@ -154,7 +154,11 @@ fn log_outage(duration_s: f64, actions: &[(f64, Action)]) -> World {
 fn saved_before_a_majority_has_it() {
     let node = Node::Log(Which::Leader);
     let cut = Action::Cut { node, from: Some(Node::Log(Which::All)), one_way: false };
-    let world = log_outage(12.0, &[(2.0, cut), (10.0, Action::Heal { node, from: None })]);
+    let mut world = log_outage(12.0, &[(2.0, cut), (10.0, Action::Heal { node, from: None })]);
+    // Busy clients send their claims in step, and the leader may be deposed between two bursts. These fill the gaps.
+    let seldom = |number| Client { name: format!("s{number}"), per_minute: 30.0, ..world.clients[0].clone() };
+    let seldom = Vec::from_iter((0..80).map(seldom));
+    world.clients.extend(seldom);
     catches("SavedEarly", &world, Fault::ReceiptLost);
 }
 

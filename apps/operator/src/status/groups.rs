@@ -96,7 +96,7 @@ impl Session {
             .map_or_else(|error| (format!("down ({error})"), Some(Cause::ReplicaDown)), |own| describe(peer, own));
         let mut faults = Vec::from_iter(cause.map(|cause| (cause, state.clone())));
         if let Ok(own) = answer {
-            if cause.is_none() && own.applied < newest && !self.applies(peer, newest).await {
+            if cause.is_none() && own.has_quorum && own.applied < newest && !self.applies(peer, newest).await {
                 let behind = newest - own.applied;
                 faults.push((Cause::Lagging, format!("lagging: it is {behind} entries behind")));
             }
@@ -139,6 +139,8 @@ fn describe(peer: Peer, own: &alibi_replica::Status) -> (String, Option<Cause>) 
     let (state, cause) = match &own.phase {
         Phase::Leading if own.has_quorum => ("leading", None),
         Phase::Leading => ("leading, but cut off from the majority", Some(Cause::CutOffFromGroup)),
+        // Raft takes no message until a new vote is written, so its disk is the whole cause.
+        Phase::Following if !own.has_quorum && !own.takes_commands => ("waiting for its disk", None),
         Phase::Following if !own.has_quorum => ("cut off: no leader reaches it", Some(Cause::CutOffFromGroup)),
         Phase::Following if own.voters.contains(&peer) => ("following", None),
         Phase::Following => ("following, with no vote yet", Some(Cause::ReplicaStarting)),
@@ -238,5 +240,34 @@ mod tests {
         assert!(words.contains("the present network.toml"), "{words}");
         let (words, _) = describe(peer, &alibi_replica::Status { takes_commands: false, ..own });
         assert!(words.contains("its disk"), "{words}");
+    }
+
+    #[test]
+    fn a_replica_that_cannot_write_its_vote_is_not_called_cut_off() {
+        let peer = Peer { key: alibi_base::PublicKey([1; 32]), address: ([127, 0, 0, 1], 7100).into() };
+        let unheard = |takes_commands| alibi_replica::Status {
+            phase: Phase::Following,
+            term: 2,
+            leader: None,
+            has_quorum: false,
+            voters: vec![peer],
+            joining: Vec::new(),
+            logged: 9,
+            applied: 9,
+            saved: 9,
+            stored_bytes: 0,
+            free_bytes: 0,
+            takes_commands,
+            reads: true,
+            cut_off: false,
+            repaired_reads: 0,
+            failed_reads: 0,
+            history: None,
+            clock: Default::default(),
+        };
+        assert!(matches!(
+            [true, false].map(|sound| describe(peer, &unheard(sound)).1),
+            [Some(Cause::CutOffFromGroup), None]
+        ));
     }
 }
