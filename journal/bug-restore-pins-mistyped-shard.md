@@ -8,12 +8,9 @@ out, a restore of that shard with `--replace`, records a loss of any receipt, so
 **Cause.** Only the directory's mark shows that a shard has started, and a restore may lose it. A shard that started after the copy, saved receipts and
 fell silent looks just like one that never ran, so a restore takes every shard for started.
 
-**Fix.** An endpoint [keeps a shard's mark](bug-hosts-rolled-back-audit-passes.md) before it calls anything there saved. A restore notes which shards the folder had not seen start, and the endpoints of that time.
-Such a shard counts as never started again if all those, and all present ones, answer that they have no mark of it and cannot save to it (`apps/operator/src/unused.rs`).
+**Open.** The refusal stays. `known_issue_a_shard_that_never_started_is_taken_back_after_a_restore`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
 
-**Test.** `a_shard_that_never_started_is_taken_back_after_a_restore` and `a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started`, in `cli/tests/restore/unheard.rs`.
-
-**Cost.** A new format of `orders`. Every such endpoint must answer. It rests on their disks, as the notice of any other loss does.
+**Tried, and undone.** Such a shard counted as never started again once every endpoint answered that it had no mark of it. That [removed a shard with saved receipts](bug-used-shard-removed-as-unstarted.md).
 
 **Passed over, by reasoning alone.**
 

@@ -13,4 +13,4 @@ order for later or other keys. Of two changes at once, one is refused. Revoking 
 
 **Cost.** `change-keys` needs the directory.
 
-**Passed over.** Fetching the public keys would leave that copy without the secret ones that new replicas need. A new replica of the directory is not checked, since it must be made while the directory is down.
+**Passed over.** Fetching the public keys would leave that copy without the secret ones that new replicas need. For new replicas of the directory, see [bug-stale-copy-replaces-directory-replica.md](bug-stale-copy-replaces-directory-replica.md).

@@ -19,7 +19,6 @@ mod retention;
 mod session;
 mod status;
 mod unfinished;
-mod unused;
 
 pub use folder::Folder;
 pub use layout::{Layout, resolve};

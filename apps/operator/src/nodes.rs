@@ -124,7 +124,7 @@ fn unstarted(roster: &Roster, shard: u16) -> anyhow::Result<Vec<Peer>> {
     ensure!(
         !roster.has_started(shard),
         BadInput(format!(
-            "log-{shard} may hold receipts: it has started. Replace \
+            "log-{shard} may hold receipts: it has started, or the directory was restored after it was added. Replace \
              its replicas. If most are gone for good, `alibi admin restore BACKUP --group log-{shard}`, with `--replace \
              OLD=NEW` for each lost address, gives up what the backup lacks, and audits of those days then fail"
         ))
@@ -176,9 +176,6 @@ impl Session {
         ensure!(one_shard, BadInput::new("with --instead-of, the layout must list one shard"));
         let folder = self.folder.lock()?;
         self.present_keys().await?;
-        if let Some(shard) = instead_of {
-            self.clear_unused(shard).await?;
-        }
         let pending = folder.pending(&format!("{:.16}", Hash::of("alibi layout", &(layout, instead_of))));
         self.order(|view| {
             let (roster, first_shard) = (&*view.roster, instead_of.unwrap_or(view.roster.log_shards()));
@@ -200,7 +197,6 @@ impl Session {
 
     /// Takes out the last shard, if it has never started.
     pub async fn remove_shard(&self, shard: u16) -> anyhow::Result<()> {
-        self.clear_unused(shard).await?;
         let removed = self.order(|view| {
             let replicas = unstarted(&view.roster, shard)?;
             let advice = format!("give it other addresses with `alibi admin add LAYOUT --instead-of log-{shard}`");

@@ -31,8 +31,6 @@ pub(crate) struct Orders {
     pub removed: BTreeMap<SocketAddr, (Option<u16>, PublicKey)>,
     /// The old key of each replica that is being replaced at its own address, until the new one votes.
     pub rebuilding: BTreeMap<SocketAddr, PublicKey>,
-    /// The replicas of shards that had not started when she last looked before a restore, with the endpoints of then.
-    pub unstarted: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
     /// The new address of each replica that a restore has begun to replace.
     pub moving: BTreeMap<PublicKey, SocketAddr>,
 }

@@ -139,12 +139,20 @@ impl Session {
 
     /// Writes the home of a new replica for the group of the one at `beside`, unless an earlier try did.
     pub async fn prepare_replica(&self, beside: SocketAddr, address: SocketAddr) -> anyhow::Result<Home> {
+        // The directory may be waiting for the replica of an earlier try.
+        if self.group(None).await?.member_at(address).is_none() {
+            self.present_keys().await?;
+        }
+        self.write_replica(beside, address).await
+    }
+
+    /// The same, with whichever keys the folder has. For a replica of the directory, this asks no node.
+    pub(crate) async fn write_replica(&self, beside: SocketAddr, address: SocketAddr) -> anyhow::Result<Home> {
         let mut folder = self.folder.lock()?;
         let (group, _) = self.find_replica(beside).await?;
         let (name, identity) = (format!("{group}-{address}"), Identity::generate());
         let new = Peer { key: identity.public(), address };
         if let Some(shard) = group.shard {
-            self.present_keys().await?;
             self.order(|view| {
                 folder.settle()?;
                 let others = view.roster.log_replicas(shard);
@@ -192,7 +200,9 @@ impl Session {
         let other = group.members.iter().map(|peer| peer.address).find(|address| *address != old);
         let other = other.ok_or(BadInput(format!("{old} is the only replica of {group}: add another first")))?;
         if group.member_at(new).is_none() {
-            let roster = if group.shard.is_some() { self.present_keys().await?.1.roster } else { Default::default() };
+            // A directory that needs force answers only once the old replica is out.
+            let is_down = force && group.shard.is_none();
+            let roster = if is_down { Default::default() } else { self.present_keys().await?.1.roster };
             self.folder.lock()?.check_room(&roster, &group, new)?;
         }
         // Any other key at that address is then the new replica's.

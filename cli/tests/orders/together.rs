@@ -204,6 +204,13 @@ fn a_copy_of_the_folder_that_missed_a_change_of_keys_hands_out_none_but_still_re
     {
         network.say(&format!("{command} --home {copy}")).fails(2, "another copy of this folder has changed the keys");
     }
+    let (listed, [old, new]) = (network.path(copy).join("network.toml"), [7004, 7014].map(|it| network.address(it)));
+    let before = std::fs::read(&listed).unwrap();
+    for command in ["add-replica", "replace-replica"] {
+        let ran = network.say(&format!("admin {command} {old} --new {new} --wait-s 0 --home {copy}"));
+        ran.fails(2, "another copy of this folder has changed the keys");
+    }
+    assert_eq!(std::fs::read(&listed).unwrap(), before);
     network.say(&format!("admin revoke tower --home {copy}")).ok();
 
     let [keys, public] = ["keys", "network.toml"].map(|name| network.path(FOLDER).join(name));

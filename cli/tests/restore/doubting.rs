@@ -169,7 +169,7 @@ fn a_survivor_that_ran_through_a_restore_serves_the_new_history() {
 }
 
 impl Network {
-    /// Loses a saved receipt, by a restore of the directory and old disks under the shard.
+    /// Loses a saved receipt, by a restore of the directory and old disks under the shard. The endpoint stays down.
     fn take_both_back(&mut self, endpoint_too: bool) {
         self.await_times("endpoint-7400", 1);
         self.join("ana");
@@ -183,6 +183,9 @@ impl Network {
         }
         self.put_shard_on("backup/log-0");
         self.restore(&["backup", "--group", "directory"]);
+    }
+
+    fn bring_the_endpoint_back(&mut self) {
         self.start_node("endpoint-7400");
         self.await_status("receipts: 1 Proved");
     }
@@ -192,7 +195,21 @@ impl Network {
 fn an_audit_fails_after_a_shard_and_the_directory_both_go_back() {
     let mut network = Network::start();
     network.take_both_back(false);
+    network.bring_the_endpoint_back();
     network.audit("harbour").0.fails(1, "may have lost receipts");
+}
+
+#[test]
+fn after_a_restore_of_the_directory_an_audit_waits_for_a_bureau_that_starts_late() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    network.take_both_back(false);
+    let audit = network.command(&["audit", "--home", "eve", "--story", "harbour"]).stdout(Stdio::piped()).spawn();
+    // Longer than a replica waits for any endpoint that is not listed.
+    sleep(Duration::from_secs(6));
+    network.start_node("endpoint-7400");
+    let printed = String::from_utf8(audit.unwrap().wait_with_output().unwrap().stdout).unwrap();
+    assert!(printed.contains("may have lost receipts"), "{printed}");
 }
 
 /// No disk is left that knows how far the shard had come.
@@ -201,6 +218,7 @@ fn an_audit_fails_after_a_shard_and_the_directory_both_go_back() {
 fn known_issue_an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back() {
     let mut network = Network::start();
     network.take_both_back(true);
+    network.bring_the_endpoint_back();
     network.audit("harbour").0.fails(1, "may have lost receipts");
 }
 

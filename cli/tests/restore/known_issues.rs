@@ -13,6 +13,15 @@ fn known_issue_a_restore_with_an_old_folder_counts_on_from_an_earlier_one_that_h
 
 #[test]
 #[should_panic(expected = "a known issue")]
+fn known_issue_a_shard_that_never_started_is_taken_back_after_a_restore() {
+    let network = crate::unheard::restore_after_adding_a_shard(|_| ());
+    let removed = network.run(&["admin", "remove-shard", "log-1"]);
+    assert!(!removed.err.contains("may hold receipts"), "a known issue: {}", removed.err);
+    removed.ok();
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
 fn known_issue_a_backup_shows_the_operator_no_receipt() {
     let network = Network::start();
     network.join("ana");

@@ -36,7 +36,7 @@ fn a_restore_with_an_old_folder_and_no_replica_running_uses_no_number_twice() {
 }
 
 /// Adds a shard, lets `then` happen with no command of the operator's, and restores the directory from before that.
-fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network {
+pub fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network {
     let mut network = Network::start();
     network.join("ana");
     fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
@@ -50,20 +50,8 @@ fn restore_after_adding_a_shard(then: impl FnOnce(&mut Network)) -> Network {
 }
 
 #[test]
-fn a_shard_that_never_started_is_taken_back_after_a_restore() {
-    let mut network = restore_after_adding_a_shard(|_| ());
-    network.kill("endpoint-7400");
-    network.run(&["admin", "remove-shard", "log-1"]).fails(2, "may hold receipts");
-    network.start_node("endpoint-7400");
-    eventually("its removal", || network.run(&["admin", "remove-shard", "log-1"]).code.filter(|it| *it == 0).ok_or(()));
-    network.await_status("log-0");
-    network.send("ana", "harbour", "hello").ok();
-    network.audit("harbour").0.ok();
-}
-
-#[test]
 fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() {
-    let network = restore_after_adding_a_shard(|network| {
+    let mut network = restore_after_adding_a_shard(|network| {
         let first = ["log-7100", "log-7101", "log-7102"];
         first.iter().for_each(|name| network.kill(name));
         network.start_node("log-7120");
@@ -71,7 +59,9 @@ fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() 
         network.kill("log-7120");
         first.iter().for_each(|name| network.start_node(name));
     });
-    eventually("the endpoint's word", || {
-        network.run(&["admin", "remove-shard", "log-1"]).err.find("it has started").ok_or(())
-    });
+    // After this, only the shard's own disk knows of the receipt.
+    network.kill("endpoint-7400");
+    fs::remove_dir_all(network.home_of("endpoint-7400").join("data/marks")).unwrap();
+    network.start_node("endpoint-7400");
+    network.run(&["admin", "remove-shard", "log-1"]).fails(2, "it has started, or the directory was restored");
 }

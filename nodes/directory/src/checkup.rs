@@ -31,8 +31,6 @@ pub struct Checkup {
     pub reads_directory: bool,
     /// For each shard, whether a write went all the way to a majority's disks.
     pub shards: Vec<Result<(), NotSaved>>,
-    /// The shards in which it knows receipts to have been saved.
-    pub marked: Vec<u16>,
     /// The planners, and the replicas of the directory and the log, that it cannot reach directly.
     pub unreached: Vec<SocketAddr>,
     /// Whether it lists an inbox that would store no message.

@@ -80,6 +80,11 @@ impl Doubts {
             .is_some_and(|evidence| evidence.listed_in <= evidence.missing_from || self.heard <= self.unheard.len())
     }
 
+    /// Those that have not been surveyed since the loss, whether they are cleared or not.
+    pub fn anchors(&self) -> BTreeSet<PublicKey> {
+        self.anchors.keys().copied().collect()
+    }
+
     pub fn surveyed(&mut self, anchor: &PublicKey) {
         self.anchors.remove(anchor);
     }

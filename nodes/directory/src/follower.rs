@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{broadcast, watch};
 
 use crate::calls::{Accuse, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
-use crate::tidemarks::{GetTidemarks, SetTidemark, Tidemark};
+use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::view::Event;
 use crate::{Case, Error, Finding, Recalled, View};
 
@@ -177,7 +177,7 @@ impl Follower {
     }
 
     /// For log replicas: how far this one's shard is known to have reached, by a read that begins after this call does.
-    pub async fn tidemarks(&self) -> Result<Vec<Tidemark>, Error> {
+    pub async fn tidemarks(&self) -> Result<Marked, Error> {
         self.0.group.call_soonest(&GetTidemarks, TIMEOUT).await
     }
 

@@ -23,7 +23,7 @@ use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
-use crate::tidemarks::{GetTidemarks, SetTidemark};
+use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::{Case, Recalled, inheriting};
 
 /// The least time between snapshots.
@@ -226,7 +226,10 @@ impl Server {
         });
         self.serve(Callers::Gatekeepers, |server, replica, GetTidemarks| async move {
             let shard = server.shard_of(&replica)?;
-            server.replica.local(|state| state.tidemarks.of(shard))
+            server.replica.local(|state| Marked {
+                marks: state.tidemarks.of(shard),
+                before_loss: state.listing.doubts().anchors(),
+            })
         });
         self.serve(Callers::Gatekeepers, |server, replica, set: SetTidemark| async move {
             let (shard, new) = (server.shard_of(&replica)?, set.new);

@@ -1,7 +1,8 @@
 //! How far each shard's log has reached. If all of a shard's disks go back, only this still knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use alibi_base::PublicKey;
 use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_replica::Unavailable;
@@ -22,13 +23,22 @@ pub struct Tidemark {
     pub losses: usize,
 }
 
-/// From a log replica: its shard's marks, the oldest first.
+/// What the directory knows of a shard.
+#[derive(Serialize, Deserialize)]
+pub struct Marked {
+    /// The oldest first.
+    pub marks: Vec<Tidemark>,
+    /// The anchors of when the directory lost its latest history, marks included. An endpoint among them may know more.
+    pub before_loss: BTreeSet<PublicKey>,
+}
+
+/// From a log replica, about its shard.
 #[derive(Serialize, Deserialize)]
 pub struct GetTidemarks;
 
 impl Call for GetTidemarks {
     const NAME: &'static str = "directory.tidemarks";
-    type Reply = Result<Vec<Tidemark>, Unavailable>;
+    type Reply = Result<Marked, Unavailable>;
 }
 
 /// From a shard's leader. The reply says whether the new mark is the newest.

@@ -67,7 +67,6 @@ impl Examinee {
             in_place: confirmation.is_confirmed(clock::now()),
             reads_directory: matches!(read, Ok(Ok(()))),
             shards,
-            marked: log.marked(),
             inbox_down,
             unreached: unreached.into_iter().flatten().collect(),
         }

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_directory::{SetTidemark, Tidemark};
+use alibi_directory::{Marked, SetTidemark, Tidemark};
 use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::roster::Role;
@@ -85,8 +85,11 @@ impl Reading {
     /// Those that are recorded, and any that the leader has yet to find.
     pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
         // An endpoint is content only once its loss is on record, so this is asked first.
-        let (has_heard_all, days) = (self.has_heard_all(), Filter { from, to, ..Filter::default() });
-        let found = self.compare_with_directory().await?.loss;
+        let (unheard, days) = (self.unheard(), Filter { from, to, ..Filter::default() });
+        let Marked { marks, before_loss } = self.ask_directory().await?;
+        // A directory that has lost its marks lists none of those who alone have them.
+        let has_heard_all = unheard.iter().all(|(key, is_expected)| !is_expected && !before_loss.contains(key));
+        let found = self.compare(marks).await?.loss;
         let mut losses: Vec<_> = self.replica.local(|log| log.losses().iter().copied().chain(found).collect())?;
         losses.retain(|loss| loss.touches(&days));
         let unknown = Loss { from: self.witnesses.caught_up.get().and_then(|(_, day)| *day), to: Loss::UNDATED };
@@ -96,11 +99,13 @@ impl Reading {
         Ok(Ok(losses))
     }
 
-    fn has_heard_all(&self) -> bool {
+    /// The endpoints that are not content, and whether each is likely to be running.
+    fn unheard(&self) -> Vec<(PublicKey, bool)> {
         let (view, content) = (self.directory.view(), self.witnesses.content.lock());
         let is_early = self.witnesses.caught_up.get().is_none_or(|(at, _)| at.elapsed() < UNLISTED_FOR);
-        let mut endpoints = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
-        endpoints.all(|it| content.contains(&it.key) || !is_early && view.anchors.get(&it.key).is_none())
+        let endpoints = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
+        let unheard = endpoints.filter(|it| !content.contains(&it.key));
+        unheard.map(|it| (it.key, is_early || view.anchors.get(&it.key).is_some())).collect()
     }
 
     pub fn reached(&self, log: &Log) -> Option<Reached> {
@@ -173,15 +178,15 @@ impl Reading {
 
     /// Records any loss that the marks show. Only then may they be replaced.
     async fn check_marks(&self) -> Result<SetTidemark, Unavailable> {
-        let Comparison { marks, kept, loss } = self.compare_with_directory().await?;
+        let Comparison { marks, kept, loss } = self.compare(self.ask_directory().await?.marks).await?;
         if let Some(loss) = loss {
             self.record(loss).await?;
         }
         Ok(SetTidemark { expected: marks.last().copied(), kept, new: self.replica.read(Log::tidemark).await? })
     }
 
-    async fn compare_with_directory(&self) -> Result<Comparison, Unavailable> {
-        self.compare(self.directory.tidemarks().await.map_err(|_| Unavailable::CatchingUp)?).await
+    async fn ask_directory(&self) -> Result<Marked, Unavailable> {
+        self.directory.tidemarks().await.map_err(|_| Unavailable::CatchingUp)
     }
 
     async fn compare(&self, marks: Vec<Tidemark>) -> Result<Comparison, Unavailable> {

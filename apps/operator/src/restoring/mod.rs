@@ -92,9 +92,6 @@ impl Session {
         let start = folder.record(|orders| {
             // A restore gives every member its vote.
             copies.iter().flat_map(|it| &it.group.members).for_each(|it| _ = orders.rebuilding.remove(&it.address));
-            if has_directory {
-                orders.note_unstarted();
-            }
             orders.leap(SystemTime::UNIX_EPOCH + now.max(floor))
         })?;
         folder.fill_homes(&copies, start + rand::random_range(0..SPREAD)).await
@@ -129,8 +126,11 @@ impl Session {
             left.extend(has(group, old).map(|old| (group.shard, old, new)));
         }
         for &(shard, old, new) in &left {
+            if shard.is_some() {
+                self.present_keys().await?;
+            }
             self.folder.record(|orders| orders.moving.insert(old.key, new))?;
-            self.prepare_replica(old.address, new).await?;
+            self.write_replica(old.address, new).await?;
             self.unlist_replica(shard, old).await?;
         }
         if left.iter().any(|(shard, ..)| shard.is_none()) {

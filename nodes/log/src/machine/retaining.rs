@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Branch, Log, Outcome};
 use crate::calls::{Doomed, Refusal};
 use crate::keeping::older;
-use crate::store::{Dictionaries, Recent, Segment};
+use crate::store::{Dictionaries, Recent, Segment, with_eve};
 use crate::{Filter, FirstOrders, Hold, Pruned, Pruning};
 
 const MOST_FIRST_HOLDS: usize = 200;
@@ -105,7 +105,7 @@ impl Log {
     }
 
     pub(super) fn prune_again(&mut self, gone: &Pruned) -> io::Result<()> {
-        self.still_has(gone).map_or(Ok(()), |number| self.delete(number, gone.ordered_by, gone.ordered_on))
+        self.still_has(gone).map_or(Ok(()), |number| self.delete_again(number, gone))
     }
 
     /// The same, if this copy's segment has no receipt but those that were deleted.
@@ -121,10 +121,25 @@ impl Log {
             if let Some(number) = self.still_has(&gone)
                 && !self.is_held(&self.state.segments[number])?
             {
-                self.delete(number, gone.ordered_by, gone.ordered_on)?;
+                self.delete_again(number, &gone)?;
             }
         }
         Ok(())
+    }
+
+    /// The holds may be later than the pruning, so the segment itself has to show which of them it has nothing of.
+    fn delete_again(&mut self, number: usize, gone: &Pruned) -> io::Result<()> {
+        let segment = &self.state.segments[number];
+        let mut holds = Vec::from_iter(self.state.holds.values().cloned());
+        if holds.iter().any(|hold| with_eve(hold).takes_day(segment.day)) {
+            let dictionary = Dictionaries::default().get(&self.files, segment)?;
+            holds.retain(|hold| {
+                let hold = hold.caseless_matcher();
+                !dictionary.sessions().any(|session| hold.takes_session(session))
+            });
+            Arc::make_mut(&mut self.state.spared).note(segment, holds);
+        }
+        self.delete(number, gone.ordered_by, gone.ordered_on)
     }
 
     fn delete(&mut self, number: usize, operator: PublicKey, today: Day) -> io::Result<()> {

@@ -388,6 +388,20 @@ async fn a_read_passes_over_a_pruned_segment_only_if_all_that_it_seeks_was_held(
 }
 
 #[tokio::test]
+async fn a_restore_that_repeats_a_prune_still_knows_which_held_stories_it_spared() {
+    let days = [(4, 1), (1, 2), (9, 9)];
+    let (mut pruned, mut copy, mut orders) = (log_of_days(&days).await, log_of_days(&days).await, Orders::default());
+    hold(&mut pruned, "case", 1, Some(story(1)));
+    prunable(&pruned, Day(5)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
+    hold(&mut pruned, "too late", 1, Some(story(4)));
+    orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
+    carrying_out(&orders, 0).into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
+    assert_eq!(days_left(&copy), [2, 9]);
+    let is_whole = |filter| copy.view(Arc::default()).page(&filter, copy.head().size, Cursor::default()).is_ok();
+    assert_eq!([story(1), story(4), Filter::default()].map(is_whole), [true, false, false]);
+}
+
+#[tokio::test]
 async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
     /// Receipts of one day, with a restore at each 0.
     async fn log_of(clients: &[u8]) -> Log {

@@ -38,7 +38,6 @@ pub struct Submitter {
     instance: PublicKey,
     directory: Follower,
     lines: Arc<Lines>,
-    marks: Arc<Marks>,
     /// By the shard that the runs should go to.
     queues: Arc<Mutex<HashMap<u16, Arc<Queue>>>>,
     last_trial: Arc<tokio::sync::Mutex<Option<Tried>>>,
@@ -65,7 +64,7 @@ impl Submitter {
         tokio::spawn(Marks::attest(Arc::downgrade(&marks), node.clone(), directory.clone()));
         let lines = Arc::new(Lines::new(node, directory.clone(), marks.clone()));
         tokio::spawn(Lines::reopen(Arc::downgrade(&lines), marks.shards()));
-        Self { instance, directory, lines, marks, queues: Arc::default(), last_trial: Arc::default() }
+        Self { instance, directory, lines, queues: Arc::default(), last_trial: Arc::default() }
     }
 
     /// Returns once the run is on a majority's disks. After an error it may be saved all the same; sending it
@@ -92,11 +91,6 @@ impl Submitter {
                 (outcome, _) => return outcome,
             }
         }
-    }
-
-    /// The shards in which it knows receipts to have been saved.
-    pub fn marked(&self) -> Vec<u16> {
-        self.marks.shards()
     }
 
     /// Finds out whether a claim under the newest snapshot would be saved in a shard, by a write that stores nothing.
