@@ -10,6 +10,7 @@ use crate::switch;
 
 /// The switch's name for the operator's commands.
 const COMMANDS: u16 = 1;
+const LANDMARK: u16 = 7300;
 const ENDPOINT: u16 = 7400;
 
 #[test]
@@ -46,6 +47,27 @@ fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_running_nodes_hav
     assert!(told.contains("log-0 is left alone"), "{told}");
     network.start_listed(&told);
     network.await_status("receipts: 1 Proved");
+}
+
+#[test]
+fn an_anchor_that_missed_what_old_disks_lack_returns_with_the_restore() {
+    let (mut network, switch) = switch::start();
+    network.add_editor("sacked");
+    let replicas = network.keep_directory_disks();
+    switch.cut(&DIRECTORY_PORTS, &[LANDMARK]);
+    network.run(&["admin", "revoke", "sacked"]).ok();
+    // So that the endpoint hears of it.
+    network.send("ana", "harbour", "hello").ok();
+    network.roll_back(&replicas);
+    let noticed = || replicas.iter().find_map(|name| network.log_of(name).find("is on old disks"));
+    eventually("the old disks are noticed", || noticed().ok_or(()));
+    switch.heal();
+    // So that the landmark follows them.
+    sleep(Duration::from_secs(4));
+
+    network.stop("directory");
+    network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
+    network.await_status("1 endpoint");
 }
 
 #[test]

@@ -52,7 +52,7 @@ pub enum Feed {
     Events(Vec<Event>),
     /// For a follower that is too far behind, or ahead.
     Whole(Box<View>),
-    /// For a log replica, from a directory that is known to be on old disks. It may have lost any order.
+    /// For a log replica or an anchor, from a directory that is known to be on old disks. It may have lost any order.
     Unvouched(Box<Feed>),
 }
 

@@ -1,6 +1,7 @@
 //! A node's or editor's copy of the directory, kept fresh in the background.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -51,8 +52,10 @@ struct Following {
     behind: Mutex<Option<(Read, Arc<Roster>)>>,
     /// The newest read, and whether the directory then said that it is on old disks.
     unvouched: Mutex<Option<(Read, bool)>>,
-    /// The view as it was when the directory first stopped following on from it.
-    before_gap: Mutex<Option<View>>,
+    /// Whether it said so with the view's last change. The view's lock guards it.
+    is_view_unvouched: AtomicBool,
+    /// The view as it was when the directory first stopped following on from it, and whether it was such a one.
+    before_gap: Mutex<Option<(View, bool)>>,
     updates: broadcast::Sender<Update>,
     /// The last that the view had, the newest last.
     snapshots: Mutex<VecDeque<(SignedHead, Arc<Anchors>)>>,
@@ -69,6 +72,7 @@ impl Follower {
             read: watch::Sender::new(None),
             behind: Mutex::default(),
             unvouched: Mutex::default(),
+            is_view_unvouched: AtomicBool::default(),
             before_gap: Mutex::default(),
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
@@ -161,8 +165,9 @@ impl Follower {
     }
 
     /// The view before the first gap since the last call. The directory may have been restored, or have gone back, or
-    /// this node may only have fallen far behind.
-    pub fn take_view_before_gap(&self) -> Option<View> {
+    /// this node may only have fallen far behind. With it comes whether that view was itself from a directory that knew it was
+    /// on old disks.
+    pub fn take_view_before_gap(&self) -> Option<(View, bool)> {
         self.0.before_gap.lock().take()
     }
 
@@ -227,17 +232,16 @@ impl Following {
             Feed::Unvouched(_) => return Err(Unavailable::CatchingUp.into()),
             Feed::Whole(whole) if whole.position < seen || whole.number() < newest => Some(whole.roster),
             Feed::Whole(whole) => {
-                self.take_whole(*whole);
+                self.take_whole(*whole, is_unvouched);
                 None
             }
-            Feed::Events(events) => (!self.take_events(after, events)).then(Arc::default),
+            Feed::Events(events) => (!self.take_events(after, events, is_unvouched)).then(Arc::default),
         };
         let mut behind = self.behind.lock();
         if let Some(roster) = refused {
             if behind.is_none() {
                 tracing::error!(snapshot = newest, "the directory has gone back behind this node; refusing it");
-                let view = self.view.read_recursive().clone();
-                self.before_gap.lock().get_or_insert(view);
+                self.note_gap(&self.view.read_recursive());
             }
             if behind.as_ref().is_none_or(|(last, _)| *last < read) {
                 *behind = Some((read, roster));
@@ -249,20 +253,25 @@ impl Following {
         Ok(())
     }
 
+    fn note_gap(&self, before: &View) {
+        if before.head.is_some() {
+            let is_unvouched = self.is_view_unvouched.load(Ordering::Relaxed);
+            self.before_gap.lock().get_or_insert_with(|| (before.clone(), is_unvouched));
+        }
+    }
+
     /// Another call may have brought something newer meanwhile.
-    fn take_whole(&self, whole: View) {
+    fn take_whole(&self, whole: View, is_unvouched: bool) {
         let mut view = self.view.write();
         if whole.position > view.position || (whole.position == view.position && whole.head != view.head) {
-            let before = std::mem::replace(&mut *view, whole);
-            if before.head.is_some() {
-                self.before_gap.lock().get_or_insert(before);
-            }
+            self.note_gap(&std::mem::replace(&mut *view, whole));
+            self.is_view_unvouched.store(is_unvouched, Ordering::Relaxed);
             self.announce(&view, Update::Reset);
         }
     }
 
     /// Another call may have brought some of them already. Returns whether they follow on from the view.
-    fn take_events(&self, after: u64, events: Vec<Event>) -> bool {
+    fn take_events(&self, after: u64, events: Vec<Event>, is_unvouched: bool) -> bool {
         let mut view = self.view.write();
         for event in events.into_iter().skip((view.position - after) as usize) {
             let update = match &event {
@@ -270,6 +279,11 @@ impl Following {
                 Event::Snapshot(delta) if view.is_followed_by(delta) => Update::Snapshot(delta.clone()),
                 Event::Snapshot(_) => return false,
             };
+            // This node may have missed all that the old disks lack, and so have seen no gap.
+            if is_unvouched && !self.is_view_unvouched.load(Ordering::Relaxed) {
+                self.note_gap(&view);
+            }
+            self.is_view_unvouched.store(is_unvouched, Ordering::Relaxed);
             view.apply(&event);
             self.announce(&view, update);
         }

@@ -274,9 +274,9 @@ impl Server {
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
         let feed = |state: &State| {
-            let (feed, is_log) =
-                (state.feed(after, with_people), matches!(state.view.roster.role(&caller), Some(Role::Log { .. })));
-            if is_log && state.may_lack_orders() { Feed::Unvouched(feed.into()) } else { feed }
+            let (feed, roster) = (state.feed(after, with_people), &state.view.roster);
+            let cares = matches!(roster.role(&caller), Some(Role::Log { .. })) || roster.surveyed(&caller).is_some();
+            if cares && state.may_lack_orders() { Feed::Unvouched(feed.into()) } else { feed }
         };
         self.replica.local(|state| (!state.is_stale()).then(|| feed(state)))?.ok_or(Unavailable::CatchingUp)
     }

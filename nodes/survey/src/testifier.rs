@@ -53,9 +53,11 @@ impl Testifier {
             self.testimony = None;
         }
         if self.telling.is_none()
-            && let Some(before) = self.directory.take_view_before_gap()
+            && let Some((before, is_unvouched)) = self.directory.take_view_before_gap()
         {
-            self.testimony = self.testimony.take().or_else(|| self.testimony_of(&before, run, &rtts_us));
+            // A directory that knows it is on old disks lists no anchor, which says nothing against any.
+            let new = self.testimony_of(&before, run, &rtts_us).filter(|_| !is_unvouched);
+            self.testimony = self.testimony.take().or(new);
             let view = self.directory.view();
             let lost = before.entries.values().filter(|entry| !view.entries.contains_key(&entry.key));
             let lost = lost.map(|entry| entry.address).collect();
