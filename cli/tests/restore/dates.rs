@@ -81,6 +81,9 @@ fn a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_los
     std::thread::sleep(std::time::Duration::from_secs(5));
     network.put_shard_on("backup/log-0");
     eventually("the loss", || network.audit_day(3).out.find("may have lost receipts").ok_or(()));
+    // The replicas started again with the right date, and the loss outlasts their noting it.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    network.audit_day(3).fails(1, "may have lost receipts");
     let sound = network.run(&["audit", "--home", "eve", "--to", &Day(Day::of(SystemTime::now()).0 - 3).to_string()]);
     assert!(!sound.out.contains("may have lost"), "{sound:?}");
 }

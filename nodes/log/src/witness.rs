@@ -207,7 +207,12 @@ impl Reading {
             let has_earlier_days = earlier >= first.earlier && last.losses <= known.len();
             let from = if has_earlier_days { Some(first.day) } else { last_held }.map(|from| from.min(last.day));
             let covers = |known: &Loss| known.from <= from && known.to >= last.day;
-            loss = (!known.iter().any(covers)).then_some(Loss { from, to: Loss::UNDATED });
+            if !known.iter().any(covers) {
+                // The date may have been set back since, and today's would then leave out days that were lost.
+                let today = self.calendar.today().await?;
+                let to = if today < last.day { last.day } else { Loss::UNDATED };
+                loss = Some(Loss { from: from.map(|from| from.min(today)), to });
+            }
         }
         Ok(Comparison { marks, kept, loss })
     }
