@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use alibi_world::{Action, Node, Which, World};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
 use crate::{Fault, Sent};
 
@@ -14,7 +14,9 @@ const GRACE_US: i64 = LEASE_MS as i64 * 1000 + 500_000;
 
 /// A lease starts from a read that a majority of the directory confirmed and that reached the client's endpoint.
 pub(crate) struct Freshness {
-    replicas: Vec<Replica>,
+    replicas: usize,
+    /// The replicas and instances that events have named.
+    processes: HashMap<Node, Process>,
     /// Links cut in at least one direction. None at the far end means everyone.
     cuts: HashSet<(Node, Option<Node>)>,
     /// For each instance of each endpoint, the times when no such read was possible.
@@ -24,7 +26,7 @@ pub(crate) struct Freshness {
 }
 
 #[derive(Clone, Default)]
-struct Replica {
+struct Process {
     dead: bool,
     paused: bool,
 }
@@ -32,7 +34,8 @@ struct Replica {
 impl Freshness {
     pub fn new(world: &World) -> Self {
         Self {
-            replicas: vec![Replica::default(); world.settings.infrastructure.replicas],
+            replicas: world.settings.infrastructure.replicas,
+            processes: HashMap::default(),
             cuts: HashSet::default(),
             outages: vec![vec![Vec::new(); world.settings.infrastructure.endpoint_instances]; world.endpoints.len()],
             first_used_us: BTreeMap::new(),
@@ -41,13 +44,13 @@ impl Freshness {
 
     pub fn apply(&mut self, at_us: i64, action: &Action) {
         match *action {
-            Action::Kill(node) | Action::PowerLoss(node) => self.change(node, |replica| replica.dead = true),
-            Action::Start(node) => self.change(node, |replica| replica.dead = false),
+            Action::Kill(node) | Action::PowerLoss(node) => self.change(node, |process| process.dead = true),
+            Action::Start(node) => self.change(node, |process| process.dead = false),
             Action::Wipe(node) | Action::Rollback(node) | Action::Corrupt(node) => {
-                self.change(node, |replica| *replica = Replica::default());
+                self.change(node, |process| *process = Process::default());
             }
-            Action::Pause(node) => self.change(node, |replica| replica.paused = true),
-            Action::Resume(node) => self.change(node, |replica| replica.paused = false),
+            Action::Pause(node) => self.change(node, |process| process.paused = true),
+            Action::Resume(node) => self.change(node, |process| process.paused = false),
             Action::Cut { node, from, .. } => self.cuts.extend(self.links(node, from)),
             Action::Heal { node, from } => {
                 for (node, from) in self.links(node, from) {
@@ -71,7 +74,7 @@ impl Freshness {
     /// The replicas or instances that a target names, or else the target itself.
     fn members(&self, node: Node) -> Vec<Node> {
         match node {
-            Node::Directory(Which::All) => (0..self.replicas.len()).map(replica).collect(),
+            Node::Directory(Which::All) => (0..self.replicas).map(replica).collect(),
             Node::Endpoint(index) => (0..self.outages[index].len()).map(|it| Node::Instance(index, it)).collect(),
             _ => vec![node],
         }
@@ -82,23 +85,25 @@ impl Freshness {
         self.members(node).into_iter().flat_map(|near| far.iter().map(move |&far| (near, far))).collect()
     }
 
-    fn change(&mut self, node: Node, change: impl Fn(&mut Replica)) {
+    fn change(&mut self, node: Node, change: impl Fn(&mut Process)) {
         for member in self.members(node) {
-            if let Node::Directory(Which::Number(number)) = member {
-                self.replicas[number].paused &= !self.replicas[number].dead;
-                change(&mut self.replicas[number]);
+            if let Node::Directory(Which::Number(_)) | Node::Instance(..) = member {
+                let process = self.processes.entry(member).or_default();
+                process.paused &= !process.dead;
+                change(process);
             }
         }
     }
 
-    /// Whether the endpoint reaches a replica that is, or reaches, one in touch with a majority.
+    /// Whether the endpoint runs, and reaches a replica that is, or reaches, one in touch with a majority.
     fn readable(&self, endpoint: Node) -> bool {
-        let up =
-            || (0..self.replicas.len()).filter(|&n| !self.replicas[n].dead && !self.replicas[n].paused).map(replica);
+        let runs = |node: &Node| self.processes.get(node).is_none_or(|process| !process.dead && !process.paused);
+        let up = || (0..self.replicas).map(replica).filter(runs);
         let cut = |a, b| self.cuts.contains(&(a, None)) || self.cuts.contains(&(a, Some(b)));
         let linked = |a, b| a == b || !cut(a, b) && !cut(b, a);
-        let leads = |leader| 2 * up().filter(|&other| linked(leader, other)).count() > self.replicas.len();
-        up().any(|asked| linked(endpoint, asked) && up().any(|leader| linked(asked, leader) && leads(leader)))
+        let leads = |leader| 2 * up().filter(|&other| linked(leader, other)).count() > self.replicas;
+        runs(&endpoint)
+            && up().any(|asked| linked(endpoint, asked) && up().any(|leader| linked(asked, leader) && leads(leader)))
     }
 
     /// Notes that a snapshot existed, and says why the round trip could not honestly have been Proved, if so.

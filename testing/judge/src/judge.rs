@@ -100,12 +100,13 @@ impl Judge {
         let legs = self.routes.legs(&sent.legs);
         let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
         self.summary.totals.whole_run.detoured += u64::from(detoured);
-        let is_in_flight = |stop: &Range<i64>| sent.sent_us < stop.end && Some(stop.start) < sent.replied_us;
+        let ended_us = sent.replied_us.unwrap_or(sent.sent_us);
+        let in_flight_us = |stop: &Range<i64>| (stop.end.min(ended_us) - stop.start.max(sent.sent_us)).max(0);
         let facts = Facts {
             policy: trip.policy,
             legs,
             detoured,
-            stopped: self.clock_stops[trip.client].iter().any(is_in_flight),
+            stopped_us: self.clock_stops[trip.client].iter().map(in_flight_us).sum(),
             landmarks: sent.relays.map(|relay| self.world.relays[relay].landmark),
             steady: sent.relays.map(|relay| self.world.is_steady(Node::Relay(relay))),
             saved: sent.saved_us.map(|_| trip.outcome),
@@ -199,7 +200,7 @@ fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
     };
     // A time is that of the worst pair. Some cell took the longest route, and its partner at least the straight way.
     let least_us = |span: Range<usize>| {
-        let from_client = span.start == 0;
+        let stopped_us = if span.start == 0 { facts.stopped_us as f64 } else { 0.0 };
         let (near, far, one_way_m) = (disc(span.start), disc(span.end), shortest_m[span.clone()].iter().sum::<f64>());
         let straight_m = near.centre.distance_m(far.centre) - f64::from(near.radius_m) - f64::from(far.radius_m);
         let excess_m = |leg: usize| match routes.stood_still(legs) {
@@ -208,9 +209,10 @@ fn compare(routes: &Routes, terms: &Terms, facts: &Facts) -> Comparison {
         };
         // This is for near misses. A route that makes the receipt false is reported as that.
         let excess_m = if faults.is_empty() { span.map(excess_m).fold(0.0, f64::max) } else { 0.0 };
-        // After a stop of her clocks the far one times it, and there the partner has no payload, and may have gone another way.
-        let partner_m = if facts.stopped && from_client { 0.0 } else { one_way_m };
-        (one_way_m + partner_m.max(excess_m + straight_m)) / FIBRE_M_PER_US
+        let pair_us = |partner_m: f64| (one_way_m + partner_m.max(excess_m + straight_m)) / FIBRE_M_PER_US;
+        // Her clock lacks no more than the time that it stood still. The far one lacks nothing, but there the partner
+        // has no payload, and may have gone another way.
+        (pair_us(one_way_m) - stopped_us).max(pair_us(0.0))
     };
     let least_us = std::iter::once(0..4).chain(terms.stages()).map(least_us).collect();
     Comparison { faults, least_us }

@@ -19,8 +19,8 @@ pub(crate) struct Facts {
     pub legs: Legs,
     /// Whether those legs break that policy.
     pub detoured: bool,
-    /// Whether the client's clocks were stopped while it was on its way.
-    pub stopped: bool,
+    /// For how long the client's clocks stood still while it was on its way.
+    pub stopped_us: i64,
     pub landmarks: [bool; 3],
     pub steady: [bool; 3],
     /// The verdict that the client was told had been saved.

@@ -203,15 +203,19 @@ fn each_stage_answers_for_itself_and_only_a_steady_landmark_ends_one() {
 /// All the payload goes by Seville, which takes 8.8 ms each way where the straight way takes 7.3.
 #[test]
 fn only_a_stop_of_her_clocks_in_flight_lets_a_payload_cells_partner_go_straight() {
-    for (stop_s, rtt_us, found) in [(0.005, 16_500, 0), (0.005, 15_800, 1), (0.5, 16_500, 1), (0.5, 18_000, 0)] {
+    let long = [(0.005, 3.0, 16_500, 0), (0.005, 3.0, 15_800, 1), (0.5, 3.0, 16_500, 1), (0.5, 3.0, 18_000, 0)];
+    // A stop excuses its own length and no more, and only so much of that as lay between sending and reply.
+    let short = [(0.005, 0.002, 16_500, 1), (0.005, 0.5, 16_900, 1), (0.005, 0.5, 17_300, 0)];
+    let partly = [(-0.0025, 3.0, 16_900, 1), (0.0175, 3.0, 16_900, 1), (0.0175, 3.0, 17_300, 0)];
+    for (stop_s, stop_ms, rtt_us, found) in long.into_iter().chain(short).chain(partly) {
         let mut record = edited(0, |r| r.rtts_us[0] = Some(rtt_us));
         record.sent.legs[1] = vec![vec![LISBON, Place::new(37.39, -5.99), MADRID]];
-        let stop = Action::Clock { node: Node::Client(0), step_ms: 0.0, slew_ppm: 0.0, stop_ms: 3.0 };
+        let stop = Action::Clock { node: Node::Client(0), step_ms: 0.0, slew_ppm: 0.0, stop_ms };
         let events = vec![Event { at_s: stop_s, action: stop }];
         let mut judge = Judge::new(World { events, ..World::clone(&world()) }.into());
         judge.offer(&[trip(&record)]);
         judge.receipt(&receipt(&record));
-        assert_eq!(judge.finish().found(Fault::FasterThanFibre), found, "{stop_s} {rtt_us}");
+        assert_eq!(judge.finish().found(Fault::FasterThanFibre), found, "{stop_s} {stop_ms} {rtt_us}");
     }
 }
 
@@ -415,5 +419,31 @@ fn a_bureau_is_cut_off_only_if_each_of_its_instances_is() {
         judge.offer(&[trip(&record)]);
         judge.receipt(&receipt(&record));
         assert_eq!(judge.finish().found(Fault::DirectoryUnreachable), found, "{nodes:?}");
+    }
+}
+
+#[test]
+fn a_dead_or_paused_instance_does_not_reach_the_directory_for_its_bureau() {
+    let mut world = World::clone(&world());
+    world.settings.infrastructure.endpoint_instances = 2;
+    let cut = Action::Cut { node: Node::Instance(0, 0), from: Some(Node::Directory(Which::All)), one_way: false };
+    let (other, bureau) = (Node::Instance(0, 1), Node::Endpoint(0));
+    for (events, found) in [
+        (vec![(10, Action::Kill(other))], 1),
+        (vec![(10, Action::PowerLoss(other))], 1),
+        (vec![(10, Action::Pause(other))], 1),
+        (vec![(10, Action::Kill(bureau)), (20, Action::Start(Node::Instance(0, 0)))], 1),
+        // The last lease that it gave has not run out.
+        (vec![(11, Action::Kill(other))], 0),
+        (vec![(10, Action::Kill(other)), (40, Action::Start(other))], 0),
+        (vec![(10, Action::Kill(other)), (40, Action::Wipe(other))], 0),
+        (vec![(10, Action::Pause(other)), (40, Action::Resume(bureau))], 0),
+    ] {
+        let (mut judge, record) = (Judge::new(world.clone().into()), honest(41));
+        judge.applied(10 * SECOND, &cut);
+        events.iter().for_each(|(second, action)| judge.applied(second * SECOND, action));
+        judge.offer(&[trip(&record)]);
+        judge.receipt(&receipt(&record));
+        assert_eq!(judge.finish().found(Fault::DirectoryUnreachable), found, "{events:?}");
     }
 }

@@ -177,6 +177,8 @@ impl<'a> Director<'a> {
         stage.processes.kill(id)?;
         stage.earth.catch_up()?;
         stage.earth.node(id).go(degrees(to), clock::raw_ns());
+        // It may have been dead or paused.
+        self.tell(Action::Wipe(self.node(id)));
         if stage.is_here(id) {
             if announces {
                 stage.configure(id, to)?;
