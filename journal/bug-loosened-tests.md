@@ -15,11 +15,25 @@
 **Cost.** Leaving a detour with no standby takes one more probe, so the allowance begins with one more cell.
 
 **One passing queue in 3,000 still costs a circuit,** where six did. On seed 771 four times in a row lie within 1 ms, which is all that a detour shows. A fifth would make it rarer and never impossible, and would slow every detour's end.
-So the test of those 3,000 seeds allows one.
+So the test of those 3,000 seeds allows one, and `known_issue_no_passing_queue_costs_a_circuit` is expected to fail on that seed.
 
 Having the standby wait for one more probe of the circuit in use changed nothing, and was taken out.
+
+## Replacements that were looser than what they replaced
+
+**Found by** the independent check of 0.6.0's replaced tests.
+
+| Test | What it let through | Now |
+|---|---|---|
+| The judge's bound of light in fibre | Any stop of her clocks in flight, even of 2 µs, let a cell's partner go straight. | The bound falls by no more than her clocks stood still between sending and reply. `only_a_stop_of_her_clocks_in_flight…` |
+| The judge's P5 | A dead or paused instance counted as reaching the directory. | It must run too. `a_dead_or_paused_instance_does_not_reach_the_directory_for_its_bureau` |
+| The lab's `fenwater` | Its added client proved for all the never-twice clients. | `fenwaters_own_never_twice_clients_prove` asks for 5 on virtual time. They get 6, of 210 offers of which the ceiling has 80. 0.5.0 got 20, so the added client had hidden a real fall. |
+| The lab's reading of the log | It cleared the directory's alarm of old disks in any world. | The alarm fails the run, unless the world takes most replicas back at once. The tests are in `readback.rs`. |
+| A steady anchor's stop of 4 ms | The expected failure had gone from 4 ms to 3. | It is still unseen, and has its own. On routes that never vary, 4.01 ms is seen. |
+
+`clients_leave_a_bureau_that_alone_is_cut_off_from_the_directory` was suspected of resting on luck. Its history and receipts were the same in all 16 runs, on one to three cores of a busy machine.
 
 ## Not changed
 
 - **The rolling upgrade allows two Unproved attempts.** A message may be sent three times, each with its own receipt, so the old test refused right behaviour. Exit 0 still needs exactly one receipt.
-- **The judge takes an end's word on declined cells.** Not taking it gave [86 false alarms](copies.md#fourth-rule-the-first-that-the-end-did-not-decline) in five million round trips. The wire cannot see an end's replay window. Nothing new was tried.
+- **The judge takes an end's word on declined cells.** Not taking it gave [86 false alarms](copies.md#fourth-rule-the-first-that-the-end-did-not-decline) in five million round trips. The wire cannot see an end's replay window. An end that falsely says so of a detoured cell, of which a straight copy also came, hides that detour from the judge: `known_issue_a_detoured_cell_is_judged_although_the_end_that_took_it_says_that_it_did_not` is expected to fail. No cure was built.

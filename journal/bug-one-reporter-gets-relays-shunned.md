@@ -10,6 +10,6 @@ There is no case. **Found by** the check of the promises, in reading.
 
 **Test.** `one_clients_reports_on_circuits_that_nobody_built_get_no_honest_relay_shunned`. In `relays_that_spoil_circuits_stop_being_drawn_and_the_others_do_not`, each report has its own client.
 
-**Cost.** A planner learns three bits of a hash of her key. Where few reporters are at work, planners shun a true spoiler less; each client still remembers its own. Several dishonest reporters can still have a relay shunned.
+**Cost.** A planner learns three bits of a hash of her key. Where few reporters are at work, planners shun a true spoiler less; each client still remembers its own. Several dishonest reporters can still have a relay shunned: ten take three relays from 3% of the plans to 0.5%, and `known_issue_several_clients_reports_on_circuits_that_nobody_built_get_no_honest_relay_shunned` is expected to fail.
 
 **Passed over.** A limit at the endpoint, which she would multiply by using every instance. Telling the planner her key.

@@ -21,6 +21,7 @@ fn holds_in(name: &str, world: &World, shown: &[&str]) {
 #[test]
 fn fenwater() {
     // Its own never-twice clients have a millisecond or two to spare, which a busy machine takes. This one has over 15.
+    // The simulator's `fenwaters_own_never_twice_clients_prove` answers for the others.
     let (mut world, twice) = (small("fenwater", 7), Policy { never: Default::default(), never_twice: true });
     let roomy = Client::new("minneapolis".into(), Place::new(44.98, -93.26), 0, twice);
     world.clients.push(Client { per_minute: 120.0, ..roomy });

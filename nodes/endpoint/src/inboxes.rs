@@ -78,4 +78,21 @@ mod tests {
             assert!(!tokio::join!(awaits_a_message(&address), forward).0);
         }
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "a known issue")]
+    async fn known_issue_an_inbox_that_is_listed_as_plain_is_seen_to_hang_behind_a_forwarder() {
+        let forward = |mut connection: TcpStream| {
+            // It never accepts.
+            let inbox = TcpListener::bind("127.0.0.1:0")?;
+            let mut onward = TcpStream::connect(inbox.local_addr()?)?;
+            io::copy(&mut connection, &mut onward)?;
+            io::copy(&mut onward, &mut connection).map(drop)
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let service = Service { address: listener.local_addr().unwrap().to_string(), protocol: Protocol::Plain };
+        std::thread::spawn(move || forward(listener.accept()?.0));
+        let is_down = any_is_down(&[("inbox".into(), service)].into(), Duration::from_secs(30)).await;
+        assert!(is_down, "a known issue: the forwarder takes the connection and waits, as a working service does");
+    }
 }

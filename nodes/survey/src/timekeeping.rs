@@ -94,6 +94,12 @@ mod tests {
         assert!(is_seen(|us| us - us / 40_000 * 4_000, |_, us| us, 1_000));
     }
 
+    /// Routes add 3.4 ms to light's time, and a second's drift and rounding add 0.6.
+    #[test]
+    fn on_routes_that_never_vary_a_lone_stop_is_seen_from_just_over_4_ms() {
+        assert!(is_seen(stopped_once(4_010), |_, us| us, 0));
+    }
+
     #[test]
     fn no_delay_drift_or_fault_of_one_other_clock_looks_like_a_stop() {
         for most_delay_us in [0, 1_000, 400_000] {
@@ -109,6 +115,15 @@ mod tests {
         assert!(
             is_seen(stopped_once(3_000), |_, us| us, 1_000),
             "a known issue: delay that changes sides looks the same"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_lone_stop_of_4_ms_is_seen() {
+        assert!(
+            [0, 1_000].into_iter().any(|most_delay_us| is_seen(stopped_once(4_000), |_, us| us, most_delay_us)),
+            "a known issue: it is within what routes, drift and rounding allow"
         );
     }
 }

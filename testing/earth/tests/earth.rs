@@ -177,6 +177,26 @@ fn a_cell_that_the_end_declines_gives_way_to_its_copy_but_is_judged_if_it_has_no
     }
 }
 
+/// The end says that it declined the request, yet answers before any other has come.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_detoured_cell_is_judged_although_the_end_that_took_it_says_that_it_did_not() {
+    let (lab, mut inbox, mut outbox) = (Lab::start(1), Inbox::default(), Outbox::default());
+    let held = lab.along(5, &[0, 1]);
+    lab.place(2, 9.0);
+    lab.send(3, lab.sockets[4].local_addr(), lab.along(held, &[1, 2, 3]));
+    assert!(lab.sockets[4].receive(&mut inbox, Some(PATIENCE)).unwrap());
+    inbox.datagrams().for_each(|datagram| outbox.decline(&datagram));
+    lab.sockets[4].send(&mut outbox);
+    lab.earths[0].catch_up().unwrap();
+    lab.place(2, 2.0);
+    lab.along(5, &[4, 3, 2, 1, 0]);
+    lab.along(held | EXTRA_COPY, &[1, 2, 3, 4]);
+    let judged = lab.longitudes(5)[2].concat();
+    assert!(judged.contains(&2.0), "{judged:?}");
+    assert!(judged.contains(&9.0), "a known issue: the end's word is taken, and the copy's way is judged");
+}
+
 #[test]
 fn a_copy_of_one_cell_hides_nothing_of_another() {
     for hosts in [1, 3] {

@@ -33,6 +33,19 @@ fn a_seed_replays_exactly_and_another_does_not() {
     }
 }
 
+/// The world of the lab's test `fenwater`, without the client that it adds. These have a millisecond or two to spare,
+/// which only virtual time never takes from them.
+#[test]
+fn fenwaters_own_never_twice_clients_prove() {
+    let options = Options { scale: 0.004, seed: 7, short: true, ..Options::default() };
+    let world = alibi_world::generate("fenwater", &options).unwrap();
+    let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
+    assert_eq!(report.broken_promises, [""; 0]);
+    // They get 6. The rest are refused for want of a relay near enough.
+    let never_twice = &report.by_policy["never_twice"];
+    assert!(never_twice.proved_saved >= 5, "{never_twice:?}");
+}
+
 /// A calm minute, but for these events. Every promise must hold.
 fn calm_but_for(events: impl IntoIterator<Item = (f64, Action)>) -> Report {
     let mut world = small("leader-loss");

@@ -1,6 +1,7 @@
 //! A small network whose true times are known, and tests that drive planner and chooser through their public calls.
 
 mod learning;
+mod slander;
 
 use alibi_base::{Hash, PublicKey};
 use alibi_proof::{Disc, Point, Policy};
