@@ -104,13 +104,10 @@ impl Link {
             && now.ways.iter().any(|now| !self.ways.iter().any(|then| is_same(then, now)))
     }
 
-    /// Whether a new public IPv6 prefix stands beside one that she had, which the kernel keeps for hours.
+    /// Whether she has a public IPv6 prefix that she had not. No way need go for it: the kernel keeps an old one for hours.
     fn is_renumbered_in(&self, now: &Self) -> bool {
-        let public = now.ways.iter().filter(|way| way.has_public_prefix());
-        let (old, new): (Vec<&Way>, Vec<_>) =
-            public.partition(|now| self.ways.iter().any(|then| then.address == now.address));
-        // One device's ways have the same router, or all lack it.
-        new.iter().any(|new| old.iter().any(|old| old.router == new.router))
+        let is_new = |now: &Way| now.has_public_prefix() && self.ways.iter().all(|then| then.address != now.address);
+        !self.is_local() && now.ways.iter().any(is_new)
     }
 
     /// Whether `now` lacks something by which this network is recognised.
@@ -170,7 +167,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_public_prefix_beside_her_old_one_is_a_renumbering_whether_or_not_the_router_is_known() {
+    fn any_new_public_prefix_is_another_network_whether_or_not_the_router_is_known() {
         for router in [None, Some([1; 6].into())] {
             let with = |prefixes: &[&str]| {
                 let way = |address: &&str| Way { address: address.parse().ok().map(Private), router };
@@ -179,7 +176,7 @@ mod tests {
             };
             assert!(with(&["2001:db8:1::"]).is_left_for(&with(&["2001:db8:1::", "2001:db8:2::"])));
             assert!(!with(&["2001:db8:1::"]).is_left_for(&with(&["2001:db8:1::", "fd00::"])));
-            assert!(!with(&[]).is_left_for(&with(&["2001:db8:1::"])));
+            assert!(with(&[]).is_left_for(&with(&["2001:db8:1::"])));
         }
     }
 

@@ -1,11 +1,12 @@
 //! A node's or editor's copy of the directory, kept fresh in the background.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_base::{PublicKey, Stamp};
+use alibi_base::{Home, PublicKey, Stamp};
 use alibi_net::clock;
 use alibi_records::Network;
 use alibi_records::roster::{Role, Roster};
@@ -13,6 +14,7 @@ use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_replica::{Group, Unavailable};
 use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
 use crate::calls::{Accuse, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
@@ -45,7 +47,7 @@ pub struct Read {
 }
 
 struct Following {
-    group: Group,
+    group: Mutex<Group>,
     view: RwLock<View>,
     read: watch::Sender<Option<Read>>,
     /// While the directory is behind this view, as on old disks: the last read of it, and the roster that it had.
@@ -67,7 +69,7 @@ impl Follower {
     /// Starts following, inside a tokio runtime.
     pub fn start(node: &Node, network: &Network) -> Self {
         let follower = Self(Arc::new(Following {
-            group: Group::new(node, &network.directory_peers()),
+            group: Group::new(node, &network.directory_peers()).into(),
             view: RwLock::default(),
             read: watch::Sender::new(None),
             behind: Mutex::default(),
@@ -80,6 +82,21 @@ impl Follower {
         }));
         tokio::spawn(follow(Arc::downgrade(&follower.0)));
         follower
+    }
+
+    /// As [`Self::start`], for a node that runs for long: it also tries the replicas of each file that is handed out.
+    pub fn of_home(node: &Node, network: &Network, home: &Home) -> io::Result<Self> {
+        let follower = Self::start(node, network);
+        let (following, node, runtime) = (Arc::downgrade(&follower.0), node.clone(), Handle::current());
+        network.clone().follow_file(home, move |network| {
+            let (Some(following), _entered) = (following.upgrade(), runtime.enter()) else { return };
+            // The file may be older than what this node has heard.
+            let mut replicas = [network.directory_peers(), following.group().members()].concat();
+            replicas.sort();
+            replicas.dedup();
+            *following.group.lock() = Group::new(&node, &replicas);
+        })?;
+        Ok(follower)
     }
 
     /// Hold it briefly: updates wait for it.
@@ -133,7 +150,7 @@ impl Follower {
 
     /// Asks the directory for a snapshot's head and anchors. `None` is its word that it has none of that number.
     pub async fn snapshot(&self, number: u64) -> Result<Option<(SignedHead, Arc<Anchors>)>, Error> {
-        self.0.group.call_soonest(&GetSnapshot(number), TIMEOUT).await
+        self.0.group().call_soonest(&GetSnapshot(number), TIMEOUT).await
     }
 
     /// One that the view has had lately.
@@ -143,24 +160,24 @@ impl Follower {
 
     /// Some consecutive deltas from this number on; none past the newest.
     pub async fn deltas(&self, first: u64) -> Result<Vec<Delta>, Error> {
-        self.0.group.call_any(&GetDeltas(first), TIMEOUT).await
+        self.0.group().call_any(&GetDeltas(first), TIMEOUT).await
     }
 
     /// For surveyors: has these nodes dropped.
     pub async fn report(&self, findings: Vec<Finding>) -> Result<(), Error> {
-        self.0.group.call(&Report(findings), TIMEOUT).await
+        self.0.group().call(&Report(findings), TIMEOUT).await
     }
 
     /// For anchors: reports answers that came too soon, if any, and returns what stands against this one.
     pub async fn accuse(&self, call: &Accuse) -> Result<Case, Error> {
-        self.0.group.call(call, TIMEOUT).await
+        self.0.group().call(call, TIMEOUT).await
     }
 
     /// For anchors: adds to the timings that confirm this one's place, and returns them all.
     ///
     /// If they are from a directory that has lost its latest history, [`Self::take_view_before_gap`] shows it by then.
     pub async fn remember(&self, call: Remember) -> Result<Recalled, Error> {
-        let recalled = self.0.group.call(&call, TIMEOUT).await?;
+        let recalled = self.0.group().call(&call, TIMEOUT).await?;
         self.refresh().await.map(|()| recalled)
     }
 
@@ -173,26 +190,26 @@ impl Follower {
 
     /// For anchors.
     pub async fn testify(&self, call: &Testify) -> Result<bool, Error> {
-        self.0.group.call(call, TIMEOUT).await
+        self.0.group().call(call, TIMEOUT).await
     }
 
     /// For log replicas: has sessions start on other shards than this one's, or on it again.
     pub async fn set_full(&self, full: bool) -> Result<(), Error> {
-        self.0.group.call(&SetFull(full), TIMEOUT).await
+        self.0.group().call(&SetFull(full), TIMEOUT).await
     }
 
     /// For log replicas: how far this one's shard is known to have reached, by a read that begins after this call does.
     pub async fn tidemarks(&self) -> Result<Marked, Error> {
-        self.0.group.call_soonest(&GetTidemarks, TIMEOUT).await
+        self.0.group().call_soonest(&GetTidemarks, TIMEOUT).await
     }
 
     pub async fn set_tidemark(&self, call: &SetTidemark) -> Result<bool, Error> {
-        self.0.group.call(call, TIMEOUT).await
+        self.0.group().call(call, TIMEOUT).await
     }
 
     /// For endpoints: exchanges an invitation for a client's key, and says whether that client is now enrolled.
     pub async fn redeem(&self, invitation: PublicKey, client: PublicKey) -> Result<bool, Error> {
-        let enrolled = self.0.group.call(&Redeem { invitation, client }, TIMEOUT).await?;
+        let enrolled = self.0.group().call(&Redeem { invitation, client }, TIMEOUT).await?;
         self.refresh().await.map(|()| enrolled)
     }
 }
@@ -213,6 +230,10 @@ async fn follow(following: Weak<Following>) {
 }
 
 impl Following {
+    fn group(&self) -> Group {
+        self.group.lock().clone()
+    }
+
     async fn catch_up(&self, wait: bool) -> Result<(), Error> {
         let read = Read { begun: clock::now() };
         let (seen, newest) = {
@@ -221,7 +242,7 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.behind.lock().is_some() { 0 } else { seen };
-        let (feed, is_unvouched) = match self.group.call_any(&Follow { after, wait }, TIMEOUT).await? {
+        let (feed, is_unvouched) = match self.group().call_any(&Follow { after, wait }, TIMEOUT).await? {
             Feed::Unvouched(feed) => (*feed, true),
             feed => (feed, false),
         };

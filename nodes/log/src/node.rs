@@ -90,7 +90,7 @@ struct Enrolment {
 impl Enrolment {
     async fn wait(home: &Home) -> anyhow::Result<Self> {
         let (network, identity) = (Network::of(home)?, home.identity()?);
-        let directory = Follower::start(&crate::shards::caller(&network, &identity)?, &network);
+        let directory = Follower::of_home(&crate::shards::caller(&network, &identity)?, &network, home)?;
         tracing::info!(key = %identity.public(), "waiting for the directory to list this key as a log replica");
         loop {
             let role = directory.view().roster.role(&identity.public()).cloned();
