@@ -1,16 +1,14 @@
-# Connections to a hung service outlived their programs
+# Connections to a hung service outlive their programs
 
-An independent tester suspected it. It has no case.
+**Open.** An independent tester suspected it. Its case is `closed-connections-fill-the-proxy`.
 
-**How it showed.** A program that gave up on a silent service and closed its connection kept one of the proxy's 512 places for as long as the service stayed silent.
+**How it shows.** A program that gives up on a silent service and closes its connection keeps one of the proxy's 512 places for as long as the service stays silent. Nothing is lost. Restarting the proxy frees them.
 
-**Cause.** A close reads like a half-close, after which the proxy only waited for the service.
+**Cause.** A close reads like a half-close, after which the proxy only waits for the service.
 
-**Fix.** Once all of a program's bytes and their end are at the endpoint, the proxy probes its socket by TCP keep-alive. The kernel forgets a closed socket within a minute and resets the next probe. The stream is then
-closed cleanly, so the service still gets every byte.
+**Tried, and undone.** fe3413b probed such a program by TCP keep-alive, and closed the stream once the program had gone and its bytes were at the endpoint. That [cut uploads](bug-let-go-cuts-upload.md), which is worse.
+A time limit would cut programs that half-close and wait.
 
-**Not taken.** A time limit would cut programs that half-close and wait. Letting go before all is sent would lose an upload whose program has ended, so such a connection keeps its place while the service reads nothing.
+**Not tried.** The endpoint could keep the socket, and discard what it reads, until the service has taken every byte. It would need its own limit on such sockets, and a way to tell her if it gave one up.
 
-**Test.** `a_program_that_has_gone_is_not_waited_for_with_a_silent_service`, in `infra/stream/tests/lossy.rs`.
-
-**Cost.** A probe on loopback every 10 s for each half-closed connection.
+**Test.** `known_issue_a_program_that_has_gone_is_not_waited_for_with_a_silent_service`, in `infra/stream/tests/lossy.rs`.

@@ -7,10 +7,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step, Token};
-use rustix::net::sockopt;
 use state::State;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, Interest, ReadHalf};
-use tokio::net::{TcpStream, tcp};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -20,8 +19,6 @@ use crate::{EXPIRY, PIECE_BYTES, end_cleanly, reset_on_drop};
 /// An idle stream makes one round trip this often, so that the endpoint keeps it.
 const KEEP_ALIVE: Duration = Duration::from_secs(EXPIRY.as_secs() * 2 / 5);
 const BUSY_WAIT: Duration = Duration::from_secs(1);
-/// How often a program that has said all is probed, since one that has closed looks like one that awaits the answer.
-const PROBE_GAP: Duration = Duration::from_secs(10);
 
 /// What makes a stream's round trips.
 pub trait Carrier: Clone + Send + Sync + 'static {
@@ -78,7 +75,7 @@ impl<C: Carrier> Stream<C> {
         self.id
     }
 
-    /// Carries both directions until both have ended, or the program has said all and gone.
+    /// Carries both directions until both have ended.
     ///
     /// The caller must `nudge` it at each of its bells and each change of circuit. If it fails or is cancelled,
     /// the program sees a reset.
@@ -101,7 +98,7 @@ impl<C: Carrier> Stream<C> {
 
     async fn pump<W: AsyncWrite + Unpin>(
         &self,
-        mut reader: impl Source,
+        mut reader: impl AsyncRead + Unpin,
         mut writer: W,
         mut end: impl AsyncFnMut(&mut W) -> io::Result<()>,
         nudge: &Notify,
@@ -125,7 +122,7 @@ impl<C: Carrier> Stream<C> {
             let piece = self.carrier.piece_bytes();
             awaited_turn = awaited_turn.or_else(|| state.wanted(piece).map(|bytes| Box::pin(self.carrier.turn(bytes))));
             let room = PIECE_BYTES - state.unsent.len();
-            let (is_all_sent, may_read) = (state.is_all_sent() && !state.is_broken(), room > 0 && !state.up_ended);
+            let mut input = (&mut reader).take(room as u64);
             state.unsent.reserve(room);
             tokio::select! {
                 // An exchange starts last, so that it carries all there is to say.
@@ -135,11 +132,8 @@ impl<C: Carrier> Stream<C> {
                     state.finish_exchange(number, slice).then_some(()).ok_or(StreamError::Garbled)?;
                 }
                 count = writer.write(state.down.front()), if !state.down.front().is_empty() => state.down.take(count?),
-                count = reader.hear(&mut state.unsent, room, is_all_sent), if may_read || is_all_sent => {
+                count = input.read_buf(&mut state.unsent), if room > 0 && !state.up_ended => {
                     state.up_ended = count? == 0;
-                    if is_all_sent {
-                        return Ok(());
-                    }
                 }
                 () = nudge.notified() => state.nudged = true,
                 () = &mut keep_alive, if !state.nudged => state.nudged = true,
@@ -174,34 +168,6 @@ impl<C: Carrier> Stream<C> {
             Reply::Failed(failure) => Err(failure.into()),
             reply => Ok(reply),
         }
-    }
-}
-
-/// The side of a connection on which a program speaks.
-trait Source: AsyncRead + Unpin + Sized {
-    /// Ends once nobody is left to read an answer.
-    async fn gone(&mut self) {
-        std::future::pending().await
-    }
-
-    /// Reads up to `room` bytes. After the last, it waits for the program to go.
-    async fn hear(&mut self, bytes: &mut Vec<u8>, room: usize, has_ended: bool) -> io::Result<usize> {
-        if has_ended {
-            self.gone().await;
-            return Ok(0);
-        }
-        self.take(room as u64).read_buf(bytes).await
-    }
-}
-
-impl Source for ReadHalf<DuplexStream> {}
-
-impl Source for tcp::ReadHalf<'_> {
-    /// The kernel forgets a closed socket within a minute, and then resets the next probe.
-    async fn gone(&mut self) {
-        let socket = self.as_ref();
-        sockopt::set_tcp_keepidle(socket, PROBE_GAP).and(sockopt::set_socket_keepalive(socket, true)).ok();
-        self.ready(Interest::ERROR).await.ok();
     }
 }
 
