@@ -14,6 +14,7 @@ Three things keep never-twice usable:
 - Probes count it from the first, as does the slack by which she paces her questions, so a circuit that cannot prove is refused before any payload leaves.
 
 **Tests.** `delay_that_changes_sides_hides_no_stop_on_a_leg`, and the simulator's `delay_that_changes_sides_hides_no_stop_of_either_end`. The search draws that world for every fifteenth seed.
+The first accepts a refusal where the reserve is large, so `a_large_reserve_on_a_circuit_that_proves_hides_no_detour_in_a_stop` has a circuit with room for 20 ms of it. With the quickest pair in place of light's time, its 42 ms detour is Proved.
 Without the fix, 15 s of it gave 5 false proofs with the clients stopped, and 12 with the endpoint.
 No test failed when the exit leg was left unraised, since long stops also spoil the entry leg. `a_short_stop_of_the_endpoint_counts_in_full_on_its_leg` and the simulator's `no_stop_of_the_endpoint_hides_a_diverted_exit_leg` do, the second with 16 false proofs.
 

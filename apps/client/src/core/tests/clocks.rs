@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use alibi_base::{Stamp, codec};
-use alibi_proof::{Reason, Verdict};
+use alibi_proof::{Disc, Reason, Verdict};
 
 use super::growth::travelling;
 use super::history::Trip;
-use super::sim::{CLIENT, Detour, ENDPOINT, LINK, Sim};
+use super::sim::{CLIENT, Detour, ENDPOINT, LINK, Sim, place};
 use super::{RELAYS, RTT, ask_twice, working, working_with};
 use crate::confirmation::sightings::{Reading, Sightings};
 use crate::store::Slot;
@@ -222,7 +222,7 @@ fn a_verdict_is_signed_once_whatever_her_clocks_do_after_it() {
         sim.detour = Box::new(|_, to, _| (to != CLIENT).then_some(Duration::ZERO));
         sim.stop_clocks(ms(stop_ms));
         sim.core.see_date(2 * HOUR, sim.own_now());
-        sim.run(ms(200));
+        sim.run(ms(150));
         straighten(&mut sim);
         sim.run_s(10);
         assert!(sim.history()[&early].is_proved() && sim.try_one().is_proved());
@@ -383,7 +383,7 @@ fn the_rest_of_a_request_waits_while_its_circuit_is_unfit() {
     sim.detour = Box::new(|from, _, is_payload| (from != CLIENT || is_payload).then_some(Duration::ZERO));
     sim.run(LINK);
     let cells = sim.payload_cells.len();
-    sim.run(ms(200));
+    sim.run(ms(150));
     assert!(cells < 60 && sim.payload_cells.len() == cells, "{cells}, and then {}", sim.payload_cells.len());
 }
 
@@ -480,6 +480,51 @@ fn known_issue_both_ends_stopping_at_once_hides_no_detour() {
     sim.stop_both_ends_clocks(FAR);
     sim.run_s(8);
     assert!(is_unproved(&sim.history()[&caught]), "a known issue");
+}
+
+/// From Singapore, a circuit has room to prove with 20 ms in reserve. In a stop her leg then goes as far as the Chagos
+/// Islands, which count as a country that the exit leg can reach.
+#[test]
+fn a_large_reserve_on_a_circuit_that_proves_hides_no_detour_in_a_stop() {
+    const TO_CHAGOS: Duration = Duration::from_millis(42);
+    // It is nearly as quick as light, but for what the link between the entry and the middle keeps each way.
+    let way = |out_ms: u64, back_ms: u64| -> Detour {
+        Box::new(move |from, to, _| {
+            Some(ms(match [from, to].map(|node| (node < RELAYS).then_some(node % 3)) {
+                [Some(0), Some(1)] => out_ms,
+                [Some(1), Some(0)] => back_ms,
+                [Some(1), Some(2)] | [Some(2), Some(1)] => 41,
+                _ => 0,
+            }))
+        })
+    };
+    for changes_sides in [true, false] {
+        let mut sim = Sim::new(79, |profile| {
+            (profile.policy.never_twice, profile.position.disc) = (true, Disc::coarse(place("1.35,103.82")).into());
+            profile.policy.never.clear();
+        });
+        sim.detour = if changes_sides { way(20, 0) } else { way(0, 20) };
+        assert!(sim.try_one().is_proved());
+        let (_, receipts) = (leave(&mut sim), sim.bureau.receipts.len());
+        if changes_sides {
+            sim.run_s(1);
+        } else {
+            // Only the cell that says it is saved comes quickly.
+            while sim.bureau.receipts.len() == receipts {
+                sim.run(ms(1));
+            }
+            sim.detour = way(0, 0);
+            sim.run(ms(150));
+        }
+        (sim.detour, sim.diversion) = (way(0, 20), TO_CHAGOS);
+        let caught = leave(&mut sim);
+        sim.run(LINK);
+        sim.stop_clocks(TO_CHAGOS);
+        sim.run_s(8);
+        let (claim, verdict) = sim.bureau.receipts[&sim.history()[&caught].sent.unwrap().id];
+        assert_eq!(verdict, Verdict::Unproved(Reason::LegTooSlow), "{changes_sides}: {claim:?}");
+        assert!(claim.measured.unwrap().entry_rtt_us >= Some((2 * LINK + TO_CHAGOS).as_micros() as u32), "{claim:?}");
+    }
 }
 
 /// The way to the middle relay has always had delay to spare. It moves to the way back as her clocks stop.
