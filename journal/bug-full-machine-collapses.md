@@ -23,7 +23,7 @@ The simulator has no log that starves, and showed the rest. Counted by the secon
 | Cause | Fix |
 |---|---|
 | Each client's allowance ended 2 s after the last queue, which is the same moment for all. Their held claims, probes and builds then left together, and made the next queue. | After long queues that keep coming and vary, it stays for 10 to 30 s, by her key, and her caution does not fade meanwhile. |
-| A client sent on until 4,096 claims waited, which is an hour of them, and her messages went before her claims. | Payload waits while a run is over 5 s old, if she has lately met a queue or the log has been late or busy. |
+| A client sent on until 4,096 claims waited, which is an hour of them, and her messages went before her claims. | Payload waits while a run is over 5 s old, if she has lately met [a lasting queue](bug-hiccups-stop-proxy-while-log-is-down.md) or the log has been late or busy. |
 | Planners that an overload misled refused clients for minutes. | One who has proved asks again within about 15 s, twenty times. |
 
 The share Proved in each 5 s, of a burst of eight times from 10 s to 15 s, on a simulated machine with 1.4 times the usual packets:

@@ -45,6 +45,10 @@ const LASTS: Duration = Duration::from_secs(2);
 const OVERLOADED_S: f32 = 1.0;
 /// How long she remembers a queue. The allowance outlasts an overload's by one to three times this.
 const REMEMBERED: Duration = Duration::from_secs(10);
+/// A queue stands once so many answers in a row have met it, over at least this time. Jitter and hiccups let some by.
+const STANDING: (u32, Duration) = (12, Duration::from_secs(2));
+/// A link's ordinary jitter is shorter than this.
+const LONG_QUEUE: Duration = Duration::from_millis(100);
 /// How long it waits for any answer at all. By then an overload would have let one through.
 const AWAITS: Duration = Duration::from_millis(1_200);
 /// How long she leaves a relay alone that has shed her, on average.
@@ -72,6 +76,10 @@ pub struct Allowance {
     /// Until then she has lately met a queue.
     wary_until: Stamp,
     last_queue: Duration,
+    /// How many of the latest answers in a row met one, however short, and when the first came.
+    in_a_row: Option<(u32, Stamp)>,
+    /// Until then she has lately met one that stands, or an overload's long one.
+    swamped_until: Stamp,
     /// Until then nothing but messages leaves.
     quiet_until: Stamp,
     per_s: f32,
@@ -103,6 +111,11 @@ impl Allowance {
 
     pub fn has_met_queue(&self, now: Stamp) -> bool {
         now < self.wary_until
+    }
+
+    /// Whether the network's queues may be why her claims are not saved.
+    pub fn is_swamped(&self, now: Stamp) -> bool {
+        now < self.swamped_until
     }
 
     pub fn is_in_force(&self, now: Stamp) -> bool {
@@ -214,6 +227,12 @@ impl Allowance {
             }
         } else if self.is_in_force(now) {
             self.cut_for(queue, now);
+        }
+        let (count, since) = self.in_a_row.unwrap_or((0, now));
+        self.in_a_row = (!queue.is_zero()).then_some((count.saturating_add(1), since));
+        let stands = self.in_a_row.is_some_and(|(count, since)| count >= STANDING.0 && since + STANDING.1 <= now);
+        if stands && queue > CROWD_QUEUE || queue > LONG_QUEUE && now < self.overloaded_until {
+            self.swamped_until = now + REMEMBERED;
         }
     }
 

@@ -123,7 +123,7 @@ impl Core {
         if let Some(trial) = &self.trial {
             return Err(Refusal::NotOpened(trial.trouble));
         }
-        let full = self.outbox.full(self.allowance.has_met_queue(turn.now), turn.now);
+        let full = self.outbox.full(self.allowance.is_swamped(turn.now), turn.now);
         full.map_or(Ok(index), |why| Err(Refusal::OutboxFull(why)))
     }
 

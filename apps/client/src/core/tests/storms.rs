@@ -161,6 +161,22 @@ fn while_every_shard_is_down_on_a_quiet_network_payload_goes_on_and_the_session_
 }
 
 #[test]
+fn hiccups_and_jitter_hold_no_payload_back_while_the_log_is_down() {
+    for (seed, is_jitter) in [(5, false), (6, true)] {
+        let mut sim = usual(seed);
+        sim.bureau.log_down = true;
+        let before = sent(&sim);
+        for second in 0..40 {
+            sim.slow =
+                if is_jitter { Some((ENDPOINT, 0..=24)) } else { (second % 4 == 0).then_some((ENDPOINT, 20..=24)) };
+            sim.load(1, USUAL_PER_S);
+        }
+        let count = sent(&sim) - before;
+        assert!(count >= 39 * USUAL_PER_S as usize, "seed {seed}: {count}");
+    }
+}
+
+#[test]
 fn on_a_network_that_queues_she_stops_sending_what_is_not_saved() {
     let mut sim = usual(3);
     // These queues spoil no proof.
