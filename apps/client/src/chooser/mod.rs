@@ -462,7 +462,7 @@ impl Chooser {
             Cause::NoPlanner => doubled(self.refusals.min(4)),
             // Only a new landmark or relay could help.
             Cause::NoWayAround => doubled(self.refusals + 4),
-            Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. } | Cause::NoNearRelay => leaping(2),
+            Cause::TooSlow { by_us: FAR_TOO_SLOW_US.. } | Cause::NoNearRelay | Cause::NoSteadyAnchor => leaping(2),
             Cause::TooSlow { .. } | Cause::SlowLastMile { .. } => leaping(1),
             _ => doubled(self.refusals.min(6)),
         };

@@ -59,6 +59,7 @@ impl Core {
                 | Cause::NoWayAround
                 | Cause::SlowLastMile { .. }
                 | Cause::NoNearRelay
+                | Cause::NoSteadyAnchor
                 | Cause::ProbesFail
         ) || matches!(plan.cause, Cause::TooSlow { by_us } if by_us / MOST_US_PER_KM <= within_km);
         if for_want_of_room && !inside_anyway { Refusal::Unconfirmed { within_km } } else { refusal }

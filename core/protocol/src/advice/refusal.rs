@@ -33,7 +33,7 @@ pub enum Cause {
     SlowLastMile {
         adds_us: u32,
     },
-    /// Never-twice, with no relay near enough to one of the ends, or no way quick enough to bear out a leg's time.
+    /// Never-twice, with no relay near enough to one of the ends.
     NoNearRelay,
     /// There are not three usable relays of different operators.
     TooFewRelays,
@@ -46,6 +46,8 @@ pub enum Cause {
     NoIpv6Entry,
     /// Her requests have had their share of the planners' time.
     OverShare,
+    /// Never-twice, with relays near enough, but no steady anchor that a quick enough way leads to, to bear out a leg's time.
+    NoSteadyAnchor,
 }
 
 impl Cause {
@@ -62,6 +64,9 @@ impl Cause {
                 "forbid less, or ask the operator for a bureau or landmark elsewhere (`alibi explain` tries places)"
             }
             Self::NoNearRelay | Self::TooFewRelays => "tell the operator where more relays are needed",
+            Self::NoSteadyAnchor => {
+                "ask the operator for a steady bureau, and if it is one, for a steady landmark near you"
+            }
             Self::OverShare => "wait a minute, and ask less often or with fewer areas",
             Self::NoIpv6Entry => "try a network that has IPv4, or tell the operator where such relays are needed",
             Self::UnknownEndpoint | Self::ProbesFail | Self::NoPlanner => {
@@ -119,9 +124,12 @@ impl fmt::Display for Cause {
             Self::SlowLastMile { adds_us } => {
                 write!(out, "your own connection adds {:.1} ms, which is too much; try a wired one", ms(adds_us))
             }
-            Self::NoNearRelay => write!(
+            Self::NoNearRelay => {
+                write!(out, "never-twice needs a nearer relay, at your end or the bureau's, than there is")
+            }
+            Self::NoSteadyAnchor => write!(
                 out,
-                "never-twice needs a nearer relay, or a quicker way to the bureau or a landmark, than there is"
+                "never-twice lacks a steady anchor: the relays are near enough, but the way is too slow to rule out a stopped clock"
             ),
             Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
             Self::Busy => write!(out, "the relays that could prove this are full; try again shortly"),

@@ -17,9 +17,10 @@ impl Planning {
     /// Why a search gave no circuit.
     pub(super) fn cause(&self, search: &Search, random: &mut impl Rng) -> Cause {
         let (setting, ipv6_only) = (search.scene.setting, search.scene.setting.request.ipv6_only);
-        let mut would_do = |shunned, ipv6_only, least| {
+        let mut would_do = |shunned, ipv6_only, raises_legs, least| {
             let request = Request { shunned, ipv6_only, ..setting.request.clone() };
-            Setting::new(self, Traffic::Idle, setting.map, &request, setting.endpoint).is_ok_and(|setting| {
+            Setting::new(self, Traffic::Idle, setting.map, &request, setting.endpoint).is_ok_and(|mut setting| {
+                setting.raises_legs &= raises_legs;
                 let scene = Scene::from(&setting, Outlook::Sure, First::new(search.scene.first.to_vec()));
                 let search = Search::new(&scene);
                 search.promise() >= least && !search.routes(least, random).is_empty()
@@ -28,14 +29,19 @@ impl Planning {
         let (relays, stopped): (Vec<_>, Vec<_>) =
             setting.request.shunned.iter().partition(|&&id| setting.map.node(id).is_some());
         // If even idle relays would barely do, waiting for the crowd to go would not help her.
-        if (setting.supply.some_crowded() || !relays.is_empty()) && would_do(stopped.clone(), ipv6_only, FAIR_SLACK) {
+        if (setting.supply.some_crowded() || !relays.is_empty())
+            && would_do(stopped.clone(), ipv6_only, true, FAIR_SLACK)
+        {
             Cause::Busy
-        } else if !stopped.is_empty() && would_do(Vec::new(), ipv6_only, LEAST_SLACK) {
+        } else if !stopped.is_empty() && would_do(Vec::new(), ipv6_only, true, LEAST_SLACK) {
             Cause::ProbesFail
-        } else if ipv6_only && would_do(Vec::new(), false, LEAST_SLACK) {
+        } else if ipv6_only && would_do(Vec::new(), false, true, LEAST_SLACK) {
             Cause::NoIpv6Entry
         } else {
-            lasting_cause(search)
+            match lasting_cause(search) {
+                Cause::NoNearRelay if would_do(Vec::new(), ipv6_only, false, LEAST_SLACK) => Cause::NoSteadyAnchor,
+                cause => cause,
+            }
         }
     }
 }

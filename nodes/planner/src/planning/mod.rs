@@ -90,7 +90,7 @@ impl Planning {
             Ok(answer) => return answer,
             Err(cause) => cause,
         };
-        if !map.is_sparse() && matches!(cause, Cause::TooSlow { .. } | Cause::NoNearRelay) {
+        if !map.is_sparse() && matches!(cause, Cause::TooSlow { .. } | Cause::NoNearRelay | Cause::NoSteadyAnchor) {
             self.refusals.insert(key, cause.clone());
         }
         let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_));

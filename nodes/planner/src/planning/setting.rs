@@ -41,6 +41,8 @@ pub(super) struct Setting<'a> {
     pub supply: &'a Supply,
     /// Those that can take a circuit. One in a forbidden region has no leg that could prove.
     pub landmarks: Vec<&'a Node>,
+    /// Whether outer legs are raised for a clock that may have stopped. Only a diagnosis asks what would do without that.
+    pub raises_legs: bool,
     deviations: Deviations,
     discs: [Disc; 2],
     planning: &'a Planning,
@@ -79,6 +81,7 @@ impl<'a> Setting<'a> {
             ways,
             ends,
             supply,
+            raises_legs: goal.policy.never_twice,
             deviations,
             discs,
             planning,
@@ -118,7 +121,7 @@ impl<'a> Setting<'a> {
     /// What never-twice makes of the outer legs, which take so long in a circuit of these parts. Each is raised by what the
     /// way to the clock that bears it out takes beyond light's time: see `docs/proof.md`.
     pub fn raised_legs(&self, landmarks: [Option<&Node>; 2], parts: Parts, legs: [i32; 2]) -> [i32; 2] {
-        if !self.request.goal.policy.never_twice {
+        if !self.raises_legs {
             return legs;
         }
         // The cells that do it wait for no token.

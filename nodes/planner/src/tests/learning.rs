@@ -166,6 +166,26 @@ fn a_landmark_is_never_the_entry_nor_pinged_even_if_nothing_else_is_in_reach() {
     assert!(!matches!(network.answer(&request), Answer::Refused(_)));
 }
 
+#[test]
+fn with_relays_at_both_ends_of_a_slow_way_never_twice_is_refused_for_want_of_a_steady_anchor() {
+    const HELSINKI: (f64, f64) = (60.17, 24.94);
+    let answer = |is_steady: bool| {
+        let mut bureau = endpoint(ENDPOINT, "helsinki", HELSINKI);
+        if let Kind::Endpoint { steady, .. } = &mut bureau.kind {
+            *steady = is_steady;
+        }
+        let mut map = map_of([&bureau]);
+        (0..6).for_each(|number| map.list(&volunteer(number, if number < 3 { LISBON } else { HELSINKI })));
+        survey(&mut map, |entry| if entry.place() == point(LISBON) { 10_000 } else { 0 });
+        let pings = (0..3).map(|number| Ping { relay: id(number), rtt_us: 500 }).collect();
+        let request = Request { pings, ..Request::new(goal(LISBON, &[], true)) };
+        Planning::new(Settings::default()).answer(&map, &request, &mut StdRng::seed_from_u64(1))
+    };
+    let refused = refusal(answer(false));
+    assert!(refused.cause == Cause::NoSteadyAnchor && refused.to_string().contains("a steady bureau"), "{refused}");
+    assert!(matches!(answer(true), Answer::Plan(_)));
+}
+
 /// Only the way from Lisbon to Madrid passes near Morocco, and only that on to Paris is slow.
 #[test]
 fn a_steady_landmark_keeps_a_slow_link_from_using_up_another_legs_room() {
