@@ -193,11 +193,11 @@ impl Line {
     async fn bear_witness(line: Weak<Self>) {
         let mut checked = None;
         while let Some(line) = line.upgrade() {
-            let shown = line.marks.all().await;
+            let shown = line.marks.all();
             if let Ok(Some(new)) = line.group().call(&Witness(shown.values().copied().collect()), CALL_TIME).await
                 && (checked.replace(new) != Some(new) || shown.len() > 1)
             {
-                line.marks.replace(&shown, new).await;
+                line.marks.replace(&shown, new);
             }
             sleep(WITNESS_PAUSE).await;
             let _ = timeout(WITNESS_IDLE, line.saved.notified()).await;

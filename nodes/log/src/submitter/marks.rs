@@ -2,8 +2,9 @@
 //!
 //! The file `N` has a mark of shard `N` that the shard has checked, and is synced. `N.latest` has those since. It is
 //! written before a run is called saved, and is not synced, so it outlasts the process and costs no wait for the disk.
+//! The files are read once, at the start, so a disk that hangs later stops neither receipts nor testimony.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -30,15 +31,18 @@ const LATEST: &str = "latest";
 
 pub struct Marks {
     folder: PathBuf,
+    /// The shards that had a file at the start.
+    stored: BTreeSet<u16>,
     shards: Mutex<BTreeMap<u16, Arc<Kept>>>,
 }
 
 /// One shard's marks.
 pub struct Kept {
-    path: PathBuf,
     held: watch::Sender<Held>,
-    /// How many changes have been written. `None` until the files have been read.
-    written: watch::Receiver<Option<u64>>,
+    /// How many changes have been written.
+    written: watch::Receiver<u64>,
+    /// What the synced file should hold.
+    synced: watch::Sender<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -58,21 +62,28 @@ impl Held {
 }
 
 impl Marks {
+    /// Waits for the disk.
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, shards: Mutex::default() }
+        let files = folder.read_dir().into_iter().flatten().flatten();
+        let stored = BTreeSet::from_iter(files.filter_map(|file| file.path().file_stem()?.to_str()?.parse().ok()));
+        let load = |&shard: &u16| {
+            let (path, mut held) = (folder.join(shard.to_string()), Held::default());
+            let marks = read::<Vec<_>>(&path.with_extension(LATEST)).into_iter().flatten().chain(read(&path));
+            marks.for_each(|mark| held.add(Reached { process: rand::random(), mark }));
+            (shard, Kept::open(path, held))
+        };
+        Self { shards: Mutex::new(stored.iter().map(load).collect()), folder, stored }
     }
 
     /// Those of which this run or an earlier one has kept a mark.
     pub fn shards(&self) -> Vec<u16> {
-        let files = self.folder.read_dir().into_iter().flatten().flatten();
-        let mut shards = Vec::from_iter(files.filter_map(|file| file.path().file_stem()?.to_str()?.parse().ok()));
-        let all = self.shards.lock();
-        shards.extend(all.iter().filter(|(_, kept)| !kept.held.borrow().marks.is_empty()).map(|(shard, _)| shard));
-        shards
+        let has_mark = |shard: &u16, kept: &Kept| self.stored.contains(shard) || !kept.held.borrow().marks.is_empty();
+        self.shards.lock().iter().filter(|(shard, kept)| has_mark(shard, kept)).map(|(shard, _)| *shard).collect()
     }
 
     pub fn of(&self, shard: u16) -> Arc<Kept> {
-        self.shards.lock().entry(shard).or_insert_with(|| Kept::open(self.folder.join(shard.to_string()))).clone()
+        let new = || Kept::open(self.folder.join(shard.to_string()), Held::default());
+        self.shards.lock().entry(shard).or_insert_with(new).clone()
     }
 
     /// Keeps showing every log replica its shard's marks.
@@ -86,7 +97,7 @@ impl Marks {
                 for replica in roster.log_replicas(shard) {
                     let (node, kept) = (node.clone(), marks.of(shard));
                     let call = async move {
-                        let marks = kept.all().await.into_values().collect();
+                        let marks = kept.all().into_values().collect();
                         drop(node.call(replica, &Attest(marks), ATTEST_TIME).await);
                     };
                     under_way.entry(replica).or_insert_with(|| calls.spawn(call));
@@ -98,19 +109,11 @@ impl Marks {
 }
 
 impl Kept {
-    fn open(path: PathBuf) -> Arc<Self> {
-        let (held, (tell, written)) = (watch::Sender::<Held>::default(), watch::channel(None));
-        let (loading, mut changed, own) = (held.clone(), held.subscribe(), path.clone());
+    fn open(path: PathBuf, held: Held) -> Arc<Self> {
+        let ((held, mut changed), (tell, written)) = (watch::channel(held), watch::channel(0));
+        let (latest, (synced, to_sync)) = (path.with_extension(LATEST), watch::channel(Vec::new()));
+        tokio::spawn(keep_synced(path, to_sync));
         tokio::spawn(async move {
-            let latest = own.with_extension(LATEST);
-            let both = move || read::<Vec<_>>(&own.with_extension(LATEST)).into_iter().flatten().chain(read(&own));
-            let stored: Vec<_> = spawn_blocking(move || both().collect()).await.unwrap_or_default();
-            loading.send_if_modified(|held| {
-                stored.into_iter().for_each(|mark| held.add(Reached { process: rand::random(), mark }));
-                false
-            });
-            drop(loading);
-            tell.send_replace(Some(0));
             while changed.changed().await.is_ok() {
                 let (bytes, changes) = {
                     let held = changed.borrow_and_update();
@@ -123,34 +126,29 @@ impl Kept {
                 };
                 // The synced write, which soon follows, warns of a failure.
                 drop(spawn_blocking(write).await);
-                tell.send_replace(Some(changes));
+                tell.send_replace(changes);
             }
         });
-        Arc::new(Self { path, held, written })
+        Arc::new(Self { held, written, synced })
     }
 
-    pub async fn all(&self) -> BTreeMap<u64, Tidemark> {
-        drop(self.written.clone().wait_for(Option::is_some).await);
+    pub fn all(&self) -> BTreeMap<u64, Tidemark> {
         self.held.borrow().marks.clone()
     }
 
     /// Returns once a restart of this process would still have the mark.
     pub async fn add(&self, reached: Reached) {
         let changes = self.change(|held| held.add(reached));
-        drop(timeout(WRITE_PATIENCE, self.written.clone().wait_for(|done| *done >= Some(changes))).await);
+        drop(timeout(WRITE_PATIENCE, self.written.clone().wait_for(|done| *done >= changes)).await);
     }
 
     /// Takes a mark that the shard gave in return for those that it was `shown`.
-    pub async fn replace(&self, shown: &BTreeMap<u64, Tidemark>, reached: Reached) {
+    pub fn replace(&self, shown: &BTreeMap<u64, Tidemark>, reached: Reached) {
         self.change(|held| {
             held.marks.retain(|process, mark| shown.get(process) != Some(mark));
             held.add(reached);
         });
-        let (path, bytes) = (self.path.clone(), checked(&reached.mark));
-        let write = move || make_folder(&path).and_then(|()| files::write_durably(&path, &bytes));
-        if let Ok(Err(why)) = spawn_blocking(write).await {
-            tracing::warn!(%why, path = ?self.path, "cannot keep a log shard's mark on disk");
-        }
+        self.synced.send_replace(checked(&reached.mark));
     }
 
     fn change(&self, change: impl FnOnce(&mut Held)) -> u64 {
@@ -159,6 +157,16 @@ impl Kept {
             held.changes += 1;
         });
         self.held.borrow().changes
+    }
+}
+
+async fn keep_synced(path: PathBuf, mut wanted: watch::Receiver<Vec<u8>>) {
+    while wanted.changed().await.is_ok() {
+        let (file, bytes) = (path.clone(), wanted.borrow_and_update().clone());
+        let write = move || make_folder(&file).and_then(|()| files::write_durably(&file, &bytes));
+        if let Ok(Err(why)) = spawn_blocking(write).await {
+            tracing::warn!(%why, ?path, "cannot keep a log shard's mark on disk");
+        }
     }
 }
 
@@ -178,4 +186,36 @@ fn checked(value: &impl Serialize) -> Vec<u8> {
 
 fn checksum(value: &impl Serialize) -> Hash {
     Hash::of("alibi tidemark", value)
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_records::receipts::Day;
+    use alibi_records::receipts::tree::TreeHead;
+    use tokio::runtime::Builder;
+
+    use super::*;
+
+    #[test]
+    fn marks_are_known_while_the_disk_hangs_and_are_stored_once_it_returns() {
+        let (folder, head) = (tempfile::tempdir().unwrap(), TreeHead { size: 1, root: Hash::ZERO });
+        let mark = Tidemark { day: Day(1), head, earlier: Default::default(), losses: 0 };
+        // Every call to the disk queues behind one that hangs.
+        Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap().block_on(async {
+            let (marks, (release, hung)) = (Marks::new(folder.path().into()), std::sync::mpsc::channel::<()>());
+            spawn_blocking(move || hung.recv());
+            fs::write(folder.path().join("9"), "").unwrap();
+            let kept = marks.of(1);
+            kept.replace(&kept.all(), Reached { process: 7, mark });
+            kept.add(Reached { process: 7, mark }).await;
+            assert_eq!(kept.all(), [(7, mark)].into());
+            assert_eq!(marks.shards(), [1], "the folder is not listed again");
+
+            drop(release);
+            while !folder.path().join("1").exists() || *kept.written.borrow() < 2 {
+                sleep(WRITE_PATIENCE).await;
+            }
+            assert_eq!(Vec::from_iter(Marks::new(folder.path().into()).of(1).all().into_values()), [mark; 2]);
+        });
+    }
 }
