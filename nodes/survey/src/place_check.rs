@@ -291,10 +291,13 @@ impl PlaceCheck {
     }
 
     /// Whether it is steady, and most sites, and all that answer, do so in the times that its last run handed over.
+    ///
+    /// A site that is beside it may be moved along, so it counts only for an anchor that knows no other.
     fn is_as_handed(&self, now: Stamp) -> bool {
         let all = &self.witnesses;
         let was_timed = |site: &&Site| site.remembered(all).any(|witness| witness.handed_us.is_some());
-        let sites = self.sites.iter().filter(|site| site.consulted && !site.beside).filter(was_timed);
+        let is_alone = self.sites.iter().all(|site| site.beside || site.remembered(all).next().is_none());
+        let sites = self.sites.iter().filter(|site| site.consulted && (is_alone || !site.beside)).filter(was_timed);
         let word = |site: &Site| site.last(all, |heard| heard.as_handed);
         let mut heard = sites.clone().filter(|site| matches!(site.voice(now, false, all), Voice::Heard));
         self.steady && by_most(sites.map(word)).is_some() && heard.all(|site| word(site).is_some())

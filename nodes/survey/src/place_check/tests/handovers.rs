@@ -49,6 +49,25 @@ fn times_that_were_handed_over_admit_no_other_times_no_sleeper_and_no_anchor_tha
     }
 }
 
+#[test]
+fn a_site_in_its_own_town_bears_out_a_handover_only_if_the_anchor_knows_no_other() {
+    let mut scene = Scene { steady: true, ..Scene::new(&[WORLD[0], "48.8,2.3"]) };
+    assert_eq!(scene.run(120, |_| RISE_US), 1200);
+    scene.restart_without_a_reboot();
+    let (mut moved, mut rebooted) = (scene.clone(), scene.clone());
+    assert!(scene.run(10, |_| RISE_US) >= 80);
+    moved.go(0, "45.8,4.8");
+    assert_eq!(moved.run(20, |_| RISE_US), 0);
+    rebooted.restart();
+    assert_eq!(rebooted.run(20, |_| RISE_US), 0);
+
+    let mut scene = Scene { steady: true, ..Scene::new(&[WORLD[0], "48.8,2.3", WORLD[1]]) };
+    assert_eq!(scene.run(120, |_| RISE_US), 1200);
+    scene.restart_without_a_reboot();
+    scene.anchors[2].alive = false;
+    assert_eq!(scene.run(20, |_| RISE_US), 0);
+}
+
 /// It measures just what it would after a move whose ways were padded to those times.
 #[test]
 #[should_panic(expected = "a known issue")]
