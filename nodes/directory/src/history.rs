@@ -98,3 +98,45 @@ impl History {
         codec::decode_prefix(&bytes).map(|(value, _)| value).map_err(io::Error::other)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use alibi_base::Identity;
+    use alibi_records::registration::{Descriptor, Endorsement};
+    use alibi_records::snapshot::CircuitKey;
+
+    use super::*;
+    use crate::listing::{Application, Listing};
+    use crate::{Event, View};
+
+    /// The bytes that are kept of so many snapshots, if so many relays at one address restart before each.
+    fn growth(snapshots: u16, relays: u8) -> usize {
+        let (mut listing, mut view, signer) = (Listing::default(), View::default(), Identity::from_seed([0; 32]));
+        let endorsed = |key| (key, Endorsement::new(&signer, &key));
+        let relays = Vec::from_iter((0..relays).map(|number| endorsed(PublicKey([number; 32]))));
+        let mut bytes = 0;
+        for run in 0..snapshots {
+            let (circuit_key, claimed) = (CircuitKey([run as u8; 32]), "48.86,2.35".parse().unwrap());
+            for &(key, endorsement) in &relays {
+                let descriptor = Descriptor { port: 7500, ipv6: None, circuit_key, claimed, capacity: 1, endorsement };
+                let (ip, ticket_position) = ([192, 0, 2, 1].into(), listing.position());
+                listing.register(Application { key, ip, descriptor, ticket_position }, &view.roster);
+            }
+            if let Some(delta) = listing.next_snapshot(&view, view.number() + 1, &signer) {
+                bytes += ROW_BYTES + codec::encode(&delta).len();
+                view.apply(&Event::Snapshot(Arc::new(delta)));
+            }
+        }
+        bytes
+    }
+
+    /// Ten minutes of each. With 6,000 relays and 5% churn an hour, one comes or goes every six seconds.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_one_address_adds_no_more_history_than_a_whole_networks_churn() {
+        let [ordinary, one, most] = [growth(100, 1), growth(600, 1), growth(600, 64)];
+        assert!(most <= ordinary, "a known issue: {most} bytes, or {one} with one relay, against {ordinary}");
+    }
+}
