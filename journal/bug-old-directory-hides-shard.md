@@ -13,4 +13,4 @@ A directory that 0.5.0 left in that state, and that was surveyed since, thus car
 
 **Test.** `a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_reads`.
 
-**Cost.** No audit runs meanwhile, and an editor is told only that the log is cut off from the directory. The lab, which reads the log after its `rewind` world, first surveys an anchor.
+**Cost.** No audit runs meanwhile, and [the directory says why](bug-old-directory-serves-revoked-editor.md). The lab, which reads the log after its `rewind` world, first surveys an anchor.

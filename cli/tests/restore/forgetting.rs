@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use alibi_base::{Home, codec};
+use alibi_directory::calls::{Follow, GetDeltas, GetLogShards, GetSnapshot};
 use alibi_directory::{Seen, Testimony};
 use alibi_log::calls::Latest;
 use alibi_operator::{Folder, Session};
@@ -174,12 +175,14 @@ fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() 
 #[test]
 fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_reads() {
     let mut network = Network::start();
+    network.join("ana");
     network.add_editor("sacked");
+    network.send("ana", "harbour", "hello").ok();
     let replicas = network.keep_directory_disks();
     let note = network.home_of("relay-7300").join("data/testimony-1");
     // By then its times have settled, and are no reason to write the note again.
     std::thread::sleep(Duration::from_secs(3));
-    network.run(&["admin", "revoke", "sacked"]).ok();
+    ["ana", "sacked"].iter().for_each(|name| drop(network.run(&["admin", "revoke", name]).ok()));
     let position = || codec::decode_prefix::<Testimony>(&fs::read(&note).unwrap()).unwrap().0.position;
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let folder = Folder::open(&network.path("alibi-network")).unwrap();
@@ -193,11 +196,28 @@ fn a_revocation_that_old_disks_lack_is_noticed_by_restarted_anchors_and_nobody_r
     let knows = || replicas.iter().any(|name| network.log_of(name).contains("is on old disks"));
     eventually("the directory to know", || knows().then_some(()).ok_or(()));
     network.await_log("relay-7300", "by a restore of the directory");
-    let (sacked, log) = (Home::new(network.path("sacked")).identity().unwrap(), view.roster.log_replicas(0)[0]);
-    let read = async || Node::caller(&sacked, log.address).unwrap().call(log, &Latest, Duration::from_secs(30)).await;
-    let is_final = |answer: &Result<_, _>| matches!(answer, Ok(()) | Err(Error::CutOff));
-    let answer = eventually("an answer", || Some(runtime.block_on(read()).map(drop)).filter(is_final).ok_or(()));
-    assert_eq!(answer, Err(Error::CutOff));
+    let (log, wait) = (view.roster.log_replicas(0)[0], Duration::from_secs(30));
+    let caller = |name| Node::caller(&Home::new(network.path(name)).identity().unwrap(), log.address).unwrap();
+    let [ana, sacked] = runtime.block_on(async { ["ana", "sacked"].map(caller) });
+    for reader in [&ana, &sacked] {
+        let is_final = |answer: &Result<_, _>| matches!(answer, Ok(()) | Err(Error::CutOff));
+        let read = || runtime.block_on(reader.call(log, &Latest, wait)).map(drop);
+        assert_eq!(eventually("an answer", || Some(read()).filter(is_final).ok_or(())), Err(Error::CutOff));
+    }
+    for replica in Folder::open(&network.path("alibi-network")).unwrap().network.directory_peers() {
+        let answers = runtime.block_on(async {
+            [
+                sacked.call(replica, &GetSnapshot(1), wait).await.map(|it| it.map(drop)),
+                sacked.call(replica, &GetDeltas(1), wait).await.map(|it| it.map(drop)),
+                sacked.call(replica, &Follow { after: 0, wait: false }, wait).await.map(|it| it.map(drop)),
+                sacked.call(replica, &GetLogShards, wait).await.map(|it| it.map(drop)),
+                ana.call(replica, &GetLogShards, wait).await.map(|it| it.map(drop)),
+            ]
+        });
+        assert!(answers.iter().all(|answer| matches!(answer, Ok(Err(_)))), "{answers:?}");
+    }
+    network.run(&["audit", "--home", "sacked", "--story", "harbour", "--export", "leak"]).fails(1, "old disks");
+    assert_eq!(fs::read_to_string(network.path("leak")).unwrap_or_default(), "");
 
     // The restore that is to come will need what the landmark saw before, also after one more restart.
     std::thread::sleep(Duration::from_secs(2));

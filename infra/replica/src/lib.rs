@@ -69,6 +69,8 @@ pub enum Unavailable {
         "a bureau has yet to say how far this shard had come: have the operator mend or revoke the one that `alibi status` names"
     )]
     NoWitness,
+    #[error("the directory is on old disks, and may have lost a revocation: have the operator restore it")]
+    OldDisks,
 }
 
 /// Runs disk or machine work off the async workers, which must stay free for heartbeats.

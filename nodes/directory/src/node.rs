@@ -180,6 +180,12 @@ impl Server {
         }
     }
 
+    /// Whether this is an editor or a reporter whose revocation the directory may have lost.
+    fn may_be_revoked(&self, key: &PublicKey) -> bool {
+        let is_person = self.role(key).is_some_and(|role| !role.is_node());
+        is_person && self.replica.local(State::may_lack_orders) == Ok(true)
+    }
+
     fn serve<T, C: Call<Reply = Result<T, Unavailable>>, F: Future<Output = C::Reply> + Send + 'static>(
         &self,
         callers: Callers,
@@ -193,6 +199,9 @@ impl Server {
                     && let Err(why) = server.reads.confirm(&server.replica, Instant::now()).await
                 {
                     return Ok(Err(why));
+                }
+                if server.may_be_revoked(&key) {
+                    return Ok(Err(Unavailable::OldDisks));
                 }
                 if server.allows(callers, &key) { Ok(handler(server, key, call).await) } else { Err(Error::Denied) }
             }
