@@ -1,13 +1,11 @@
-# A laptop's sleep was not counted in the date that she last heard
+# After a sleep, a confirmation must ask a bureau
 
-Found by the independent test of the rule that dates a confirmation. No release had it. Case: `sender/sleep-forgets-date`.
+Found by the independent test of the rule that dates a confirmation. No release had it. Cases: `sender/sleep-forgets-date`, and from the test of a fix `sender/long-sleep-hides-stop`.
 
-**How it showed.** After a suspend, `confirm` had to call a bureau. If the Wi-Fi was not up yet, her next send was refused.
+**How it shows.** After a suspend, `confirm` calls a bureau. If the Wi-Fi is not up yet, her next send is refused, and she confirms once more.
 
-**Cause.** Each program counted only the suspends that it had lived through, and readings of two programs are compared.
+**Cause.** Sleep does not count as time that has passed since she heard a bureau.
 
-**Fix.** A reading also counts those from before the program's start.
+**Tried, and undone.** Counting it gave a false proof: a sleep that the kernel measured two hours too long hid a later pause of two hours. Counting it only in the guesses would not do, since the hardware clock that measures a sleep also sets her date, and both guesses would be fast together. A program's own sleep was counted before that too, and is not.
 
-**Test.** `a_sleep_counts_alike_for_a_program_that_lived_through_it_and_one_that_started_after_it`.
-
-**Cost.** None.
+**Tests.** `a_sleep_that_was_measured_too_long_hides_no_pause`, which failed first. `known_issue_a_confirmation_after_a_sleep_needs_no_call` is expected to fail.

@@ -102,7 +102,7 @@ impl Driver {
         let (store, kept) = Store::open(folder, move || waker.wake())?;
         let mut shared = DriverState::new(network.snapshot_keys, StdRng::from_os_rng());
         shared.store_failing = true;
-        shared.boot = crate::confirmation::dating::boot()?;
+        shared.boot = machine::Uptime::now()?.boot;
         Ok(Self {
             socket,
             inbox: Inbox::default(),

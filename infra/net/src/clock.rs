@@ -57,24 +57,12 @@ impl Suspends {
         }
         self.asleep_ns.load(Ordering::Acquire)
     }
-
-    fn uncounted(&self) -> Duration {
-        let _alone = self.settling.lock();
-        let lead_ns = u64::try_from(self.lead_ns.load(Ordering::Acquire)).unwrap_or(0);
-        Duration::from_nanos(lead_ns.saturating_sub(self.asleep_ns.load(Ordering::Acquire)))
-    }
 }
 
 /// How long the machine has been suspended since its boot, which every process reads alike to within a millisecond.
 pub fn asleep_since_boot() -> Duration {
     now();
     Duration::from_nanos(SUSPENDS.lead_ns.load(Ordering::Acquire).try_into().unwrap_or(0))
-}
-
-/// The part of that which no [`Stamp`] of this process counts, since it lies before the first.
-pub fn asleep_before_start() -> Duration {
-    now();
-    SUSPENDS.uncounted()
 }
 
 /// The raw clock alone. All processes of one machine share it, and no time daemon can adjust it.
@@ -170,7 +158,6 @@ mod tests {
         assert_eq!(suspends.asleep_ns(lead_ns + 50_000_000, || lead_ns + 25), 0);
         assert_eq!(suspends.asleep_ns(lead_ns + 1_000_030, || lead_ns + 1_000_020), 1_000_000);
         assert_eq!(suspends.asleep_ns(lead_ns + 1_000_040, || unreachable!()), 1_000_000);
-        assert_eq!(suspends.uncounted(), Duration::from_nanos(7_000_000_020));
     }
 
     #[test]

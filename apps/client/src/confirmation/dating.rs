@@ -8,7 +8,7 @@ use alibi_base::{Home, codec};
 use alibi_net::clock;
 use alibi_proof::Point;
 
-use super::sightings::{Boot, Floors, Reading, Sighting, Sightings, Told};
+use super::sightings::{Floors, Reading, Sighting, Sightings, Told};
 use crate::machine::Uptime;
 use crate::reporter::{read, write};
 use crate::store::{self, Slot};
@@ -34,14 +34,10 @@ fn path(home: &Home) -> PathBuf {
     home.path().join("date.toml")
 }
 
-pub fn boot() -> io::Result<Boot> {
-    Ok(Boot { name: Uptime::now()?.boot, asleep_before: clock::asleep_before_start() })
-}
-
 /// With the wall clock that is in it.
 fn reading() -> io::Result<(Reading, Duration)> {
     let wall = clock::wall();
-    Ok((Reading::new(&boot()?, clock::now(), wall), wall))
+    Ok((Reading::new(Uptime::now()?.boot, clock::now(), wall), wall))
 }
 
 impl Reporter {

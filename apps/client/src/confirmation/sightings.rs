@@ -36,26 +36,18 @@ pub struct Told {
     pub setting_s: i64,
 }
 
-/// What makes one program's clocks comparable with another's.
-#[derive(Debug, Clone, Default)]
-pub struct Boot {
-    pub name: String,
-    /// How long the machine had slept when this program started.
-    pub asleep_before: Duration,
-}
-
 /// This machine's clocks, read together.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Reading {
     boot: String,
+    /// It leaves out sleep, which is measured by the hardware clock. That can be wrong at waking, and sets her date too.
     steady_s: i64,
     wall_s: i64,
 }
 
 impl Reading {
-    pub fn new(boot: &Boot, now: Stamp, wall: Duration) -> Self {
-        let steady = Duration::from_nanos(now.raw_ns + now.asleep_ns) + boot.asleep_before;
-        Self { boot: boot.name.clone(), steady_s: steady.as_secs() as i64, wall_s: wall.as_secs() as i64 }
+    pub fn new(boot: String, now: Stamp, wall: Duration) -> Self {
+        Self { boot, steady_s: (now.raw_ns / 1_000_000_000) as i64, wall_s: wall.as_secs() as i64 }
     }
 }
 

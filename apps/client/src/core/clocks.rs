@@ -59,7 +59,7 @@ impl Core {
     fn keep_date(&mut self, index: usize, turn: &mut Turn) {
         let (circuit, Clocks { own_date, sightings, noted, .. }) = (&self.circuits[index], &mut self.clocks);
         let (Some(date), Some((own, at))) = (circuit.date(turn.now), *own_date) else { return };
-        let reading = Reading::new(&turn.shared.boot, turn.now, own + turn.now.at_least_since(at));
+        let reading = Reading::new(turn.shared.boot.clone(), turn.now, own + turn.now.at_least_since(at));
         let sighting = Sighting::new(circuit.told(date), reading);
         if noted.iter().all(|(endpoint, earlier)| *endpoint != circuit.endpoint || sighting.is_news_after(earlier)) {
             noted.retain(|(endpoint, _)| *endpoint != circuit.endpoint);

@@ -11,7 +11,6 @@ use rand::rngs::StdRng;
 use serde::Serialize;
 
 use crate::Event;
-use crate::confirmation::sightings::Boot;
 use crate::store::Slot;
 
 const HEADS_REMEMBERED: usize = 8;
@@ -36,7 +35,8 @@ pub struct DriverState {
     pub random: StdRng,
     pub actions: Vec<Action>,
     pub store_failing: bool,
-    pub(crate) boot: Boot,
+    /// Names this boot of the machine.
+    pub boot: String,
     /// Names this run of the program to endpoints.
     pub(super) sender: u64,
     /// The offers that it has taken.
@@ -54,7 +54,7 @@ impl DriverState {
             random,
             actions: Vec::new(),
             store_failing: false,
-            boot: Boot::default(),
+            boot: String::new(),
             snapshot_keys,
             heads: VecDeque::new(),
         }

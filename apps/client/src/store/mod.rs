@@ -253,7 +253,7 @@ mod tests {
         let heard = |endpoint: u8, second| {
             let (mut sightings, time) = (Sightings::default(), Duration::from_secs(second));
             let told = Told { endpoint: PublicKey([endpoint; 32]), date: time, setting_s: 0 };
-            sightings.note(Sighting::new(told, Reading::new(&Default::default(), Default::default(), time)));
+            sightings.note(Sighting::new(told, Reading::new("boot".into(), Default::default(), time)));
             Some(alibi_base::codec::encode(&sightings))
         };
         let folder = tempfile::tempdir().unwrap();

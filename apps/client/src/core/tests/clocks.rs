@@ -202,7 +202,7 @@ fn a_round_trip_that_no_endpoint_bears_out_is_unproved() {
         sim.run_s(1);
         let trip = sim.history()[&caught].clone();
         sim.dead.clear();
-        sim.shared.boot.name = boot.into();
+        sim.shared.boot = boot.into();
         sim.restart();
         sim.run_s(10);
         assert!(trip.replied.is_some() && !sim.bureau.receipts[&trip.sent.unwrap().id].1.is_proved());
@@ -564,7 +564,7 @@ fn her_disc_grows_by_the_endpoints_clock_while_her_own_are_stopped() {
 /// She confirms her place while her date is `off` from her steady clock, as `alibi confirm` does.
 fn confirm(sim: &mut Sim, off: Duration) {
     let heard: Sightings = sim.disk.get(&Slot::Sightings).map(|it| codec::decode(it).unwrap()).unwrap_or_default();
-    let floors = heard.floors(&Reading::new(&sim.shared.boot, sim.own_now(), own_date(sim, off)));
+    let floors = heard.floors(&Reading::new(sim.shared.boot.clone(), sim.own_now(), own_date(sim, off)));
     let (serial, date) = (sim.profile.position.serial + 1, Some(own_date(sim, off)));
     sim.profile.position = Position { serial, date, floors, ..travelling(0) };
 }
