@@ -244,6 +244,19 @@ mod tests {
         assert!(stays_spent("2031-12-31T00:00:00Z"), "a known issue");
     }
 
+    /// It sees just the same dates if April's was the right one, and then the cap must hold.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_the_month_ends_on_time_after_days_off_and_a_start_under_a_date_in_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |day| Month::open(folder.path(), 1.0, at(&format!("{day}T00:00:00Z"))).unwrap();
+        for (day, bytes) in [("2031-03-10", 1), ("2031-04-13", 1), ("2031-03-13", 1 << 30)] {
+            open(day).count(bytes, at(&format!("{day}T00:00:00Z"))).unwrap();
+        }
+        assert!(open("2031-03-31").is_spent());
+        assert!(!open("2031-04-01").is_spent(), "a known issue");
+    }
+
     #[test]
     fn a_month_that_an_earlier_release_left_in_the_future_ends_with_this_one() {
         let folder = tempfile::tempdir().unwrap();
