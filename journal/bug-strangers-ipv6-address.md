@@ -7,7 +7,7 @@
 **Cause.** The relay stated the address, and nothing checked it.
 
 **Fix.** A replica that has a route there holds the registration, and sends up to three challenges, which relays of 0.5.0 answer too. If this run of this relay does not answer from that address, it is left out.
-Silence counts only if some relay has answered that replica over IPv6 in the last minute, so it challenges three listed ones as well. A replica whose IPv6 is broken thus locks nobody out.
+Silence counts only if [its own line is seen to work](bug-neighbour-vouches-for-broken-ipv6.md).
 
 **Passed over.** A cell for an unknown circuit is answered too, but is three times as long as the registration, and would make the directory an amplifier.
 Other volunteers could check, but the liar may run those too.
@@ -18,4 +18,4 @@ Other volunteers could check, but the liar may run those too.
 A relay of 0.5.0 takes the check for a surveyor's, so if only its IPv6 port is open, `relay status` calls it reachable for 30 s after each replica's first check.
 
 **Still open.** The manual promises that the cooperative's hosts need no IPv6. A replica without it sees the same registration from an honest relay and from a liar, who chooses where it registers.
-Listing no unchecked address would lock those reporters out of every such network: `known_issue_a_replica_without_ipv6_lists_no_strangers_address`. The same holds while no listed relay answers over IPv6.
+Listing no unchecked address would lock those reporters out of every such network: `known_issue_a_replica_without_ipv6_lists_no_strangers_address`. The same holds while no listed relay beyond the replica's /32 answers over IPv6.

@@ -3,9 +3,9 @@
 use super::*;
 
 impl Internet {
-    /// Gives a host IPv6, as `2001:db8:HOST::2`.
+    /// Gives a host IPv6, as `3fff:HOST::2`, from a provider of its own.
     fn connect_ipv6(&self, host: u8) {
-        let prefix = format!("2001:db8:{host}:");
+        let prefix = format!("3fff:{host}:");
         self.shell(host, &format!("ip address add {prefix}:2/64 dev eth0 && ip route add default via {prefix}:1"));
         let line = format!("{} ip address add {prefix}:1/64 dev to{host}", self.enter());
         assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
@@ -24,7 +24,7 @@ fn a_directory_that_has_ipv6_sends_no_reporter_to_a_strangers_address() {
     let count = "add table ip6 t; add chain ip6 t c { type filter hook input priority 0; }; \
                  add rule ip6 t c ip6 saddr 2001:db8:6::3 udp dport 7400-7403 counter";
     internet.shell(2, &format!("nft '{count}'"));
-    internet.shell(IPV4_ONLY, "ip address add 2001:db8:2::2/128 dev eth0");
+    internet.shell(IPV4_ONLY, "ip address add 3fff:2::2/128 dev eth0");
     (7400..7404).for_each(|port| internet.start_volunteer(IPV4_ONLY, &format!("0.0.0.0:{port}")));
     internet.on(OPERATOR).await_status("5 volunteer relays");
     for name in ["ann", "bea"] {

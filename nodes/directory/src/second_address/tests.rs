@@ -4,6 +4,8 @@ use alibi_records::registration::{Descriptor, Endorsement, REQUEST_BYTES};
 use super::*;
 
 const OWN: &str = "2001:db8::1";
+const REPLICA: &str = "3fff:1::2";
+const SOUND: &str = "3fff:2::2";
 const STRANGERS: &str = "2001:db8::53";
 
 impl AsMut<Self> for Application {
@@ -26,17 +28,28 @@ fn check(
     application: Application,
     mut answer: impl FnMut(SocketAddr) -> Option<SocketAddr>,
 ) -> (bool, usize) {
-    let (mut now, mut outbox, mut sent) = (Instant::now(), Outbox::default(), 0);
+    check_at(REPLICA, checks, application, |to, _| answer(to))
+}
+
+/// The same, by a replica at this address. `answer` is told how long the check has run.
+fn check_at(
+    replica: &str,
+    checks: &mut Checks<Application>,
+    application: Application,
+    mut answer: impl FnMut(SocketAddr, Duration) -> Option<SocketAddr>,
+) -> (bool, usize) {
+    let began = checks.rounds.last().map_or_else(Instant::now, |round| round.left + CHALLENGE_EVERY);
+    let (mut now, mut outbox, mut sent) = (began, Outbox::default(), 0);
     let (address, circuit_key) = (stated(&application), application.descriptor.circuit_key.0);
     let witness = Peer { key: application.key, address: own() };
     let mut done = checks.take(now, application, |_| true);
     while done.is_none() {
-        done = checks.tick(now, || vec![witness], &mut outbox).pop();
+        done = checks.tick(now, || vec![witness], |_| replica.parse().ok(), &mut outbox).pop();
         outbox.drain(|to, _, bytes| {
             sent += if Some(to) == address { bytes.len() } else { 0 };
             let reply =
                 Answer { nonce: Challenge::decode(bytes).unwrap().nonce, circuit_key, load: Default::default() };
-            done = answer(to).and_then(|from| checks.receive(now, from, &reply.encode())).or(done.take());
+            done = answer(to, now - began).and_then(|from| checks.receive(from, &reply.encode())).or(done.take());
         });
         now += POLL;
     }
@@ -64,7 +77,9 @@ fn an_address_is_checked_once_for_each_run_and_again_when_it_changes() {
     assert!(check(&mut checks, application(1, OWN), |to| losses.next().is_none().then_some(to)).0);
     assert_eq!(check(&mut checks, application(1, OWN), |_| None), (true, 0));
     assert!(!check(&mut checks, application(1, STRANGERS), only_own).0);
-    assert!(!check(&mut checks, application(2, OWN), |_| None).0);
+    assert!(check(&mut checks, application(2, OWN), |_| None).1 > 0);
+    assert!(check(&mut checks, application(2, SOUND), Some).0);
+    assert!(!check(&mut checks, application(3, SOUND), only_own).0);
     assert!(check(&mut checks, application(2, OWN), only_own).0);
 }
 
@@ -73,6 +88,31 @@ fn a_replica_whose_ipv6_is_missing_or_broken_takes_no_entry_away() {
     let honest = application(1, OWN);
     assert_eq!(Checks::new().take(Instant::now(), honest.clone(), |_| false), Some(honest.clone()));
     assert!(check(&mut Checks::new(), honest.clone(), |_| None).0);
-    let mut once_working = Checks { answered: Instant::now().checked_sub(WORKS_FOR), ..Checks::new() };
+    let mut once_working = Checks::new();
+    assert!(!check(&mut once_working, application(1, STRANGERS), only_own).0);
     assert!(check(&mut once_working, honest, |_| None).0);
+}
+
+#[test]
+fn a_neighbour_does_not_vouch_for_a_broken_line() {
+    for replica in ["2001:db8::2", "2001:db8:ffff::2"] {
+        let mut checks = Checks::new();
+        assert!(check_at(replica, &mut checks, application(1, OWN), |to, _| only_own(to)).0);
+        assert!(check_at(replica, &mut checks, application(1, SOUND), |to, _| only_own(to)).0, "{replica}");
+    }
+}
+
+#[test]
+fn a_line_that_breaks_or_comes_back_during_a_check_takes_no_entry_away() {
+    for (turn, worked) in (0..70).flat_map(|polls| [(POLL * polls, false), (POLL * polls, true)]) {
+        let answer = |to, time| ((time < turn) == worked).then_some(to);
+        assert!(check_at(REPLICA, &mut Checks::new(), application(1, SOUND), answer).0, "{turn:?} {worked}");
+    }
+}
+
+/// It looks just the same as a liar beside an honest relay.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_replica_that_reaches_only_some_other_providers_takes_no_entry_away() {
+    assert!(check(&mut Checks::new(), application(1, SOUND), only_own).0, "a known issue");
 }
