@@ -6,7 +6,7 @@ Case: `operator/backup-erases-only-copy`. The independent test of 0.5.0's operat
 
 **Cause.** Any file that the group lacked was taken to have been pruned.
 
-**Fix.** A manifest records how each removed file ended. A backup drops a file only if that record matches its own copy, or continues it within one history. It also refuses a folder with a damaged manifest, another
+**Fix.** A manifest records how each removed file ended. A backup drops a file only if that record matches its own copy ([a longer one is not enough](bug-backup-drops-lost-receipts.md)). It also refuses a folder with a damaged manifest, another
 network's backup, or a shard that the network lacks.
 
 **Test.** `a_backup_drops_a_file_that_the_machine_removed_and_none_that_a_restore_lost`, in `infra/replica/tests/faults/histories.rs`.

@@ -108,16 +108,14 @@ impl Copy<'_> {
         blocking(move || paths.try_for_each(|path| disk::sync(&path))).await
     }
 
-    /// Whether each file of `held` has only grown since, or is known to have been removed by the machine.
+    /// Whether each file of `held` has only grown since, or the machine is known to have removed those very bytes.
     pub async fn extends(&self, held: &Manifest) -> io::Result<bool> {
         let wanted = self.save;
         for (name, old) in held.files.iter().filter(|(_, old)| old.len > 0) {
             let Some(new) = wanted.files.get(name) else {
-                // After a restore, a file of that name may have held something else.
-                let is_it = |last: &Extent| last == old || last.len > old.len && held.history == wanted.history;
-                let was_whole = |end: &Extent| end == old || end.len > old.len;
+                // Old disks fork a file within one history, so a greater length shows nothing. Only the checksum does.
                 let at_restore = wanted.removed.get(&held.history.end_of(name));
-                if wanted.removed.get(name).is_some_and(|last| is_it(last) || at_restore.is_some_and(was_whole)) {
+                if wanted.removed.get(name).is_some_and(|last| last == old || at_restore == Some(old)) {
                     continue;
                 }
                 return Ok(false);

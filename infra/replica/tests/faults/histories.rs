@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use alibi_replica::{AdminError, Phase, create, examine, restore};
@@ -132,7 +133,7 @@ async fn a_backup_drops_a_file_that_the_machine_removed_and_none_that_a_restore_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_backup_drops_a_file_that_grew_after_a_restore_and_was_removed_only_if_the_restore_lost_none_of_it() {
+async fn a_backup_drops_a_file_that_grew_after_a_restore_and_was_removed_only_if_the_restore_kept_just_those_bytes() {
     let (mut cluster, history) = (Cluster::new(3).await, History::default());
     let folders = ["older", "source", "newer"].map(|name| cluster.path(name));
     for folder in &folders {
@@ -144,12 +145,44 @@ async fn a_backup_drops_a_file_that_grew_after_a_restore_and_was_removed_only_if
     history.fill(&cluster.group(), 1, 5).await;
     cluster.group().call(&Write::SkipTo(ROWS_PER_FILE), PATIENCE).await.unwrap();
     cluster.group().call(&Write::DropFile(0), PATIENCE).await.unwrap();
-    for folder in [older, source] {
-        cluster.admin().backup(folder).await.unwrap();
-        assert!(!folder.join("files/rows-0").exists());
+    cluster.admin().backup(source).await.unwrap();
+    assert!(!source.join("files/rows-0").exists());
+    for folder in [older, newer] {
+        keeps_its_first_file(&cluster, folder).await;
     }
-    let refused = cluster.admin().backup(newer).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_keeps_what_old_disks_lost_though_the_file_outgrew_it_and_was_removed() {
+    for is_restored in [false, true] {
+        let (mut cluster, history) = (Cluster::new(3).await, History::default());
+        let [image, nightly, forked] = ["image", "nightly", "forked"].map(|name| cluster.path(name));
+        for folder in [&image, &nightly] {
+            history.fill(&cluster.group(), 1, 1).await;
+            cluster.admin().backup(folder).await.unwrap();
+        }
+        (0..3).for_each(|at| cluster.kill(at));
+        for at in 0..3 {
+            fs::remove_dir_all(cluster.data(at)).unwrap();
+            assert!(Command::new("cp").arg("-r").arg(&image).arg(cluster.data(at)).status().unwrap().success());
+            cluster.start(at);
+        }
+        History::default().fill(&cluster.group(), 2, 5).await;
+        if is_restored {
+            cluster.admin().backup(&forked).await.unwrap();
+            cluster.put_on(&forked, HIGH, &[0, 1, 2]).await;
+            History::default().fill(&cluster.group(), 1, 1).await;
+        }
+        cluster.group().call(&Write::SkipTo(ROWS_PER_FILE), PATIENCE).await.unwrap();
+        cluster.group().call(&Write::DropFile(0), PATIENCE).await.unwrap();
+        keeps_its_first_file(&cluster, &nightly).await;
+    }
+}
+
+async fn keeps_its_first_file(cluster: &Cluster, folder: &Path) {
+    let refused = cluster.admin().backup(folder).await;
     assert!(matches!(&refused, Err(AdminError::Refused(why)) if why.contains("only copy")), "{refused:?}");
+    assert!(folder.join("files/rows-0").exists());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
