@@ -12,4 +12,5 @@ Case: `tools/stale-copy-replaces-directory-replica`. The independent test of the
 
 **Cost.** A new replica of the directory needs the directory to answer, which its vote always did.
 
-**Left.** `restore --replace` of the directory cannot ask it, so it takes the keys that the folder has.
+**Left.** `restore --replace` of the directory cannot ask it, so it takes the keys that the folder has. No fix was tried.
+`known_issue_a_copy_of_the_folder_that_missed_a_change_of_keys_restores_the_directory_with_none_of_its_old_ones`, in `cli/tests/orders/known_issues.rs`, shows it.

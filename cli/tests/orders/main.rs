@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod killed;
+mod known_issues;
 mod replacing;
 mod restored;
 mod shards;
