@@ -213,11 +213,11 @@ impl fmt::Display for GroupState {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_replica_that_has_found_no_peer_is_told_what_it_needs() {
+    /// What is said of a replica that hears no leader.
+    fn unheard(phase: Phase, takes_commands: bool) -> (String, Option<Cause>) {
         let peer = Peer { key: alibi_base::PublicKey([1; 32]), address: ([192, 0, 2, 1], 7000).into() };
         let own = alibi_replica::Status {
-            phase: Phase::Recovering { waiting_for: Vec::new() },
+            phase,
             term: 0,
             leader: None,
             has_quorum: false,
@@ -228,35 +228,6 @@ mod tests {
             saved: 0,
             stored_bytes: 0,
             free_bytes: 0,
-            takes_commands: true,
-            reads: true,
-            cut_off: false,
-            repaired_reads: 0,
-            failed_reads: 0,
-            history: None,
-            clock: Default::default(),
-        };
-        let (words, _) = describe(peer, &own);
-        assert!(words.contains("the present network.toml"), "{words}");
-        let (words, _) = describe(peer, &alibi_replica::Status { takes_commands: false, ..own });
-        assert!(words.contains("its disk"), "{words}");
-    }
-
-    #[test]
-    fn a_replica_that_cannot_write_its_vote_is_not_called_cut_off() {
-        let peer = Peer { key: alibi_base::PublicKey([1; 32]), address: ([127, 0, 0, 1], 7100).into() };
-        let unheard = |takes_commands| alibi_replica::Status {
-            phase: Phase::Following,
-            term: 2,
-            leader: None,
-            has_quorum: false,
-            voters: vec![peer],
-            joining: Vec::new(),
-            logged: 9,
-            applied: 9,
-            saved: 9,
-            stored_bytes: 0,
-            free_bytes: 0,
             takes_commands,
             reads: true,
             cut_off: false,
@@ -265,9 +236,20 @@ mod tests {
             history: None,
             clock: Default::default(),
         };
-        assert!(matches!(
-            [true, false].map(|sound| describe(peer, &unheard(sound)).1),
-            [Some(Cause::CutOffFromGroup), None]
-        ));
+        describe(peer, &own)
+    }
+
+    #[test]
+    fn a_replica_that_has_found_no_peer_is_told_what_it_needs() {
+        for (takes_commands, need) in [(true, "the present network.toml"), (false, "its disk")] {
+            let (words, _) = unheard(Phase::Recovering { waiting_for: Vec::new() }, takes_commands);
+            assert!(words.contains(need), "{words}");
+        }
+    }
+
+    #[test]
+    fn a_replica_that_cannot_write_its_vote_is_not_called_cut_off() {
+        assert!(matches!(unheard(Phase::Following, true).1, Some(Cause::CutOffFromGroup)));
+        assert!(unheard(Phase::Following, false).1.is_none());
     }
 }
