@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use alibi_base::Private;
 use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::address::{AddressAttribute, AddressMessage, AddressScope};
+use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage, AddressScope};
 use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteNextHop, RouteNextHopAttribute,
@@ -25,7 +25,7 @@ const DISCARD_PORT: u16 = 9;
 #[derive(Debug, Default)]
 pub struct Tables {
     routes: Vec<Route>,
-    /// Each device's own addresses, but for those that cannot leave its link.
+    /// Each device's own addresses, but for those that cannot leave its link or are deprecated.
     addresses: Vec<(u32, IpAddr)>,
     neighbours: Vec<(u32, IpAddr, [u8; 6])>,
 }
@@ -114,8 +114,9 @@ impl Tables {
         let may_be_vpn = |route: &Route| !route.has_router() && has_source(route);
         // IPsec has no device of its own, and puts the tunnel's address beside the modem's, so every address counts.
         let addresses = |route: &Route| {
-            let counts =
-                |&it: &IpAddr| if may_be_vpn(route) { Some(it) != source } else { it.is_ipv6() == route.is_ipv6 };
+            let lacks_ipv6_route = !routes.iter().any(|it| it.device == route.device && it.is_ipv6);
+            let is_routes_own = |it: IpAddr| it.is_ipv6() == route.is_ipv6 || lacks_ipv6_route;
+            let counts = |&it: &IpAddr| if may_be_vpn(route) { Some(it) != source } else { is_routes_own(it) };
             BTreeSet::from_iter(self.own(route.device).filter(counts)).into_iter().map(Private)
         };
         let mut counted = BTreeSet::new();
@@ -134,8 +135,9 @@ impl Tables {
     fn take(&mut self, message: Message) {
         match message {
             Message::NewRoute(route) if route.header.kind == RouteType::Unicast => self.take_route(&route),
+            // A deprecated address may be the last place's, and would hide her return there.
             Message::NewAddress(AddressMessage { header, attributes, .. })
-                if header.scope == AddressScope::Universe =>
+                if header.scope == AddressScope::Universe && !header.flags.contains(AddressHeaderFlags::Deprecated) =>
             {
                 // On a link with two ends, `Address` is the other's.
                 let own = attributes.iter().filter_map(|attribute| match attribute {
@@ -340,6 +342,28 @@ mod tests {
                 assert!(!home.is_left_for(&late) && !home.is_missed_in(&late), "{source} {late:?}");
             }
         }
+    }
+
+    /// A laptop whose only route is over IPv4, with these prefixes, each in use or deprecated.
+    fn with_prefixes(prefixes: &[(&str, AddressHeaderFlags)]) -> Link {
+        let mut tables = Tables { routes: vec![route(WIFI, "192.168.1.1", true)], ..Tables::default() };
+        for &(address, flags) in [("192.168.1.2", AddressHeaderFlags::empty())].iter().chain(prefixes) {
+            let mut message = AddressMessage::default();
+            (message.header.index, message.header.flags) = (WIFI, flags);
+            message.attributes.push(AddressAttribute::Address(ip(address)));
+            tables.take(Message::NewAddress(message));
+        }
+        tables.link(Some(ip("192.168.1.2")))
+    }
+
+    #[test]
+    fn a_prefix_counts_though_it_has_no_route_and_only_while_it_is_in_use() {
+        let (used, old) = (AddressHeaderFlags::empty(), AddressHeaderFlags::Deprecated);
+        let (lisbon, tunis) = ("2001:db8:1::2", "2001:db8:2::2");
+        assert!(with_prefixes(&[(lisbon, used)]).is_left_for(&with_prefixes(&[(lisbon, used), (tunis, used)])));
+        let home = with_prefixes(&[(lisbon, used), (tunis, old)]);
+        assert!(home.is_left_for(&with_prefixes(&[(lisbon, old), (tunis, used)])));
+        assert!(!home.is_left_for(&with_prefixes(&[(lisbon, old), ("2001:db8:1::3", used)])));
     }
 
     #[test]
