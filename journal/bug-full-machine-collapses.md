@@ -65,3 +65,20 @@ A nearly full lab proves less when calm, since the log takes its share. The lab'
 | The same 12 s for every client | A second collapse, to 53%, when they ran out together |
 | Taking any repeated delay for an overload | A steady detour held a slow sender's probes for over 10 s. So the delay must vary, and no queue cuts her below a cell a second. |
 | Holding payload whenever the log is silent | Not built. A log that is simply down would then stop every message, where the outbox is meant to sit it out. |
+
+## An independent measurement
+
+Release builds of 82e2ad3 and d9f1ff8, three runs each in turn, on a machine of 32 cores that ran nothing else. Medians, with ranges. No run had a false proof or lost a receipt. The first pair lost much CPU to its host, and is included.
+
+| World | Figure | Before | After |
+|---|---|---|---|
+| `storms`, scale 0.18, seed 3, 8 cores, four times the rate from 10 s to 40 s | Longest gap in saving, s | 47.7 (40.6 to 54.5) | 4.1 (0.5 to 4.7) |
+| | Receipts' p99, s | 80 (70 to 82) | 7.6 (7.0 to 7.7) |
+| | Back to 95% of the calm share after | 25 to 30 s, at worst 40 | 5 to 10 s, at worst 15 |
+| `fenwater`, scale 1, seed 9001, no fault, relays as uneven as Tor's, a tenth of the clients sending half the load | Receipts' p99, s | 4.6 (4.4 to 19.0) | 5.0 (4.8 to 5.2) |
+| | Proved and saved a second, of 33,300 | 14,827 (10,970 to 16,596) | 20,149 (14,491 to 20,871) |
+| `fenwater`, scale 0.3, seed 9002, 24 cores, beside the first world | Never-once Proved, % | 85.9 (70.2 to 86.0) | 85.9 (69.8 to 86.0) |
+| | Never-twice Proved, % | 69.6 (44.5 to 70.5) | 59.1 (34.6 to 59.4) |
+| | CPU a round trip, µs | 886 (863 to 1,228) | 940 (883 to 1,171) |
+
+The second world is a reconstruction, and did not show 0.5.0's waits of 50 s even before. It stays overloaded after, with replies over 7 s late at p99. The rule for when a queue holds payload back [changed once more](bug-hiccups-stop-proxy-while-log-is-down.md) after this.
