@@ -41,9 +41,9 @@ fn fenwaters_own_never_twice_clients_prove() {
     let world = alibi_world::generate("fenwater", &options).unwrap();
     let report = alibi_sim::simulate(&world, None).unwrap().report(&world).unwrap();
     assert_eq!(report.broken_promises, [""; 0]);
-    // They get 6. The rest are refused for want of a relay near enough.
+    // The rest are refused for want of a relay near enough.
     let never_twice = &report.by_policy["never_twice"];
-    assert!(never_twice.proved_saved >= 5, "{never_twice:?}");
+    assert!(never_twice.proved_saved >= 6, "{never_twice:?}");
 }
 
 /// A calm minute, but for these events. Every promise must hold.

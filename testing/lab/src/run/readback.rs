@@ -52,7 +52,7 @@ pub fn read_back(
 /// Nobody may read while the directory knows that it is on old disks. A run gives no orders for it to lose, so
 /// where the world put it there, its operator can say so, by surveying an anchor.
 async fn vouch_for_the_directory(stage: &Stage) -> anyhow::Result<()> {
-    let standings = stage.admin.standings().await.unwrap_or_default();
+    let standings = stage.admin.standings().await?;
     let forgotten = anchor_to_survey(&stage.world, &standings)?;
     let anchor = forgotten.and_then(|key| stage.directory.view().roster.get(&key).cloned());
     Ok(stage.admin.enrol(anchor.into_iter().collect()).await?)

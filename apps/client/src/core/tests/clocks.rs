@@ -222,7 +222,7 @@ fn a_verdict_is_signed_once_whatever_her_clocks_do_after_it() {
         sim.detour = Box::new(|_, to, _| (to != CLIENT).then_some(Duration::ZERO));
         sim.stop_clocks(ms(stop_ms));
         sim.core.see_date(2 * HOUR, sim.own_now());
-        sim.run(ms(150));
+        sim.run(ms(200));
         straighten(&mut sim);
         sim.run_s(10);
         assert!(sim.history()[&early].is_proved() && sim.try_one().is_proved());
@@ -383,7 +383,7 @@ fn the_rest_of_a_request_waits_while_its_circuit_is_unfit() {
     sim.detour = Box::new(|from, _, is_payload| (from != CLIENT || is_payload).then_some(Duration::ZERO));
     sim.run(LINK);
     let cells = sim.payload_cells.len();
-    sim.run(ms(150));
+    sim.run(ms(200));
     assert!(cells < 60 && sim.payload_cells.len() == cells, "{cells}, and then {}", sim.payload_cells.len());
 }
 
