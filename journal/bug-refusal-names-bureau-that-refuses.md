@@ -14,3 +14,9 @@ routes alone, her next pings still reversed Berlin in two runs of three. One who
 **Test.** `a_refusal_names_no_bureau_to_which_there_is_no_route`. Two older tests expected a bureau that a request to it was refused by, and have three relays beside it where they had one.
 
 **Cost.** A search for routes for each bureau that is named, and sometimes a shorter list.
+
+**Still open.** If no bureau is safe, she is told of close calls, and her next pings can reverse one. On a very busy machine the case showed again, with two of three bureaus refused. With less load it
+passed in four runs of four, two of them before never-twice legs were bounded by light's time. That stricter bound may make close calls commoner, which was not measured, and the failed run's pings were not kept.
+`known_issue_a_bureau_that_a_refusal_names_survives_her_next_pings` shows the reversal by one millisecond.
+
+No further fix was tried. Naming only safe bureaus would hide the only ones that work for some reporters, and no margin covers pings that are not yet taken. It costs her another refusal, and nothing is sent.

@@ -1,7 +1,7 @@
 # Cases of 0.5.0's bugs that the fixes outdated
 
-Each `bug-*.md` names the scripts, or *cases*, that first showed its bug. These no longer run as written, since a fix rightly refuses one of their steps. Each replacement was checked by
-someone other than the fix's author, and that check is also part of the independent testing that the `bug-*.md` files name. The project's own tests stand for all of them.
+Each `bug-*.md` names the scripts, or *cases*, that first showed its bug. These no longer run as written, since a fix rightly refuses one of their steps. Each replacement but the last four rows' was checked by
+someone other than the fix's author, and that check is also part of the independent testing that the `bug-*.md` files name. The last four were written and run by someone who wrote none of their fixes. The project's own tests stand for all of them.
 
 | Case | Why it no longer runs | Its replacement |
 |---|---|---|
@@ -18,7 +18,15 @@ someone other than the fix's author, and that check is also part of the independ
 | `nodes/one-reporter-fills-endpoint` | Its mock speaks version 2 | Speaks version 3 |
 | `operator/restore-onto-new-hosts`, `restore/unreachable-shard-stays-for-good` | They cannot know the options that the fixes need | Use `restore --replace` and `remove-shard` |
 | `restore/prune-overwrites-widened-hold` | The prune ends before the hold is placed | Has 130 more days to prune |
+| Under `nodes/`: `costly-policy-stalls-planners`, `deaf-relays-block-bootstrap`, `cut-off-replica-takes-registrations`, `cut-off-site-drops-volunteers`, `any-bureau-stuck-on-dead-one`, `one-reporter-fills-endpoint` | Their inbox is on another host than their endpoints, and refuses those by default | Starts it with `--allow` for each |
+| `clocks/stop-before-first-probe-keeps-lease` | A town needs its country | `--at "Lisbon, Portugal"` |
+| `clocks/paused-endpoint-hides-exit-detour` | Its never-twice circuit is refused with no steady anchor | Has a steady landmark in Lisbon. The paused endpoint is still not steady. |
+| `proof/late-ipv6-expires-position` | Its `ip neigh add` races with the client's asking for the router | `ip neigh replace` |
 
-Of the other 164 cases, run once on a dev build near the last on a busy machine, 161 showed no bug. `sender/replaced-instance-locks-her-out` is open. `audit/dated-audit-not-whole` is above.
-`clocks/blind-after-a-stop` failed in its set-up, where the proxy did not start in 20 s, for a cause that was not found; run again alone, it showed no bug.
-`audit/page-too-big-to-open`, run apart, gave a page of 25 MB that opens.
+Of 175 cases, run once on a build near the last on a very busy machine, 157 showed no bug, and 17 are in the table. The other is `sender/refusal-names-bureau-that-refuses`, which is
+[partly open](bug-refusal-names-bureau-that-refuses.md).
+
+On that build, the replacements in the last four rows showed no bug, and nor did their controls, but for one run. In the control of `one-reporter-fills-endpoint`, at a load of over 100 on 32 cores, one send of five was
+delivered Unproved as too slow, which the script counts as a failure. Its bug is a send that is not delivered. With less load, all five were Proved.
+
+On 0.5.0, the replacement of `paused-endpoint-hides-exit-detour` gave its false proof in two runs of three. In the other, load made the leg take 107 ms, of which the pause hid only 55.

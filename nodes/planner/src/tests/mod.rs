@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::{Map, Planning, Settings};
-use alibi_protocol::advice::{Answer, Goal, Heard, Plan, RelayId, Request, Timing};
+use alibi_protocol::advice::{Answer, Goal, Heard, Ping, Plan, RelayId, Request, Timing};
 
 pub(crate) const ENDPOINT: u32 = 1_000_000;
 const LISBON: (f64, f64) = (38.72, -9.14);
@@ -141,5 +141,24 @@ fn a_refusal_names_no_bureau_to_which_there_is_no_route() {
         let there = network.answer(&Request::new(Goal { endpoint: key(300), ..goal.clone() }));
         let Answer::Refused(refusal) = network.answer(&Request::new(goal)) else { panic!("Paris is in France") };
         assert_eq!((matches!(there, Answer::Plan(_)), refusal.bureaus == ["lisbon"]), (works, works), "{there:?}");
+    }
+}
+
+/// With no safe bureau, she is told of a close call, which pings that differ by a millisecond reverse.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_bureau_that_a_refusal_names_survives_her_next_pings() {
+    let (mut network, goal) = (Iberia::new(|_, _| ()), goal((38.6, -8.9), &["FR"], false));
+    network.map.list(&endpoint(300, "lisbon", LISBON));
+    (301..304).for_each(|number| network.map.list(&volunteer(number, LISBON)));
+    let asking = |endpoint: u32, rtt_ms: u32| Request {
+        pings: (301..304).map(|number| Ping { relay: id(number), rtt_us: rtt_ms * 1000 }).collect(),
+        may_scout: false,
+        ..Request::new(Goal { endpoint: key(endpoint), ..goal.clone() })
+    };
+    for rtt_ms in 1..10 {
+        let Answer::Refused(refusal) = network.answer(&asking(ENDPOINT, rtt_ms)) else { panic!("Paris is in France") };
+        let there = network.answer(&asking(300, rtt_ms + 1));
+        assert!(refusal.bureaus.is_empty() || matches!(there, Answer::Plan(_)), "a known issue: {rtt_ms} ms");
     }
 }
