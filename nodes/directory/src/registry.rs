@@ -19,12 +19,11 @@ use alibi_records::registration::{Answer, Request, Standing, Ticket};
 use alibi_replica::{Group, Replica};
 use aws_lc_rs::{constant_time, hmac};
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
 
 use crate::calls::Register;
 use crate::listing::Application;
-use crate::second_address::{self, WITNESSES};
+use crate::second_address;
 use crate::state::State;
 
 /// Applications beyond this are dropped, and their senders try again.
@@ -153,11 +152,8 @@ pub fn start(
     let (waiting, queue) = mpsc::channel(MAX_WAITING);
     tokio::spawn(commit(queue, replica.clone(), group, socket.clone()));
     let (listing, checked) = (replica.clone(), waiting.clone());
-    let pick = |state: &State| {
-        let seconds = state.view.entries.values().filter_map(|entry| entry.as_entry(true));
-        seconds.choose_multiple(&mut rand::rng(), WITNESSES)
-    };
-    let witnesses = move || listing.local(pick).unwrap_or_default();
+    let seconds = |state: &State| state.view.entries.values().filter_map(|entry| entry.as_entry(true)).collect();
+    let witnesses = move || listing.local(seconds).unwrap_or_default();
     let unchecked = second_address::start(witnesses, move |it| drop(checked.try_send(it)))?;
     let registry = Registry { sealer, replica, waiting, unchecked };
     std::thread::Builder::new().name("registry".into()).spawn(move || {

@@ -15,6 +15,7 @@ use alibi_onion::survey::{Answer, Challenge};
 use alibi_records::Scope;
 use alibi_records::inquiry::Prefix;
 use alibi_records::snapshot::CircuitKey;
+use rand::seq::SliceRandom;
 
 use crate::listing::Application;
 
@@ -25,7 +26,7 @@ const POLL: Duration = Duration::from_millis(20);
 const MOST_PENDING: usize = 8192;
 const MOST_SHOWN: usize = 200_000;
 /// While it checks, it picks so many listed relays in each round of challenges, to see whether its own line works.
-pub const WITNESSES: usize = 3;
+const WITNESSES: usize = 3;
 /// A provider's network is a /32: see [`Prefix::around`].
 const PROVIDER_BITS: u32 = 16;
 
@@ -118,10 +119,11 @@ impl<T: AsMut<Application>> Checks<T> {
             let nonce = rand::random();
             self.rounds.drain(..self.rounds.len().saturating_sub(CHALLENGES.into()));
             self.rounds.push(Round { nonce, left: now, is_answered: false });
-            for Peer { key, address } in witnesses() {
-                if source(address).is_some_and(|own| !Prefix::around(own, PROVIDER_BITS).contains(address.ip())) {
-                    outbox.push(address, None, 0, &Challenge { node: key, nonce }.encode());
-                }
+            let is_far = |to| source(to).is_some_and(|own| !Prefix::around(own, PROVIDER_BITS).contains(to.ip()));
+            let mut listed = witnesses();
+            listed.shuffle(&mut rand::rng());
+            for Peer { key, address } in listed.into_iter().filter(|relay| is_far(relay.address)).take(WITNESSES) {
+                outbox.push(address, None, 0, &Challenge { node: key, nonce }.encode());
             }
         }
         for (&nonce, pending) in self.pending.iter_mut().filter(|(_, pending)| now >= pending.due) {
@@ -132,7 +134,7 @@ impl<T: AsMut<Application>> Checks<T> {
     }
 }
 
-/// Starts the thread that checks what is sent to it, and hands it to `pass`. `witnesses` picks some listed addresses.
+/// Starts the thread that checks what is sent to it, and hands it to `pass`. `witnesses` gives all listed IPv6 addresses.
 pub fn start<T: AsMut<Application> + Send + 'static>(
     witnesses: impl Fn() -> Vec<Peer> + Send + 'static,
     pass: impl Fn(T) + Send + 'static,

@@ -103,6 +103,22 @@ fn a_neighbour_does_not_vouch_for_a_broken_line() {
 }
 
 #[test]
+fn neighbours_do_not_crowd_out_the_far_relays_and_only_a_few_are_challenged() {
+    let relays = |ip: &'static str, count| {
+        (1..=count)
+            .map(move |port| Peer { key: PublicKey([2; 32]), address: (ip.parse::<IpAddr>().unwrap(), port).into() })
+    };
+    for (far, expected) in [(1, 1), (9, WITNESSES)] {
+        let (mut checks, mut outbox, now, mut sent) = (Checks::new(), Outbox::default(), Instant::now(), 0);
+        checks.take(now, application(1, STRANGERS), |_| true);
+        let listed = || relays("3fff:1::3", 500).chain(relays(SOUND, far)).collect();
+        checks.tick(now, listed, |_| REPLICA.parse().ok(), &mut outbox);
+        outbox.drain(|to, _, _| sent += usize::from(to.ip().to_string() == SOUND));
+        assert_eq!(sent, expected);
+    }
+}
+
+#[test]
 fn a_line_that_breaks_or_comes_back_during_a_check_takes_no_entry_away() {
     for (turn, worked) in (0..70).flat_map(|polls| [(POLL * polls, false), (POLL * polls, true)]) {
         let answer = |to, time| ((time < turn) == worked).then_some(to);
