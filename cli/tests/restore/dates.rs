@@ -87,3 +87,39 @@ fn a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_los
     let sound = network.run(&["audit", "--home", "eve", "--to", &Day(Day::of(SystemTime::now()).0 - 3).to_string()]);
     assert!(!sound.out.contains("may have lost"), "{sound:?}");
 }
+
+/// After a backup, saves a receipt under a date that is five days ahead, and another once the date is right.
+fn save_a_misdated_receipt(network: &Network, step_date: impl Fn(u16, i8)) {
+    network.add_editor("eve");
+    network.send("ana", "harbour", "kept").ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    for days in [5, -5] {
+        LOG_PORTS.iter().for_each(|&port| step_date(port, days));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        network.send("ana", "harbour", "lost").ok();
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    }
+}
+
+#[test]
+fn a_loss_takes_in_a_day_that_was_filed_under_a_wrong_date() {
+    let (mut network, switch) = switch::start();
+    save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
+    network.put_shard_on("backup/log-0");
+    eventually("the loss", || network.audit_day(5).out.find("may have lost receipts").ok_or(()));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_loss_takes_in_a_misdated_day_whose_mark_the_directory_lost() {
+    let (mut network, switch) = switch::start();
+    save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    eventually("the directory", || network.run(&["admin", "members"]).out.find("eve").ok_or(()));
+    network.put_shard_on("backup/log-0");
+    eventually("the loss", || network.audit_day(0).out.find("may have lost receipts").ok_or(()));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let audit = network.audit_day(5);
+    assert!(audit.out.contains("may have lost receipts"), "a known issue: {audit:?}");
+}

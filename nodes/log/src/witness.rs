@@ -202,15 +202,18 @@ impl Reading {
         }
         let mut loss = None;
         if let (Some(first), Some(last)) = (marks.get(kept), marks.last()) {
+            // Days do not only rise: a date that was wrong may have been put right.
+            let days = marks[kept..].iter().map(|mark| mark.day);
+            let (least, greatest) = (days.clone().fold(last.day, Day::min), days.fold(last.day, Day::max));
             // Earlier days may have no mark, or be in a loss whose record is gone too.
             let (earlier, last_held) = self.replica.local(|log| log.before(first.day))?;
             let has_earlier_days = earlier >= first.earlier && last.losses <= known.len();
-            let from = if has_earlier_days { Some(first.day) } else { last_held }.map(|from| from.min(last.day));
-            let covers = |known: &Loss| known.from <= from && known.to >= last.day;
+            let from = if has_earlier_days { Some(first.day) } else { last_held }.map(|from| from.min(least));
+            let covers = |known: &Loss| known.from <= from && known.to >= greatest;
             if !known.iter().any(covers) {
                 // The date may have been set back since, and today's would then leave out days that were lost.
                 let today = self.calendar.today().await?;
-                let to = if today < last.day { last.day } else { Loss::UNDATED };
+                let to = if today < greatest { greatest } else { Loss::UNDATED };
                 loss = Some(Loss { from: from.map(|from| from.min(today)), to });
             }
         }
