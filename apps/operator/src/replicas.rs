@@ -108,6 +108,9 @@ impl Session {
     pub async fn remove_replica(&self, address: SocketAddr, force: bool) -> anyhow::Result<Group> {
         let (Group { shard, members }, old) = self.find_old_replica(address).await?;
         let admin = Admin::new(&self.node, &members);
+        if shard.is_none() && !force {
+            self.refuse_old_keys().await?;
+        }
         if force {
             admin.force_without(&[old.key]).await?
         } else {
@@ -116,7 +119,19 @@ impl Session {
         self.unlist_replica(shard, old).await?;
         // An `add-replica` that waited for it may have put it back before it was unlisted.
         admin.remove(old.key).await?;
+        // A directory that needs force answers only once the old replica is out.
+        if shard.is_none() && force {
+            self.refuse_old_keys().await?;
+        }
         self.group(shard).await
+    }
+
+    /// Refuses a folder that has missed a change of keys. A directory that cannot tell may need the removal to recover.
+    async fn refuse_old_keys(&self) -> anyhow::Result<()> {
+        match self.present_keys().await {
+            Err(why) if why.is::<BadInput>() => Err(why),
+            _ => Ok(()),
+        }
     }
 
     /// Takes a replica off the roster or out of `network.toml`, and retires its home.

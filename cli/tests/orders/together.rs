@@ -210,6 +210,7 @@ fn a_copy_of_the_folder_that_missed_a_change_of_keys_hands_out_none_but_still_re
         let ran = network.say(&format!("admin {command} {old} --new {new} --wait-s 0 --home {copy}"));
         ran.fails(2, "another copy of this folder has changed the keys");
     }
+    network.say(&format!("admin remove-replica {old} --home {copy}")).fails(2, "has changed the keys");
     assert_eq!(std::fs::read(&listed).unwrap(), before);
     network.say(&format!("admin revoke tower --home {copy}")).ok();
 
