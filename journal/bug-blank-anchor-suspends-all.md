@@ -6,4 +6,4 @@ Open. The independent test of [the fix for old disks' testimony](bug-old-disks-t
 
 **No fix was tried.** Writing no note of such a view looks right, but it can leave an older note in place, which then counts towards the majority that clears anchors. That was not shown to be safe, and an anchor cleared wrongly means a false proof.
 
-**Test.** None yet.
+**Test.** `known_issue_an_anchor_with_an_empty_disk_keeps_no_other_from_returning_with_the_restore`.

@@ -6,4 +6,4 @@ Open. The independent test of [the fix for old disks' testimony](bug-old-disks-t
 
 **No fix was tried.** Keeping the note would put an older word in place of a newer one, which may know of a suspension. Merging the two was not shown to be safe, and an anchor cleared wrongly means a false proof.
 
-**Test.** None yet.
+**Test.** `known_issue_an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore`.

@@ -32,7 +32,7 @@ fn with_mast() -> (Network, Switch) {
 }
 
 /// The same with a third in Rennes, so that two sites contradict the mast when it moves, and with all of them running.
-fn with_mast_and_spire() -> (Network, Switch) {
+pub fn with_mast_and_spire() -> (Network, Switch) {
     let (mut network, switch) = with_mast();
     network.add_landmark("spire", SPIRE, RENNES);
     switch.delay(SPIRE, FROM_RENNES_MS);

@@ -8,6 +8,7 @@ mod forgetting;
 mod known_issues;
 #[path = "../outages/switch.rs"]
 mod switch;
+mod testifying;
 mod unheard;
 
 use std::fs;

@@ -1,0 +1,94 @@
+//! Anchors that restart between the directory's going back to old disks and its restore.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use crate::common::{DIRECTORY_PORTS, Network, eventually};
+use crate::forgetting::with_mast_and_spire;
+use crate::switch;
+
+const TOWER: &str = "relay-7300";
+const BUREAU: &str = "endpoint-7400";
+/// For an anchor to follow the directory and write its note.
+const SETTLE: Duration = Duration::from_secs(3);
+
+impl Network {
+    fn start_and_settle(&mut self, name: &str) {
+        let note = self.home_of(name).join("data/testimony-1");
+        let written = || note.metadata().and_then(|facts| facts.modified()).ok();
+        let (before, until) = (written(), Instant::now() + 5 * SETTLE);
+        self.start_node(name);
+        // One that keeps its note writes none.
+        while written() == before && Instant::now() < until {
+            sleep(Duration::from_millis(100));
+        }
+        sleep(SETTLE);
+    }
+
+    fn await_old_disks_noticed(&self, replicas: &[String]) {
+        let noticed = || replicas.iter().find_map(|name| self.log_of(name).find("is on old disks"));
+        eventually("the old disks are noticed", || noticed().ok_or(()));
+        sleep(SETTLE);
+    }
+
+    fn restore_and_expect_the_bureau(&mut self, replica: &str) {
+        self.stop("directory");
+        self.restore(&[self.home_of(replica).to_str().unwrap()]);
+        eventually("the directory is back", || self.run(&["admin", "members"]).out.find("tower").ok_or(()));
+        let until = Instant::now() + Duration::from_secs(10);
+        while self.send("ana", "harbour", "hello").code != Some(0) {
+            assert!(Instant::now() < until, "a known issue: the bureau stays suspended");
+            sleep(Duration::from_millis(200));
+        }
+    }
+}
+
+/// Each is a race, which a busy machine sometimes lets the bureau win.
+const TRIES: usize = 4;
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_anchor_with_an_empty_disk_keeps_no_other_from_returning_with_the_restore() {
+    (0..TRIES).for_each(|_| restart_one_with_an_empty_disk());
+}
+
+fn restart_one_with_an_empty_disk() {
+    let (mut network, _switch) = with_mast_and_spire();
+    network.add_editor("sacked");
+    let replicas = network.keep_directory_disks();
+    network.run(&["admin", "revoke", "sacked"]).ok();
+    eventually("she can send", || {
+        Some(network.send("ana", "harbour", "hello")).filter(|it| it.code == Some(0)).ok_or(())
+    });
+    network.kill(TOWER);
+    fs::remove_dir_all(network.home_of(TOWER).join("data")).unwrap();
+    network.roll_back(&replicas);
+    network.await_old_disks_noticed(&replicas);
+    network.start_and_settle(TOWER);
+    network.kill(TOWER);
+    network.start_and_settle(TOWER);
+    network.restore_and_expect_the_bureau(&replicas[0]);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore() {
+    (0..TRIES).for_each(|_| start_one_that_missed_the_last_order_first());
+}
+
+fn start_one_that_missed_the_last_order_first() {
+    let (mut network, switch) = switch::start();
+    network.add_editor("sacked");
+    network.await_times(BUREAU, 1);
+    let replicas = network.keep_directory_disks();
+    switch.cut(&DIRECTORY_PORTS, &[7400]);
+    network.run(&["admin", "revoke", "sacked"]).ok();
+    sleep(SETTLE);
+    [BUREAU, TOWER].iter().for_each(|name| network.kill(name));
+    switch.heal();
+    network.roll_back(&replicas);
+    [BUREAU, TOWER].iter().for_each(|name| network.start_and_settle(name));
+    network.await_old_disks_noticed(&replicas);
+    network.restore_and_expect_the_bureau(&replicas[0]);
+}
