@@ -20,6 +20,9 @@ pub struct Link {
     /// Every device that has a route, in each family, since nothing says which of them a VPN uses. Nor did those releases store these.
     #[serde(default)]
     pub ways: Vec<Way>,
+    /// The public IPv6 prefixes that the kernel only keeps until they run out. One may be the last place's.
+    #[serde(default)]
+    pub deprecated: Vec<Private<IpAddr>>,
 }
 
 /// One of the machine's addresses on a device, and the router there.
@@ -36,14 +39,14 @@ impl Way {
         (now.address.is_none() || now.address == self.address) && (now.router.is_none() || now.router == self.router)
     }
 
-    /// A private prefix is the router's own, and says nothing of where that is.
-    fn has_public_prefix(&self) -> bool {
-        matches!(self.address, Some(Private(IpAddr::V6(prefix))) if !prefix.is_unique_local())
-    }
-
     fn shares_router(&self, other: &Self) -> bool {
         self.router.is_some() && self.router == other.router
     }
+}
+
+/// A private prefix is the router's own, and says nothing of where that is.
+pub(crate) fn is_public_ipv6(address: IpAddr) -> bool {
+    matches!(address, IpAddr::V6(prefix) if !prefix.is_unique_local())
 }
 
 /// A link that is coming back often has IPv6 first, and then only its router can tell.
@@ -104,10 +107,12 @@ impl Link {
             && now.ways.iter().any(|now| !self.ways.iter().any(|then| is_same(then, now)))
     }
 
-    /// Whether she has a public IPv6 prefix that she had not. No way need go for it: the kernel keeps an old one for hours.
+    /// Whether a public IPv6 prefix is new, or is back in use. No way need go for it: the kernel keeps an old one for hours.
     fn is_renumbered_in(&self, now: &Self) -> bool {
-        let is_new = |now: &Way| now.has_public_prefix() && self.ways.iter().all(|then| then.address != now.address);
-        !self.is_local() && now.ways.iter().any(is_new)
+        let is_new = |prefix: Private<IpAddr>| self.ways.iter().all(|then| then.address != Some(prefix));
+        let is_back = |prefix| self.deprecated.contains(&prefix) && !now.deprecated.contains(&prefix);
+        let mut prefixes = now.ways.iter().filter_map(|way| way.address).filter(|it| is_public_ipv6(it.0));
+        !self.is_local() && prefixes.any(|prefix| is_new(prefix) || is_back(prefix))
     }
 
     /// Whether `now` lacks something by which this network is recognised.

@@ -16,7 +16,7 @@ use netlink_packet_route::route::{
 };
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 
-use crate::link::{Link, Way};
+use crate::link::{Link, Way, is_public_ipv6};
 
 /// The most that the kernel puts in one datagram of a dump.
 const DATAGRAM_BYTES: usize = 32 << 10;
@@ -25,8 +25,10 @@ const DISCARD_PORT: u16 = 9;
 #[derive(Debug, Default)]
 pub struct Tables {
     routes: Vec<Route>,
-    /// Each device's own addresses, but for those that cannot leave its link or are deprecated.
+    /// Each device's own addresses, but for those that cannot leave its link.
     addresses: Vec<(u32, IpAddr)>,
+    /// Those that are not deprecated.
+    in_use: Vec<IpAddr>,
     neighbours: Vec<(u32, IpAddr, [u8; 6])>,
 }
 
@@ -115,7 +117,7 @@ impl Tables {
         // IPsec has no device of its own, and puts the tunnel's address beside the modem's, so every address counts.
         let addresses = |route: &Route| {
             let lacks_ipv6_route = !routes.iter().any(|it| it.device == route.device && it.is_ipv6);
-            let is_routes_own = |it: IpAddr| it.is_ipv6() == route.is_ipv6 || lacks_ipv6_route;
+            let is_routes_own = |it: IpAddr| it.is_ipv6() == route.is_ipv6 || lacks_ipv6_route && is_public_ipv6(it);
             let counts = |&it: &IpAddr| if may_be_vpn(route) { Some(it) != source } else { is_routes_own(it) };
             BTreeSet::from_iter(self.own(route.device).filter(counts)).into_iter().map(Private)
         };
@@ -124,20 +126,21 @@ impl Tables {
             let (mut addresses, router) = (addresses(route), self.router(route));
             std::iter::once(addresses.next()).chain(addresses.map(Some)).map(move |address| Way { address, router })
         });
+        let prefixes = self.addresses.iter().map(|&(_, address)| address).filter(|&it| is_public_ipv6(it));
         Link {
             source: source.map(Private),
             router: routes.iter().find(|route| route.has_router()).and_then(|route| self.router(route)),
             uplink: routes.iter().find(|route| !may_be_vpn(route)).and_then(|route| addresses(route).next()),
             ways: ways.filter(|way| *way != Way::default()).collect(),
+            deprecated: prefixes.filter(|it| !self.in_use.contains(it)).map(Private).collect(),
         }
     }
 
     fn take(&mut self, message: Message) {
         match message {
             Message::NewRoute(route) if route.header.kind == RouteType::Unicast => self.take_route(&route),
-            // A deprecated address may be the last place's, and would hide her return there.
             Message::NewAddress(AddressMessage { header, attributes, .. })
-                if header.scope == AddressScope::Universe && !header.flags.contains(AddressHeaderFlags::Deprecated) =>
+                if header.scope == AddressScope::Universe =>
             {
                 // On a link with two ends, `Address` is the other's.
                 let own = attributes.iter().filter_map(|attribute| match attribute {
@@ -145,7 +148,9 @@ impl Tables {
                     AddressAttribute::Address(address) => Some((1, *address)),
                     _ => None,
                 });
-                self.addresses.extend(own.min().map(|(_, address)| (header.index, lasting(address))));
+                let own = own.min().map(|(_, address)| lasting(address));
+                self.addresses.extend(own.map(|address| (header.index, address)));
+                self.in_use.extend(own.filter(|_| !header.flags.contains(AddressHeaderFlags::Deprecated)));
             }
             Message::NewNeighbour(NeighbourMessage { header, attributes, .. }) => {
                 let (mut address, mut hardware) = (None, None);
@@ -263,6 +268,7 @@ mod tests {
             routes: routes.to_vec(),
             addresses: addresses.map(|(device, address)| (device, ip(address))).into(),
             neighbours: vec![(WIFI, ip("192.168.1.1"), [4; 6]), (WIFI, ip("fe80::1"), [6; 6])],
+            ..Tables::default()
         };
         let Link { router, uplink, .. } = tables.link(Some(ip("10.8.0.2")));
         (router.map(|it| it.0), uplink.map(|it| it.0))
@@ -277,6 +283,7 @@ mod tests {
             routes: routes.to_vec(),
             addresses: fixed.map(|(device, address)| (device, ip(address))).into_iter().chain(changing).collect(),
             neighbours: neighbours.map(|(device, address, it)| (device, ip(address), [it; 6])).into(),
+            ..Tables::default()
         };
         tables.link(source.parse().ok())
     }
@@ -330,6 +337,7 @@ mod tests {
                         .collect(),
                     addresses: addresses.iter().map(|address| (WIFI, ip(address))).collect(),
                     neighbours: routes.map(|route| (WIFI, route.gateway.unwrap(), [4; 6])).into(),
+                    ..Tables::default()
                 };
                 tables.link(Some(ip(source)))
             };
@@ -357,12 +365,15 @@ mod tests {
     }
 
     #[test]
-    fn a_prefix_counts_though_it_has_no_route_and_only_while_it_is_in_use() {
+    fn a_public_prefix_that_is_new_or_back_in_use_is_a_move_though_it_has_no_route() {
         let (used, old) = (AddressHeaderFlags::empty(), AddressHeaderFlags::Deprecated);
         let (lisbon, tunis) = ("2001:db8:1::2", "2001:db8:2::2");
         assert!(with_prefixes(&[(lisbon, used)]).is_left_for(&with_prefixes(&[(lisbon, used), (tunis, used)])));
         let home = with_prefixes(&[(lisbon, used), (tunis, old)]);
         assert!(home.is_left_for(&with_prefixes(&[(lisbon, old), (tunis, used)])));
+        assert!(home.is_left_for(&with_prefixes(&[(lisbon, old), (tunis, old), ("2001:db8:3::2", old)])));
+        assert!(!home.is_left_for(&home));
+        assert!(!with_prefixes(&[("fd00:1::2", used)]).is_left_for(&with_prefixes(&[("fd00:2::2", used)])));
         assert!(!home.is_left_for(&with_prefixes(&[(lisbon, old), ("2001:db8:1::3", used)])));
     }
 
@@ -380,6 +391,7 @@ mod tests {
                     routes: vec![route(WIFI, "192.168.1.1", true)],
                     addresses: ["10.0.0.5", source, carriers].map(|address| (WIFI, ip(address))).into(),
                     neighbours: vec![(WIFI, ip("192.168.1.1"), [4; 6])],
+                    ..Tables::default()
                 };
                 tables.link(Some(ip(source)))
             };
