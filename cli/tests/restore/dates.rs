@@ -123,3 +123,14 @@ fn known_issue_a_loss_takes_in_a_misdated_day_whose_mark_the_directory_lost() {
     let audit = network.audit_day(5);
     assert!(audit.out.contains("may have lost receipts"), "a known issue: {audit:?}");
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_loss_leaves_out_the_days_to_come_before_a_misdated_one() {
+    let (mut network, switch) = switch::start();
+    save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
+    network.put_shard_on("backup/log-0");
+    eventually("the loss", || network.audit_day(5).out.find("may have lost receipts").ok_or(()));
+    let audit = network.audit_day(3);
+    assert!(!audit.out.contains("may have lost receipts"), "a known issue: {audit:?}");
+}
