@@ -378,6 +378,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_the_last_places_prefix_hides_no_return_although_it_was_never_withdrawn() {
+        let (lisbon, tunis) = [1, 2].map(|net| format!("2001:db8:{net}::2")).into();
+        let used = AddressHeaderFlags::empty();
+        let home = with_prefixes(&[(&lisbon, used), (&tunis, used)]);
+        assert!(home.is_left_for(&with_prefixes(&[(&tunis, used)])), "a known issue");
+    }
+
+    #[test]
     fn ipsec_on_a_modem_hides_no_move() {
         let at = |address| laptop("10.7.0.2", &[route(MODEM, "", true)], address, 0);
         assert!(at(2).is_left_for(&at(3)) && !at(2).is_left_for(&at(2)));
