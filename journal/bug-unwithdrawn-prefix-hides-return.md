@@ -6,6 +6,10 @@ Found by the independent test of the last fix to IPv6 prefixes. 0.5.0 has it too
 
 **Cause.** [The rule](bug-second-hop-hides-move.md) sees a prefix that comes or is back in use, and never one that only goes.
 
-**Fix.** None was tried. Counting one that goes would also expire a position at home whenever the provider's IPv6 is down. Counting it only if she had two might not.
+**Fix.** A prefix is absent, deprecated or in use. It is a move if one stands higher than it did, or higher than one that was in use behind the same router. When the provider's IPv6 is down all of a router's fall alike, which expires nothing.
 
-**Test.** `known_issue_the_last_places_prefix_hides_no_return_although_it_was_never_withdrawn` is expected to fail.
+If both stay in use, no address has changed, and the machine sees as little as behind a hotspot with only IPv4. The time of each prefix's last renewal was considered for that. Two routers that advertise in turn on one link give the same times, so a desktop there would expire every few minutes. A position that is not fixed is safe either way, since its disc grows.
+
+**Test.** `of_two_prefixes_in_use_one_that_outlasts_the_other_is_a_move`, which fails without the second half of the rule.
+
+**Cost.** If she confirms just after a renumbering at home, with both prefixes in use, she must confirm again when the old one runs out.

@@ -33,6 +33,13 @@ pub struct Way {
     pub router: Option<Router>,
 }
 
+#[derive(PartialEq, PartialOrd)]
+enum Standing {
+    Absent,
+    Deprecated,
+    InUse,
+}
+
 impl Way {
     /// Whether `now` is this, though the kernel may have forgotten its router, or not have its address yet.
     fn may_be(&self, now: &Self) -> bool {
@@ -107,12 +114,30 @@ impl Link {
             && now.ways.iter().any(|now| !self.ways.iter().any(|then| is_same(then, now)))
     }
 
-    /// Whether a public IPv6 prefix is new, or is back in use. No way need go for it: the kernel keeps an old one for hours.
+    /// Its ways with a public IPv6 prefix.
+    fn prefixes(&self) -> impl Iterator<Item = (Private<IpAddr>, Option<Router>)> {
+        self.ways.iter().filter_map(|way| Some((way.address.filter(|it| is_public_ipv6(it.0))?, way.router)))
+    }
+
+    fn standing(&self, prefix: Private<IpAddr>) -> Standing {
+        match (self.prefixes().any(|(it, _)| it == prefix), self.deprecated.contains(&prefix)) {
+            (false, _) => Standing::Absent,
+            (true, true) => Standing::Deprecated,
+            (true, false) => Standing::InUse,
+        }
+    }
+
+    /// Whether a public IPv6 prefix stands higher than it did, or than one that was in use behind the same router.
+    ///
+    /// The kernel keeps an old prefix for hours, so none need go in a move, and of two in use either may be the last
+    /// place's. All of a router's lose alike when its IPv6 is down, which shows nothing.
     fn is_renumbered_in(&self, now: &Self) -> bool {
-        let is_new = |prefix: Private<IpAddr>| self.ways.iter().all(|then| then.address != Some(prefix));
-        let is_back = |prefix| self.deprecated.contains(&prefix) && !now.deprecated.contains(&prefix);
-        let mut prefixes = now.ways.iter().filter_map(|way| way.address).filter(|it| is_public_ipv6(it.0));
-        !self.is_local() && prefixes.any(|prefix| is_new(prefix) || is_back(prefix))
+        let has_risen = now.prefixes().any(|(prefix, _)| now.standing(prefix) > self.standing(prefix));
+        let mut in_use = self.prefixes().filter(|&(prefix, _)| self.standing(prefix) == Standing::InUse);
+        let is_outlasted = in_use.any(|(prefix, router)| {
+            self.prefixes().any(|(other, its)| its == router && now.standing(other) > now.standing(prefix))
+        });
+        !self.is_local() && (has_risen || is_outlasted)
     }
 
     /// Whether `now` lacks something by which this network is recognised.

@@ -378,12 +378,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_the_last_places_prefix_hides_no_return_although_it_was_never_withdrawn() {
-        let (lisbon, tunis) = [1, 2].map(|net| format!("2001:db8:{net}::2")).into();
-        let used = AddressHeaderFlags::empty();
-        let home = with_prefixes(&[(&lisbon, used), (&tunis, used)]);
-        assert!(home.is_left_for(&with_prefixes(&[(&tunis, used)])), "a known issue");
+    fn of_two_prefixes_in_use_one_that_outlasts_the_other_is_a_move() {
+        let (used, old) = (AddressHeaderFlags::empty(), AddressHeaderFlags::Deprecated);
+        let (lisbon, tunis) = ("2001:db8:1::2", "2001:db8:2::2");
+        let home = with_prefixes(&[(lisbon, used), (tunis, used)]);
+        for away in [&[(tunis, used)][..], &[(lisbon, old), (tunis, used)], &[(tunis, old)]] {
+            assert!(home.is_left_for(&with_prefixes(away)), "{away:?}");
+        }
+        for outage in [&[(lisbon, used), (tunis, used)][..], &[(lisbon, old), (tunis, old)], &[]] {
+            assert!(!home.is_left_for(&with_prefixes(outage)), "{outage:?}");
+        }
+        let settled = with_prefixes(&[(lisbon, used), (tunis, old)]);
+        assert!(settled.is_left_for(&with_prefixes(&[(tunis, old)])));
+        assert!(!settled.is_left_for(&with_prefixes(&[(lisbon, used)])));
     }
 
     #[test]
