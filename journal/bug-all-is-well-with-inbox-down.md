@@ -27,7 +27,4 @@ A plain service named `inbox` is sent nothing. It is down if it speaks or hangs 
 **Tests.** `status_sees_an_inbox_that_accepts_and_hangs`; the first test above, whose inbox was a listener that never accepted, has a real one and pauses it. In `nodes/endpoint`:
 `only_an_inboxs_own_word_shows_that_it_is_up`, `a_forwarder_that_ends_the_connection_or_speaks_first_has_no_inbox_behind_it`, `no_other_programs_answer_is_taken_for_an_inboxs`.
 
-**Cost.** A sync for each `status`. A service that is still listed as plain is not seen to hang on another host, behind a forwarder or on its disk, and any answer of its counts: nothing tells such a forwarder
-from a program of the bureau's own. `known_issue_an_inbox_that_is_listed_as_plain_is_seen_to_hang_behind_a_forwarder` is expected to fail.
-
-**Passed over.** An empty message to every service named `inbox`. Another program under that name, such as the services of `tools/promise-check`, would take it for a message that nobody sent.
+**Cost.** A sync for each `status`. An inbox that was listed as plain kept both faults, until [its name came to decide](bug-plain-inbox-trusts-forwarder.md).

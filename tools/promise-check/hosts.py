@@ -35,7 +35,7 @@ def found(network: Network, hosts: Hosts) -> None:
         layout += f'[[landmark]]\nname = "tower-{number}"\naddress = "{address}"\nplace = "{PLACE}"\n'
     for address in at("bureau", 7400):
         layout += f'[[endpoint]]\nname = "paris"\naddress = "{address}"\nplace = "{PLACE}"\n'
-        layout += f'services.inbox.address = "{hosts["reporters"][0]}:{SERVICE_PORT}"\n'
+        layout += f'services.inbox = {{ address = "{hosts["reporters"][0]}:{SERVICE_PORT}", protocol = "custom" }}\n'
     (network.folder / "layout.toml").write_text(layout)
     network.run("init", "layout.toml", check=True)
 

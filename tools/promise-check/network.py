@@ -59,7 +59,7 @@ class Network:
         addresses = [[f"{self.ip}:{port_of(name)}" for name in group] for group in GROUPS]
         bureau = "".join(
             f'[[endpoint]]\nname = "paris"\naddress = "{self.ip}:{port}"\nplace = "{PLACE}"\n'
-            f'services.{service} = {{ address = "127.0.0.1:{service_port}" }}\n'
+            f'services.{service} = {{ address = "127.0.0.1:{service_port}", protocol = "custom" }}\n'
             for port in range(7400, 7400 + instances)
         )
         (self.folder / "layout.toml").write_text(

@@ -219,7 +219,9 @@ pub enum Failure {
     StreamGone,
     #[error("the service closed the connection and answered nothing, as a forwarder does whose server is down")]
     Unanswered,
-    #[error("what answered is not the inbox; it may be a forwarder whose inbox is down")]
+    #[error(
+        "what answered is not the inbox; it may be a forwarder whose inbox is down, or a program that the bureau must list with `protocol = \"custom\"`"
+    )]
     NotTheInbox,
 }
 

@@ -32,6 +32,19 @@ pub struct Service {
     pub protocol: Protocol,
 }
 
+/// The service that gets whatever a reporter sends without naming one.
+pub const INBOX: &str = "inbox";
+
+impl Service {
+    /// Whether `alibi inbox` must be behind it, when it is listed under this name.
+    ///
+    /// Nothing on the wire tells a forwarder whose inbox is down from another program, and `init` writes `plain` for
+    /// a layout that names no protocol. So the name decides, unless the operator has said otherwise.
+    pub(crate) fn is_inbox(&self, name: &str) -> bool {
+        self.protocol == Protocol::Inbox || (self.protocol == Protocol::Plain && name == INBOX)
+    }
+}
+
 fn host_and_port<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
     let text = String::deserialize(from)?;
     let is_name = |host: &str| !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
@@ -53,4 +66,6 @@ pub enum Protocol {
     Framed,
     /// As plain, with `alibi inbox` behind it, so that no other answer is taken for the inbox's.
     Inbox,
+    /// As plain, with a program of the bureau's own behind it, even if the service is named `inbox`.
+    Custom,
 }

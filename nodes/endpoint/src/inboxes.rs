@@ -8,7 +8,7 @@ use alibi_stream::FarEnd;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
-use crate::config::{Protocol, Service};
+use crate::config::{INBOX, Service};
 use crate::services::{call_plain, connect};
 
 /// Time for a forwarder to find that its server is down.
@@ -16,15 +16,15 @@ const FORWARDING: Duration = Duration::from_millis(300);
 
 /// Whether any of the inboxes among these services fails to show, within `patience`, that it is at work.
 pub async fn any_is_down(services: &BTreeMap<String, Service>, patience: Duration) -> bool {
-    let is_up = async |(name, service): (&String, &Service)| match service.protocol {
-        Protocol::Inbox => call_plain(&service.address, b"").await.is_ok_and(|it| it == INBOX_IS_WELL.as_bytes()),
-        _ => name != "inbox" || awaits_a_message(&service.address).await,
+    let is_up = async |(name, service): (&String, &Service)| match service.is_inbox(name) {
+        true => call_plain(&service.address, b"").await.is_ok_and(|it| it == INBOX_IS_WELL.as_bytes()),
+        false => name != INBOX || awaits_a_message(&service.address).await,
     };
     let all = timeout(patience, join_all(services.iter().map(is_up))).await;
     all.map_or(true, |all| all.contains(&false))
 }
 
-/// It may be any program, which would take even an empty message for a reporter's. So it gets no byte, and a reset.
+/// A program of the bureau's own would take even an empty message for a reporter's. So it gets no byte, and a reset.
 async fn awaits_a_message(address: &str) -> bool {
     let Ok(connection) = connect(address).await else { return false };
     loop {
@@ -44,8 +44,9 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+    use crate::config::Protocol;
 
-    /// Whether a program that does this with each connection is down, if it is listed as plain and as an inbox.
+    /// Whether a program that does this with each connection is down, if it is listed as custom and as an inbox.
     async fn is_down(serve: fn(TcpStream) -> io::Result<()>, patience_s: u64) -> [bool; 2] {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -54,7 +55,9 @@ mod tests {
             let services = [("inbox".into(), Service { address: address.clone(), protocol })];
             any_is_down(&services.into(), Duration::from_secs(patience_s)).await
         };
-        [listed_as(Protocol::Plain).await, listed_as(Protocol::Inbox).await]
+        let as_inbox = listed_as(Protocol::Inbox).await;
+        assert_eq!(listed_as(Protocol::Plain).await, as_inbox);
+        [listed_as(Protocol::Custom).await, as_inbox]
     }
 
     fn answer(mut connection: TcpStream, text: &str) -> io::Result<()> {
@@ -80,8 +83,7 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "a known issue")]
-    async fn known_issue_an_inbox_that_is_listed_as_plain_is_seen_to_hang_behind_a_forwarder() {
+    async fn an_inbox_that_is_listed_as_plain_is_seen_to_hang_behind_a_forwarder() {
         let forward = |mut connection: TcpStream| {
             // It never accepts.
             let inbox = TcpListener::bind("127.0.0.1:0")?;
@@ -92,7 +94,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let service = Service { address: listener.local_addr().unwrap().to_string(), protocol: Protocol::Plain };
         std::thread::spawn(move || forward(listener.accept()?.0));
-        let is_down = any_is_down(&[("inbox".into(), service)].into(), Duration::from_secs(30)).await;
-        assert!(is_down, "a known issue: the forwarder takes the connection and waits, as a working service does");
+        let is_down = any_is_down(&[("inbox".into(), service)].into(), alibi_directory::Examine::TRYING).await;
+        assert!(is_down, "the forwarder takes the connection and waits, as a working service does");
     }
 }

@@ -83,10 +83,13 @@ impl Services {
         let listed =
             self.listed.get(name).ok_or_else(|| Failure::Unlisted { listed: self.listed.keys().cloned().collect() })?;
         let _place = listed.room.try_acquire().map_err(|_| Failure::Busy)?;
-        let reply =
-            timeout(REPLY_TIMEOUT, call_plain(&listed.service.address, body)).await.or(Err(Failure::NoReply))??;
-        let is_its_own = listed.service.protocol != Protocol::Inbox || reply.starts_with(INBOX_STORED.as_bytes());
-        is_its_own.then_some(reply).ok_or(Failure::NotTheInbox)
+        match timeout(REPLY_TIMEOUT, call_plain(&listed.service.address, body)).await.or(Err(Failure::NoReply))? {
+            reply if !listed.service.is_inbox(name) => reply,
+            Ok(reply) if reply.starts_with(INBOX_STORED.as_bytes()) => Ok(reply),
+            // She would take either for delivery.
+            Ok(_) | Err(Failure::ReplyTooLarge) => Err(Failure::NotTheInbox),
+            Err(failure) => Err(failure),
+        }
     }
 }
 
@@ -234,6 +237,21 @@ mod tests {
         let services = Services::new(&listed.into(), streams());
         assert_eq!(ask(&services, "desk", b"503 no server").await, Reply::Failed(Failure::NotTheInbox));
         assert!(matches!(ask(&services, "desk", b"Stored as messages/1.txt\n").await, Reply::Body(_)));
+    }
+
+    #[tokio::test]
+    async fn a_service_named_inbox_is_held_to_the_inboxs_answer_unless_it_is_listed_as_custom() {
+        let (address, page) = (echo().await, vec![7; MAX_BODY_BYTES + 1]);
+        let replies = async |protocol: &str| {
+            let listed = toml::from_str(&format!("[inbox]\naddress = {address:?}\n{protocol}")).unwrap();
+            let services = Services::new(&listed, streams());
+            [ask(&services, "inbox", b"503 no server").await, ask(&services, "inbox", &page).await]
+        };
+        for protocol in ["", "protocol = 'plain'", "protocol = 'inbox'"] {
+            assert_eq!(replies(protocol).await, [const { Failure::NotTheInbox }; 2].map(Reply::Failed), "{protocol}");
+        }
+        let its_own = [Reply::Body(b"503 no server".into()), Reply::Failed(Failure::ReplyTooLarge)];
+        assert_eq!(replies("protocol = 'custom'").await, its_own);
     }
 
     #[tokio::test]
