@@ -58,6 +58,15 @@ impl Network {
         eventually(words, || self.log_of(name).contains(words).then_some(()).ok_or(()));
     }
 
+    /// Only a steady anchor can tell the mast's move from its own.
+    fn call_the_witnesses_steady(&self) {
+        for (name, place) in [("paris", PLACE), ("tower", PLACE), ("spire", RENNES)] {
+            self.run(&["admin", "resurvey", name, place, "--steady", "true"]).ok();
+        }
+        std::thread::sleep(Duration::from_secs(1));
+        ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| self.await_times(name, 3));
+    }
+
     /// The mast comes too near to Paris, and is suspended. Delay then hides where it is. The operator is away.
     fn move_the_mast(&mut self, switch: &Switch) {
         switch.delay(MAST, 0);
@@ -95,6 +104,7 @@ impl Network {
 #[test]
 fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_disks_are_lost() {
     let (mut network, switch) = with_mast_and_spire();
+    network.call_the_witnesses_steady();
     network.run(&["admin", "backup", "backup"]).ok();
     network.move_the_mast(&switch);
 
@@ -117,6 +127,18 @@ fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_dis
     network.await_suspended(&["mast"]);
     network.run(&["admin", "resurvey", "mast", WARSAW]).ok();
     network.await_status("3 landmarks");
+}
+
+/// Paris and Rennes may as well have gone to Warsaw together.
+#[test]
+fn two_sites_that_come_too_near_to_one_witness_stop_until_the_operator_has_dealt_with_it() {
+    let (mut network, switch) = with_mast_and_spire();
+    ["endpoint-7400", "relay-7302"].iter().for_each(|name| network.await_times(name, 3));
+    switch.delay(MAST, 0);
+    ["endpoint-7400", "relay-7302"].iter().for_each(|name| network.await_log(name, "that this node has stayed"));
+    network.kill("relay-7301");
+    network.run(&["admin", "revoke", "mast"]).ok();
+    eventually("a send", || Some(network.send("ana", "harbour", "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
 }
 
 /// The directory is lost before a second site has spoken, so nothing says which of the two is misplaced.
@@ -160,6 +182,7 @@ fn times_that_the_copy_lacks_still_show_a_later_move() {
 #[test]
 fn a_directory_on_old_disks_lists_no_anchor_although_every_node_has_restarted() {
     let (mut network, switch) = with_mast_and_spire();
+    network.call_the_witnesses_steady();
     let replicas = network.keep_directory_disks();
     network.move_the_mast(&switch);
 

@@ -208,7 +208,8 @@ impl std::fmt::Display for Standing {
             Self::NeedsSurvey => "not listed: its place is not the surveyed one; the operator must enrol it again",
             Self::Unconfirmed => {
                 "not listed: other anchors answer it later than after its survey, or not at all; if it has moved or \
-                 its routes have changed, check its place and run `alibi admin resurvey`"
+                 its routes have changed, check its place and run `alibi admin resurvey`; but first put right any \
+                 anchor that is suspended by timings, since its witnesses may be waiting for that"
             }
             Self::Forgotten => {
                 "suspended by a restore of the directory, or its old disks, which may have forgotten a move: check \

@@ -6,7 +6,8 @@
 //!
 //! A charge suspends, with one exception. An anchor that is firmly contradicted from two sites in one *episode* of a few
 //! seconds, or from three in all, and from more than its witness is, takes the blame alone. Otherwise one move would stop
-//! every anchor that saw it. Whoever is to blame when an episode ends stays so, since a later charge is another matter.
+//! every anchor that saw it. But the others may all have moved, so each has to show by its own times that it has not.
+//! Whoever is to blame when an episode ends stays so, since a later charge is another matter.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -60,6 +61,8 @@ pub struct Case {
     /// Why it is suspended, if it is.
     pub suspended: Option<Standing>,
     pub disputes: Vec<(Peer, Dispute)>,
+    /// The others that are too near to those that it is too near to. They may have been moved along with it.
+    pub fellows: BTreeSet<PublicKey>,
     /// Those that have had another anchor at its site suspended. It may not start without timing one of them.
     pub to_time: Vec<Peer>,
 }
@@ -175,8 +178,15 @@ impl Charges {
         let charged = self.against.get(anchor).into_iter().flat_map(BTreeMap::keys);
         let disputes =
             BTreeSet::from_iter(charged.chain(self.against.keys())).into_iter().filter_map(dispute).collect();
+        let fellows = self.opponents(anchor).flat_map(|it| self.opponents(it)).filter(|it| *it != anchor);
         let to_time = self.against_its_site(anchor, roster).into_iter().filter_map(peer).collect();
-        Case { suspended: self.suspension(anchor), disputes, to_time }
+        Case { suspended: self.suspension(anchor), disputes, fellows: fellows.copied().collect(), to_time }
+    }
+
+    /// Those with which an anchor is in a firm dispute.
+    fn opponents(&self, anchor: &PublicKey) -> impl Iterator<Item = &PublicKey> {
+        let charges = self.against.get(anchor).into_iter().flatten();
+        charges.filter(|(_, charge)| charge.firm && charge.current).map(|(other, _)| other)
     }
 
     /// The anchors whose firm charges suspend another at this one's site, and are newer than its own survey.

@@ -130,6 +130,7 @@ impl Driver {
             }
             informer.confer(now);
             keeper.check.disputes = informer.lookout.open_disputes();
+            keeper.check.fellows.clone_from(&informer.lookout.fellows);
             keeper.confer(now);
             self.send(informer.lookout.poll(clock::now()), &mut outbox);
             self.send(keeper.poll(clock::now()), &mut outbox);

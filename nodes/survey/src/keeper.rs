@@ -174,6 +174,10 @@ impl Keeper {
         let lapsed = self.check.lapse() <= now;
         let news = std::mem::replace(&mut self.lapsed, lapsed) != lapsed;
         match (news, lapsed) {
+            (true, true) if !self.check.disputes.is_empty() => tracing::error!(
+                "another anchor is too near to this node, and no other site shows that this node has stayed, so it carries \
+                 nothing; check both places, and `resurvey` or revoke the one that has moved"
+            ),
             (true, true) => tracing::error!(
                 "other anchors answer later than they did after this node's survey, or not at all, so it carries \
                  nothing; if it has moved or its routes have changed, run `alibi admin resurvey`"

@@ -6,7 +6,7 @@
 //!
 //! A steady anchor also looks out for a stop of its own clock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -50,6 +50,8 @@ pub struct Lookout {
     waiting: VecDeque<(u64, PublicKey, Stamp)>,
     unreported: BTreeMap<PublicKey, Sighting>,
     suspended: Option<Standing>,
+    /// See [`Case::fellows`].
+    pub(crate) fellows: BTreeSet<PublicKey>,
     timekeeping: Timekeeping,
     random: StdRng,
 }
@@ -100,10 +102,23 @@ impl Other {
 impl Lookout {
     /// `unreported` are the sightings that an earlier run could not report.
     pub fn new(own: PublicKey, claimed: Point, unreported: &[Sighting], random: &mut impl CryptoRng) -> Self {
-        let (steady, listed, position, others, waiting, suspended, timekeeping) = Default::default();
+        let (steady, listed, position, others, waiting, suspended, fellows, timekeeping) = Default::default();
         let unreported = unreported.iter().map(|sighting| (sighting.target, *sighting)).collect();
         let random = StdRng::from_rng(random);
-        Self { own, claimed, steady, listed, position, others, waiting, unreported, suspended, timekeeping, random }
+        Self {
+            own,
+            claimed,
+            steady,
+            listed,
+            position,
+            others,
+            waiting,
+            unreported,
+            suspended,
+            fellows,
+            timekeeping,
+            random,
+        }
     }
 
     /// Call this whenever the roster or the listed anchors have changed.
@@ -154,6 +169,7 @@ impl Lookout {
     pub fn hear(&mut self, now: Stamp, reported: &[Sighting], case: &Case) {
         self.unreported.retain(|_, sighting| !reported.contains(sighting));
         self.suspended = case.suspended;
+        self.fellows.clone_from(&case.fellows);
         let mut is_newly_firm = false;
         for (key, other) in &mut self.others {
             let told = case.disputes.iter().find(|(peer, _)| peer.key == *key);

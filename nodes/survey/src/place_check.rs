@@ -11,6 +11,8 @@
 //!
 //! An answer that came too soon shows that one of two anchors is misplaced, and the directory may blame the wrong one. So
 //! the one that it spares goes on only while most of its other sites find it neither farther nor nearer than it was.
+//! If the two once had a time that light allows, one of them has moved, and no count of sites can say which. Then it also
+//! needs the word of sites behind it that are in no such dispute, unless it is steady and has run since it had that time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::f64::consts::TAU;
@@ -43,6 +45,8 @@ const HAND_OVER_EVERY: Duration = Duration::from_secs(55);
 const DIRECTIONS: usize = 24;
 /// A site is behind a direction if it lies within 60° of the opposite one.
 const BEHIND_COSINE: f64 = -0.5;
+/// Routes are some 1.4 times as long as light's way, so a move makes an answer too soon only within 45° of its sender.
+const TOWARD_COSINE: f64 = 0.7;
 /// An anchor's rise is its own only if it shows toward this many sites: whoever asks, and three others.
 const RISEN_SITES: usize = 4;
 /// Of the nearest `JUDGES` sites that answer, `NEEDED` must be prompt. `KNOWN` are timed, so that some can fall silent.
@@ -92,6 +96,8 @@ pub(crate) struct PlaceCheck {
     witnesses: HashMap<PublicKey, Witness>,
     /// See [`Lookout::open_disputes`](crate::Lookout::open_disputes).
     pub disputes: BTreeMap<PublicKey, Dispute>,
+    /// See [`Case::fellows`](alibi_directory::Case::fellows).
+    pub fellows: BTreeSet<PublicKey>,
     /// The nearest first.
     sites: Vec<Site>,
     /// The latest moment at which the anchor is known to have been in its place.
@@ -120,6 +126,7 @@ impl PlaceCheck {
             beyond_doubt,
             witnesses,
             disputes: BTreeMap::new(),
+            fellows: BTreeSet::new(),
             sites,
             confirmed,
             vouched: None,
@@ -204,7 +211,12 @@ impl PlaceCheck {
             self.witnesses.values_mut().for_each(|witness| (witness.heard, witness.handed_us) = Default::default());
             self.waiting.clear();
         }
-        let (vouched, borne_out) = (self.weigh(now), self.borne_out(now));
+        for (key, witness) in &mut self.witnesses {
+            // A survey that finds the witness where it was ends the dispute, and says nothing for this anchor.
+            witness.came_near |= self.disputes.get(key) == Some(&Dispute::Firm);
+            witness.came_near &= witness.remembered_us.is_some();
+        }
+        let (vouched, borne_out) = (self.weigh(now), self.borne_out(now).min(self.came_no_nearer(now)));
         let vouched = vouched.min(borne_out);
         self.first_confirmed = self.first_confirmed.or(vouched.map(|_| now));
         // One lucky answer, or a moment's silence of those who would object, must not last for the whole run.
@@ -325,17 +337,38 @@ impl PlaceCheck {
             return Some(now);
         }
         let (all, doubted) = (&self.witnesses, now >= self.confirmed_until());
-        let is_impartial = |site: &&Site| {
-            let is_party = site.beside || site.members.iter().any(|key| self.disputes.contains_key(key));
-            site.consulted && !is_party && site.remembered(all).next().is_some()
-        };
-        let impartial = Vec::from_iter(self.sites.iter().filter(is_impartial));
+        let impartial = Vec::from_iter(self.impartial());
         if impartial.is_empty() {
             // Its survey is still taken on trust, if other sites have had their say against its opponent.
             return self.disputes.values().all(|dispute| *dispute == Dispute::Firm).then_some(now);
         }
         let living = impartial.into_iter().filter(|site| !matches!(site.voice(now, doubted, all), Voice::Gone));
         by_most(living.map(|site| site.last(all, Heard::as_before)))
+    }
+
+    /// The latest moment at which it is known not to have moved toward any witness whose remembered time has fallen below
+    /// light's. One that it never timed may only have been surveyed wrongly, and shows no move.
+    fn came_no_nearer(&self, now: Stamp) -> Option<Stamp> {
+        let all = &self.witnesses;
+        let may_be_own_move = |witness: &Witness| {
+            witness.came_near && !(self.steady && self.beyond_doubt && witness.heard.once_as_remembered)
+        };
+        let by_those_behind = |direction| {
+            let is_no_fellow = |site: &&Site| !site.members.iter().any(|key| self.fellows.contains(key));
+            let behind = self.impartial().filter(is_no_fellow).filter(|site| site.is_behind(direction));
+            behind.filter_map(|site| site.last(all, Heard::as_before)).max()
+        };
+        let nearer = self.sites.iter().filter(|site| site.remembered(all).any(may_be_own_move));
+        let toward = nearer.flat_map(|site| (0..DIRECTIONS).filter(|&it| site.cosines[it] >= TOWARD_COSINE));
+        toward.map(by_those_behind).fold(Some(now), Option::min)
+    }
+
+    /// The sites that it asks, but for its own and those that it is in dispute with.
+    fn impartial(&self) -> impl Iterator<Item = &Site> {
+        self.sites.iter().filter(|site| {
+            let is_party = site.beside || site.members.iter().any(|key| self.disputes.contains_key(key));
+            site.consulted && !is_party && site.remembered(&self.witnesses).next().is_some()
+        })
     }
 
     /// The latest moment that the nearest sites behind a direction vouch for.
@@ -447,6 +480,8 @@ impl Site {
         let rested = asked.is_none_or(|asked| asked + RENEW_AFTER <= now);
         let untimed = |key: &&PublicKey| all[*key].needs_timing() && (rested || !all[*key].is_silent(now));
         let mut due: Vec<_> = self.members.iter().filter(|_| self.wanted && learns).filter(untimed).copied().collect();
+
+        due.extend(self.members.iter().filter(|key| rested && all[*key].came_near));
 
         let old = self.word.is_none_or(|word| word + RENEW_AFTER <= now + TOGETHER);
         // A site that is usually prompt gets time to answer before it is asked again.

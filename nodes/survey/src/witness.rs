@@ -40,6 +40,8 @@ pub(crate) struct Witness {
     pub outdated: bool,
     /// An answer within this time shows that one of the two is misplaced, and is no standard for later ones.
     pub too_soon_us: Option<u32>,
+    /// Whether it has been in a firm dispute with this anchor, and has not answered in its remembered time since.
+    pub came_near: bool,
     /// The time that an earlier run handed over, and the least since this one last did so.
     pub handed_us: Option<u32>,
     pub lately_us: Option<u32>,
@@ -62,6 +64,8 @@ pub(crate) struct Heard {
     pub risen: Option<Stamp>,
     /// As near to the time that was handed over as a prompt one is to the remembered, on either side.
     pub as_handed: Option<Stamp>,
+    /// Whether any was prompt, and neither from nearer nor too soon.
+    pub once_as_remembered: bool,
     unchanged: Option<Stamp>,
     sooner: Option<Stamp>,
     nearer: Option<Stamp>,
@@ -89,6 +93,7 @@ impl Witness {
             remembered_us,
             outdated,
             too_soon_us,
+            came_near: false,
             handed_us: None,
             lately_us: None,
             asked,
@@ -123,6 +128,9 @@ impl Witness {
             self.late_in_a_row = if prompt { 0 } else { self.late_in_a_row.saturating_add(1) };
             if let Some(usual_us) = usual_us {
                 self.heard.take(sent, rtt_us, usual_us, answer.load.rise_us);
+                if prompt && !is_nearer(rtt_us, usual_us) && self.too_soon_us < Some(rtt_us) {
+                    (self.heard.once_as_remembered, self.came_near) = (true, false);
+                }
             }
         }
     }

@@ -68,6 +68,18 @@ fn an_anchor_that_two_sites_contradict_goes_alone_whoever_reports() {
 }
 
 #[test]
+fn those_that_are_spared_are_told_of_each_other_until_the_one_that_took_the_blame_is_surveyed() {
+    let mut charges = Charges::default();
+    let fellows = |charges: &Charges| Vec::from_iter(charges.case(&key(ATHENS), &roster(), |_| None).fellows);
+    charges.sight(ROME, ALGIERS, false, 0);
+    charges.sight(ROME, ATHENS, true, 0);
+    assert_eq!(charges.sight(LONDON[0], ROME, true, 0), [ROME]);
+    assert_eq!(fellows(&charges), [key(LONDON[0])]);
+    charges.survey(ROME, 1);
+    assert_eq!(fellows(&charges), []);
+}
+
+#[test]
 fn a_survey_clears_only_the_anchor_that_was_surveyed() {
     let mut charges = Charges::default();
     charges.sight(ROME, LONDON[0], true, 0);

@@ -102,7 +102,7 @@ impl Scene {
         self.anchors[0].run += 1;
         let Other { run, surveyed, .. } = self.anchors[0];
         let check = PlaceCheck::new(self.now, peer(0).key, CircuitKey([run; 32]), surveyed, self.recalled());
-        self.check = PlaceCheck { disputes: self.check.disputes.clone(), ..check };
+        self.check = PlaceCheck { disputes: self.check.disputes.clone(), fellows: self.check.fellows.clone(), ..check };
     }
 
     fn view(&self) -> View {

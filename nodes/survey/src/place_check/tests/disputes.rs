@@ -81,12 +81,61 @@ fn a_time_that_falls_far_is_remembered_once_nobody_has_disputed_it() {
 
 /// Every time but those to Rome is what it would be if Rome had moved.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_two_sites_that_move_at_once_stop_although_the_way_between_them_is_as_long_as_it_was() {
+fn two_sites_that_move_at_once_stop_although_the_way_between_them_is_as_long_as_it_was() {
     let mut scene = Scene::new(&PLACES[..3]);
     scene.go(0, MILAN);
     let [old_us, new_us] = scene.times_us(ATHENS);
     scene.anchors[ATHENS].added_us = old_us - new_us;
     scene.dispute(ROME, Dispute::Firm);
-    assert!(scene.run(20, |_| 0) <= 80, "a known issue");
+    assert!(scene.run(20, |_| 0) <= 80);
+}
+
+/// Dublin is behind London, and has come along.
+#[test]
+fn a_site_that_is_too_near_to_the_same_witness_vouches_for_nobody() {
+    const DUBLIN: usize = 2;
+    for (mut scene, restarts) in each_kind(&[PLACES[0], PLACES[ROME], "53.3,-6.3"]).into_iter().zip([false, true]) {
+        let [old_us, _] = scene.times_us(DUBLIN);
+        scene.go(0, MILAN);
+        scene.go(DUBLIN, "46.9,6.0");
+        scene.anchors[DUBLIN].added_us = old_us - scene.times_us(DUBLIN)[1];
+        if restarts {
+            scene.restart();
+        }
+        assert!(scene.run(4, |_| 0) >= 30, "no way is longer, so nothing else stops it");
+        scene.dispute(ROME, Dispute::Firm);
+        scene.check.fellows.insert(peer(DUBLIN as u8).key);
+        assert!(scene.run(20, |_| 0) <= 80);
+        scene.restart();
+        assert_eq!(scene.run(20, |_| 0), 0);
+    }
+}
+
+#[test]
+fn a_witness_that_moved_stops_no_steady_anchor_and_any_other_only_until_it_is_back() {
+    for (mut scene, steady) in each_kind(&PLACES).into_iter().zip([false, true]) {
+        scene.run(4, |_| 0);
+        scene.go(ROME, "48.9,2.4");
+        scene.dispute(ROME, Dispute::Firm);
+        scene.run(10, |_| 0);
+        assert_eq!(scene.run(20, |_| 0), if steady { 200 } else { 0 });
+        scene.check.disputes.clear();
+        assert_eq!(scene.run(20, |_| 0), if steady { 200 } else { 0 }, "its survey has found it in its place");
+        scene.go(ROME, PLACES[ROME]);
+        assert!(scene.run(10, |_| 0) >= 70);
+    }
+}
+
+#[test]
+fn a_witness_that_was_surveyed_wrongly_stops_nobody() {
+    for mut scene in each_kind(&PLACES) {
+        let (surveyed, truth) = ("48.9,22.4".parse().unwrap(), "48.9,2.4".parse().unwrap());
+        scene.anchors.push(Other { surveyed, truth, ..scene.anchors[ROME].clone() });
+        scene.run(4, |_| 0);
+        scene.dispute(PLACES.len(), Dispute::Firm);
+        scene.check.fellows.extend((1..PLACES.len() as u8).map(|number| peer(number).key));
+        assert_eq!(scene.run(30, |_| 0), 300);
+        scene.restart();
+        assert!(scene.run(10, |_| 0) >= 80);
+    }
 }
