@@ -99,6 +99,8 @@ pub struct Standing {
     pub ended: bool,
     /// The service's connection failed, so bytes may be missing in either direction.
     pub broken: bool,
+    /// The service's host has acknowledged all the client's bytes and their end, so a close can no longer lose any.
+    pub taken: bool,
 }
 
 impl Request {

@@ -10,6 +10,7 @@ const REQUEST_BYTES: u32 = 72;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const NLM_F_REQUEST: u16 = 1;
 const ESTABLISHED: u8 = 1;
+const FIN_WAIT_2: u8 = 5;
 const LISTENING: u8 = 10;
 const LOOPBACK_DEVICE: u32 = 1;
 
@@ -26,6 +27,11 @@ pub enum FarEnd {
 }
 
 impl FarEnd {
+    /// Whether the program of this machine that held it has closed it. One that has only stopped writing has not.
+    pub(crate) fn has_left(connection: &TcpStream) -> bool {
+        Self::of(connection).map_or_else(|error| error.kind() == ErrorKind::NotConnected, |it| it == Self::Ownerless)
+    }
+
     pub fn of(connection: &TcpStream) -> io::Result<Self> {
         let (near, far) = (connection.local_addr()?, connection.peer_addr()?);
         let (near_ip, far_ip) = (near.ip().to_canonical(), far.ip().to_canonical());
@@ -36,6 +42,12 @@ impl FarEnd {
         let is_gone = far_ip.is_loopback() || far_ip == near_ip || connection.peer_addr().is_err();
         Ok(if is_gone { Self::Ownerless } else { Self::Host(far_ip) })
     }
+}
+
+/// Whether this machine's connection from `own` has ended its sending half, and the peer has acknowledged all of that.
+pub(crate) fn is_acknowledged(own: SocketAddr, peer: SocketAddr) -> bool {
+    let canonical = |address: SocketAddr| (address.ip().to_canonical(), address.port()).into();
+    matches!(ask(canonical(own), canonical(peer), device(own)), Ok(Some((FIN_WAIT_2, ..))))
 }
 
 /// Who may connect, besides the programs of this process's own user.

@@ -227,8 +227,7 @@ async fn an_opening_that_comes_after_its_stream_has_closed_connects_nowhere() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_program_that_has_gone_is_not_waited_for_with_a_silent_service() {
+async fn a_program_that_has_gone_is_not_waited_for_with_a_silent_service() {
     let (mut program, mut service, path, _) = joined(0, 0.0).await;
     let mut heard = Vec::new();
     program.write_all(b"request").await.and(program.shutdown().await).unwrap();
@@ -241,10 +240,42 @@ async fn known_issue_a_program_that_has_gone_is_not_waited_for_with_a_silent_ser
     // This brings the reset at once that a probe would get a minute after a close.
     program.set_zero_linger().unwrap();
     drop(program);
-    let let_go = async {
-        while Arc::strong_count(&path.0) > 1 {
-            sleep(Duration::from_millis(10)).await;
-        }
-    };
-    timeout(Duration::from_secs(2), let_go).await.expect("a known issue: the stream is kept");
+    timeout(Duration::from_secs(2), let_go(&path)).await.expect("the stream is kept");
+}
+
+/// Waits until both halves have forgotten the stream.
+async fn let_go(path: &Lossy) {
+    while Arc::strong_count(&path.0) > 1 {
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_program_that_has_only_stopped_writing_is_waited_for_and_one_that_has_closed_is_not() {
+    let (mut program, mut service, path, _) = joined(0, 0.0).await;
+    program.write_all(b"request").await.and(program.shutdown().await).unwrap();
+    sleep(Duration::from_secs(2)).await;
+    service.write_u8(7).await.unwrap();
+    assert_eq!(program.read_u8().await.unwrap(), 7);
+    drop(program);
+    timeout(PATIENCE, let_go(&path)).await.unwrap();
+
+    // It can still read all of it, although its first word draws a reset.
+    service.write_all(b"hello").await.unwrap();
+    let mut heard = Vec::new();
+    service.read_to_end(&mut heard).await.unwrap();
+    assert_eq!(heard, b"request");
+}
+
+#[tokio::test]
+async fn the_upload_of_a_program_that_has_gone_is_kept_until_a_busy_service_has_taken_it() {
+    let ((mut program, mut service, path, _), upload) = (joined(0, 0.0).await, vec![7; 1_000_000]);
+    program.write_all(&upload).await.unwrap();
+    drop(program);
+    assert!(timeout(Duration::from_secs(3), let_go(&path)).await.is_err());
+    service.write_all(b"hello").await.unwrap();
+    let mut heard = Vec::new();
+    service.read_to_end(&mut heard).await.unwrap();
+    assert!(heard == upload, "{} bytes", heard.len());
+    timeout(PATIENCE, let_go(&path)).await.unwrap();
 }

@@ -1,5 +1,6 @@
 //! One stream's connection to its service.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Bell;
 use super::state::State;
+use crate::owner::is_acknowledged;
 use crate::{EXPIRY, PIECE_BYTES, end_cleanly, reset_on_drop};
 
 /// How long a reply waits for the service's answer. Clock drift makes that cost 80 µs of the proof's margin.
@@ -27,6 +29,8 @@ pub struct Link {
     token: Token,
     state: watch::Sender<State>,
     connected: SetOnce<Result<(), Failure>>,
+    /// The connection's own address, and the service's.
+    ends: SetOnce<(SocketAddr, SocketAddr)>,
     /// Whether the client closed it cleanly.
     closed: SetOnce<bool>,
     heard: Notify,
@@ -39,6 +43,7 @@ impl Link {
             token: Token(rand::random()),
             state: watch::Sender::new(State::new(all_held)),
             connected: SetOnce::new(),
+            ends: SetOnce::new(),
             closed: SetOnce::new(),
             heard: Notify::new(),
             bell: Mutex::new(bell),
@@ -69,6 +74,10 @@ impl Link {
             let is_gathered = |state: &State| !(1..room.into()).contains(&state.undealt_bytes());
             timeout(GATHER, self.until(is_gathered)).await.ok();
         }
+        let awaits_taking = self.state.borrow().awaits_taking();
+        if awaits_taking && self.ends.get().is_some_and(|&(own, service)| is_acknowledged(own, service)) {
+            self.change(State::note_taken);
+        }
         Ok(self.change(|state| state.answer(number, room)))
     }
 
@@ -77,6 +86,9 @@ impl Link {
         let connection = connect.await;
         self.connected.set(connection.as_ref().map(drop).map_err(Failure::clone)).ok();
         let Ok(mut connection) = connection else { return };
+        if let (Ok(own), Ok(service)) = (connection.local_addr(), connection.peer_addr()) {
+            self.ends.set((own, service)).ok();
+        }
         let (reader, writer) = connection.split();
         let finish = async {
             self.write(writer).await;

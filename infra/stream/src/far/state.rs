@@ -33,6 +33,7 @@ pub struct State {
     answered_to: u64,
     ended: bool,
     broken: bool,
+    taken: bool,
     /// The standing in the latest reply.
     told: Standing,
     /// The bytes that all streams hold, and this one's part of them.
@@ -138,6 +139,7 @@ impl State {
             stalled: !self.ended && !self.has_room(),
             ended: self.ended,
             broken: self.broken,
+            taken: self.taken,
         }
     }
 
@@ -160,6 +162,15 @@ impl State {
 
     pub fn fail(&mut self) {
         self.broken = true;
+    }
+
+    pub fn note_taken(&mut self) {
+        self.taken = true;
+    }
+
+    /// Whether the client may be waiting only to hear that the service has taken her bytes.
+    pub fn awaits_taking(&self) -> bool {
+        self.is_all_written() && !self.ended && !self.taken
     }
 
     /// The next bytes for the service.

@@ -10,15 +10,18 @@ use alibi_protocol::service::{Exchange, Failure, Reply, Request, Slice, Step, To
 use state::State;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
+use tokio::net::tcp::WriteHalf;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{EXPIRY, PIECE_BYTES, end_cleanly, reset_on_drop};
+use crate::{EXPIRY, FarEnd, PIECE_BYTES, end_cleanly, reset_on_drop};
 
 /// An idle stream makes one round trip this often, so that the endpoint keeps it.
 const KEEP_ALIVE: Duration = Duration::from_secs(EXPIRY.as_secs() * 2 / 5);
 const BUSY_WAIT: Duration = Duration::from_secs(1);
+/// A close reads like a half-close, so the kernel is asked this often whether the program is still there.
+const LOOK_GAP: Duration = Duration::from_millis(500);
 
 /// What makes a stream's round trips.
 pub trait Carrier: Clone + Send + Sync + 'static {
@@ -75,14 +78,14 @@ impl<C: Carrier> Stream<C> {
         self.id
     }
 
-    /// Carries both directions until both have ended.
+    /// Carries both directions until both have ended, or the program has left and the service's host has all its bytes.
     ///
     /// The caller must `nudge` it at each of its bells and each change of circuit. If it fails or is cancelled,
     /// the program sees a reset.
     pub async fn carry(&self, mut program: Program, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
         let (reader, writer) = program.connection.split();
-        self.pump(reader, writer, end_cleanly, nudge).await?;
-        program.finished = true;
+        let has_left = |writer: &WriteHalf<'_>| FarEnd::has_left(writer.as_ref());
+        program.finished = self.pump(reader, writer, end_cleanly, has_left, nudge).await?;
         Ok(())
     }
 
@@ -93,18 +96,21 @@ impl<C: Carrier> Stream<C> {
     /// The same for a program inside this process.
     pub async fn carry_pipe(&self, pipe: DuplexStream, nudge: &Notify) -> Result<(), StreamError<C::Error>> {
         let (reader, writer) = tokio::io::split(pipe);
-        self.pump(reader, writer, async |writer| writer.shutdown().await, nudge).await
+        self.pump(reader, writer, async |writer| writer.shutdown().await, |_| false, nudge).await.map(drop)
     }
 
+    /// Returns whether the program was given all that the service sent, and its end.
     async fn pump<W: AsyncWrite + Unpin>(
         &self,
         mut reader: impl AsyncRead + Unpin,
         mut writer: W,
         mut end: impl AsyncFnMut(&mut W) -> io::Result<()>,
+        has_left: impl Fn(&W) -> bool,
         nudge: &Notify,
-    ) -> Result<(), StreamError<C::Error>> {
+    ) -> Result<bool, StreamError<C::Error>> {
         let (mut state, mut exchanges, mut shut) = (State::default(), JoinSet::new(), false);
         let mut keep_alive = pin!(sleep_until(Instant::now() + KEEP_ALIVE));
+        let (mut look, mut look_gap, mut is_left) = (pin!(sleep(LOOK_GAP)), LOOK_GAP, false);
         // It outlives a turn of the loop, or the stream would keep losing its place in the queue.
         let mut awaited_turn = None;
         loop {
@@ -116,8 +122,12 @@ impl<C: Carrier> Stream<C> {
                     end(&mut writer).await?;
                 }
                 if state.is_all_sent() {
-                    return Ok(());
+                    return Ok(true);
                 }
+            }
+            // Any sooner, the service's next byte would reset a connection that still held some of the program's.
+            if is_left && state.is_all_taken() {
+                return Ok(false);
             }
             let piece = self.carrier.piece_bytes();
             awaited_turn = awaited_turn.or_else(|| state.wanted(piece).map(|bytes| Box::pin(self.carrier.turn(bytes))));
@@ -137,6 +147,13 @@ impl<C: Carrier> Stream<C> {
                 }
                 () = nudge.notified() => state.nudged = true,
                 () = &mut keep_alive, if !state.nudged => state.nudged = true,
+                () = &mut look, if state.is_all_sent() => {
+                    is_left = is_left || has_left(&writer);
+                    if is_left {
+                        (state.nudged, look_gap) = (true, KEEP_ALIVE.min(2 * look_gap));
+                    }
+                    look.as_mut().reset(Instant::now() + look_gap);
+                }
                 Some(mut turn) = async { Some(awaited_turn.as_mut()?.await) } => {
                     awaited_turn = None;
                     if state.wanted(piece).is_some() {

@@ -89,6 +89,7 @@ impl State {
             stalled: self.far.stalled || standing.stalled,
             ended: self.far.ended || standing.ended,
             broken: self.far.broken || standing.broken,
+            taken: self.far.taken || standing.taken,
         };
         self.down.add(offset, bytes)
     }
@@ -100,6 +101,11 @@ impl State {
 
     pub fn is_broken(&self) -> bool {
         self.far.broken
+    }
+
+    /// Whether the service's host has every byte that the program sent.
+    pub fn is_all_taken(&self) -> bool {
+        self.far.taken && self.is_all_sent()
     }
 
     pub fn is_all_sent(&self) -> bool {
