@@ -212,9 +212,13 @@ impl Earth {
         UdpSocket::bind((*self.shared.settings.address.ip(), 0))?.send_to(&frame, address).map(drop)
     }
 
-    /// Hands over, and forgets, where the cells with this tag have been.
-    pub fn take_trail(&self, tag: u64) -> Trail {
-        let (hops, lost_cell) = self.shared.logbook.take(tag).payload_hops();
+    /// Hands over, and forgets, where the cells with this tag have been. Its client had the reply by `replied_ns`.
+    pub fn take_trail(&self, tag: u64, replied_ns: Option<u64>) -> Trail {
+        let mut page = self.shared.logbook.take(tag);
+        if let Some((client, by_ns)) = page.asker().zip(replied_ns) {
+            page.act(client, by_ns);
+        }
+        let (hops, lost_cell) = page.payload_hops();
         Trail::new(&hops, lost_cell, &self.shared.nodes)
     }
 

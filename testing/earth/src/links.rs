@@ -99,6 +99,10 @@ impl Links {
         if !sender.is_relay() {
             // An endpoint's reply has its request's tag, of which only the round trip counts.
             *cell = Payload { cell: page.next_cell(from.0), copied: false, spoiled: false, ..*cell };
+            // An arrival is written down before the page is free again, so whatever this answers is there already.
+            if cell.cell == 0 {
+                page.act(from.0, u64::MAX);
+            }
         }
         let (delay_us, floor_us) = (((due_ns - frame.sent_ns) / 1_000) as u32, (link.way.delay_ns / 1_000) as u32);
         let hop = Hop { from, to, entered, via: link.way.via, delay_us, floor_us };

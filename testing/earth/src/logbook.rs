@@ -3,6 +3,9 @@
 //! A hostile relay may send a cell more than once, so a cell's ways form a tree. An end takes one and declines the
 //! rest, which makes that one the payload and the others copies, whichever left first. It is the first to arrive
 //! intact, unless the end declined that too, as it does a cell that hundreds have overtaken.
+//!
+//! The wire cannot see into an end, but it sees when the end acts: the endpoint by answering, and the client by handing
+//! on the reply. If by then an end had declined all that had come of a cell, its word is not taken.
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -48,6 +51,8 @@ struct Arrival {
     at_ns: u64,
     /// The end has said that it did not take it.
     declined: bool,
+    /// It had come when the end acted on the round trip.
+    in_hand: bool,
 }
 
 /// All that one host knows of one round trip.
@@ -80,7 +85,7 @@ impl Page {
         let Payload { cell, step, spoiled, .. } = payload;
         let has_whole_way = self.site_reached(payload, end).is_some() && self.sender(step).is_some_and(is_end);
         if has_whole_way && !spoiled && cell != LAST_CELL {
-            self.arrivals.push(Arrival { cell, step, at_ns, declined: false });
+            self.arrivals.push(Arrival { cell, step, at_ns, declined: false, in_hand: false });
         }
     }
 
@@ -90,6 +95,18 @@ impl Page {
         if let Some(arrival) = self.arrivals.iter_mut().rfind(is_it).filter(|_| !spoiled) {
             arrival.declined = true;
         }
+    }
+
+    /// Notes that an end has acted on what had been handed to it by that time.
+    pub fn act(&mut self, end: NodeId, by_ns: u64) {
+        for arrival in &mut self.arrivals {
+            arrival.in_hand |= self.steps[usize::from(arrival.step)].hop.to.0 == end && arrival.at_ns <= by_ns;
+        }
+    }
+
+    /// The end that sent the first cell.
+    pub fn asker(&self) -> Option<NodeId> {
+        self.steps.first().map(|step| step.hop.from.0)
     }
 
     /// Takes in another host's page, and returns what each of its steps is called here.
@@ -103,7 +120,10 @@ impl Page {
             let arrival = Arrival { step: *names.get(usize::from(arrival.step))?, ..*arrival };
             let name = |arrival: &Arrival| (arrival.cell, arrival.step, arrival.at_ns);
             match self.arrivals.iter_mut().find(|known| name(known) == name(&arrival)) {
-                Some(known) => known.declined |= arrival.declined,
+                Some(known) => {
+                    known.declined |= arrival.declined;
+                    known.in_hand |= arrival.in_hand;
+                }
                 None => self.arrivals.push(arrival),
             }
         }
@@ -130,12 +150,23 @@ impl Page {
         self.way_to(step).last().map(|first| self.steps[first].hop.from.0)
     }
 
+    /// Whether an end declined this, and yet acted before it had taken that cell from any other arrival.
+    fn is_belied(&self, arrival: &Arrival) -> bool {
+        let name = |arrival: &Arrival| (arrival.cell, self.sender(arrival.step));
+        let stands_in = |other: &Arrival| other.in_hand && !other.declined && name(other) == name(arrival);
+        arrival.declined && arrival.in_hand && !self.arrivals.iter().any(stands_in)
+    }
+
     /// The payload's hops. For each cell they are the way of the first that arrived intact and was not declined, or if
-    /// there is none, every way that it took. Also whether any cell did not arrive.
+    /// there is none, every way that it took; and the way of any that its end must have used. Also whether any cell did
+    /// not arrive.
     pub fn payload_hops(mut self) -> (Vec<Hop>, bool) {
+        let (mut arrived, mut taken) = (foldhash::HashMap::<_, u128>::default(), vec![false; self.steps.len()]);
+        for arrival in self.arrivals.iter().filter(|arrival| self.is_belied(arrival)) {
+            self.way_to(arrival.step).for_each(|step| taken[step] = true);
+        }
         self.arrivals.retain(|arrival| !arrival.declined);
         self.arrivals.sort_by_key(|arrival| arrival.at_ns);
-        let (mut arrived, mut taken) = (foldhash::HashMap::<_, u128>::default(), vec![false; self.steps.len()]);
         for &Arrival { cell, step, .. } in &self.arrivals {
             let cells = arrived.entry(self.sender(step)).or_default();
             if *cells & 1 << cell == 0 {

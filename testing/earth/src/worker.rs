@@ -246,11 +246,12 @@ impl Worker {
         // A cell and its copy may be with two workers, of which one is late. The page stays locked while one is handed
         // to an end, so the logbook has the order in which the end really gets them.
         let is_end = |node| !shared.node(node).is_relay();
-        let page = cell.filter(|_| is_end(to)).map(|cell| (cell, shared.logbook.page(cell.trip, due_ns)));
+        let page =
+            cell.filter(|_| is_end(to)).map(|cell| (cell, shared.logbook.page(cell.trip, due_ns), clock::raw_ns()));
         if sendto(&self.socket, datagram, SendFlags::DONTWAIT, &frame.to).is_ok()
-            && let Some((cell, mut page)) = page
+            && let Some((cell, mut page, at_ns)) = page
         {
-            page.arrive(cell, to, clock::raw_ns(), is_end);
+            page.arrive(cell, to, at_ns, is_end);
         }
     }
 

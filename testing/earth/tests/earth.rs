@@ -93,8 +93,17 @@ impl Lab {
     }
 
     fn longitudes(&self, tag: u64) -> Vec<Vec<Vec<f64>>> {
+        self.longitudes_if_replied(tag, None)
+    }
+
+    fn longitudes_if_replied(&self, tag: u64, replied_ns: Option<u64>) -> Vec<Vec<Vec<f64>>> {
         let route = |route: &Vec<Place>| route.iter().map(|place| place[1]).collect();
-        self.earths[0].take_trail(tag).legs([0, 1, 2, 3, 4]).iter().map(|leg| leg.iter().map(route).collect()).collect()
+        self.earths[0]
+            .take_trail(tag, replied_ns)
+            .legs([0, 1, 2, 3, 4])
+            .iter()
+            .map(|leg| leg.iter().map(route).collect())
+            .collect()
     }
 }
 
@@ -179,8 +188,7 @@ fn a_cell_that_the_end_declines_gives_way_to_its_copy_but_is_judged_if_it_has_no
 
 /// The end says that it declined the request, yet answers before any other has come.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_detoured_cell_is_judged_although_the_end_that_took_it_says_that_it_did_not() {
+fn a_detoured_cell_is_judged_although_the_end_that_took_it_says_that_it_did_not() {
     let (lab, mut inbox, mut outbox) = (Lab::start(1), Inbox::default(), Outbox::default());
     let held = lab.along(5, &[0, 1]);
     lab.place(2, 9.0);
@@ -194,7 +202,31 @@ fn known_issue_a_detoured_cell_is_judged_although_the_end_that_took_it_says_that
     lab.along(held | EXTRA_COPY, &[1, 2, 3, 4]);
     let judged = lab.longitudes(5)[2].concat();
     assert!(judged.contains(&2.0), "{judged:?}");
-    assert!(judged.contains(&9.0), "a known issue: the end's word is taken, and the copy's way is judged");
+    assert!(judged.contains(&9.0), "the end's word is taken, and the copy's way is judged");
+}
+
+#[test]
+fn an_end_is_believed_only_if_it_waited_for_the_copy() {
+    let (request, reply) = ([0, 1, 2, 3, 4], [4, 3, 2, 1, 0]);
+    for (hosts, way, waits) in [(1, reply, false), (1, reply, true), (3, reply, false), (3, request, true)] {
+        let (lab, mut inbox, mut outbox) = (Lab::start(hosts), Inbox::default(), Outbox::default());
+        let held = lab.along(if way == reply { lab.along(5, &request) } else { 5 }, &way[..2]);
+        lab.place(2, 9.0);
+        lab.send(way[3], lab.sockets[way[4]].local_addr(), lab.along(held, &way[1..4]));
+        assert!(lab.sockets[way[4]].receive(&mut inbox, Some(PATIENCE)).unwrap());
+        let declined_ns = alibi_net::clock::raw_ns();
+        inbox.datagrams().for_each(|datagram| outbox.decline(&datagram));
+        lab.sockets[way[4]].send(&mut outbox);
+        lab.earths[way[4] % hosts].catch_up().unwrap();
+        lab.place(2, 2.0);
+        lab.along(held | EXTRA_COPY, &way[1..]);
+        if way == request {
+            lab.along(5, &reply);
+        }
+        let replied_ns = if waits { alibi_net::clock::raw_ns() } else { declined_ns };
+        let judged = lab.longitudes_if_replied(5, Some(replied_ns))[2].concat();
+        assert_eq!([2.0, 9.0].map(|it| judged.contains(&it)), [true, !waits], "{hosts} {way:?}");
+    }
 }
 
 #[test]

@@ -29,6 +29,11 @@ impl Timeline {
         (raw_ns as i64 - self.zero_ns).div_euclid(1_000)
     }
 
+    /// The last reading that [`Self::micros`] turns into this.
+    pub fn end_of_micro(self, at_us: i64) -> u64 {
+        (self.zero_ns + at_us * 1_000 + 999).max(0) as u64
+    }
+
     pub fn raw_ns(self, at_s: f64) -> u64 {
         (self.zero_ns + (at_s * 1e9) as i64).max(0) as u64
     }

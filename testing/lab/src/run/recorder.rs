@@ -223,7 +223,9 @@ impl<'a> Recorder<'a> {
         let mut trip = self.open.remove(&tag).expect("it is under way");
         if let Some(sent) = &mut trip.sent {
             self.tags.remove(&sent.id);
-            add_truth(self.stage, trip.client, trip.policy, sent, &self.stage.earth.take_trail(tag));
+            let trail =
+                self.stage.earth.take_trail(tag, sent.replied_us.map(|at_us| self.timeline.end_of_micro(at_us)));
+            add_truth(self.stage, trip.client, trip.policy, sent, &trail);
         }
         let Some(first) = self.firsts.remove(&tag) else { return self.judge_offer(&[trip]) };
         let mut attempts = self.retried.remove(&first).expect("an attempt at it was under way");
