@@ -15,6 +15,7 @@ pub mod endpoint;
 mod frame;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzz;
+mod hail;
 mod keys;
 mod layer;
 mod leg;

@@ -2,6 +2,7 @@
 
 mod building;
 mod control;
+mod hails;
 mod hostile;
 mod junk;
 mod network;
