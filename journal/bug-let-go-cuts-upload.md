@@ -8,6 +8,6 @@
 
 **Fix.** That commit is undone.
 
-**Test.** `known_issue_a_program_that_has_gone_is_not_waited_for_with_a_silent_service` fails if such a stream is let go again. The cut itself takes over a minute to show, so only the case shows it.
+**Test.** `the_upload_of_a_program_that_has_gone_is_kept_until_a_busy_service_has_taken_it`.
 
-**Cost.** [Closed connections keep their places](bug-closed-connections-fill-the-proxy.md) while a service is silent.
+**Cost.** Closed connections kept their places while a service was silent, until [a later fix](bug-closed-connections-fill-the-proxy.md).

@@ -36,4 +36,4 @@ Having the standby wait for one more probe of the circuit in use changed nothing
 ## Not changed
 
 - **The rolling upgrade allows two Unproved attempts.** A message may be sent three times, each with its own receipt, so the old test refused right behaviour. Exit 0 still needs exactly one receipt.
-- **The judge takes an end's word on declined cells.** Not taking it gave [86 false alarms](copies.md#fourth-rule-the-first-that-the-end-did-not-decline) in five million round trips. The wire cannot see an end's replay window. An end that falsely says so of a detoured cell, of which a straight copy also came, hides that detour from the judge: `known_issue_a_detoured_cell_is_judged_although_the_end_that_took_it_says_that_it_did_not` is expected to fail. No cure was built.
+- **The judge takes an end's word on declined cells.** Not taking it gave [86 false alarms](copies.md#fourth-rule-the-first-that-the-end-did-not-decline) in five million round trips. The wire cannot see an end's replay window. The judge now [checks that word](bug-judge-believes-declines.md) against when the end acts.

@@ -20,7 +20,7 @@ Holding the create for the answer would make one stranger's packet cause two.
 **Cost.** The first circuit from a relay to each near node waits for one repeat of its create, and the directory learns of that hop. A public network that is behind the
 same firewall, but neither on a link nor within those prefixes, is still taken for the Internet: `known_issue_a_public_host_behind_its_firewall_is_near_beyond_its_links_and_its_24`.
 
-**One rule for every address** would end that, and what is left of the fault of [a router's new address](bug-unheard-relay-reaches-its-router.md). Each form of it was weighed, and none built:
+**One rule for every address** would end that, and what is left of the fault of [a router's new address](bug-unheard-relay-reaches-its-router.md). Each form of it was weighed, and [the fourth was later built](bug-relay-sends-to-any-far-address.md):
 
 | Send only to an address | Why not |
 |---|---|

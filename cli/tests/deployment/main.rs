@@ -134,13 +134,28 @@ fn an_inbox_stores_only_for_its_own_host_and_those_that_it_is_told_of() {
     let mut internet = Internet::start();
     let options = ["--listen", "[::]:7800", "--allow", "198.51.100.2"];
     internet.on(BOTH).spawn("inbox", &[&["inbox", "--folder", "inbox"], &options[..]].concat());
-    let stores = |(host, inbox)| {
-        let call = format!("c = socket.create_connection(('{inbox}', 7800)); c.send(b'news'); c.shutdown(1)");
-        internet.shell(host, &format!("python3 -c \"import socket; {call}; print(c.recv(99))\"")).contains("Stored as")
-    };
+    let stores = |(host, inbox)| stores(&internet, host, inbox);
     eventually("the inbox listens", || stores((BOTH, "127.0.0.1")).then_some(()).ok_or(()));
     assert_eq!([(BOTH, "::1"), (BOTH, "10.0.5.2"), (2, "host5.test")].map(stores), [true; 3]);
     assert_eq!([(IPV4_ONLY, "host5.test"), (IPV6_ONLY, "2001:db8:5::3")].map(stores), [false; 2]);
+}
+
+/// Whether a program on that host, which is no endpoint, gets a message stored.
+fn stores(internet: &Internet, host: u8, inbox: &str) -> bool {
+    let call = format!("c = socket.create_connection(('{inbox}', 7800)); c.send(b'news'); c.shutdown(1)");
+    internet.shell(host, &format!("python3 -c \"import socket; {call}; print(c.recv(99))\"")).contains("Stored as")
+}
+
+/// Only that host's kernel knows whose the connection is, and the inbox has no key to check.
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_inbox_stores_for_no_program_of_an_allowed_host_but_its_endpoint() {
+    let mut internet = Internet::start();
+    let command = ["inbox", "--folder", "inbox", "--listen", "[::]:7800", "--allow", "198.51.100.2"];
+    internet.on(BOTH).spawn("inbox", &command);
+    eventually("the inbox listens", || stores(&internet, BOTH, "127.0.0.1").then_some(()).ok_or(()));
+    assert!(!stores(&internet, 2, "host5.test"), "a known issue");
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# A stranger's bytes reached any address that a relay took for the Internet
+
+**Found by** the independent tests of the relay's [own machine](bug-relay-reaches-own-machine.md) and [router](bug-unheard-relay-reaches-its-router.md), whose fixes left it.
+
+**It showed** as a kilobyte of the stranger's choosing at a router's new address, for 10 s or while the directory was down, and at public hosts behind the relay's firewall.
+
+**Cause.** A relay guessed which addresses to keep out of, and nothing on its machine shows them all.
+
+**Fix.** In a public network, no byte that a client chose goes to an address until a node has answered a *hail* there. That is a forward cell of zeros with a random link id, which relays and endpoints have always rejected
+under that id. Only the receiver has seen the id. Until then the circuit sends no create, and takes no created cell, which the client could make herself and which would open the onward link. A relay remembers up to 14,000 addresses, for up to an hour.
+A node answers hails outside its ration of rejects, or 2,000 junk cells a second would keep new neighbours from it.
+
+**Tests.** `no_byte_of_a_strangers_goes_to_a_far_address_until_a_node_has_answered_there`, and `core/onion/tests/sim/hails.rs`.
+
+**Cost.** A circuit takes one more round trip of each link that is new to its relay: up to twice the time, and in a large network most links are new. Round trips are as before. A create toward a node can cause two cells, the second once that node has answered.
+Junk can still use up the rejects of a relay of 0.5.0, which then gains no new neighbours meanwhile.
+
+**Passed over.** Dropping the create, as for a near address: a client sends it only three times, and there are three links. Hailing by a surveyor's challenge, which is shorter: it must name the next hop's key, which a relay is not told.
+
+**Still open.** The hail itself reaches such a host, at a port that the stranger chooses. The two expected failures of `nodes/relay/src/neighbourhood.rs` show that. Only the directory's signature in each create would end it, and relays of 0.5.0 could not read that.
