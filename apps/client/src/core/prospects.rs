@@ -47,7 +47,8 @@ struct Prospect {
     silences: u8,
     passed_until: Stamp,
     refusal: Option<Refusal>,
-    services: ServiceList,
+    /// What it said in its last welcome.
+    services: Option<ServiceList>,
 }
 
 /// What limits the choice just now.
@@ -91,7 +92,7 @@ impl Prospects {
                 silences: 0,
                 passed_until: Stamp::default(),
                 refusal: None,
-                services: ServiceList::default(),
+                services: None,
             };
             self.all.push(earlier.extract_if(.., |it| it.bureau == *bureau).next().unwrap_or_else(new));
         }
@@ -132,14 +133,27 @@ impl Prospects {
     /// Whether the current one lacks the service that is wanted.
     pub fn lacks_service(&self, errand: Errand) -> bool {
         let current = errand.current.and_then(|key| self.get(key));
-        current.zip(errand.request).is_some_and(|(current, request)| !current.services.may_serve(request))
+        current.is_some_and(|current| !self.may_serve(current, errand))
+    }
+
+    /// One that she has not met has the services of its bureau's other instances. If she has met none it may have any,
+    /// unless the directory has just been found not to list it.
+    fn may_serve(&self, it: &Prospect, errand: Errand) -> bool {
+        let Some(request) = errand.request else { return true };
+        if let Some(services) = &it.services {
+            return services.may_serve(request);
+        }
+        let kin = self.all.iter().filter(|other| other.bureau.name == it.bureau.name);
+        let is_unlisted = it.refusal.as_ref().is_some_and(|refusal| refusal.cause == Cause::UnknownEndpoint);
+        let any_serves = kin.filter_map(|it| Some(it.services.as_ref()?.may_serve(request))).max();
+        any_serves.unwrap_or(!is_unlisted || it.passed_until <= errand.now)
     }
 
     /// Those that the errand allows. If none has the service, any will do to say so.
     fn eligible(&self, errand: Errand) -> impl Iterator<Item = &Prospect> {
         let bound_to = errand.current.filter(|_| errand.has_streams).and_then(|key| self.name(key));
         let named = self.all.iter().filter(move |it| bound_to.is_none_or(|name| it.bureau.name == name));
-        let serves = move |it: &&Prospect| errand.request.is_none_or(|request| it.services.may_serve(request));
+        let serves = move |it: &&Prospect| self.may_serve(it, errand);
         let none_serves = !named.clone().any(|it| serves(&it));
         named.filter(move |it| none_serves || serves(it))
     }
@@ -207,7 +221,7 @@ impl Prospects {
 
     /// Takes word that a circuit has opened, with what the endpoint says that it serves.
     pub fn welcomed(&mut self, key: PublicKey, services: ServiceList) {
-        self.get_mut(key).into_iter().for_each(|it| (it.services, it.silences) = (services.clone(), 0));
+        self.get_mut(key).into_iter().for_each(|it| (it.services, it.silences) = (Some(services.clone()), 0));
     }
 
     /// Takes word that every relay of a circuit answered and the endpoint did not. The exit could feign that, and
@@ -269,6 +283,41 @@ mod tests {
     use alibi_base::Peer;
 
     use super::*;
+
+    /// She is at the first of these instances, which serves only `wiki`. Returns them, and a request for something else.
+    fn at_the_first(bureaus: &[&str]) -> (Prospects, Vec<PublicKey>, Request) {
+        let place = Disc::new("48.85,2.35".parse().unwrap(), 0);
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() };
+        let known =
+            Vec::from_iter((1..).zip(bureaus).map(|(n, &name)| Bureau { name: name.into(), peer: peer(n), place }));
+        let mut prospects = Prospects::default();
+        prospects.list(known.iter(), &PublicKey([0; 32]), place, &Policy::new([], true));
+        prospects.welcomed(known[0].peer.key, ServiceList::new([(&"wiki".into(), true)].into_iter()));
+        let request = Request::Message { service: "other".into(), body: Vec::new() };
+        (prospects, known.iter().map(|it| it.peer.key).collect(), request)
+    }
+
+    fn errand(current: PublicKey, request: &Request) -> Errand<'_> {
+        let (current, request) = (Some(current), Some(request));
+        Errand { now: Stamp::default(), current, request, has_streams: false, awaits_reply: false }
+    }
+
+    #[test]
+    fn an_unknown_service_draws_her_to_no_other_instance_of_the_bureau() {
+        let (prospects, keys, request) = at_the_first(&["paris", "paris"]);
+        let errand = Errand { has_streams: true, ..errand(keys[0], &request) };
+        assert_eq!(prospects.ranked(errand)[0].peer.key, keys[0]);
+    }
+
+    #[test]
+    fn an_unknown_service_is_sought_at_another_bureau_until_that_is_found_unlisted() {
+        let (mut prospects, keys, request) = at_the_first(&["paris", "berlin"]);
+        assert_eq!(prospects.ranked(errand(keys[0], &request))[0].peer.key, keys[1]);
+        let there = errand(keys[1], &request);
+        assert_eq!(prospects.refused(there, Cause::UnknownEndpoint.into()), None);
+        assert_eq!(prospects.ranked(there)[0].peer.key, keys[0]);
+        assert_eq!(prospects.ranked(Errand { now: there.now + PASSED_FOR, ..there })[0].peer.key, keys[1]);
+    }
 
     #[test]
     fn each_instance_gets_its_share_of_clients_on_few_shards_and_a_dead_ones_spread() {
