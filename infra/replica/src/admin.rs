@@ -120,6 +120,15 @@ impl Admin {
     ///
     /// The peer's disk counts as lost. If another disk is old as well, what only those two held is lost with them.
     pub async fn force_without(&self, dead: &[PublicKey]) -> Result<(), AdminError> {
+        self.stop_waiting_for(dead).await?;
+        for &key in dead {
+            self.remove(key).await?;
+        }
+        Ok(())
+    }
+
+    /// The first half of that, which leaves the members as they are.
+    pub async fn stop_waiting_for(&self, dead: &[PublicKey]) -> Result<(), AdminError> {
         let live: Vec<_> = self.status().await.into_iter().filter(|(_, status)| status.is_ok()).collect();
         if let Some((alive, _)) = live.iter().find(|(peer, _)| dead.contains(&peer.key)) {
             return Err(AdminError::Refused(format!("{} is not dead: it answers", alive.address)));
@@ -140,9 +149,6 @@ impl Admin {
                 "the replicas have stopped waiting for that one, but also wait for {address}: start it, or if it is \
                  gone for good too, remove it by force, and then run this again"
             )));
-        }
-        for &key in dead {
-            self.remove(key).await?;
         }
         Ok(())
     }

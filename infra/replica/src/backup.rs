@@ -11,13 +11,14 @@ use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use serde::Serialize;
 
 use crate::raft::{self, Entry, LogId, Members};
+use crate::state::apply_to;
 use crate::store::blocks;
 use crate::store::disk::{self, Disk};
 use crate::store::manifest::{Manifest, RULES};
 use crate::store::segments::Segments;
 use crate::store::suffix::Record;
 use crate::store::wal::Wal;
-use crate::{Files, History, blocking};
+use crate::{Files, History, Machine, blocking};
 
 /// A restored group's term and entries start at least this far on, which is more than a group's elections ever add.
 pub(crate) const LEAP: u64 = 1 << 20;
@@ -110,6 +111,21 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
     })
 }
 
+/// The machine as a restore from this source would begin it, in memory.
+pub fn replay<M: Machine>(source: &Path, config: &M::Config) -> io::Result<M> {
+    let (save, disk) = (last_save(source)?, Arc::new(Disk::open(source)?));
+    let tail = Wal::peek(disk.clone(), save.applied)?;
+    let mut machine = M::open(config, save.blob.as_deref(), files_of(disk, &save))?;
+    tail.range(save.applied.next_index()..).try_for_each(|entry| apply_to(&mut machine, entry).map(drop))?;
+    Ok(machine)
+}
+
+fn files_of(disk: Arc<Disk>, save: &Manifest) -> Files {
+    let files = Files::new(disk, Box::new(|_, _| None));
+    files.reset(save);
+    files
+}
+
 fn last_save(source: &Path) -> io::Result<Manifest> {
     let unsound = || io::Error::other(format!("{} holds no sound backup or replica", source.display()));
     Manifest::read(&Disk::manifest_in(source))?.filter(|save| save.applied.is_some()).ok_or_else(unsound)
@@ -117,8 +133,7 @@ fn last_save(source: &Path) -> io::Result<Manifest> {
 
 /// Every member starts from this one copy, so none could repair another.
 fn verify(disk: Arc<Disk>, save: &Manifest) -> io::Result<()> {
-    let files = Files::new(disk, Box::new(|_, _| None));
-    files.reset(save);
+    let files = files_of(disk, save);
     for (name, extent) in &save.files {
         blocks::chunks(0..extent.len).try_for_each(|chunk| files.piece(name, chunk, false).map(drop))?;
     }

@@ -18,6 +18,7 @@ mod options;
 mod peers;
 mod process;
 mod raft;
+mod recalling;
 mod recovery;
 mod rejoining;
 mod replica;
@@ -34,7 +35,7 @@ use alibi_base::Peer;
 use serde::{Deserialize, Serialize};
 
 pub use admin::{Admin, AdminError, answer_while_waiting, status};
-pub use backup::{Examined, create, examine, restore};
+pub use backup::{Examined, create, examine, replay, restore};
 pub use changing::{Change, Changed, Edit};
 pub use group::{Group, GroupError};
 pub use history::History;

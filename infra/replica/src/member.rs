@@ -48,6 +48,8 @@ pub(crate) struct Member {
     pub fitness: Arc<Fitness>,
     /// When a leader last reached this replica.
     pub heard: Mutex<Instant>,
+    /// Changes when this replica is [told](crate::recalling) of a member that it did not know.
+    pub recalled: watch::Sender<()>,
     /// Held while the members are changed.
     pub changing: tokio::sync::Mutex<()>,
     /// Unset until the recovery rule has been followed.
@@ -96,6 +98,7 @@ impl Member {
             leadership: watch::Sender::default(),
             backing: Arc::default(),
             heard: Instant::now().into(),
+            recalled: watch::Sender::default(),
             changing: ().into(),
             raft: None.into(),
             floor: None.into(),

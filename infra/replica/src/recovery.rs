@@ -82,7 +82,6 @@ pub(crate) struct Survey {
 /// Who the other replicas are, from this replica's disk and from what they report.
 pub(crate) struct Roll {
     own: PublicKey,
-    hints: Vec<Peer>,
     known: RwLock<Known>,
 }
 
@@ -90,7 +89,11 @@ pub(crate) struct Roll {
 struct Known {
     /// That of this replica's disk, or the one that it is being filled with.
     history: Option<History>,
+    /// How often that has changed, as it does whenever the disk is emptied or filled.
+    fillings: u64,
     lists: BTreeMap<History, Lists>,
+    /// Those that the settings name, and those that have [shown a ticket](crate::recalling).
+    hints: Vec<Peer>,
     /// Peers that the operator has declared dead.
     excused: BTreeSet<PublicKey>,
     waiting_for: Vec<Peer>,
@@ -125,7 +128,7 @@ impl Known {
 
 impl Roll {
     pub fn new(own: PublicKey, history: Option<History>, hints: Vec<Peer>) -> Self {
-        Self { own, hints, known: Known { history, ..Known::default() }.into() }
+        Self { own, known: Known { history, hints, ..Known::default() }.into() }
     }
 
     pub fn history(&self) -> Option<History> {
@@ -133,7 +136,19 @@ impl Roll {
     }
 
     pub fn set_history(&self, history: Option<History>) {
-        self.known.write().history = history;
+        let known = &mut *self.known.write();
+        known.fillings += u64::from(std::mem::replace(&mut known.history, history) != history);
+    }
+
+    pub fn fillings(&self) -> u64 {
+        self.known.read().fillings
+    }
+
+    /// Returns whether it was unknown.
+    pub fn add_hint(&self, peer: Peer) -> bool {
+        let is_new = !self.everyone().contains(&peer);
+        self.known.write().hints.extend(is_new.then_some(peer));
+        is_new
     }
 
     pub fn hear(&self, report: &Report) {
@@ -175,7 +190,7 @@ impl Roll {
     /// The others in any history, and those named in the settings, which this disk may be too old to know.
     pub fn everyone(&self) -> BTreeSet<Peer> {
         let known = self.known.read();
-        let all = known.lists.values().flat_map(Lists::nodes).chain(self.hints.iter().copied());
+        let all = known.lists.values().flat_map(Lists::nodes).chain(known.hints.iter().copied());
         all.filter(|peer| peer.key != self.own).collect()
     }
 
@@ -252,7 +267,7 @@ impl Roll {
         }
         let (mut won, mut waiting_for) = (Vec::new(), BTreeSet::new());
         for &(&history, lists) in &open {
-            let missing = self.missing(history, lists, &known.excused, answers);
+            let missing = self.missing(history, known, answers);
             let on = |peer: Peer| answers.get(&peer.key).map_or(known.history, |answer| answer.report.history);
             let voters = raft::voters(&lists.committed).filter(|peer| !known.excused.contains(&peer.key));
             let disks: Vec<_> = voters.map(on).collect();
@@ -270,22 +285,18 @@ impl Roll {
     }
 
     /// The other voters of a history, or of a change to it, that have not answered since they all ran.
-    fn missing(
-        &self,
-        history: History,
-        lists: &Lists,
-        excused: &BTreeSet<PublicKey>,
-        answers: &BTreeMap<PublicKey, Answer>,
-    ) -> Vec<Peer> {
+    fn missing(&self, history: History, known: &Known, answers: &BTreeMap<PublicKey, Answer>) -> Vec<Peer> {
+        let lists = &known.lists[&history];
         let reports = answers.values().map(|answer| &answer.report).filter(|report| report.history == Some(history));
         let changes = reports.map(|report| &report.newest).chain([&lists.newest]);
         let groups = changes.filter(|change| change.log_id() > lists.committed.log_id()).chain([&lists.committed]);
         let mut needed: BTreeSet<_> = groups.flat_map(raft::voters).filter(|peer| peer.key != self.own).collect();
         if needed.is_empty() {
-            // The disk may be from when the group had one replica, and then only the settings name the others.
-            needed.extend(self.hints.iter().filter(|peer| peer.key != self.own));
+            // The disk may be from when the group had one replica, and any node that it knows of may have a vote by now.
+            let named = raft::nodes(&lists.newest).chain(known.hints.iter().copied());
+            needed.extend(named.filter(|peer| peer.key != self.own));
         }
-        needed.retain(|peer| !excused.contains(&peer.key));
+        needed.retain(|peer| !known.excused.contains(&peer.key));
         let all_ran = needed.iter().filter_map(|peer| answers.get(&peer.key)).map(|answer| answer.running_since).max();
         let is_missing = |peer: &Peer| answers.get(&peer.key).is_none_or(|answer| Some(answer.asked) <= all_ran);
         needed.into_iter().filter(is_missing).collect()

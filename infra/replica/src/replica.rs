@@ -40,6 +40,7 @@ impl<M: Machine> Replica<M> {
         let opener: Opener = Box::new(move |saved, files| Ok(Box::new(M::open(&config, saved, files)?)));
         let member = Arc::new(Member::load(node, options, tuning, opener).await?);
         member.serve_peers();
+        member.serve_tickets();
         member.serve_operator();
         member.open_machine().await?;
         let running = member.clone();
@@ -125,6 +126,10 @@ impl<M: Machine> Replica<M> {
     }
 
     /// What a service has kept of the files holds only while this stays the same.
+    pub fn fillings(&self) -> u64 {
+        self.member.roll.fillings()
+    }
+
     pub fn history(&self) -> Option<History> {
         self.member.roll.history()
     }

@@ -129,6 +129,10 @@ impl State {
         self.0.position.lock().1.clone()
     }
 
+    pub fn has_departed(&self, key: &PublicKey) -> bool {
+        self.0.departed.lock().contains(key)
+    }
+
     pub fn saved(&self) -> Arc<Manifest> {
         self.0.saved.lock().clone()
     }
@@ -273,7 +277,7 @@ impl State {
     }
 }
 
-fn apply_to(machine: &mut dyn AnyMachine, entry: &Entry) -> io::Result<Outcome> {
+pub(crate) fn apply_to(machine: &mut dyn AnyMachine, entry: &Entry) -> io::Result<Outcome> {
     match &entry.payload {
         EntryPayload::Normal(Command(command)) => machine.apply_encoded(command),
         _ => Ok(Outcome::default()),

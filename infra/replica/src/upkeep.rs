@@ -36,10 +36,12 @@ impl Member {
             let Err(error) = self.take_part().await;
             tracing::error!(%error, "the replica cannot go on");
         };
-        tokio::join!(take_part, self.publish_metrics());
+        tokio::join!(take_part, self.recall_the_silent(), self.publish_metrics());
     }
 
     async fn take_part(&self) -> io::Result<Infallible> {
+        self.listen_if_alone().await;
+        let mut recalled = self.recalled.subscribe();
         let mut history = self.recover().await?;
         loop {
             let raft = &self.start_raft(history).await?;
@@ -56,6 +58,7 @@ impl Member {
             let later_save = tokio::select! {
                 _ = work => None,
                 () = self.ask_when_lonely(history) => None,
+                _ = recalled.changed() => None,
                 found = self.way_past(history) => Some(found),
             };
             self.stop_raft().await?;

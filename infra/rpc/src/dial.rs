@@ -17,7 +17,7 @@ const HANDSHAKE: Duration = Duration::from_secs(2);
 type Attempt = watch::Receiver<Option<Result<Connection, Error>>>;
 
 pub(crate) struct Dialler {
-    identity: Identity,
+    pub identity: Identity,
     endpoint: Endpoint,
     attempts: Mutex<HashMap<Peer, Attempt>>,
 }

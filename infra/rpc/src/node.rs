@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::version::RELEASE;
-use alibi_base::{Identity, Peer, PublicKey};
+use alibi_base::{Hash, Identity, Peer, PublicKey};
 use quinn::{Connection, Endpoint, ServerConfig};
 use tokio::time::{Instant, timeout_at};
 
@@ -74,6 +74,11 @@ impl Node {
     /// This node's key and bound address.
     pub fn peer(&self) -> Peer {
         self.0.own
+    }
+
+    /// A key that only this node's own can make, and that gives nothing of it away. Each purpose has another.
+    pub fn derive(&self, purpose: &str) -> Identity {
+        Identity::from_seed(Hash::of(purpose, &self.0.dialler.identity.seed()).0)
     }
 
     /// Serves a call to the keys that `allow` accepts, replacing any earlier handler of it.

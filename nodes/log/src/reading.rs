@@ -9,7 +9,7 @@ use alibi_records::Network;
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{Checkpoint, Permit};
 use alibi_records::roster::Role;
-use alibi_replica::{History, Replica, Unavailable};
+use alibi_replica::{Replica, Unavailable};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -32,7 +32,7 @@ pub struct Reading {
     pub calendar: Calendar,
     pub witnesses: Witnesses,
     /// With the history that they were read from.
-    dictionaries: Mutex<(Option<History>, Arc<Dictionaries>)>,
+    dictionaries: Mutex<(u64, Arc<Dictionaries>)>,
     turns: Arc<Semaphore>,
     shares: Mutex<HashMap<PublicKey, Weak<Semaphore>>>,
 }
@@ -121,9 +121,9 @@ impl Reading {
     }
 
     fn dictionaries(&self) -> Arc<Dictionaries> {
-        let (history, mut cached) = (self.replica.history(), self.dictionaries.lock());
-        if cached.0 != history {
-            *cached = (history, Arc::default());
+        let (filling, mut cached) = (self.replica.fillings(), self.dictionaries.lock());
+        if cached.0 != filling {
+            *cached = (filling, Arc::default());
         }
         cached.1.clone()
     }

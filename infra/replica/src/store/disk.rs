@@ -117,6 +117,10 @@ impl Disk {
         self.folder.join("files")
     }
 
+    pub fn tickets(&self) -> PathBuf {
+        self.folder.join("tickets")
+    }
+
     pub fn wal(&self) -> PathBuf {
         self.folder.join("wal")
     }

@@ -17,6 +17,13 @@ use crate::table::{ROW_BYTES, ROWS_PER_FILE, Write};
 const HIGH: u64 = 1 << 40;
 
 impl Cluster {
+    async fn await_ticket(&self, holder: usize, from: usize) {
+        let key = self.peers[from].key.0;
+        let has_it = |file: Vec<u8>| file.windows(key.len()).any(|bytes| bytes == key);
+        self.wait_for(holder, "given a ticket", |_| fs::read(self.data(holder).join("tickets")).is_ok_and(has_it))
+            .await;
+    }
+
     /// Stops these replicas, and then starts each on a restored disk.
     async fn put_on(&mut self, source: &Path, start: u64, hosts: &[usize]) {
         hosts.iter().for_each(|&host| self.kill(host));
@@ -77,10 +84,114 @@ pub async fn grown_with_first_disk() -> (Cluster, History) {
         cluster.admin().add(cluster.peers[host], PATIENCE).await.unwrap();
     }
     history.fill(&cluster.group(), 3, 1).await;
+    cluster.await_ticket(1, 0).await;
     (0..3).for_each(|host| cluster.kill(host));
     fs::remove_dir_all(cluster.data(0)).unwrap();
     create(&cluster.data(0), &cluster.peers[..1]).unwrap();
     (cluster, history)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founder_with_its_first_disk_and_its_first_hints_is_called_back_before_it_confirms_anything() {
+    let (mut cluster, history) = grown_with_first_disk().await;
+    (1..3).for_each(|host| cluster.start(host));
+    cluster.wait_for(1, "running", |_| true).await;
+    cluster.hints = cluster.peers[..1].into();
+    cluster.start(0);
+    // This caller knows of no other replica either.
+    history.fill(&cluster.group(), 3, 1).await;
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founder_that_leads_alone_stops_once_a_member_reaches_it() {
+    let (mut cluster, history) = grown_with_first_disk().await;
+    cluster.hints = cluster.peers[..1].into();
+    cluster.start(0);
+    History::default().fill(&cluster.group(), 40, 1).await;
+    cluster.hints = cluster.peers[..3].into();
+    (1..3).for_each(|host| cluster.start(host));
+    cluster.wait_for(0, "called back", |status| status.voters.len() == 3).await;
+    history.check(&cluster, 0..3).await;
+    assert!(examine(&cluster.data(0).join("aside-1")).unwrap().entries > 40);
+    assert!(fs::read_to_string(cluster.path("log-0")).unwrap().contains("called back"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removed_replica_calls_nobody_back_even_after_a_restore_from_before_it_joined() {
+    let (mut cluster, history) = (Cluster::new(1).await, History::default());
+    let backup = cluster.path("backup");
+    cluster.admin().backup(&backup).await.unwrap();
+    cluster.hints = cluster.peers[..2].into();
+    cluster.start(1);
+    cluster.admin().add(cluster.peers[1], PATIENCE).await.unwrap();
+    cluster.await_ticket(1, 0).await;
+    cluster.back_up(1);
+    cluster.admin().remove(cluster.peers[1].key).await.unwrap();
+    cluster.roll_back(1);
+    cluster.wait_for(1, "running", |_| true).await;
+    cluster.hints = cluster.peers[..1].into();
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.settle(0..1).await;
+    history.fill(&cluster.group(), 1, 1).await;
+    cluster.put_on(&backup, HIGH, &[0]).await;
+    cluster.settle(0..1).await;
+    cluster.kill(1);
+    History::default().fill(&cluster.group(), 1, 1).await;
+    assert!(!fs::read_to_string(cluster.path("log-0")).unwrap().contains("called back"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_from_while_a_second_replica_was_being_filled_waits_for_that_one() {
+    let mut cluster = Cluster::new(1).await;
+    assert!(cluster.admin().add(cluster.peers[1], Duration::ZERO).await.is_err());
+    cluster.kill(0);
+    cluster.start(0);
+    let waiting = Phase::Recovering { waiting_for: vec![cluster.peers[1]] };
+    cluster.wait_for(0, "waiting", |status| status.phase == waiting).await;
+    cluster.admin().force_without(&[cluster.peers[1].key]).await.unwrap();
+    cluster.settle(0..1).await;
+}
+
+/// Two disks that are as the restore left them may be one that never took part, and one that has gone back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn most_of_a_restored_group_wait_for_the_last_since_it_may_alone_have_what_was_confirmed() {
+    let (mut cluster, history) = (restored_but_for_one().await, History::default());
+    let (backup, last) = (cluster.path("backup"), cluster.peers[2]);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    restore(&backup, &cluster.data(2), &cluster.hints, HIGH, &[(); 0]).await.unwrap();
+    cluster.start(2);
+    cluster.settle(0..3).await;
+    history.fill(&cluster.group(), 3, 1).await;
+    cluster.settle(0..3).await;
+    history.check(&cluster, 0..3).await;
+    cluster.kill(2);
+    cluster.put_on(&backup, HIGH, &[0, 1]).await;
+    cluster.wait_for(0, "waiting", |status| status.phase == Phase::Recovering { waiting_for: vec![last] }).await;
+    cluster.start(2);
+    history.check(&cluster, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn most_of_a_restored_group_are_forced_up_without_the_last() {
+    let (cluster, history) = (restored_but_for_one().await, History::default());
+    cluster.admin().force_without(&[cluster.peers[2].key]).await.unwrap();
+    history.fill(&cluster.group(), 1, 1).await;
+    history.check(&cluster, 0..2).await;
+}
+
+/// Two of three run on restored disks, and the third is down.
+pub async fn restored_but_for_one() -> Cluster {
+    let mut cluster = Cluster::new(3).await;
+    let backup = cluster.path("backup");
+    cluster.admin().backup(&backup).await.unwrap();
+    cluster.kill(2);
+    cluster.put_on(&backup, HIGH, &[0, 1]).await;
+    for host in 0..2 {
+        cluster.wait_for(host, "running", |_| true).await;
+    }
+    cluster
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,10 +1,12 @@
 //! Open bugs of replication. Each test asks for what should hold, and is expected to fail.
 
+use std::time::Duration;
+
 use crate::cluster::PATIENCE;
-use crate::histories::grown_with_first_disk;
+use crate::histories::{grown_with_first_disk, restored_but_for_one};
 use crate::history::History;
 
-/// A directory replica's hints are those of the `network.toml` in its home.
+/// A directory replica's hints are those of the `network.toml` in its home. The other replicas stay down.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a known issue")]
 async fn known_issue_a_founder_with_its_first_disk_and_its_first_hints_does_not_lead_alone() {
@@ -12,4 +14,11 @@ async fn known_issue_a_founder_with_its_first_disk_and_its_first_hints_does_not_
     cluster.hints = cluster.peers[..1].into();
     cluster.start(0);
     assert!(History::default().write(&cluster.group(), 1, PATIENCE).await.is_err(), "a known issue");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_restore_takes_effect_while_a_minority_is_down() {
+    let cluster = restored_but_for_one().await;
+    assert!(History::default().write(&cluster.group(), 1, Duration::from_secs(5)).await.is_ok(), "a known issue");
 }
