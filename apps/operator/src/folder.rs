@@ -57,6 +57,12 @@ impl Folder {
         self.home.path().join(format!("keys/{key}.key"))
     }
 
+    /// It may not, if it is an old copy that was given only the present `network.toml`.
+    pub(crate) fn has_keys_in_use(&self) -> bool {
+        let lists = [&self.network.snapshot_keys, &self.network.log_keys];
+        lists.into_iter().filter_map(|keys| in_use(keys)).all(|key| self.key_path(key).exists())
+    }
+
     /// Writes `network.toml` into a node's home, and the signing key in use if it needs one.
     pub(crate) fn furnish(&self, home: &Home) -> anyhow::Result<()> {
         let blame = || home.path().display().to_string();
@@ -65,10 +71,15 @@ impl Folder {
         for (program, keys) in
             [(Program::Directory, &self.network.snapshot_keys), (Program::Log, &self.network.log_keys)]
         {
-            if let ([.., in_use, _spare], true) = (&keys[..], name.starts_with(program.name())) {
+            if let (Some(in_use), true) = (in_use(keys), name.starts_with(program.name())) {
                 Identity::read(&self.key_path(in_use))?.write(&home.signing_key_path()).with_context(blame)?;
             }
         }
         Ok(())
     }
+}
+
+/// The last is the spare.
+fn in_use(keys: &[PublicKey]) -> Option<&PublicKey> {
+    keys.iter().nth_back(1)
 }

@@ -1,16 +1,24 @@
 //! Changing the keys that sign snapshots and checkpoints.
 //!
 //! Each change leaves an empty order in the directory, whose id shows any copy of the folder whether it has those keys.
+//!
+//! No command hands out a `network.toml`, or changes what one lists, before it has made that check. One that must work while
+//! the directory is down asks whatever else may know: a copy of the directory, and the replicas that still run.
 
 use std::fs;
 use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
 
-use alibi_base::{BadInput, Hash, Identity, PublicKey, files};
-use alibi_directory::{Order, View};
+use alibi_base::{BadInput, Hash, Identity, Peer, PublicKey, files};
+use alibi_directory::{Ledger, ListedKeys, Order, View};
 use alibi_records::Network;
-use anyhow::ensure;
+use anyhow::Context;
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
+use crate::session::UNREAD;
 use crate::{Folder, Session};
 
 /// Is there from the start of a change until the operator has been told of it.
@@ -21,6 +29,8 @@ const FIRST_PAIRS: usize = 2;
 const LATER_PAIRS: usize = 100;
 /// The part of an id that tells apart keys which two copies made.
 const WHICH_KEYS: u64 = (1 << 20) - 1;
+/// For those who may be down.
+const ASK_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,23 +49,42 @@ fn id_of(what: &impl Serialize) -> u64 {
     u64::from_le_bytes(*Hash::of("alibi change of keys", what).0.first_chunk().expect("a hash is longer"))
 }
 
+fn outdated() -> BadInput {
+    BadInput::new("another copy of this folder has changed the keys: copy its `keys` and `network.toml` here")
+}
+
 impl Session {
     /// The `network.toml` to hand out, and the directory's view. A folder that has missed a change of keys is refused.
     pub(crate) async fn present_keys(&self) -> anyhow::Result<(Network, View)> {
         loop {
             let (view, ledger) = self.read_and_record().await?;
-            // A change writes the file before it gives its order.
-            let network = Folder::open(self.folder.home().path())?.network;
-            let pairs = network.log_keys.len();
-            let id = ids_for(pairs).start() | id_of(&network.log_keys) & WHICH_KEYS;
-            let mut changes = (pairs..pairs + LATER_PAIRS).flat_map(|pairs| ledger.done.range(ids_for(pairs)));
-            let outdated = "another copy of this folder has changed the keys: copy its `keys` and `network.toml` here";
-            ensure!(changes.all(|change| *change == id), BadInput::new(outdated));
-            if pairs <= FIRST_PAIRS || ledger.done.contains(&id) {
+            let (network, id) = self.folder.keys_unless_outdated(&ledger)?;
+            if network.log_keys.len() <= FIRST_PAIRS || ledger.done.contains(&id) {
                 return Ok((network, view));
             }
             self.give(Order { id, turn: Some(ledger.turn), enrolled: Vec::new(), removed: Vec::new() }).await?;
         }
+    }
+
+    /// The check alone. It needs no more of the directory than a change of its members does.
+    pub(crate) async fn check_keys(&self) -> anyhow::Result<()> {
+        let (ledger, _) = self.directory.ledger().await.context(UNREAD)?;
+        Ok(self.folder.keys_unless_outdated(&ledger).map(drop)?)
+    }
+
+    /// The same, for a command without which the directory may never answer. Silence says nothing.
+    pub(crate) async fn check_keys_by(&self, copy: Option<&Path>, replicas: &[Peer]) -> Result<(), BadInput> {
+        let ask = async |replica: &Peer| self.node.call(*replica, &ListedKeys, ASK_TIME).await.ok();
+        let directory = self.folder.network.directory_peers();
+        let may_answer = replicas.iter().any(|replica| directory.contains(replica));
+        let live = async { timeout(ASK_TIME, may_answer.then(|| self.directory.ledger())?).await.ok()?.ok() };
+        let (live, lists) = tokio::join!(live, join_all(replicas.iter().map(ask)));
+        let copied = copy.and_then(|copy| alibi_directory::ledger_in(copy).ok());
+        for ledger in live.map(|(ledger, _)| ledger).into_iter().chain(copied) {
+            self.folder.keys_unless_outdated(&ledger)?;
+        }
+        let own = Network::of(self.folder.home())?.log_keys;
+        lists.iter().flatten().all(|listed| own.starts_with(listed)).then_some(()).ok_or_else(outdated)
     }
 
     /// Puts the spare signing keys to use, and lists new spares. `tell` hears whether that finished an earlier change.
@@ -85,6 +114,16 @@ impl Session {
 }
 
 impl Folder {
+    /// Its `network.toml`, and the id of the change that made those keys.
+    fn keys_unless_outdated(&self, ledger: &Ledger) -> Result<(Network, u64), BadInput> {
+        // It is read after the ledger, since a change writes the file before it gives its order.
+        let network = Network::of(self.home())?;
+        let pairs = network.log_keys.len();
+        let id = ids_for(pairs).start() | id_of(&network.log_keys) & WHICH_KEYS;
+        let mut changes = (pairs..pairs + LATER_PAIRS).flat_map(|pairs| ledger.done.range(ids_for(pairs)));
+        changes.all(|change| *change == id).then_some((network, id)).ok_or_else(outdated)
+    }
+
     /// One for snapshots and one for checkpoints.
     pub(crate) fn new_signing_keys(&self) -> anyhow::Result<[PublicKey; 2]> {
         fs::create_dir_all(self.home().path().join("keys"))?;

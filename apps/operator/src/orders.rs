@@ -16,7 +16,7 @@ const FILE: &str = "orders";
 /// Format 1 has no checksum, ids or versions, and ends with `log`. In format 2, prunings name no branches, and `rebuilding` is last.
 const FORMAT: u8 = 3;
 /// More snapshots than the directory can publish in a month.
-const LEAP: u64 = 1 << 24;
+pub(crate) const LEAP: u64 = 1 << 24;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Orders {
@@ -35,6 +35,16 @@ pub(crate) struct Orders {
     pub moving: BTreeMap<PublicKey, SocketAddr>,
 }
 
+/// A value's bytes, and their checksum.
+pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
+    let bytes = codec::encode(value);
+    [&bytes[..], &Hash::of_parts(&[&bytes]).0].concat()
+}
+
+pub(crate) fn unseal(sealed: &[u8]) -> Option<&[u8]> {
+    sealed.split_last_chunk().filter(|(bytes, sum)| Hash::of_parts(&[bytes]).0 == **sum).map(|(bytes, _)| bytes)
+}
+
 impl Orders {
     /// Another command may have seen something newer meanwhile.
     pub fn see(&mut self, view: &View, done: &BTreeSet<u64>) {
@@ -47,8 +57,7 @@ impl Orders {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let bytes = codec::encode(&(FORMAT, self));
-        [&bytes[..], &Hash::of_parts(&[&bytes]).0].concat()
+        seal(&(FORMAT, self))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -58,7 +67,7 @@ impl Orders {
             let directory = Seen { position, snapshot, members, unlisted, orders: BTreeSet::new() };
             return Some(Self { directory, leapt_to, log: log.into(), ..Self::default() });
         }
-        let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| Hash::of_parts(&[bytes]).0 == **sum)?;
+        let bytes = unseal(bytes)?;
         if let [2, orders @ ..] = bytes {
             let (directory, leapt_to, log, gone, removed, rebuilding): (_, _, alibi_log::SecondOrders, _, _, _) =
                 codec::decode(orders).ok()?;

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, Peer, files};
+use alibi_directory::Order;
 use alibi_records::roster::{Role, Roster};
 use alibi_replica::Admin;
 use anyhow::{bail, ensure};
@@ -108,30 +109,18 @@ impl Session {
     pub async fn remove_replica(&self, address: SocketAddr, force: bool) -> anyhow::Result<Group> {
         let (Group { shard, members }, old) = self.find_old_replica(address).await?;
         let admin = Admin::new(&self.node, &members);
-        if shard.is_none() && !force {
-            self.refuse_old_keys().await?;
-        }
+        // This is right whatever the folder's age, and a directory that needs it answers only afterwards.
         if force {
-            admin.force_without(&[old.key]).await?
-        } else {
-            admin.remove(old.key).await?
+            admin.stop_waiting_for(&[old.key]).await?;
         }
+        if shard.is_none() {
+            self.check_keys().await?;
+        }
+        admin.remove(old.key).await?;
         self.unlist_replica(shard, old).await?;
         // An `add-replica` that waited for it may have put it back before it was unlisted.
         admin.remove(old.key).await?;
-        // A directory that needs force answers only once the old replica is out.
-        if shard.is_none() && force {
-            self.refuse_old_keys().await?;
-        }
         self.group(shard).await
-    }
-
-    /// Refuses a folder that has missed a change of keys. A directory that cannot tell may need the removal to recover.
-    async fn refuse_old_keys(&self) -> anyhow::Result<()> {
-        match self.present_keys().await {
-            Err(why) if why.is::<BadInput>() => Err(why),
-            _ => Ok(()),
-        }
     }
 
     /// Takes a replica off the roster or out of `network.toml`, and retires its home.
@@ -154,8 +143,11 @@ impl Session {
 
     /// Writes the home of a new replica for the group of the one at `beside`, unless an earlier try did.
     pub async fn prepare_replica(&self, beside: SocketAddr, address: SocketAddr) -> anyhow::Result<Home> {
+        let mut directory = self.group(None).await?.members;
         // The directory may be waiting for the replica of an earlier try.
-        if self.group(None).await?.member_at(address).is_none() {
+        if directory.extract_if(.., |replica| replica.address == address).count() > 0 {
+            self.check_keys_by(None, &directory).await?;
+        } else {
             self.present_keys().await?;
         }
         self.write_replica(beside, address).await
@@ -215,7 +207,7 @@ impl Session {
         let other = group.members.iter().map(|peer| peer.address).find(|address| *address != old);
         let other = other.ok_or(BadInput(format!("{old} is the only replica of {group}: add another first")))?;
         if group.member_at(new).is_none() {
-            // A directory that needs force answers only once the old replica is out.
+            // A directory that needs force answers only once the removal has begun, which then checks the keys.
             let is_down = force && group.shard.is_none();
             let roster = if is_down { Default::default() } else { self.present_keys().await?.1.roster };
             self.folder.lock()?.check_room(&roster, &group, new)?;
@@ -251,6 +243,10 @@ impl Session {
             bail!("another command has removed {address}");
         }
         added?;
+        if group.shard.is_none() {
+            // A disk from before it grew then lacks an order, by which the folder and the nodes know it for an old one.
+            self.give(Order { id: rand::random(), turn: None, enrolled: Vec::new(), removed: Vec::new() }).await?;
+        }
         tell();
         self.folder.record(|orders| _ = orders.rebuilding.remove(&address))
     }

@@ -12,6 +12,7 @@ use crate::Folder;
 
 /// Fewer hex digits than this are not taken for a key.
 pub const SHORT_KEY_DIGITS: usize = 12;
+pub(crate) const UNREAD: &str = "cannot read the directory; `alibi status` says why";
 const READ_TIME: Duration = Duration::from_secs(10);
 /// Each order that another has overtaken lengthens the next pause by up to this much.
 const BACK_OFF: Duration = Duration::from_millis(20);
@@ -69,10 +70,9 @@ impl Session {
 
     /// The view is at least as new as the ledger. A directory that lacks anything of what was `last` seen is refused.
     pub(crate) async fn read(&self, last: Seen) -> anyhow::Result<(View, Ledger)> {
-        let unread = "cannot read the directory; `alibi status` says why";
         let ledger = tokio::time::timeout(READ_TIME, self.directory.ledger()).await;
-        let (ledger, restored_at) = ledger.context(unread)?.context(unread)?;
-        self.follower.refresh().await.context(unread)?;
+        let (ledger, restored_at) = ledger.context(UNREAD)?.context(UNREAD)?;
+        self.follower.refresh().await.context(UNREAD)?;
         let view = self.follower.view().clone();
         let mut gone_back = view.position < last.position || !last.orders.is_subset(&ledger.done);
         // A restore keeps the snapshots of its copy, whichever those were.

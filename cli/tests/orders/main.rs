@@ -2,8 +2,10 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod grown;
 mod killed;
 mod known_issues;
+mod outdated;
 mod replacing;
 mod restored;
 mod shards;

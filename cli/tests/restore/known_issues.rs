@@ -6,8 +6,8 @@ use crate::common::Network;
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn known_issue_a_restore_with_an_old_folder_counts_on_from_an_earlier_one_that_heard_no_node() {
-    let (newest, now) = crate::unheard::restore_twice_and_with_the_first_folder(false);
+fn known_issue_a_restore_with_an_old_folder_and_another_backup_counts_on_from_an_earlier_one_that_heard_no_node() {
+    let (newest, now) = crate::unheard::restore_twice_and_with_the_first_folder(false, "twin");
     assert!(now > newest, "a known issue: snapshot {now} follows {newest}");
 }
 

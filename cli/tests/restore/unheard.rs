@@ -4,10 +4,12 @@ use std::fs;
 
 use crate::common::{Network, eventually};
 
-/// The newest snapshot before and after the last restore, which no replica answers.
-pub fn restore_twice_and_with_the_first_folder(log_runs: bool) -> (u64, u64) {
+/// The newest snapshot before and after the last restore, which no replica answers. That is from `backup`, as the
+/// others were, or from its `twin`.
+pub fn restore_twice_and_with_the_first_folder(log_runs: bool, last_from: &str) -> (u64, u64) {
     let mut network = Network::start();
     network.run(&["admin", "backup", "backup"]).ok();
+    network.copy(&network.path("backup"), "twin");
     let orders = network.path("alibi-network/orders");
     let old_orders = fs::read(&orders).unwrap();
     // Each leaps hours past the clock, which is then as good as slow.
@@ -20,7 +22,7 @@ pub fn restore_twice_and_with_the_first_folder(log_runs: bool) -> (u64, u64) {
 
     network.names().iter().for_each(|name| network.kill(name));
     fs::write(&orders, old_orders).unwrap();
-    network.restore(&["backup", "--group", "directory", "--group", "log-0"]);
+    network.restore(&[last_from, "--group", "directory", "--group", "log-0"]);
     let now = eventually("a snapshot", || {
         let status = network.run(&["status"]).out;
         let digits = status.split("snapshot ").nth(1).and_then(|rest| rest.split(|c: char| !c.is_ascii_digit()).next());
@@ -31,7 +33,13 @@ pub fn restore_twice_and_with_the_first_folder(log_runs: bool) -> (u64, u64) {
 
 #[test]
 fn a_restore_with_an_old_folder_and_no_replica_running_uses_no_number_twice() {
-    let (newest, now) = restore_twice_and_with_the_first_folder(true);
+    let (newest, now) = restore_twice_and_with_the_first_folder(true, "twin");
+    assert!(now > newest, "snapshot {now} follows {newest}");
+}
+
+#[test]
+fn a_restore_with_an_old_folder_counts_on_from_an_earlier_one_of_that_backup_that_heard_no_node() {
+    let (newest, now) = restore_twice_and_with_the_first_folder(false, "backup");
     assert!(now > newest, "snapshot {now} follows {newest}");
 }
 

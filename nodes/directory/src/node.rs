@@ -24,7 +24,7 @@ use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
-use crate::{Case, Recalled, inheriting};
+use crate::{Case, ListedKeys, Recalled, inheriting};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -68,6 +68,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         node.ready_when(|| false);
         let options = Options { data: home.data(), members: network.directory_peers(), operator };
         let replica = Replica::<State>::start(&node, options, ()).await?;
+        ListedKeys::serve(&node, &network);
         let group = Group::new(&node, &network.directory_peers());
         let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
         let (network, reads) = (Arc::new(network), Arc::default());

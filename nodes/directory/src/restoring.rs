@@ -9,9 +9,9 @@ use alibi_records::roster::Member;
 use alibi_records::snapshot::SnapshotId;
 use serde::{Deserialize, Serialize};
 
-use crate::View;
 use crate::listing::anchors_of;
-use crate::state::Command;
+use crate::state::{Command, State};
+use crate::{Ledger, View};
 
 /// A roster is sent in this many parts, so that each fits in a command.
 const PARTS: u8 = 32;
@@ -54,6 +54,11 @@ impl RosterPart {
     pub fn covers(&self, key: &PublicKey) -> bool {
         key.0[0] % PARTS == self.part
     }
+}
+
+/// The orders that a backup of the directory, or a stopped replica's folder, knows of.
+pub fn ledger_in(source: &Path) -> io::Result<Ledger> {
+    Ok(alibi_replica::replay::<State>(source, &())?.ledger)
 }
 
 /// Formats a replica from a backup or a stopped replica's folder. Give every one of `replicas` the same arguments.

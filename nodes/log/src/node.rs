@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Peer, PublicKey};
-use alibi_directory::Follower;
+use alibi_directory::{Follower, ListedKeys};
 use alibi_records::Network;
 use alibi_records::roster::Role;
 use alibi_replica::{Options, Replica, Unavailable, runtime};
@@ -165,12 +165,14 @@ fn answer_early(home: &Home, operator: PublicKey) -> Option<(Peer, Node)> {
     let (disk, key) = (alibi_replica::examine(&home.data()).ok()?, home.identity().ok()?.public());
     let own = *disk.members.iter().find(|peer| peer.key == key)?;
     let node = bind(home, own).ok()?;
+    ListedKeys::serve(&node, &Network::of(home).ok()?);
     alibi_replica::answer_while_waiting(&node, disk, operator);
     Some((own, node))
 }
 
 fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     let endpoint = || with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. }));
+    ListedKeys::serve(node, &log.network);
     let operators = log.network.operator_keys.clone();
     let operator = move |key: &PublicKey| operators.contains(key);
 

@@ -82,6 +82,11 @@ impl Heard {
         saves.then(|| "this machine cannot reach all of it, but a bureau saves to it".into())
     }
 
+    /// The replicas that answered, of every group.
+    pub fn answering(&self) -> Vec<Peer> {
+        self.replicas.keys().flat_map(|shard| self.running(*shard)).map(|(peer, _)| peer).collect()
+    }
+
     fn statuses(&self) -> impl Iterator<Item = &Status> {
         self.replicas.values().flatten().filter_map(|(_, status)| status.as_ref())
     }

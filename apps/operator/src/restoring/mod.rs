@@ -17,7 +17,8 @@ use alibi_replica::Examined;
 use anyhow::{Context, ensure};
 
 use self::heard::Heard;
-use crate::backups::{groups_in, hold_still};
+use crate::backups::{groups_in, hold_still, last_restore_from, note_restore_from};
+use crate::orders::LEAP;
 use crate::replicas::Group;
 use crate::{Folder, Session};
 
@@ -71,6 +72,10 @@ impl Session {
         if asked.groups.is_empty() {
             need_no_word(&copies, &heard, is_backup)?;
         }
+        let directory = copies.iter().find(|copy| copy.group.shard.is_none()).and_then(|copy| copy.held.as_ref());
+        let backed_up = is_backup.then(|| asked.source.join(self.directory_group().to_string()));
+        let directory = directory.map(|(folder, _)| folder).or(backed_up.as_ref());
+        self.check_keys_by(directory.map(PathBuf::as_path), &heard.answering()).await?;
         let now = choose_time(&copies, &heard, &tell)?;
         self.replace_hosts(&copies, &heard, &asked.replace, &tell).await?;
 
@@ -86,6 +91,7 @@ impl Session {
             }
         }
         let used = copies.iter().filter_map(Copy::examined).flat_map(|copy| [copy.term, copy.entries]);
+        let used = used.chain(last_restore_from(&asked.source).map(|start| start + LEAP));
         let floor = Duration::from_millis(used.fold(heard.highest(), u64::max) + MARGIN);
         let has_directory = copies.iter().any(|copy| copy.group.shard.is_none());
         let now = if has_directory && !heard.has_followed() { now + UNHEARD } else { now };
@@ -94,6 +100,12 @@ impl Session {
             copies.iter().flat_map(|it| &it.group.members).for_each(|it| _ = orders.rebuilding.remove(&it.address));
             orders.leap(SystemTime::UNIX_EPOCH + now.max(floor))
         })?;
+        if is_backup {
+            note_restore_from(&asked.source, start);
+        }
+        if !folder.has_keys_in_use() {
+            tell("This folder lacks the signing keys in use, so these replicas keep their earlier ones.".into());
+        }
         folder.fill_homes(&copies, start + rand::random_range(0..SPREAD)).await
     }
 
@@ -200,6 +212,12 @@ impl Folder {
             for peer in &group.members {
                 let gone = || format!("the operator's folder has no home for the replica at {}", peer.address);
                 let home = self.find_home(&peer.key)?.ok_or_else(|| BadInput(gone()))?;
+                // The folder's `network.toml` may have been put right by hand.
+                if self.has_keys_in_use() {
+                    self.furnish(&home)?;
+                } else {
+                    files::write_toml(&home.network_path(), &self.network)?;
+                }
                 let data = fresh(&home);
                 clear(&data)?;
                 match group.shard {

@@ -1,0 +1,85 @@
+//! A copy of the folder that missed a change of keys is refused before it changes anything, even with the directory down.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use alibi_base::{Home, Peer};
+use tokio::runtime::Handle;
+
+use crate::FOLDER;
+use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
+
+const OUTDATED: &str = "another copy of this folder has changed the keys";
+
+impl Network {
+    pub fn kill_replicas(&mut self) {
+        DIRECTORY_PORTS.iter().for_each(|port| self.kill(&format!("directory-{port}")));
+        LOG_PORTS.iter().for_each(|port| self.kill(&format!("log-{port}")));
+    }
+
+    pub fn restore_with_a_new_replica(&self, source: &str) -> String {
+        format!("admin restore {source} --group directory --replace {}={}", self.address(7004), self.address(7014))
+    }
+
+    /// Asserts that the command is refused in that copy, and leaves its `network.toml` and homes as they were.
+    #[track_caller]
+    fn refuses(&self, copy: &str, command: &str) {
+        let state = || {
+            let listed = Command::new("find").arg(self.path(copy).join("hosts")).output().unwrap().stdout;
+            (fs::read(self.path(copy).join("network.toml")).unwrap(), listed)
+        };
+        let before = state();
+        self.say(&format!("{command} --home {copy}")).fails(2, OUTDATED);
+        assert!(state() == before, "{command}");
+    }
+}
+
+#[test]
+fn a_restore_learns_of_a_change_of_keys_from_its_source() {
+    let mut network = Network::start();
+    let copy = network.copy_folder();
+    network.say("admin change-keys").ok();
+    network.say("admin backup backup").ok();
+    network.say("admin change-keys").ok();
+    network.kill_replicas();
+    network.refuses(copy, &network.restore_with_a_new_replica("backup"));
+    network.refuses(copy, "admin restore backup --group log-0");
+
+    // The other folder is lost, and only its public file turns up.
+    fs::copy(network.path(FOLDER).join("network.toml"), network.path(copy).join("network.toml")).unwrap();
+    let told = network.say(&format!("admin restore backup --group directory --home {copy}")).ok();
+    let home = told.lines().find_map(|line| line.strip_prefix("  ")).unwrap();
+    assert!(alibi_records::Network::of(&Home::new(network.path(home))).unwrap() == network.keys());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_learns_of_a_change_of_keys_from_a_running_replica_or_a_survivors_unsaved_entries() {
+    let mut network = Network::start();
+    let copy = network.copy_folder();
+    network.say("admin backup backup").ok();
+    network.say("admin change-keys").ok();
+    // A follower may be a moment behind.
+    network.await_status("directory");
+    network.kill_replicas();
+    network.refuses(copy, &format!("admin restore {}", network.home_of("directory-7000").display()));
+    network.start_node("log-7100");
+    let replica = Peer { key: network.key_in(network.home_of("log-7100")), address: (network.ip, 7100).into() };
+    let node = alibi_rpc::Node::caller(&Home::new(network.path(FOLDER)).identity().unwrap(), replica.address).unwrap();
+    let ask = || Handle::current().block_on(alibi_replica::status(&node, replica, Duration::from_secs(1)));
+    tokio::task::block_in_place(|| eventually("it answers", ask));
+    network.refuses(copy, &network.restore_with_a_new_replica("backup"));
+}
+
+#[test]
+fn a_forced_removal_is_refused_before_it_is_made() {
+    let mut network = Network::start();
+    let (copy, [old, new]) = (network.copy_folder(), [7004, 7014].map(|port| network.address(port)));
+    network.say("admin change-keys").ok();
+    DIRECTORY_PORTS.iter().for_each(|port| network.kill(&format!("directory-{port}")));
+    ["directory-7000", "directory-7002"].iter().for_each(|name| network.start_node(name));
+    network.refuses(copy, &format!("admin remove-replica {old} --force"));
+    network.refuses(copy, &format!("admin replace-replica {old} --new {new} --force --wait-s 0"));
+    network.start_node("directory-7004");
+    network.await_status(&old);
+}

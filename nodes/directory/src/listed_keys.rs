@@ -1,0 +1,22 @@
+//! How the operator finds out, while the directory is down, that her folder has missed a change of keys.
+
+use alibi_base::PublicKey;
+use alibi_records::Network;
+use alibi_rpc::{Call, Node};
+use serde::{Deserialize, Serialize};
+
+/// From the operator to a replica of any group: the `log_keys` of the `network.toml` with which it started.
+#[derive(Serialize, Deserialize)]
+pub struct ListedKeys;
+
+impl Call for ListedKeys {
+    const NAME: &'static str = "network.listed-keys";
+    type Reply = Vec<PublicKey>;
+}
+
+impl ListedKeys {
+    pub fn serve(node: &Node, network: &Network) {
+        let (operators, keys) = (network.operator_keys.clone(), network.log_keys.clone());
+        node.serve(move |key| operators.contains(key), move |_, ListedKeys| std::future::ready(keys.clone()));
+    }
+}
