@@ -12,6 +12,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{interval, sleep};
@@ -51,12 +52,17 @@ async fn accept(listener: TcpListener, metrics: PrometheusHandle) {
     }
 }
 
-async fn answer(connection: TcpStream, metrics: PrometheusHandle) {
+/// Answers one request, and only if it is HTTP. A message meant for a service would take any answer for its delivery.
+async fn answer(mut connection: TcpStream, metrics: PrometheusHandle) {
     let service = service_fn(|request: Request<_>| {
         let mut response =
             Response::new(if request.uri().path() == "/health" { "OK".into() } else { metrics.render() });
         response.headers_mut().insert(CONTENT_TYPE, hyper::header::HeaderValue::from_static("text/plain"));
         std::future::ready(Ok::<Response<String>, Infallible>(response))
     });
-    http1::Builder::new().serve_connection(TokioIo::new(connection), service).await.ok();
+    let mut answer = Vec::new();
+    let held_back = TokioIo::new(tokio::io::join(&mut connection, &mut answer));
+    if http1::Builder::new().keep_alive(false).half_close(true).serve_connection(held_back, service).await.is_ok() {
+        connection.write_all(&answer).await.ok();
+    }
 }

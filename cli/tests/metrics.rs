@@ -3,16 +3,35 @@
 mod common;
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 
 use common::{Network, eventually};
 
-#[test]
-fn idle_connections_to_the_metrics_port_take_few_descriptors_and_keep_no_scraper_out() {
+fn running() -> (Network, String) {
     let mut network = Network::empty(common::own_ip(), common::THIS_BUILD.into());
     let (inbox, metrics) = (network.address(7800), network.address(9100));
     network.spawn("inbox", &["inbox", "--folder", "inbox", "--listen", &inbox, "--metrics", &metrics]);
     eventually("the port is open", || TcpStream::connect(&metrics));
+    (network, metrics)
+}
+
+#[test]
+fn a_message_that_is_meant_for_a_service_gets_no_answer() {
+    let (_network, metrics) = running();
+    let ask = |message: &str| {
+        let (mut connection, mut answer) = (TcpStream::connect(&metrics).unwrap(), String::new());
+        connection.write_all(message.as_bytes()).unwrap();
+        connection.shutdown(Shutdown::Write).unwrap();
+        connection.read_to_string(&mut answer).unwrap();
+        answer
+    };
+    assert_eq!(["the minister, at nine", "GET the papers today\n"].map(ask), ["", ""]);
+    assert!(ask("GET /health HTTP/1.1\r\nHost: here\r\n\r\n").ends_with("\r\n\r\nOK"));
+}
+
+#[test]
+fn idle_connections_to_the_metrics_port_take_few_descriptors_and_keep_no_scraper_out() {
+    let (_network, metrics) = running();
     let idle = Vec::from_iter((0..100).map(|_| TcpStream::connect(&metrics).unwrap()));
 
     let (mut scraper, mut answer) = (TcpStream::connect(&metrics).unwrap(), String::new());

@@ -95,3 +95,21 @@ fn a_home_does_not_take_the_unit_of_another_with_its_name() {
     fs::remove_dir_all(root.join("a")).unwrap();
     assert_eq!(code(&["b/relay"]), 0, "a home that was moved keeps its unit");
 }
+
+#[test]
+fn no_unit_serves_metrics_at_a_services_address() {
+    let root = host(&["endpoint-7400", "planner-7800", "mail"]);
+    let code = |address: &str, more: &[&str]| {
+        let config = format!(
+            "listen = '192.0.2.1:7400'\nposition = {{ lat = 48.85, lon = 2.35 }}\nservices.desk.address = '{address}'"
+        );
+        fs::write(root.path().join("endpoint-7400/node.toml"), config).unwrap();
+        service(root.path(), &[&["endpoint-7400", "planner-7800"], more].concat()).status.code()
+    };
+    assert_eq!(["127.0.0.1:7400", "localhost:7800"].map(|address| code(address, &[])), [Some(2); 2]);
+    assert_eq!(code("127.0.0.1:7401", &["--inbox", "mail"]), Some(2));
+    assert_eq!(fs::read_dir(root.path().join("units")).unwrap().count(), 0);
+    assert_eq!(["127.0.0.1:7401", "192.0.2.5:7400"].map(|address| code(address, &[])), [Some(0); 2]);
+    let unit = fs::read_to_string(root.path().join("units/alibi-planner-7800.service")).unwrap();
+    assert!(unit.contains(" --metrics 127.0.0.1:7800\n"), "{unit}");
+}

@@ -6,6 +6,8 @@ use std::process::ExitCode;
 
 use alibi_inbox::{Guests, Store};
 
+pub const LISTEN: &str = "127.0.0.1:7800";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a bureau's inbox, the service that stores reporters' messages and files
@@ -14,7 +16,7 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         folder: PathBuf,
         /// The address that the endpoint lists for its `inbox` service
-        #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7800")]
+        #[arg(long, value_name = "IP:PORT", default_value = LISTEN)]
         listen: SocketAddr,
         #[command(flatten)]
         guests: GuestArgs,

@@ -5,7 +5,7 @@
 
 use std::fs::{self, Permissions};
 use std::io::{Write, stdout};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -42,6 +42,7 @@ struct Unit {
     name: String,
     folder: String,
     arguments: String,
+    metrics: Option<SocketAddr>,
 }
 
 /// Writes the units, and prints their names for `systemctl`.
@@ -49,6 +50,7 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
     let nodes = asked.homes.iter().map(|home| Unit::of_node(home));
     let inbox = asked.inbox.as_deref().map(|folder| Unit::of_inbox(folder, asked.listen, &asked.guests.typed()));
     let units: Vec<Unit> = nodes.chain(inbox).collect::<Result<_, _>>()?;
+    check_ports(&units, &asked)?;
     for (place, unit) in units.iter().enumerate() {
         let earlier = units[..place].iter().filter(|other| other.name == unit.name).map(|other| other.folder.clone());
         let mut rivals = earlier.chain(unit.installed_for(&asked.units));
@@ -58,7 +60,7 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
         }
     }
     for unit in units {
-        let (file, Unit { name, folder, arguments }) = (unit.file(), unit);
+        let (file, Unit { name, folder, arguments, .. }) = (unit.file(), unit);
         let text = include_str!("node.service").replace("{name}", &name).replace("{folder}", &folder);
         let is_temporary = TEMPORARY.iter().any(|temporary| Path::new(&folder).starts_with(temporary));
         let text = text.replace("{private_tmp}", &(!is_temporary).to_string());
@@ -71,6 +73,27 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
         writeln!(stdout(), "{file}")?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Refuses a unit that would serve its metrics where the inbox listens, or where an endpoint here lists a service.
+fn check_ports(units: &[Unit], asked: &Service) -> Result<(), BadInput> {
+    let endpoints = asked.homes.iter().filter_map(|home| Home::new(home).config::<alibi_endpoint::Config>().ok());
+    let services = endpoints.flat_map(|endpoint| endpoint.services).map(|(name, service)| (name, service.address));
+    let inbox = asked.inbox.as_ref().map(|_| asked.listen.map_or(super::inbox::LISTEN.into(), |it| it.to_string()));
+    for (name, address) in services.chain(inbox.map(|address| ("inbox".into(), address))) {
+        let is_there = |metrics: SocketAddr| {
+            let is_it = |found: SocketAddr| found == metrics || found.ip().is_unspecified();
+            address.ends_with(&format!(":{}", metrics.port()))
+                && address.to_socket_addrs().is_ok_and(|mut all| all.any(is_it))
+        };
+        if let Some(unit) = units.iter().find(|unit| unit.metrics.is_some_and(is_there)) {
+            let why = format!(
+                "would serve its metrics at {address:?}, where the service {name:?} is; give that another port"
+            );
+            return Err(files::blame(Path::new(&unit.folder), why));
+        }
+    }
+    Ok(())
 }
 
 /// The home of a node that is about to run. What another user wrote there, such as root, its service could not read.
@@ -102,22 +125,25 @@ impl Unit {
             return Err(files::blame(home, "is no node's home"));
         }
         let name = folder.rsplit('/').next().unwrap_or_default().trim_start_matches("alibi-").to_owned();
-        let arguments = match name.split_once('-') {
-            // Nodes speak UDP, so the same port number is free for metrics over TCP.
-            Some((program, port)) if PROGRAMS.contains(&program) && matches!(port.parse::<u16>(), Ok(1024..)) => {
-                format!("{program} --home {folder} --metrics 127.0.0.1:{port}")
-            }
-            Some((program, _)) if PROGRAMS.contains(&program) => format!("{program} --home {folder}"),
-            _ => format!("relay --home {folder}"),
-        };
-        Ok(Self { name, folder, arguments })
+        let node = name.split_once('-').filter(|(program, _)| PROGRAMS.contains(program));
+        // Nodes speak UDP, so the same port number can serve metrics over TCP.
+        let port = node.and_then(|(_, port)| port.parse::<u16>().ok()).filter(|&port| port >= 1024);
+        let metrics = port.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let option = metrics.map(|address| format!(" --metrics {address}")).unwrap_or_default();
+        let arguments = format!("{} --home {folder}{option}", node.map_or("relay", |(program, _)| program));
+        Ok(Self { name, folder, arguments, metrics })
     }
 
     fn of_inbox(folder: &Path, listen: Option<SocketAddr>, guests: &str) -> Result<Self, BadInput> {
         let folder = lasting_path(folder)?;
         // To systemd, the % before an IPv6 zone would start a specifier.
         let listen = listen.map(|address| format!(" --listen {address}").replace('%', "%%")).unwrap_or_default();
-        Ok(Self { name: "inbox".into(), arguments: format!("inbox --folder {folder}{listen}{guests}"), folder })
+        Ok(Self {
+            name: "inbox".into(),
+            arguments: format!("inbox --folder {folder}{listen}{guests}"),
+            folder,
+            metrics: None,
+        })
     }
 }
 
