@@ -20,5 +20,4 @@ once each listed endpoint has done so, and for its first 3 s each enrolled one. 
 That costs a write without a sync for each batch, and one small call a second from each endpoint to each log replica. A listed endpoint that is dead, or cut off from a shard, holds up those audits once all the shard's
 replicas have restarted, until it is back, dropped or revoked. Waiting for it whatever the audit's days failed `a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_lost`.
 
-**Left.** The loss is missed if the directory lacks it and every endpoint that knew went back too, or is down and no longer listed, [unless it is older than a restore of the directory](bug-late-bureau-hides-loss.md). In the first case the nodes are in just the state that they had before the receipts were sent, so none of
-them can tell. `known_issue_an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back` is expected to fail, and shows that. Waiting for unlisted endpoints too would let one that was enrolled and never started stop every audit.
+**Left.** The loss was still missed if the endpoint that knew was down and no longer listed. [That entry](bug-dead-bureau-hides-loss.md) has the fix, and what remains.

@@ -13,4 +13,4 @@ Case: `restore/idle-shard-restore-fails-sound-days`. The independent test of 0.5
 **Cost.** One command a day. A copy that an earlier release made has no such note.
 
 **After a second restore** (`members/second-restore-fails-sound-days`, by the independent test of 0.6.0's changes of members). An endpoint's mark counted the first restore, so the second was taken for that one, and the shard recorded
-another loss from its last receipt on. Any recorded loss that spans the mark's day accounts for it. `a_second_restore_from_one_backup_accounts_for_what_was_saved_since_the_first`, in `nodes/log/src/witness.rs`, shows it.
+another loss from its last receipt on. Any recorded loss that spans the mark's day accounts for it. `a_second_restore_from_one_backup_accounts_for_what_was_saved_since_the_first`, in `nodes/log/src/machine/tests/losing.rs`, shows it.

@@ -4,8 +4,10 @@ Found by the independent test of the last fixes to losses in 0.6.0. Case: `tools
 
 **How it shows.** A shard saves under a date five days ahead, is put right, and is restored. When that day comes, its audit passes with 1 of 3 receipts, in three runs of four.
 
-**Cause,** by reading. A restore's loss has no last day at first, so `compare` in `witness.rs` takes it to cover every mark, and replaces them. The loss is then dated today.
+**Cause.** A restore's loss has no last day at first, so `compare` took it to cover every mark, and replaced them. The loss was then dated today.
 
-**Fix.** None was tried. Replacing no marks while a loss is undated should do.
+**Fix.** [The days that a mark shows to be lost](bug-loss-misses-misdated-day.md) are recorded by themselves. No restore's dates stand in for them.
 
-**Test.** None yet, since it is a race.
+**Test.** `a_restore_that_is_not_yet_dated_hides_no_misdated_day`, in `nodes/log/src/machine/tests/losing.rs`, takes the order that lost the race.
+
+**Passed over.** Replacing no marks while a loss is undated would have ended the race, and left the two other faults of a range.

@@ -110,8 +110,7 @@ fn a_loss_takes_in_a_day_that_was_filed_under_a_wrong_date() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_loss_takes_in_a_misdated_day_whose_mark_the_directory_lost() {
+fn a_loss_takes_in_a_misdated_day_whose_mark_the_directory_lost() {
     let (mut network, switch) = switch::start();
     save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
     network.stop("directory");
@@ -121,16 +120,36 @@ fn known_issue_a_loss_takes_in_a_misdated_day_whose_mark_the_directory_lost() {
     eventually("the loss", || network.audit_day(0).out.find("may have lost receipts").ok_or(()));
     std::thread::sleep(std::time::Duration::from_secs(2));
     let audit = network.audit_day(5);
-    assert!(audit.out.contains("may have lost receipts"), "a known issue: {audit:?}");
+    assert!(audit.out.contains("may have lost receipts"), "{audit:?}");
+}
+
+/// Nothing that runs can tell this from a shard that lost nothing, whose old days' audits wait for no dead bureau.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_audit_of_a_past_day_waits_for_the_dead_bureau_that_alone_knows_of_a_receipt_misdated_to_it() {
+    let (mut network, switch) = switch::start();
+    network.add_editor("eve");
+    network.send("ana", "harbour", "kept").ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    LOG_PORTS.iter().for_each(|&port| switch.step_date(port, -5));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    network.send("ana", "harbour", "lost").ok();
+    network.kill("endpoint-7400");
+    network.stop("directory");
+    network.put_shard_on("backup/log-0");
+    network.restore(&["backup", "--group", "directory"]);
+    let day = Day(Day::of(SystemTime::now()).0 - 5).to_string();
+    let audit = network.run(&["audit", "--home", "eve", "--to", &day]);
+    let said = audit.out + &audit.err;
+    assert!(said.contains("may have lost") || said.contains("a bureau has yet to say"), "a known issue: {said}");
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_loss_leaves_out_the_days_to_come_before_a_misdated_one() {
+fn a_loss_leaves_out_the_days_to_come_before_a_misdated_one() {
     let (mut network, switch) = switch::start();
     save_a_misdated_receipt(&network, |port, days| switch.step_date(port, days.into()));
     network.put_shard_on("backup/log-0");
     eventually("the loss", || network.audit_day(5).out.find("may have lost receipts").ok_or(()));
     let audit = network.audit_day(3);
-    assert!(!audit.out.contains("may have lost receipts"), "a known issue: {audit:?}");
+    assert!(!audit.out.contains("may have lost receipts"), "{audit:?}");
 }

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, eventually};
 use crate::switch;
 
 /// The switch's name for the operator's commands.
@@ -207,6 +207,16 @@ impl Network {
         self.restore(&["backup", "--group", "directory"]);
     }
 
+    /// Starts the endpoint while an audit is under way, which must then fail.
+    fn await_the_bureaus_word(&mut self) {
+        let audit = self.command(&["audit", "--home", "eve", "--story", "harbour"]).stdout(Stdio::piped()).spawn();
+        // Longer than a replica waits for an endpoint that has never run.
+        sleep(Duration::from_secs(6));
+        self.start_node("endpoint-7400");
+        let printed = String::from_utf8(audit.unwrap().wait_with_output().unwrap().stdout).unwrap();
+        assert!(printed.contains("may have lost receipts"), "{printed}");
+    }
+
     fn bring_the_endpoint_back(&mut self) {
         self.start_node("endpoint-7400");
         self.await_status("receipts: 1 Proved");
@@ -226,12 +236,38 @@ fn after_a_restore_of_the_directory_an_audit_waits_for_a_bureau_that_starts_late
     let mut network = Network::start();
     network.add_editor("eve");
     network.take_both_back(false);
-    let audit = network.command(&["audit", "--home", "eve", "--story", "harbour"]).stdout(Stdio::piped()).spawn();
-    // Longer than a replica waits for any endpoint that is not listed.
-    sleep(Duration::from_secs(6));
-    network.start_node("endpoint-7400");
-    let printed = String::from_utf8(audit.unwrap().wait_with_output().unwrap().stdout).unwrap();
-    assert!(printed.contains("may have lost receipts"), "{printed}");
+    network.await_the_bureaus_word();
+}
+
+#[test]
+fn an_audit_waits_for_a_bureau_that_is_down_and_was_surveyed_since_the_restore() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    network.take_both_back(false);
+    eventually("the survey", || {
+        network.run(&["admin", "resurvey", BUREAU, PLACE]).code.filter(|it| *it == 0).ok_or(())
+    });
+    network.await_the_bureaus_word();
+}
+
+#[test]
+fn a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.send("ana", "harbour", "hello").ok();
+    assert_eq!(network.audit("harbour").0.code, Some(0));
+    network.kill("endpoint-7400");
+    // That takes it off the list sooner than its silence would.
+    network.run(&["admin", "resurvey", BUREAU, "45.76,4.84"]).ok();
+    for name in LOG_PORTS.map(|port| format!("log-{port}")) {
+        network.kill(&name);
+        network.start_node(&name);
+        sleep(Duration::from_secs(2));
+    }
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
+    let told = network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_listed(&told);
+    assert_eq!(network.audit("harbour").0.code, Some(0));
 }
 
 /// No disk is left that knows how far the shard had come.

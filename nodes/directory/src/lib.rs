@@ -38,5 +38,5 @@ pub use memory::{Learned, Recalled, Word};
 pub use node::{Config, FOLLOW_WAIT, PUBLISH_INTERVAL, VOLUNTEERS_INTERVAL, create, run};
 pub use restoring::{Seen, ledger_in, restore};
 pub use sites::{same_site, sites_of};
-pub use tidemarks::{Marked, SetTidemark, TIDEMARK_DAYS, Tidemark};
+pub use tidemarks::{Marked, SetTidemark};
 pub use view::{Event, View};

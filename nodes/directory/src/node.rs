@@ -236,15 +236,12 @@ impl Server {
         });
         self.serve(Callers::Gatekeepers, |server, replica, GetTidemarks| async move {
             let shard = server.shard_of(&replica)?;
-            server.replica.local(|state| Marked {
-                marks: state.tidemarks.of(shard),
-                before_loss: state.listing.doubts().anchors(),
-            })
+            server.replica.local(|state| Marked::of(shard, state))
         });
         self.serve(Callers::Gatekeepers, |server, replica, set: SetTidemark| async move {
-            let (shard, new) = (server.shard_of(&replica)?, set.new);
+            let (shard, new) = (server.shard_of(&replica)?, set.new.clone());
             server.replica.propose(&Command::Tidemark { shard, set }).await?;
-            server.replica.local(|state| state.tidemarks.of(shard).last() == new.as_ref())
+            server.replica.local(|state| state.tidemarks.of(shard) == Some(&new))
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Join { invitation, client }).await?;

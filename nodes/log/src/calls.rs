@@ -32,10 +32,10 @@ impl Submit {
 }
 
 impl Call for Submit {
-    const NAME: &'static str = "log.submit";
+    const NAME: &'static str = "log.submit.2";
     /// Enough for the longest context and the longest run, [`Self::MOST`] times.
     const MAX_REQUEST: usize = 6 * MIB;
-    type Reply = Result<(Vec<Result<Saved, NotSaved>>, Option<Reached>), Unavailable>;
+    type Reply = Result<(Vec<Result<Saved, NotSaved>>, Reached), Unavailable>;
 }
 
 /// From an endpoint to the leader: do all that saving a claim under this snapshot takes, but store nothing.

@@ -17,10 +17,12 @@ mod orders;
 mod reading;
 mod restoring;
 mod retention;
+mod roll;
 mod shards;
 mod status;
 mod store;
 mod submitter;
+mod tidemark;
 mod upkeep;
 mod witness;
 

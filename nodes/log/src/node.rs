@@ -23,6 +23,7 @@ use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
 use crate::intake::Intake;
 use crate::reading::Reading;
+use crate::roll::Cleared;
 use crate::store::Limits;
 use crate::witness::{Attest, Witness};
 use crate::{Status, keeping, upkeep};
@@ -136,9 +137,10 @@ impl Server {
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
-        tasks.spawn(upkeep::report_size(replica.clone(), directory.clone(), own.key, full_bytes));
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
+        tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(log.clone().keep_witness());
+        tasks.spawn(log.clone().keep_roll(node.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
@@ -179,7 +181,7 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     let (it, shard) = (intake.clone(), log.clone());
     node.serve(endpoint(), move |_, call: Submit| {
         let (saving, shard) = (it.clone().submit(call), shard.clone());
-        async move { Ok((saving.await?, shard.replica.local(|log| shard.reached(log))?)) }
+        async move { Ok((saving.await?, shard.reached()?)) }
     });
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Trial| it.clone().try_saving(call));
@@ -187,6 +189,8 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(endpoint(), move |_, call: Witness| it.clone().hear_witness(call));
     let it = log.clone();
     node.serve(endpoint(), move |caller, call: Attest| it.clone().hear_attest(caller, call));
+    let (it, replicas) = (log.clone(), with_role(&log.directory, |role| matches!(role, Role::Log { .. })));
+    node.serve(replicas, move |_, Cleared| std::future::ready(it.cleared()));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);

@@ -17,8 +17,8 @@ use crate::Filter;
 use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Cursor, Page, Read, Refusal, Reply};
 use crate::machine::Log;
+use crate::roll::Witnesses;
 use crate::store::{Dictionaries, READS_AT_ONCE, ReadError, View};
-use crate::witness::Witnesses;
 
 /// An audit asks each shard for one page at a time. A reader's further reads wait behind her own, and not before others'.
 const READS_A_READER: usize = 2;

@@ -15,13 +15,29 @@ use crate::{Filter, FirstOrders, Orders, Pruning};
 pub struct Loss {
     /// The first day of which the copy may lack some, if that is known.
     pub from: Option<Day>,
-    /// The day on which the restore took effect, by the date of a majority of the replicas.
+    /// The last. For a restore it is the day on which that took effect, by the date of a majority of the replicas.
     pub to: Day,
 }
 
 impl Loss {
     /// Until the shard has dated a restore, it touches every later day.
     pub const UNDATED: Day = Day(u16::MAX);
+
+    /// An undated one ends today.
+    pub(crate) fn dated(self, today: Day) -> Self {
+        if self.to == Self::UNDATED { Self { from: self.from.map(|from| from.min(today)), to: today } } else { self }
+    }
+
+    /// The same days, in order, and in as few as can hold them.
+    pub(crate) fn joined(mut losses: Vec<Self>) -> Vec<Self> {
+        losses.sort_by_key(|loss| loss.from);
+        losses.dedup_by(|next, last| {
+            let adjoins = next.from <= Some(Day(last.to.0.saturating_add(1)));
+            last.to = if adjoins { last.to.max(next.to) } else { last.to };
+            adjoins
+        });
+        losses
+    }
 
     pub fn touches(&self, filter: &Filter) -> bool {
         filter.from.is_none_or(|from| from <= self.to) && filter.to.is_none_or(|to| self.from <= Some(to))
@@ -30,10 +46,10 @@ impl Loss {
 
 impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let when = if self.to == Self::UNDATED { "just now".into() } else { format!("on {}", self.to) };
-        match self.from {
-            Some(from) => write!(f, "restored {when} from a copy that may lack receipts from {from} on"),
-            None => write!(f, "restored {when} from a copy that may lack any receipt"),
+        let from = self.from.map(|from| format!(" from {from}")).unwrap_or_default();
+        match self.to {
+            Self::UNDATED => write!(f, "restored just now, and may lack any receipt{from}"),
+            to => write!(f, "restored on disks that may lack receipts{from} through {to}"),
         }
     }
 }

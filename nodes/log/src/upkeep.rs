@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 
 use crate::calendar::Calendar;
 use crate::machine::{Command, Log};
+use crate::reading::Reading;
 use crate::store::{Dictionaries, Records, Segment, Snapshot, Snapshots, index};
 
 const PAUSE: Duration = Duration::from_millis(250);
@@ -36,12 +37,16 @@ pub async fn run(replica: Replica<Log>, directory: Follower) {
 }
 
 /// Tells the directory that the shard has started, when it is full, and when pruning has emptied half of it again.
-pub async fn report_size(replica: Replica<Log>, directory: Follower, own: PublicKey, full_bytes: u64) {
+pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
+    let Reading { replica, directory, .. } = &*log;
     loop {
         tokio::time::sleep(PAUSE).await;
         let Ok(bytes) = replica.leading().and_then(|_| replica.local(Log::stored_bytes)) else { continue };
         let roster = directory.view().roster.clone();
         let Some(&Role::Log { shard, .. }) = roster.role(&own) else { continue };
+        if !roster.has_started(shard) && log.clear_all_if_new().await.is_err() {
+            continue;
+        }
         // A replica that was enrolled later may be marked otherwise than the rest.
         let marks = || roster.log_replicas(shard).into_iter().map(|peer| roster.role(&peer.key));
         let was_full = marks().any(|role| matches!(role, Some(Role::Log { full: true, .. })));

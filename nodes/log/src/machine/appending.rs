@@ -133,6 +133,7 @@ impl Log {
 
     pub(super) fn seal(&mut self) {
         self.state.tree.pad(&self.files);
+        self.state.filed = self.state.filed_so_far();
         self.state.open = false;
         self.writer.begin_next();
     }

@@ -5,7 +5,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use crate::Loss;
 
 /// A named stretch of the log, with all before it, up to so many leaves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,19 +24,18 @@ pub struct Lineage {
 impl Log {
     /// A log that has lost nothing needs none drawn.
     pub fn name(&self) -> Option<u64> {
-        if self.state.losses.is_empty() { Some(0) } else { self.state.lineage.name }
+        if self.losses().next().is_none() { Some(0) } else { self.state.lineage.name }
     }
 
     pub(super) fn take_name(&mut self, name: u64) {
         self.state.lineage.name = self.name().or(Some(name));
     }
 
-    /// Only a restore knows just where the lost receipts began.
-    pub(super) fn note_loss(&mut self, loss: Loss, begins_here: bool) {
+    /// Before a loss is noted. Only a restore knows just where the lost receipts began.
+    pub(super) fn fork(&mut self, begins_here: bool) {
         let source = self.name().filter(|_| begins_here).map(|name| Branch { name, leaves: self.state.tree.size() });
         self.state.lineage.sources.extend(source);
         self.state.lineage.name = None;
-        self.state.losses.push(loss);
     }
 
     /// All that this log is sure to have had.

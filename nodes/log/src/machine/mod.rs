@@ -2,6 +2,7 @@
 
 mod appending;
 mod lineage;
+mod losing;
 mod retaining;
 mod state;
 
@@ -9,7 +10,6 @@ use std::io;
 use std::sync::Arc;
 
 use alibi_base::PublicKey;
-use alibi_directory::Tidemark;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
@@ -22,6 +22,7 @@ use state::State;
 
 use crate::calls::{Doomed, Refusal};
 use crate::store::{Dictionaries, Limits, Naming, Recent, Rows, Segment, Snapshots, View, Writer};
+use crate::tidemark::Lost;
 use crate::{FirstOrders, Hold, Loss, Pruned, Totals};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -56,8 +57,8 @@ pub enum Command {
     },
     /// A new day, or the first on which the shard works after a loss.
     Date(Day),
-    /// The directory knows of receipts that the shard lacks.
-    Lost(Loss),
+    /// A mark knows of receipts that the shard lacks.
+    Lost(Lost),
     Hold {
         name: String,
         hold: Hold,
@@ -73,6 +74,8 @@ pub enum Command {
     PruneShared(Pruned, Vec<Branch>),
     /// A random name for the log since its last loss, unless it has one.
     Name(u64),
+    /// On this day, no endpoint knew of a loss that is not on record.
+    Witnessed(Day),
 }
 
 #[derive(Debug)]
@@ -97,7 +100,8 @@ impl Machine for Log {
     type Outcome = Outcome;
 
     fn open(limits: &Limits, saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
-        let state = saved.map(State::decode).transpose()?.unwrap_or_default();
+        let mut state = saved.map(State::decode).transpose()?.unwrap_or_default();
+        state.file_old_days(&files)?;
         let open = state.segments.last().filter(|_| state.open);
         let writer = open.map(|segment| Writer::resume(&files, segment)).transpose()?.unwrap_or_default();
         let recent = Recent::read(&files, &state.segments, limits.recent_leaves)?;
@@ -133,18 +137,21 @@ impl Machine for Log {
                 // A batch that was under way at midnight may be filed under the day before the one noted.
                 let eve = self.state.date.map(|date| Day(date.0.saturating_sub(1)));
                 let from = self.state.segments.last().map(|last| last.day).max(eve).map(|day| day.min(today));
-                self.note_loss(Loss { from, to: today }, true);
+                self.fork(true);
+                self.state.losses.push(Loss { from, to: today });
                 self.repeat(orders).map(|()| Outcome::Done)
             }
-            Command::Lost(loss) => {
-                self.note_loss(loss, false);
+            Command::Lost(lost) => {
+                self.note_lost(lost);
+                Ok(Outcome::Done)
+            }
+            Command::Witnessed(today) => {
+                self.state.witnessed = Some(today);
                 Ok(Outcome::Done)
             }
             Command::Date(today) => {
                 self.state.date = Some(today);
-                for loss in self.state.losses.iter_mut().filter(|loss| loss.to == Loss::UNDATED) {
-                    *loss = Loss { from: loss.from.map(|from| from.min(today)), to: today };
-                }
+                self.state.losses.iter_mut().for_each(|loss| *loss = loss.dated(today));
                 Ok(Outcome::Done)
             }
         }
@@ -212,22 +219,6 @@ impl Log {
 
     pub fn is_dated(&self, today: Day) -> bool {
         self.state.date == Some(today) && self.state.losses.iter().all(|loss| loss.to != Loss::UNDATED)
-    }
-
-    pub fn tidemark(&self) -> Option<Tidemark> {
-        let (day, losses) = (self.state.segments.last().map(|last| last.day), self.state.losses.len());
-        let mark = |day| Tidemark { head: self.head(), day, earlier: self.before(day).0, losses };
-        day.or((losses > 0).then(Day::default)).map(mark)
-    }
-
-    /// How many leaves come before the first of this day or a later one, and the day of the last of those.
-    pub fn before(&self, day: Day) -> (u64, Option<Day>) {
-        let last = self.state.segments.iter().take_while(|segment| segment.day < day).last();
-        last.map_or((0, None), |segment| (segment.leaves.end, Some(segment.day)))
-    }
-
-    pub fn losses(&self) -> &[Loss] {
-        &self.state.losses
     }
 
     pub fn segments(&self) -> &[Segment] {

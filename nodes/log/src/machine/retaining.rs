@@ -92,7 +92,7 @@ impl Log {
     pub fn prunings(&self, shard: u16) -> Vec<Pruning> {
         let pruning = |record: Pruned| {
             let day = Filter { from: Some(record.day), to: Some(record.day), ..Filter::default() };
-            let forked = self.state.losses.iter().any(|loss| loss.touches(&day));
+            let forked = self.losses().any(|loss| loss.touches(&day));
             Pruning { record, forked, branches: self.branches().filter(|_| forked).collect() }
         };
         self.state.segments.iter().filter_map(|segment| segment.pruning(shard)).map(pruning).collect()

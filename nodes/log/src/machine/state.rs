@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
 use crate::store::{Naming, Segment, Spared, StoredTree};
+use crate::tidemark::{Filed, Missing};
 use crate::{Filter, Loss, Totals};
 
 pub const FORMAT: u32 = 4;
@@ -30,6 +31,10 @@ pub struct State {
     pub date: Option<Day>,
     pub spared: Arc<Spared>,
     pub lineage: Lineage,
+    /// Of the sealed segments.
+    pub filed: Filed,
+    pub missing: Missing,
+    pub witnessed: Option<Day>,
 }
 
 /// A segment in format 1.

@@ -1,5 +1,7 @@
 //! The state machine on seeded commands, with segments and generations small enough to turn over often.
 
+mod losing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::io;
 
 use alibi_base::Hash;
-use alibi_records::receipts::tree::Frontier;
+use alibi_records::receipts::tree::{Frontier, Nodes, TreeHead};
 use alibi_replica::Files;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,18 @@ impl StoredTree {
             self.push(files, padding());
         }
     }
+
+    /// What [`Self::pad`] would make of it.
+    pub fn padded(&self) -> TreeHead {
+        let mut tree = self.0.clone();
+        (self.size()..self.size().next_multiple_of(TILE_LEAVES)).for_each(|_| tree.push(padding(), |_, _| ()));
+        TreeHead { size: tree.size(), root: tree.root() }
+    }
+
+    /// The root of its first so many leaves, which must be whole tiles.
+    pub fn root_of_tiles(files: &Files, size: u64) -> io::Result<Hash> {
+        Reader::new(files).root(0..size)
+    }
 }
 
 /// How many hashes are stored before this tile's own.
@@ -88,5 +100,14 @@ impl Reader {
         };
         let hash = block.get((offset - from) as usize..).and_then(|rest| rest.first_chunk());
         hash.copied().map(Hash).ok_or_else(|| invalid("tree"))
+    }
+}
+
+/// Only for whole tiles.
+impl Nodes for Reader {
+    type Error = io::Error;
+
+    fn perfect(&mut self, start: u64, level: u32) -> io::Result<Hash> {
+        self.read(start, level)
     }
 }

@@ -171,8 +171,8 @@ impl Line {
         };
         let added: Vec<_> = batch.iter().map(&mut add).collect();
         let outcomes = self.group().call(&call, CALL_TIME).await.inspect(|_| *self.answered.lock() = Instant::now());
-        if let Ok((_, Some(reached))) = outcomes {
-            self.marks.add(reached).await;
+        if let Ok((_, reached)) = &outcomes {
+            self.marks.add(reached.clone()).await;
         }
         self.saved.notify_one();
         let outcomes = outcomes.map(|(answers, _)| answers);
@@ -194,8 +194,9 @@ impl Line {
         let mut checked = None;
         while let Some(line) = line.upgrade() {
             let shown = line.marks.all();
-            if let Ok(Some(new)) = line.group().call(&Witness(shown.values().copied().collect()), CALL_TIME).await
-                && (checked.replace(new) != Some(new) || shown.len() > 1)
+            let witness = Witness(shown.values().map(|reached| reached.mark.clone()).collect());
+            if let Ok(new) = line.group().call(&witness, CALL_TIME).await
+                && (checked.replace(new.mark.clone()).as_ref() != Some(&new.mark) || shown.len() > 1)
             {
                 line.marks.replace(&shown, new);
             }

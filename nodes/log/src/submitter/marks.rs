@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use alibi_base::{Hash, codec, files};
-use alibi_directory::{Follower, Tidemark};
+use alibi_directory::Follower;
 use alibi_rpc::Node;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -48,15 +48,14 @@ pub struct Kept {
 #[derive(Default)]
 struct Held {
     /// By the process that gave each. None gives way to another's until the shard has been shown it.
-    marks: BTreeMap<u64, Tidemark>,
+    marks: BTreeMap<u64, Reached>,
     changes: u64,
 }
 
 impl Held {
-    fn add(&mut self, Reached { process, mark }: Reached) {
-        let held = self.marks.entry(process).or_insert(mark);
-        if (mark.losses, mark.head.size) > (held.losses, held.head.size) {
-            *held = mark;
+    fn add(&mut self, reached: Reached) {
+        if self.marks.get(&reached.process).is_none_or(|held| held.serial < reached.serial) {
+            self.marks.insert(reached.process, reached);
         }
     }
 }
@@ -69,7 +68,7 @@ impl Marks {
         let load = |&shard: &u16| {
             let (path, mut held) = (folder.join(shard.to_string()), Held::default());
             let marks = read::<Vec<_>>(&path.with_extension(LATEST)).into_iter().flatten().chain(read(&path));
-            marks.for_each(|mark| held.add(Reached { process: rand::random(), mark }));
+            marks.for_each(|mark| held.add(Reached { process: rand::random(), serial: 0, mark }));
             (shard, Kept::open(path, held))
         };
         Self { shards: Mutex::new(stored.iter().map(load).collect()), folder, stored }
@@ -97,7 +96,7 @@ impl Marks {
                 for replica in roster.log_replicas(shard) {
                     let (node, kept) = (node.clone(), marks.of(shard));
                     let call = async move {
-                        let marks = kept.all().into_values().collect();
+                        let marks = kept.all().into_values().map(|reached| reached.mark).collect();
                         drop(node.call(replica, &Attest(marks), ATTEST_TIME).await);
                     };
                     under_way.entry(replica).or_insert_with(|| calls.spawn(call));
@@ -117,7 +116,7 @@ impl Kept {
             while changed.changed().await.is_ok() {
                 let (bytes, changes) = {
                     let held = changed.borrow_and_update();
-                    (checked(&Vec::from_iter(held.marks.values())), held.changes)
+                    (checked(&Vec::from_iter(held.marks.values().map(|reached| &reached.mark))), held.changes)
                 };
                 let latest = latest.clone();
                 let write = move || {
@@ -132,7 +131,7 @@ impl Kept {
         Arc::new(Self { held, written, synced })
     }
 
-    pub fn all(&self) -> BTreeMap<u64, Tidemark> {
+    pub fn all(&self) -> BTreeMap<u64, Reached> {
         self.held.borrow().marks.clone()
     }
 
@@ -143,12 +142,13 @@ impl Kept {
     }
 
     /// Takes a mark that the shard gave in return for those that it was `shown`.
-    pub fn replace(&self, shown: &BTreeMap<u64, Tidemark>, reached: Reached) {
+    pub fn replace(&self, shown: &BTreeMap<u64, Reached>, reached: Reached) {
+        let bytes = checked(&reached.mark);
         self.change(|held| {
-            held.marks.retain(|process, mark| shown.get(process) != Some(mark));
+            held.marks.retain(|process, held| shown.get(process).is_none_or(|shown| shown.mark != held.mark));
             held.add(reached);
         });
-        self.synced.send_replace(checked(&reached.mark));
+        self.synced.send_replace(bytes);
     }
 
     fn change(&self, change: impl FnOnce(&mut Held)) -> u64 {
@@ -191,31 +191,32 @@ fn checksum(value: &impl Serialize) -> Hash {
 #[cfg(test)]
 mod tests {
     use alibi_records::receipts::Day;
-    use alibi_records::receipts::tree::TreeHead;
     use tokio::runtime::Builder;
 
     use super::*;
+    use crate::tidemark::Tidemark;
 
     #[test]
     fn marks_are_known_while_the_disk_hangs_and_are_stored_once_it_returns() {
-        let (folder, head) = (tempfile::tempdir().unwrap(), TreeHead { size: 1, root: Hash::ZERO });
-        let mark = Tidemark { day: Day(1), head, earlier: Default::default(), losses: 0 };
+        let (folder, mark) = (tempfile::tempdir().unwrap(), Tidemark { date: Some(Day(1)), ..Tidemark::default() });
+        let reached = Reached { process: 7, serial: 0, mark: mark.clone() };
         // Every call to the disk queues behind one that hangs.
         Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap().block_on(async {
             let (marks, (release, hung)) = (Marks::new(folder.path().into()), std::sync::mpsc::channel::<()>());
             spawn_blocking(move || hung.recv());
             fs::write(folder.path().join("9"), "").unwrap();
             let kept = marks.of(1);
-            kept.replace(&kept.all(), Reached { process: 7, mark });
-            kept.add(Reached { process: 7, mark }).await;
-            assert_eq!(kept.all(), [(7, mark)].into());
+            kept.replace(&kept.all(), reached.clone());
+            kept.add(reached.clone()).await;
+            assert_eq!(kept.all(), [(7, reached)].into());
             assert_eq!(marks.shards(), [1], "the folder is not listed again");
 
             drop(release);
             while !folder.path().join("1").exists() || *kept.written.borrow() < 2 {
                 sleep(WRITE_PATIENCE).await;
             }
-            assert_eq!(Vec::from_iter(Marks::new(folder.path().into()).of(1).all().into_values()), [mark; 2]);
+            let stored = Marks::new(folder.path().into()).of(1).all().into_values().map(|reached| reached.mark);
+            assert_eq!(Vec::from_iter(stored), vec![mark; 2]);
         });
     }
 }
