@@ -76,6 +76,10 @@ impl Member {
                 return Err(io::Error::other(format!("{} {why}", data.display())));
             }
             let saved = saved.unwrap_or_default();
+            if saved.is_foreign_to(members.iter().map(|peer| peer.key).chain([own])) {
+                let why = "is another group's, or from before any of this group's replicas: put the right disk there, or an empty one";
+                return Err(io::Error::other(format!("{} {why}", data.display())));
+            }
             members.retain(|peer| !saved.departed.contains(&peer.key));
             disk.set_patient(true);
             let wal = Wal::open(disk.clone(), saved.applied, |error| forgive(&members, error))?;

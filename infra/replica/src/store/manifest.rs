@@ -59,6 +59,12 @@ impl Manifest {
         self.applied.map(|_| self.history)
     }
 
+    /// Whether this is another group's than that of these replicas. No key is ever in two groups.
+    pub fn is_foreign_to(&self, replicas: impl IntoIterator<Item = PublicKey>) -> bool {
+        let knows = |key| self.departed.contains(&key) || raft::nodes(&self.members).any(|peer| peer.key == key);
+        self.applied.is_some() && !replicas.into_iter().any(knows)
+    }
+
     /// Whether a replica must [settle](crate::settling) before it goes on from this save.
     pub fn is_of_other_rules(&self) -> bool {
         self.applied.is_some() && self.rules != RULES

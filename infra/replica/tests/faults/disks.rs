@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use alibi_replica::{MAX_COMMAND, Unavailable};
+use alibi_replica::{MAX_COMMAND, Unavailable, create, examine};
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
 use crate::history::{History, read_file};
@@ -150,4 +150,19 @@ async fn the_largest_command_commits_and_a_larger_one_is_refused() {
     let write = async |len| group.group().call(&Write::Append(vec![0; len].into()), PATIENCE).await;
     assert_eq!(write(MAX_COMMAND).await, Err(Unavailable::TooLarge.into()));
     assert!(write(MAX_COMMAND - 16).await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_groups_disk_is_refused_and_left_as_it_is() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.kill(0);
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    create(&cluster.data(0), &cluster.peers[3..]).unwrap();
+    cluster.start(0);
+    let start = Instant::now();
+    while !std::fs::read_to_string(cluster.path("log-0")).unwrap().contains("is another group's") {
+        assert!(start.elapsed() < PATIENCE && cluster.status(0).await.is_none(), "it runs on that disk");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(examine(&cluster.data(0)).unwrap().members.iter().all(|peer| cluster.peers[3..].contains(peer)));
 }
