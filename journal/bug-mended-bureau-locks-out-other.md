@@ -8,6 +8,6 @@ Found by the independent test of the last fixes to dates and links in 0.6.0. Cas
 
 **Fix.** [One rule](bug-unmet-bureau-takes-fast-lead.md) replaced the leads. No endpoint's word is changed by another's, and a refusal leaves her with a fresh one.
 
-**Tests.** `one_bureaus_wrong_date_makes_her_position_no_older_at_another_whether_or_not_it_is_corrected`, and the seeded `a_refusal_and_one_more_confirmation_let_her_send_whatever_the_dates_are` and `once_dates_are_right_one_confirmation_lets_her_send`.
+**Tests.** The seeded `a_refusal_and_one_more_confirmation_let_her_send_whatever_the_dates_are`. [A rule with no dates](bug-slow-date-hides-pause.md) has since replaced this one, and has not the cost below.
 
 **Cost.** A bureau whose date was behind hers when she last heard it may refuse her once after that is corrected. She cannot tell that from a pause and a date that is slow still.

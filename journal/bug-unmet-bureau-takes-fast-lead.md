@@ -9,7 +9,7 @@ Found by the independent test of the last fixes to dates and links in 0.6.0. Cas
 **Fix.** Every patch of `DateLeads` had caused a new bug, so [one rule](../docs/proof.md#her-positions-age) replaced it. The leads were kept against her wall clock, and mixed, so nothing said whose date had moved.
 Each endpoint's word is kept apart, against her steady clock, and with the endpoint's own setting. One that she has not met gets the lesser of her date and the last that she heard.
 
-**Tests.** `her_only_bureaus_fast_date_makes_her_position_no_younger_at_a_new_one_or_once_it_is_corrected`, and the seeded `her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_restarts_do`, which checks the rule against true time.
+**Tests.** The seeded `her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_restarts_do`. [A rule with no dates](bug-slow-date-hides-pause.md) has since replaced this one.
 
 **Cost.** Where her date is slow or a bureau's is fast, she confirms once more for each instance that she has not heard since her machine started. While the two differ, each `confirm` builds a circuit.
 

@@ -248,7 +248,9 @@ fn a_date_that_no_bureau_has_borne_out_does_not_make_her_position_younger() {
     let set_back_the_last_date_heard = || {
         let path = network.path("ana/date.toml");
         let mut heard: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-        heard["date_s"] = (heard["date_s"].as_integer().unwrap() - 20 * 3600).into();
+        let set_back = |ms: &mut toml::Value| *ms = (ms.as_integer().unwrap() - 20 * 3_600_000).into();
+        heard["floors"]["clocks"].as_array_mut().unwrap().iter_mut().for_each(|clock| set_back(&mut clock[1]));
+        set_back(&mut heard["at"]["wall_ms"]);
         fs::write(path, heard.to_string()).unwrap();
     };
     set_back_the_last_date_heard();

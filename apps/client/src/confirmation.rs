@@ -38,9 +38,10 @@ struct Confirmation {
     /// The wall clock, in seconds. Releases before 0.4.0 did not store it.
     date_s: Option<u64>,
     /// What earlier programs stored in place of `floors`.
-    #[serde(default, skip_serializing)]
-    date_leads: Vec<(PublicKey, i64)>,
-    floors: Option<Floors>,
+    #[serde(default, skip_serializing, rename = "date_leads")]
+    _date_leads: Vec<(PublicKey, i64)>,
+    #[serde(default)]
+    floors: Floors,
     disc: Disc,
     link: Link,
     uptime: Uptime,
@@ -59,7 +60,7 @@ impl Confirmation {
             None => (!fixed).then_some(Expiry::Suspended),
             Some(age) => (!fixed && age >= LIFETIME).then_some(Expiry::TooOld),
         };
-        let floors = self.floors.clone().unwrap_or_else(|| Floors::guessed(self.date_leads.iter().map(|it| it.1)));
+        let floors = Some(self.floors.clone());
         let (disc, age) = (self.disc.into(), age.unwrap_or_default());
         Position { disc, fixed, link: self.link.clone(), age, date, floors, serial: self.serial.into(), expired }
     }
@@ -92,8 +93,8 @@ impl Reporter {
             fixed,
             serial: rand::random(),
             date_s: Some(date.as_secs()),
-            date_leads: Vec::new(),
-            floors: Some(floors),
+            _date_leads: Vec::new(),
+            floors,
             disc,
             link,
             uptime: Uptime::now()?,
@@ -205,10 +206,10 @@ mod tests {
     #[test]
     fn a_fixed_position_outlives_a_restart_but_not_a_sleep_after_it() {
         let at = |boot: &str, asleep_s| Uptime { boot: boot.into(), up_s: 40_000, asleep_s, raw_s: None };
-        let (name, date_leads, link) = (String::new(), Vec::new(), Link::default());
+        let (name, _date_leads, floors, link) = Default::default();
         let (disc, uptime) = (Disc::coarse("52.23,21.01".parse().unwrap()), at("first", 30_000));
         let fixed =
-            Confirmation { name, fixed: true, serial: 1, date_s: None, date_leads, floors: None, disc, link, uptime };
+            Confirmation { name, fixed: true, serial: 1, date_s: None, _date_leads, floors, disc, link, uptime };
         let expired = [0, 300].map(|asleep_s| fixed.position(&fixed.link, &at("second", asleep_s)).expired);
         assert_eq!(expired, [None, Some(Expiry::Suspended)]);
     }

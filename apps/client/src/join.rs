@@ -16,7 +16,7 @@ use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use crate::confirmation::dating;
-use crate::confirmation::sightings::Told;
+use crate::confirmation::sightings::Sighting;
 use crate::core::{DriverState, Knock};
 use crate::reporter::{make_folder, read, write};
 use crate::{Refusal, Reporter, Settings, machine};
@@ -105,12 +105,12 @@ fn join_again(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
 fn redeem(home: &Home, identity: &Identity, invitation: &Invitation, contacts: &Contacts) -> anyhow::Result<()> {
     let guest = invitation.identity();
     let redemption = Redemption::new(identity, &guest.public());
-    let (outcome, Knock { date, .. }) = match knock(contacts, guest, Some(redemption))? {
+    let (outcome, call) = match knock(contacts, guest, Some(redemption))? {
         // An earlier try may have spent it, and lost the answer.
         (Err(Refusal::Dismissed(Dismissal::NotEnrolled)), _) => knock(contacts, identity.clone(), None)?,
         called => called,
     };
-    date.map(|told| dating::keep(home, told)).transpose()?;
+    sighting(&call)?.map(|it| dating::keep(home, &it)).transpose()?;
     if outcome == Err(Refusal::Dismissed(Dismissal::NotEnrolled)) {
         anyhow::bail!("the invitation was already used, or was revoked; ask the operator for a new one");
     }
@@ -121,16 +121,21 @@ fn joined_path(home: &Home) -> PathBuf {
     home.path().join("joined.toml")
 }
 
-/// An endpoint and its date, if one answers in time.
-pub(crate) fn ask_date(
+/// What an endpoint says of the clocks, if one answers in time.
+pub(crate) fn ask_clocks(
     reporter: &Reporter,
     from: Point,
     first: Option<PublicKey>,
     patience: Duration,
-) -> anyhow::Result<Option<Told>> {
+) -> anyhow::Result<Option<Sighting>> {
     let mut knock = prepare(&reporter.all_contacts()?, reporter.identity.clone(), None, patience)?;
     (knock.from, knock.policy, knock.first) = (Some(from), reporter.settings.policy.clone().unwrap_or_default(), first);
-    Ok(run(knock)?.1.date)
+    sighting(&run(knock)?.1)
+}
+
+fn sighting(knock: &Knock) -> anyhow::Result<Option<Sighting>> {
+    let (now, _) = dating::reading()?;
+    Ok(knock.told().map(|told| Sighting::new(told, now)))
 }
 
 /// Returns whether the key was let in, and what else was learned.

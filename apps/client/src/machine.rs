@@ -116,7 +116,7 @@ impl Uptime {
         // A time daemon slews these two clocks alike, so they differ by the suspends alone.
         let [awake_s, up_s, raw_s] = [ClockId::Monotonic, ClockId::Boottime, ClockId::MonotonicRaw]
             .map(|clock| clock_gettime(clock).tv_sec as u64);
-        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned();
+        let boot = alibi_net::clock::boot_id()?;
         Ok(Self { boot, up_s, asleep_s: up_s.saturating_sub(awake_s), raw_s: Some(raw_s) })
     }
 

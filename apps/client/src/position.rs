@@ -43,8 +43,8 @@ pub struct Position {
     pub age: Duration,
     /// The wall clock at that moment, if it is known.
     pub date: Option<Duration>,
-    /// What was known then of endpoints' dates.
-    pub floors: Floors,
+    /// What the network's clocks read then. `None` if the program that confirmed it takes them from the first that it hears.
+    pub floors: Option<Floors>,
     /// Tells one confirmation from the next, so that an expiry on disk ends the right one.
     pub serial: u64,
     /// Set if it expired before the client was given it.
@@ -62,8 +62,9 @@ pub enum Expiry {
     Contradicted,
     #[error("it is over a day old")]
     TooOld,
-    #[error("this machine's date or the bureau's was wrong, so nothing shows how old it is")]
-    WrongDate,
+    #[error("none of the network's clocks shows how old it is")]
+    #[serde(alias = "WrongDate")]
+    Undated,
     #[error("its file is gone or damaged")]
     Unreadable,
 }
@@ -77,7 +78,7 @@ impl Position {
             link: address.into(),
             age: Duration::ZERO,
             date: None,
-            floors: Floors::default(),
+            floors: None,
             serial: 0,
             expired: None,
         }
@@ -120,8 +121,8 @@ pub(crate) struct Watch {
     last_look: Stamp,
     /// The position's age at the last look.
     age: Duration,
-    /// An endpoint's date has made the position out much younger than it is, so it could hide a stop of the clocks.
-    wrong_date: bool,
+    /// An endpoint knew no clock that has run since the confirmation, so it could hide a stop of hers.
+    undated: bool,
     expired: Option<Expiry>,
     /// Since when every look has missed the network that it was confirmed on.
     missed_since: Option<Stamp>,
@@ -138,7 +139,7 @@ impl Watch {
             position,
             since: now,
             last_look: now,
-            wrong_date: false,
+            undated: false,
             expired: None,
             missed_since: None,
             recognised: None,
@@ -177,18 +178,21 @@ impl Watch {
     /// passed. It can add to the position's age, and never take from it.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
         let by_date = self.position.date.map_or(Duration::ZERO, |then| date.saturating_sub(then));
-        if by_date > self.age_at(now) {
-            (self.position.age, self.since) = (by_date, now);
-        }
+        self.age_to(by_date, now);
     }
 
-    /// The machine's own date may never be set right, but an endpoint's has run on.
-    pub fn see_endpoint_date(&mut self, told: Told, now: Stamp) {
-        let date = self.position.floors.own_date(told);
+    /// The machine's own date may never be set right, but the network's clocks have run on.
+    pub fn see_clocks(&mut self, told: Told<'_>, now: Stamp) {
         let age = self.age_at(now);
-        self.position.date = self.position.date.or(date.checked_sub(age));
-        self.wrong_date |= self.position.date.is_some_and(|confirmed| date + LONG_SUSPEND < confirmed + age);
-        self.see_date(date, now);
+        let shown = self.position.floors.get_or_insert_with(|| Floors::before(told, age)).age(told);
+        self.undated |= shown.is_none();
+        self.age_to(shown.unwrap_or_default(), now);
+    }
+
+    fn age_to(&mut self, age: Duration, now: Stamp) {
+        if age > self.age_at(now) {
+            (self.position.age, self.since) = (age, now);
+        }
     }
 
     fn age_at(&self, now: Stamp) -> Duration {
@@ -214,7 +218,7 @@ impl Watch {
             return Some(Expiry::Suspended);
         }
         self.age = self.age.max(self.age_at(now));
-        let cause = (self.age >= LIFETIME).then_some(Expiry::TooOld).or(self.wrong_date.then_some(Expiry::WrongDate));
+        let cause = (self.age >= LIFETIME).then_some(Expiry::TooOld).or(self.undated.then_some(Expiry::Undated));
         cause.filter(|_| !self.position.fixed)
     }
 

@@ -154,17 +154,19 @@ pub struct Welcome {
     /// Numbers this process's record of the sender's messages, which lasts at least as long as the circuit. A message
     /// may be sent again only to the record that it first went to, since no other can know it for a repeat.
     pub record: u64,
+    pub leads: crate::Leads,
     pub services: ServiceList,
 }
 
 impl Welcome {
     pub fn encode(&self) -> Vec<u8> {
-        [&self.record.to_be_bytes()[..], &self.services.0].concat()
+        [&self.record.to_be_bytes()[..], &self.leads.encode(), &self.services.0].concat()
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
-        let (record, services) = bytes.split_first_chunk().unwrap_or((&[0; 8], &[]));
-        Self { record: u64::from_be_bytes(*record), services: ServiceList(services.to_vec()) }
+        let (record, rest) = bytes.split_first_chunk().unwrap_or((&[0; 8], &[]));
+        let (leads, services) = crate::Leads::decode(rest).unwrap_or_default();
+        Self { record: u64::from_be_bytes(*record), leads, services: ServiceList(services.to_vec()) }
     }
 }
 

@@ -65,6 +65,11 @@ pub fn asleep_since_boot() -> Duration {
     Duration::from_nanos(SUSPENDS.lead_ns.load(Ordering::Acquire).try_into().unwrap_or(0))
 }
 
+/// New at each boot of the machine, when its raw clock starts anew.
+pub fn boot_id() -> std::io::Result<String> {
+    Ok(std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned())
+}
+
 /// The raw clock alone. All processes of one machine share it, and no time daemon can adjust it.
 pub fn raw_ns() -> u64 {
     let true_ns = true_ns();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use alibi_base::{Home, PublicKey, Stamp};
+use alibi_base::{Home, Peer, PublicKey, Stamp};
 use alibi_net::clock;
 use alibi_records::Network;
 use alibi_records::roster::{Role, Roster};
@@ -102,6 +102,11 @@ impl Follower {
     /// Hold it briefly: updates wait for it.
     pub fn view(&self) -> RwLockReadGuard<'_, View> {
         self.0.view.read_recursive()
+    }
+
+    /// As far as it has heard.
+    pub fn replicas(&self) -> Vec<Peer> {
+        self.0.group().members()
     }
 
     /// The newest read. Take it before the view, which is then sure to be as new.

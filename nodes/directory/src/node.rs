@@ -13,8 +13,8 @@ use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{
-    Accuse, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetSnapshot, GetStandings, Redeem,
-    Register, Remember, Report, SetFull, Testify, WriteNothing,
+    Accuse, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetSnapshot, GetStandings, ReadClock,
+    Redeem, Register, Remember, Report, SetFull, Testify, WriteNothing,
 };
 use crate::charges::Accusation;
 use crate::checkup::Examine;
@@ -71,8 +71,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         ListedKeys::serve(&node, &network);
         let group = Group::new(&node, &network.directory_peers());
         let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
-        let (network, reads) = (Arc::new(network), Arc::default());
-        Server { node: node.clone(), replica: replica.clone(), group, network, reads, reminder }.serve_all();
+        let (network, reads, boot) = (Arc::new(network), Arc::default(), alibi_net::clock::boot_id()?.into());
+        Server { node: node.clone(), replica: replica.clone(), group, network, reads, reminder, boot }.serve_all();
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
         let own = replica.clone();
@@ -122,6 +122,7 @@ struct Server {
     network: Arc<Network>,
     reads: Arc<Reads>,
     reminder: Reminder,
+    boot: Arc<str>,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -212,6 +213,9 @@ impl Server {
 
     fn serve_all(&self) {
         self.serve(Callers::Followers, Self::follow);
+        self.serve(Callers::Followers, |server, _, ReadClock| async move {
+            Ok((server.boot.to_string(), Duration::from_nanos(alibi_net::clock::raw_ns())))
+        });
         self.serve(Callers::Historians, |server, _, GetSnapshot(number)| async move {
             let snapshot = server.read_history(number, move |history| history.snapshot(number)).await?;
             Ok(snapshot.map(|(head, anchors)| (head, Arc::new(anchors))))

@@ -14,7 +14,7 @@ use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_stream::Streams;
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Question, Senders, Summary, lease, read_patience};
+use crate::{Clocks, Question, Senders, Summary, lease, read_patience};
 
 pub struct Backend {
     pub key: PublicKey,
@@ -24,6 +24,7 @@ pub struct Backend {
     pub streams: Streams,
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,
+    pub clocks: Clocks,
     /// As the newest `network.toml` names them.
     pub replicas: RwLock<Vec<DirectoryReplica>>,
     pub registrar: Mutex<Registrar>,

@@ -6,10 +6,12 @@ use std::thread;
 use alibi_base::Home;
 use alibi_directory::Follower;
 use alibi_log::Submitter;
+use alibi_net::clock;
 use alibi_net::udp::{self, Socket};
 use alibi_onion::NodeKeys;
 use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
+use alibi_protocol::ClockId;
 use alibi_records::Network;
 use alibi_records::registration::{Descriptor, Endorsement, Registrar};
 use alibi_records::snapshot::CircuitKey;
@@ -21,7 +23,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
 
 use crate::backend::Backend;
-use crate::{Config, checkup, worker};
+use crate::{Clocks, Config, checkup, comparing, worker};
 
 /// One thread for calls to the cooperative keeps up with about this many that carry circuits.
 const WORKERS_FOR_EACH_CALLER: usize = 4;
@@ -61,11 +63,13 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             streams: Streams::new(Handle::current()),
             senders: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),
+            clocks: Clocks::new(ClockId::new(&identity.public(), &clock::boot_id()?)),
             replicas: network.directory.clone().into(),
             registrar: Mutex::new(registrar),
             confirmation,
             summary: Arc::default(),
         });
+        tokio::spawn(comparing::keep_comparing(node.clone(), backend.clone()));
         checkup::serve(&node, backend.clone(), config.services.clone());
         let follower = backend.clone();
         network.follow_file(home, move |network| {

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rand::CryptoRng;
 
 use crate::caller::Caller;
+use crate::clocks::Clocks;
 use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
 use crate::once::{Progress, Sender, Senders};
@@ -59,6 +60,7 @@ pub struct Reception {
     key: PublicKey,
     circuits: Endpoint<Caller>,
     services: ServiceList,
+    clocks: Clocks,
     /// The anchors root under which every circuit was last checked.
     checked_under: Hash,
     senders: Senders,
@@ -72,7 +74,7 @@ pub struct Reception {
 }
 
 impl Reception {
-    pub fn new(key: PublicKey, keys: NodeKeys, random: &mut impl CryptoRng) -> Self {
+    pub fn new(key: PublicKey, keys: NodeKeys, clocks: Clocks, random: &mut impl CryptoRng) -> Self {
         let (senders, running, retries, look_at) = Default::default();
         let peers = Peers::new(&keys);
         let circuits = Endpoint::new(keys, Limits::default(), random);
@@ -80,6 +82,7 @@ impl Reception {
             key,
             circuits,
             services: ServiceList::default(),
+            clocks,
             checked_under: Hash::ZERO,
             senders,
             peers,
@@ -120,6 +123,9 @@ impl Reception {
         let decide = |hello: Hello<'_>| {
             let (read, view) = (directory.read_begun(), directory.view());
             let caller = Caller::admit(&hello, &self.key, &view, &self.senders);
+            // With no clock that other endpoints know, a welcome would end her position.
+            let leads = self.clocks.leads(arrived);
+            let caller = caller.and_then(|it| leads.is_some().then_some(it).ok_or(Dismissal::NotReady));
             let within_share = |it: Caller| self.shares.open(it.key).then_some(it).ok_or(Dismissal::OverShare);
             match caller.map_err(|why| as_far_as_known(why, read, arrived)).and_then(within_share) {
                 Ok(data) => {
@@ -127,7 +133,8 @@ impl Reception {
                         self.peers.pulse.lock().opened(hello.link);
                     }
                     let record = data.sender.as_ref().map_or(0, |sender| sender.record);
-                    Decision::Accept { data, welcome: Welcome { record, services: self.services.clone() }.encode() }
+                    let welcome = Welcome { record, leads: leads.unwrap_or_default(), services: self.services.clone() };
+                    Decision::Accept { data, welcome: welcome.encode() }
                 }
                 Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
             }

@@ -63,7 +63,7 @@ pub fn run(
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
-        circuits: Reception::new(backend.key, keys, &mut rand::rng())
+        circuits: Reception::new(backend.key, keys, backend.clocks.clone(), &mut rand::rng())
             .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)
             .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed)))),
         backend,

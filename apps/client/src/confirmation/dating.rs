@@ -1,4 +1,4 @@
-//! Gathering the [sightings](super::sightings) that date a confirmation: those of her commands, and if need be a new one.
+//! Finding the [sighting](super::sightings) that dates a confirmation: the latest of her commands, or if need be a new one.
 
 use std::io;
 use std::path::PathBuf;
@@ -8,8 +8,7 @@ use alibi_base::{Home, codec};
 use alibi_net::clock;
 use alibi_proof::Point;
 
-use super::sightings::{Floors, Reading, Sighting, Sightings, Told};
-use crate::machine::Uptime;
+use super::sightings::{Floors, Reading, Sighting};
 use crate::reporter::{read, write};
 use crate::store::{self, Slot};
 use crate::{Reporter, join};
@@ -18,16 +17,14 @@ use crate::{Reporter, join};
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Keeps what a single call was told.
-pub fn keep(home: &Home, told: Told) -> anyhow::Result<Sighting> {
-    let sighting = Sighting::new(told, reading()?.0);
-    write(&path(home), &sighting).map(|()| sighting)
+pub fn keep(home: &Home, sighting: &Sighting) -> anyhow::Result<()> {
+    write(&path(home), sighting)
 }
 
-/// The stored sightings of two programs that share a home, as one list.
+/// The later of the stored sightings of two programs that share a home.
 pub fn united(one: &[u8], other: &[u8]) -> Option<Vec<u8>> {
-    let (one, mut all): (Sightings, Sightings) = (codec::decode(one).ok()?, codec::decode(other).ok()?);
-    all.merge_all(one, &reading().ok()?.0);
-    Some(codec::encode(&all))
+    let both = [one, other].into_iter().filter_map(|bytes| codec::decode(bytes).ok());
+    Some(codec::encode(&Sighting::latest(both, &reading().ok()?.0)?))
 }
 
 fn path(home: &Home) -> PathBuf {
@@ -35,27 +32,25 @@ fn path(home: &Home) -> PathBuf {
 }
 
 /// With the wall clock that is in it.
-fn reading() -> io::Result<(Reading, Duration)> {
+pub fn reading() -> io::Result<(Reading, Duration)> {
     let wall = clock::wall();
-    Ok((Reading::new(Uptime::now()?.boot, clock::now(), wall), wall))
+    Ok((Reading::new(clock::boot_id()?, clock::now(), wall), wall))
 }
 
 impl Reporter {
     /// Her date, and the floors that go with it. The age of a `fixed` position decides nothing, so it calls nobody.
     pub(crate) fn dating(&self, place: Point, fixed: bool) -> anyhow::Result<(Duration, Floors)> {
         let heard = store::peek(&self.home.data(), self.identity.public(), Slot::Sightings)?;
-        let mut sightings: Sightings = heard.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default();
+        let known = heard.and_then(|bytes| codec::decode(&bytes).ok()).into_iter().chain(read(&path(&self.home)).ok());
         let (now, _) = reading()?;
-        if let Ok(called) = read(&path(&self.home)) {
-            sightings.merge(called, &now);
-        }
+        let mut latest = Sighting::latest(known, &now);
         if !fixed
-            && sightings.wants_a_call(&now)
-            && let Some(told) = join::ask_date(self, place, sightings.latest(), PATIENCE)?
+            && latest.as_ref().is_none_or(|it| it.wants_a_call(&now))
+            && let Some(fresh) = join::ask_clocks(self, place, latest.as_ref().map(|it| it.endpoint), PATIENCE)?
         {
-            sightings.note(keep(&self.home, told)?);
+            keep(&self.home, latest.insert(fresh))?;
         }
         let (now, date) = reading()?;
-        Ok((date, sightings.floors(&now)))
+        Ok((date, latest.map(|it| it.floors(&now)).unwrap_or_default()))
     }
 }

@@ -8,7 +8,7 @@ use alibi_base::{Hash, Identity, PublicKey, Stamp, codec};
 use alibi_onion::client::{Crossings, Route, Trip};
 use alibi_onion::{ClientCircuit, LinkId, RELAYS};
 use alibi_proof::{Reason, Terms, Timings, Verdict};
-use alibi_protocol::{Hello, Up};
+use alibi_protocol::{Hello, Leads, Up};
 use alibi_records::snapshot::Entry;
 use foldhash::HashMap;
 
@@ -57,6 +57,8 @@ pub struct Circuit {
     pub prover: Option<Box<Prover>>,
     pub health: Health,
     pub witness: Witness,
+    /// The clocks that its endpoint knew as it opened.
+    pub leads: Leads,
     pub built: Stamp,
     /// The context that the endpoint is known to hold for this circuit.
     pub carried: Option<Hash>,
@@ -182,6 +184,7 @@ impl Circuit {
             prover,
             health,
             witness: Witness::default(),
+            leads: Leads::default(),
             built: turn.now,
             carried: None,
         })

@@ -56,7 +56,8 @@ impl Core {
         let circuit = &mut self.circuits[index];
         match event {
             WireEvent::Ready { welcome } => {
-                let Welcome { record, services } = Welcome::decode(&welcome);
+                let Welcome { record, leads, services } = Welcome::decode(&welcome);
+                circuit.leads = leads;
                 circuit.prover.iter_mut().for_each(|prover| prover.memory.record = record);
                 self.prospects.welcomed(circuit.endpoint, services);
                 self.dialer.connected(turn);

@@ -1,4 +1,4 @@
-//! A single call on any bureau: to redeem an invitation, to see whether a key is let in, or to hear the date.
+//! A single call on any bureau: to redeem an invitation, to see whether a key is let in, or to hear the clocks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,8 @@ use alibi_base::{Identity, PublicKey, Stamp, codec};
 use alibi_onion::client::Event;
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::{Point, Policy};
-use alibi_protocol::{Contacts, Dismissal, Down, Redemption, Up};
+use alibi_protocol::service::Welcome;
+use alibi_protocol::{Contacts, Dismissal, Down, Leads, Redemption, Up};
 
 use super::circuit::{Circuit, Role};
 use super::dial::{Call, Dialer};
@@ -30,8 +31,8 @@ pub struct Knock {
     pub from: Option<Point>,
     pub policy: Policy,
     pub first: Option<PublicKey>,
-    /// The latest endpoint to open a circuit, and its date then.
-    pub date: Option<Told>,
+    /// The latest endpoint to open a circuit, its leads, and its steady clock then.
+    welcomed: Option<(PublicKey, Leads, i64)>,
     pub outcome: Option<Result<(), Refusal>>,
 }
 
@@ -54,10 +55,15 @@ impl Knock {
             from: None,
             policy: Policy::default(),
             first: None,
-            date: None,
+            welcomed: None,
             outcome: dialer.out_of_reach(ipv6_only).map(Err),
             dialer,
         }
+    }
+
+    pub fn told(&self) -> Option<Told<'_>> {
+        let &(endpoint, ref leads, given_ms) = self.welcomed.as_ref()?;
+        Some(Told { endpoint, leads, given_ms, steady_ms: given_ms })
     }
 
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) {
@@ -75,8 +81,9 @@ impl Knock {
             circuit.wire.tick(now);
             while let Some(event) = circuit.wire.next_event() {
                 match event {
-                    Event::Ready { .. } => {
-                        self.date = circuit.date(now).map(|date| circuit.told(date));
+                    Event::Ready { welcome } => {
+                        let [opened_ms, _] = circuit.wire.dates().readings_ms(Duration::ZERO);
+                        self.welcomed = Some((circuit.endpoint, Welcome::decode(&welcome).leads, opened_ms));
                         if self.redemption.is_none() {
                             self.outcome = Some(Ok(()));
                         }

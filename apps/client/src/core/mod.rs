@@ -145,7 +145,7 @@ impl Core {
         let mut core = Self {
             key: profile.identity.public(),
             watch: Watch::new(profile.position.clone(), now),
-            clocks: clocks::Clocks::new(kept),
+            clocks: clocks::Clocks::default(),
             link: link.clone(),
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             listed: listed::Listed::default(),

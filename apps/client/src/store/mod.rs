@@ -42,7 +42,7 @@ pub enum Slot {
     LastDate,
     /// The bureaus that earlier contacts named, which may only be down.
     BureauNames,
-    /// Endpoints' dates, and the machine's clocks then.
+    /// The latest word of the network's clocks, and the machine's own then.
     Sightings,
 }
 
@@ -249,12 +249,12 @@ mod tests {
 
     #[test]
     fn the_program_that_writes_last_hides_no_date_that_another_heard() {
-        use crate::confirmation::sightings::{Reading, Sighting, Sightings, Told};
+        use crate::confirmation::sightings::{Reading, Sighting, Told};
         let heard = |endpoint: u8, second| {
-            let (mut sightings, time) = (Sightings::default(), Duration::from_secs(second));
-            let told = Told { endpoint: PublicKey([endpoint; 32]), date: time, setting_s: 0 };
-            sightings.note(Sighting::new(told, Reading::new("boot".into(), Default::default(), time)));
-            Some(alibi_base::codec::encode(&sightings))
+            let told =
+                Told { endpoint: PublicKey([endpoint; 32]), leads: &Default::default(), given_ms: 0, steady_ms: 0 };
+            let at = Reading::new("boot".into(), Default::default(), Duration::from_secs(second));
+            Some(alibi_base::codec::encode(&Sighting::new(told, at)))
         };
         let folder = tempfile::tempdir().unwrap();
         let [(proxy, _), (send, _)] = [(); 2].map(|()| open(folder.path()));
@@ -263,7 +263,7 @@ mod tests {
         std::thread::sleep(Duration::from_millis(20));
         put(&proxy, RUN, Some(vec![9]));
         let looked = peek(folder.path(), CLIENT, Slot::Sightings).unwrap().unwrap();
-        assert_eq!(alibi_base::codec::decode::<Sightings>(&looked).unwrap().latest(), Some(PublicKey([2; 32])));
+        assert_eq!(alibi_base::codec::decode::<Sighting>(&looked).unwrap().endpoint, PublicKey([2; 32]));
         assert_eq!(open(folder.path()).1[&Slot::Sightings], looked);
     }
 

@@ -158,6 +158,7 @@ pub struct Dates {
     is_steady: bool,
     heard: u64,
     date_lead_us: i64,
+    opened_us: i64,
     /// The latest word of the date, which may be the welcome's.
     told: Option<Crossing>,
     /// The latest cell each way that is fit, and the quickest of late.
@@ -182,7 +183,7 @@ impl Dates {
 
     pub(super) fn welcomed(&mut self, now: Stamp, welcome: &Welcome) {
         self.told = Some(Crossing { own: now, date_us: welcome.date.us(), stamp_us: 0, heard: 0 });
-        self.date_lead_us = welcome.date_lead_us;
+        (self.date_lead_us, self.opened_us) = (welcome.date_lead_us, welcome.date.us());
     }
 
     /// Takes a cell from the endpoint.
@@ -346,9 +347,9 @@ impl Dates {
         self.stop_seen.is_some_and(|seen| earlier <= seen)
     }
 
-    /// The endpoint's date less its steady clock, as the circuit opened.
-    pub fn setting_s(&self) -> i64 {
-        self.date_lead_us / 1_000_000
+    /// The endpoint's steady clock as the circuit opened, and at this date.
+    pub fn readings_ms(&self, date: Duration) -> [i64; 2] {
+        [self.opened_us, date.as_micros() as i64].map(|us| us.saturating_sub(self.date_lead_us) / 1_000)
     }
 
     /// The date at which the endpoint's steady clock read so. Each circuit's dates start from its wall clock.

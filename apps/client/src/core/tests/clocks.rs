@@ -9,7 +9,7 @@ use super::growth::travelling;
 use super::history::Trip;
 use super::sim::{CLIENT, Detour, ENDPOINT, LINK, Sim, place};
 use super::{RELAYS, RTT, ask_twice, working, working_with};
-use crate::confirmation::sightings::{Reading, Sightings};
+use crate::confirmation::sightings::{Reading, Sighting};
 use crate::store::Slot;
 use crate::{Event, Expiry, Position, Refusal};
 
@@ -563,8 +563,8 @@ fn her_disc_grows_by_the_endpoints_clock_while_her_own_are_stopped() {
 
 /// She confirms her place while her date is `off` from her steady clock, as `alibi confirm` does.
 fn confirm(sim: &mut Sim, off: Duration) {
-    let heard: Sightings = sim.disk.get(&Slot::Sightings).map(|it| codec::decode(it).unwrap()).unwrap_or_default();
-    let floors = heard.floors(&Reading::new(sim.shared.boot.clone(), sim.own_now(), own_date(sim, off)));
+    let heard: Sighting = codec::decode(&sim.disk[&Slot::Sightings]).unwrap();
+    let floors = Some(heard.floors(&Reading::new(sim.shared.boot.clone(), sim.own_now(), own_date(sim, off))));
     let (serial, date) = (sim.profile.position.serial + 1, Some(own_date(sim, off)));
     sim.profile.position = Position { serial, date, floors, ..travelling(0) };
 }
@@ -611,8 +611,40 @@ fn a_date_that_is_ahead_cannot_hide_a_stop() {
     }
 }
 
+/// To her, a bureau whose machine has restarted is one that she has not met.
 #[test]
-fn a_position_whose_date_is_far_ahead_of_the_endpoints_expires() {
-    let mut sim = Sim::new(66, |profile| profile.position = Position { date: Some(9 * HOUR), ..travelling(0) });
-    assert_eq!(run_command(&mut sim, Duration::ZERO), Some(Refusal::Position(Expiry::WrongDate)));
+fn a_slow_date_at_a_bureau_that_she_has_not_met_hides_no_stop() {
+    let mut sim = Sim::new(83, |_| {});
+    sim.set_endpoints_date(100 * HOUR);
+    assert_eq!(run_command(&mut sim, 100 * HOUR), None);
+    confirm(&mut sim, 100 * HOUR);
+    sim.stop_clocks(8 * HOUR);
+    sim.restart_endpoint();
+    sim.far_boot = "another";
+    sim.set_endpoints_date(92 * HOUR);
+    let refused = run_command(&mut sim, 100 * HOUR);
+    assert!(matches!(refused, Some(Refusal::Unconfirmed { within_km: 8_000.. })), "{refused:?}");
+    confirm(&mut sim, 100 * HOUR);
+    assert_eq!(run_command(&mut sim, 100 * HOUR), None);
+}
+
+#[test]
+fn a_stop_of_both_ends_between_two_commands_ages_her_position() {
+    let mut sim = Sim::new(84, |_| {});
+    assert_eq!(run_command(&mut sim, Duration::ZERO), None);
+    confirm(&mut sim, Duration::ZERO);
+    sim.stop_both_ends_clocks(8 * HOUR);
+    let refused = run_command(&mut sim, Duration::ZERO);
+    assert!(matches!(refused, Some(Refusal::Unconfirmed { within_km: 8_000.. })), "{refused:?}");
+}
+
+#[test]
+fn a_position_expires_if_no_clock_that_she_heard_has_run_on() {
+    let mut sim = Sim::new(66, |_| {});
+    assert_eq!(run_command(&mut sim, Duration::ZERO), None);
+    confirm(&mut sim, Duration::ZERO);
+    (sim.far_boot, sim.directory_boot) = ("another", "another");
+    assert_eq!(run_command(&mut sim, Duration::ZERO), Some(Refusal::Position(Expiry::Undated)));
+    confirm(&mut sim, Duration::ZERO);
+    assert_eq!(run_command(&mut sim, Duration::ZERO), None);
 }

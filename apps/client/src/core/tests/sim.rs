@@ -6,15 +6,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Identity, Stamp, codec};
+use alibi_base::{Identity, PublicKey, Stamp, codec};
 use alibi_onion::client::Cause;
 use alibi_onion::endpoint::Decision;
 use alibi_onion::relay::{Application, Host, Relay};
 use alibi_onion::survey::Load;
 use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
 use alibi_proof::{Disc, Point, Policy};
-use alibi_protocol::Contacts;
 use alibi_protocol::service::Welcome;
+use alibi_protocol::{ClockId, Contacts, Lead};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -111,6 +111,8 @@ pub struct Sim {
     /// Whether each cell from the endpoint is followed by a false warning of its death.
     pub false_warnings: bool,
     pub sheds: bool,
+    pub far_boot: &'static str,
+    pub directory_boot: &'static str,
     relays: Vec<Relay>,
     endpoint: Endpoint<()>,
     in_flight: BTreeMap<(u64, u64), Packet>,
@@ -195,6 +197,8 @@ impl Sim {
             dead: BTreeSet::new(),
             false_warnings: false,
             sheds: false,
+            far_boot: "",
+            directory_boot: "",
             in_flight: BTreeMap::new(),
             storing: None,
             wake: now,
@@ -245,6 +249,12 @@ impl Sim {
         self.core =
             Core::new(self.profile.clone(), &self.disk, address(CLIENT).ip().into(), self.own_now(), &mut self.shared);
         self.storing = None;
+    }
+
+    /// Sets the endpoint's date so far ahead of its steady clock.
+    pub fn set_endpoints_date(&mut self, ahead: Duration) {
+        let far_now = self.less(self.far_stopped.0);
+        self.endpoint.see_date(Duration::from_nanos(far_now.raw_ns) + ahead, far_now);
     }
 
     /// Starts the endpoint again, with a new circuit key that the next snapshot lists.
@@ -313,9 +323,8 @@ impl Sim {
                 }
                 CLIENT => _ = self.core.receive(LinkId::of(packet.bytes).unwrap(), packet.bytes, self.own_now()),
                 ENDPOINT => {
-                    let welcome = || Welcome { record: self.bureau.record, ..Welcome::default() }.encode();
-                    self.endpoint
-                        .receive(far_now.unwrap(), packet, |_| Decision::Accept { data: (), welcome: welcome() });
+                    let welcome = self.welcome();
+                    self.endpoint.receive(far_now.unwrap(), packet, |_| Decision::Accept { data: (), welcome });
                 }
                 relay => _ = self.relays[relay].receive(now, packet, &mut sent),
             }
@@ -339,6 +348,17 @@ impl Sim {
         if stirred {
             self.turn();
         }
+    }
+
+    /// It tells of the endpoint's clock, and of the directory's, which never stops.
+    fn welcome(&self) -> Vec<u8> {
+        let leads = [(self.far_boot, Duration::ZERO), (self.directory_boot, self.far_stopped.0)].into_iter().zip(0..);
+        let leads = leads.map(|((boot, lead), node): (_, u8)| Lead {
+            clock: ClockId::new(&PublicKey([node; 32]), boot),
+            least_ms: lead.as_millis() as i64,
+            doubt_ms: 1,
+        });
+        Welcome { record: self.bureau.record, leads: leads.collect(), ..Welcome::default() }.encode()
     }
 
     fn turn(&mut self) {

@@ -1,0 +1,84 @@
+//! The steady clocks that an endpoint knows: its own, and those of the directory's replicas.
+//!
+//! Every endpoint knows the replicas' clocks, so a client can time from a word of one endpoint to a word of another, and
+//! trust no date.
+
+use alibi_base::{Hash, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// Names a raw clock, which starts anew at each boot of its machine.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockId(pub [u8; 8]);
+
+impl ClockId {
+    /// Clones and containers share a `boot`, but not a clock.
+    pub fn new(node: &PublicKey, boot: &str) -> Self {
+        Self(*Hash::of("alibi clock 1", &(node, boot)).0.first_chunk().expect("a hash is longer"))
+    }
+}
+
+/// How far a clock was ahead of the endpoint's steady clock: by `least_ms`, and by at most `doubt_ms` more.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Lead {
+    pub clock: ClockId,
+    pub least_ms: i64,
+    pub doubt_ms: u32,
+}
+
+/// The leads as a circuit opened. The endpoint's own clock comes first.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Leads(Vec<Lead>);
+
+impl Leads {
+    /// More would not fit a welcome.
+    const MOST: usize = 5;
+
+    pub fn all(&self) -> &[Lead] {
+        &self.0
+    }
+
+    /// The length has a bound, whatever the readings.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let one = |it: &Lead| [&it.clock.0[..], &it.least_ms.to_be_bytes(), &it.doubt_ms.to_be_bytes()].concat();
+        [self.0.len() as u8].into_iter().chain(self.0.iter().flat_map(one)).collect()
+    }
+
+    /// With the bytes that follow them.
+    pub(crate) fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (&count, mut rest) = bytes.split_first()?;
+        let mut next = || {
+            let (clock, tail) = rest.split_first_chunk()?;
+            let (least, tail) = tail.split_first_chunk()?;
+            let (doubt, tail) = tail.split_first_chunk()?;
+            rest = tail;
+            Some(Lead {
+                clock: ClockId(*clock),
+                least_ms: i64::from_be_bytes(*least),
+                doubt_ms: u32::from_be_bytes(*doubt),
+            })
+        };
+        Some(((0..count).map(|_| next()).collect::<Option<_>>()?, rest))
+    }
+}
+
+impl FromIterator<Lead> for Leads {
+    fn from_iter<I: IntoIterator<Item = Lead>>(leads: I) -> Self {
+        Self(leads.into_iter().take(Self::MOST).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::service::{ServiceList, Welcome};
+
+    #[test]
+    fn the_longest_welcome_fits_and_is_read_back() {
+        let lead = |n| Lead { clock: ClockId([n; 8]), least_ms: i64::MIN + i64::from(n), doubt_ms: u32::MAX };
+        let names = Vec::from_iter((0..100).map(|n| n.to_string()));
+        let services = ServiceList::new(names.iter().map(|name| (name, true)));
+        let welcome = Welcome { record: u64::MAX, leads: (0..9).map(lead).collect(), services };
+        assert!((500..=512).contains(&welcome.encode().len()));
+        assert_eq!(Welcome::decode(&welcome.encode()), welcome);
+    }
+}
