@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::SystemTime;
 use std::{fs, io};
 
@@ -110,10 +111,18 @@ impl Folder {
         // A command that was killed may have left the file's name unsynced.
         let written = match orders.encode() {
             after if after == before => crate::unfinished::sync_folder(self.home().path()),
-            after => files::write_durably(&path, &after),
+            after => keep_first_format(&path).and_then(|()| files::write_durably(&path, &after)),
         };
         written.with_context(|| format!("cannot write {}", path.display()))?;
         Ok(result)
+    }
+}
+
+/// Going back from an upgrade takes a record that the old release can read.
+fn keep_first_format(path: &Path) -> io::Result<()> {
+    match fs::read(path) {
+        Ok(bytes) if bytes.starts_with(&[1]) => files::write_durably(&path.with_extension("before-upgrade"), &bytes),
+        _ => Ok(()),
     }
 }
 

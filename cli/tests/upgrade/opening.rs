@@ -19,6 +19,7 @@ fn all_that_a_release_stored_opens_whole() {
         let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
         let unpacked = Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status();
         assert!(unpacked.unwrap().success());
+        let orders = fs::read(network.path("alibi-network/orders")).ok();
         exports_verify(&network);
         nodes_start(&mut network);
         // Since 0.4, a segment has its snapshots from the start, and stays open through an upgrade.
@@ -34,6 +35,7 @@ fn all_that_a_release_stored_opens_whole() {
         people_carry_on(&network);
         the_upload_resumes(&network);
         the_backup_restores(&mut network);
+        assert_eq!(fs::read(network.path("alibi-network/orders.before-upgrade")).ok(), orders, "the way back");
     }
 }
 
