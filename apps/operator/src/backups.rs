@@ -1,13 +1,18 @@
 //! Backing groups up.
 
 use std::fs::{self, File};
+use std::future::ready;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, PublicKey, codec, files};
+use alibi_base::{BadInput, Peer, PublicKey, codec, files};
 use alibi_records::Network;
+use alibi_records::receipts::Day;
 use alibi_replica::Admin;
 use anyhow::{Context, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
 use crate::Session;
@@ -19,25 +24,28 @@ const CONTENTS: &str = "backup.toml";
 const LOCK: &str = "lock";
 /// Where the last restore from it counted on from, which an older copy of the operator's folder does not know.
 const RESTORED: &str = "restored";
+const CLOCK_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Contents {
+pub(crate) struct Contents {
     format: u32,
     /// Whose it is. Another network's replicas would take it, and lose their own data.
     operator: PublicKey,
-    groups: Vec<Group>,
+    /// A shard that it lacks did not exist before this day. A release before 0.6 wrote none.
+    pub date: Option<Day>,
+    pub groups: Vec<Group>,
 }
 
-/// The groups of the backup in a folder, if there is one.
-pub(crate) fn groups_in(folder: &Path, network: &Network) -> Result<Option<Vec<Group>>, BadInput> {
+/// Those of the backup in a folder, if there is one.
+pub(crate) fn contents_of(folder: &Path, network: &Network) -> Result<Option<Contents>, BadInput> {
     if !folder.join(CONTENTS).exists() {
         return Ok(None);
     }
-    let Contents { format, operator, groups } = files::read_toml(&folder.join(CONTENTS))?;
-    check_format(folder, format)?;
-    let is_own = network.operator_keys.contains(&operator);
-    is_own.then_some(Some(groups)).ok_or_else(|| files::blame(folder, "is of another network"))
+    let contents: Contents = files::read_toml(&folder.join(CONTENTS))?;
+    check_format(folder, contents.format)?;
+    let is_own = network.operator_keys.contains(&contents.operator);
+    is_own.then_some(Some(contents)).ok_or_else(|| files::blame(folder, "is of another network"))
 }
 
 /// Keeps backups out of a folder while the result lives. It writes nothing there.
@@ -60,10 +68,11 @@ impl Session {
     pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(out).map_err(|why| files::blame(out, why))?;
         let _turn = files::take_turn(&out.join(LOCK))?;
+        let date = self.date_at_least().await;
         // The directory goes last, so that it has every snapshot that a shard of an older release still lacks.
         let mut groups = self.log_groups().await?;
         groups.push(self.directory_group());
-        for old in groups_in(out, &self.folder.network)?.unwrap_or_default() {
+        for old in contents_of(out, &self.folder.network)?.into_iter().flat_map(|old| old.groups) {
             let why = format!("holds {old}, which the network does not: back up into a new folder");
             ensure!(groups.iter().any(|group| group.shard == old.shard), "{} {why}", out.display());
         }
@@ -72,8 +81,19 @@ impl Session {
             copied.with_context(|| format!("cannot back up {group}"))?;
         }
         let operator = self.folder.home().identity()?.public();
-        files::write_toml(&out.join(CONTENTS), &Contents { format: FORMAT, operator, groups: groups.clone() })?;
+        files::write_toml(&out.join(CONTENTS), &Contents { format: FORMAT, operator, date, groups: groups.clone() })?;
         // The folder thus learns of holds that an older release placed.
         self.retention().await?.look().await.map(|_| groups)
+    }
+
+    /// A day that has come, both by this machine's date and by that of most of the directory's replicas.
+    async fn date_at_least(&self) -> Option<Day> {
+        let replicas = self.directory_group().members;
+        let ask = |replica: &Peer| alibi_replica::status(&self.node, *replica, CLOCK_TIME);
+        let answers = replicas.iter().map(ask).collect::<FuturesUnordered<_>>().filter_map(|it| ready(it.ok()));
+        let most = replicas.len() / 2 + 1;
+        let clocks: Vec<_> = answers.map(|status| status.clock).take(most).collect().await;
+        let least = clocks.iter().copied().fold(alibi_net::clock::wall(), Duration::min);
+        (clocks.len() == most).then(|| Day::of(SystemTime::UNIX_EPOCH + least))
     }
 }

@@ -1,6 +1,9 @@
 //! What a restored directory cannot know from its copy.
 
 use std::fs;
+use std::time::SystemTime;
+
+use alibi_records::receipts::Day;
 
 use crate::common::{Network, eventually};
 
@@ -72,4 +75,19 @@ fn a_shard_that_saved_and_fell_silent_is_not_taken_for_one_that_never_started() 
     fs::remove_dir_all(network.home_of("endpoint-7400").join("data/marks")).unwrap();
     network.start_node("endpoint-7400");
     network.run(&["admin", "remove-shard", "log-1"]).fails(2, "it has started, or the directory was restored");
+}
+
+#[test]
+fn a_shard_at_wrong_addresses_is_moved_after_a_restore_and_fails_no_audit_of_days_before_the_backup() {
+    let mut network = restore_after_adding_a_shard(|_| ());
+    let moved = format!("{}={}", network.address(7120), network.address(7121));
+    network.restore(&["backup", "--group", "log-1", "--replace", &moved]);
+    network.await_status("log-1");
+    network.add_editor("eve");
+    let today = Day::of(SystemTime::now()).0;
+    let audit_to = |day| network.run(&["audit", "--home", "eve", "--to", &Day(day).to_string()]);
+    audit_to(today).fails(1, "shard 1: restored");
+    // The backup may have been made yesterday, and a loss begins on the eve of that.
+    audit_to(today - 3).fails(1, "no receipts at all");
+    assert!(!audit_to(today - 3).out.contains("restored"));
 }

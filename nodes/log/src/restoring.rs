@@ -56,16 +56,18 @@ impl fmt::Display for Loss {
 
 /// Formats a replica from a backup or a stopped replica's folder. Give every one of `replicas` the same arguments.
 ///
-/// `start` is as for [`alibi_replica::restore`].
+/// `start` is as for [`alibi_replica::restore`]. An empty source stands for a shard that was `absent_on` that day, if known.
 pub async fn restore(
     source: &Path,
     data: &Path,
     replicas: &[Peer],
     shard: u16,
+    absent_on: Option<Day>,
     orders: &Orders,
     start: u64,
 ) -> io::Result<()> {
-    alibi_replica::restore(source, data, replicas, start, &carrying_out(orders, shard)).await
+    let then = Vec::from_iter(absent_on.map(Command::Date).into_iter().chain(carrying_out(orders, shard)));
+    alibi_replica::restore(source, data, replicas, start, &then).await
 }
 
 /// The commands by which a copy goes on.

@@ -17,7 +17,7 @@ use alibi_replica::Examined;
 use anyhow::{Context, ensure};
 
 use self::heard::Heard;
-use crate::backups::{groups_in, hold_still, last_restore_from, note_restore_from};
+use crate::backups::{Contents, contents_of, hold_still, last_restore_from, note_restore_from};
 use crate::orders::LEAP;
 use crate::replicas::Group;
 use crate::{Folder, Session};
@@ -44,6 +44,8 @@ pub struct Restore {
 struct Copy {
     group: Group,
     held: Option<(PathBuf, Examined)>,
+    /// If so, a day before which it did not exist.
+    absent_on: Option<Day>,
 }
 
 impl Copy {
@@ -83,7 +85,7 @@ impl Session {
         if folder.orders()?.directory.members.is_empty() {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
         }
-        for Copy { group, held } in &copies {
+        for Copy { group, held, .. } in &copies {
             match (group.shard, held) {
                 (None, _) => tell("An anchor that was surveyed after the copy, was out of service or has lost its disk, waits for `resurvey`: see `alibi status`.".into()),
                 (_, None) => tell(format!("{group} is newer than the backup, so it starts empty: all that it had saved is lost.")),
@@ -202,7 +204,7 @@ impl Folder {
     async fn fill_homes(&self, copies: &[Copy], start: u64) -> anyhow::Result<Vec<Home>> {
         let (orders, nothing) = (self.orders()?, self.home().path().join("empty-copy"));
         let (mut homes, fresh) = (Vec::new(), |home: &Home| home.path().join("data.restoring"));
-        for Copy { group, held } in copies {
+        for Copy { group, held, absent_on } in copies {
             let group = self.group(group.shard)?;
             ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
             let copy = held.as_ref().map_or(&nothing, |(folder, _)| folder);
@@ -221,7 +223,9 @@ impl Folder {
                 let data = fresh(&home);
                 clear(&data)?;
                 match group.shard {
-                    Some(shard) => alibi_log::restore(copy, &data, &group.members, shard, &orders.log, start).await?,
+                    Some(shard) => {
+                        alibi_log::restore(copy, &data, &group.members, shard, *absent_on, &orders.log, start).await?
+                    }
                     None => alibi_directory::restore(copy, &data, &group.members, &orders.directory, start).await?,
                 }
                 homes.push(home);
@@ -247,13 +251,17 @@ impl Folder {
             Err(why) => Err(BadInput(why.to_string())),
         };
         let mut groups = self.groups()?;
-        if let Some(held) = groups_in(source, &self.network)? {
+        if let Some(Contents { groups: held, date, .. }) = contents_of(source, &self.network)? {
             let unknown = Vec::from_iter(held.iter().filter(|old| groups.iter().all(|it| it.shard != old.shard)));
             groups.extend(unknown.iter().map(|old| Group { shard: old.shard, members: Vec::new() }));
             groups.retain(|group| named.is_empty() || named.contains(&group.to_string()));
             let copy = |group: Group| {
                 let folder = held.iter().any(|old| old.shard == group.shard).then(|| source.join(group.to_string()));
-                anyhow::Ok(Copy { held: folder.map(examine).transpose()?, group })
+                anyhow::Ok(Copy {
+                    absent_on: date.filter(|_| folder.is_none()),
+                    held: folder.map(examine).transpose()?,
+                    group,
+                })
             };
             return Ok((groups.into_iter().map(copy).collect::<Result<_, _>>()?, true));
         }
@@ -264,7 +272,7 @@ impl Folder {
         let is_of = |group: &Group| held.1.members.iter().any(|it| group.members.contains(it) || was_in(group, it));
         let group = groups.into_iter().find(is_of);
         let group = group.ok_or_else(|| files::blame(source, "is of no group of this network"))?;
-        Ok((vec![Copy { group, held: Some(held) }], false))
+        Ok((vec![Copy { group, held: Some(held), absent_on: None }], false))
     }
 }
 
