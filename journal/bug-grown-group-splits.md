@@ -15,8 +15,24 @@ Cases: `replicas/grown-group-splits`, with and without `--directory`. The indepe
 **It did not heal.** A founder that had led alone kept the group down even once it had the present `network.toml`, since its entries have the same ids as the group's. A disk that names no other replica is therefore set aside and
 refilled when the group turns out to have other voters. `a_founder_that_has_led_alone_on_its_first_disk_is_set_aside_once_it_hears_of_the_others` shows it. That costs a refill of such a disk.
 
-**Left.** A directory replica with its first disk and its first `network.toml` knows of nobody, and leads alone. `known_issue_a_founder_with_its_first_disk_and_its_first_hints_does_not_lead_alone` is expected to fail.
+## With its first `network.toml` too
 
-**Why the replica cannot be made to tell.** While the others are down, it has the same key, disk, settings and packets as a lone directory after a restart, which must lead. Nothing that was written later is on that disk. A new key
-or history for the grown group would not reach it either. It is the case of a directory whose disks all went back, and has the same guards: `alibi admin` refuses it, as do nodes and reporters that saw more.
-Only forbidding directories of one replica would end it, and those that 0.5.0 founded must go on working. The home in the operator's folder has the present file.
+Such a directory replica knew of nobody. It led alone for good, even beside the running group, whose calls it refused as a stranger's. That was given up on the argument that it cannot tell. But it can be told.
+
+**Fix.**
+
+- Each member gets a signed ticket from every other (`infra/replica/src/recalling.rs`), and shows it to one that is silent. The founder trusts its own signature, takes the holder for a hint, stops Raft and recovers again.
+- A replica that knows no other listens for a second before it leads, so that it confirms nothing if a member can reach it.
+- A disk that names a second node with no vote yet waits for that one too. It used to lead alone.
+- `add-replica` of the directory ends with an empty order. Growth used to leave no trace in the directory's state, so `alibi admin` and the nodes did not refuse a disk from just before it, as had been claimed.
+
+**Tests.** In `infra/replica/tests/faults/histories.rs`: `a_founder_with_its_first_disk_and_its_first_hints_is_called_back_before_it_confirms_anything`, `a_founder_that_leads_alone_stops_once_a_member_reaches_it`,
+`a_disk_from_while_a_second_replica_was_being_filled_waits_for_that_one`, and `a_removed_replica_calls_nobody_back_even_after_a_restore_from_before_it_joined`. With the real programs: `cli/tests/orders/grown.rs`.
+
+**Cost.** A group of one starts a second later. Replicas of a group that has changed or been restored keep `data/tickets`, and dial a silent member four times a second from a fresh port.
+
+**Passed over.** A node's word would let one landmark hand the directory to replicas of its choosing. The snapshot key as the caller's key fails after two changes of keys, and a removed replica keeps it.
+
+**Left.** While no member that has its ticket can reach it, the founder has the same key, disk, settings and packets as a lone directory after a restart, which must lead. The same goes for one that has since been removed.
+`alibi admin` refuses it, and so do nodes that saw the group grow. What it confirms to others is set aside when it is called back.
+`known_issue_a_founder_with_its_first_disk_and_its_first_hints_does_not_lead_alone` is expected to fail. Only forbidding directories of one replica would end it, and those that 0.5.0 founded must go on working.

@@ -6,11 +6,10 @@ Case: `tools/stale-copy-replaces-directory-replica`. The independent test of the
 
 **Cause.** [The check of its keys](bug-second-copy-hands-out-old-keys.md) was made only for a shard's replicas.
 
-**Fix.** `add-replica` and `replace-replica` make it for every new replica, and before the old one is removed. With `--force` on the directory, it comes after the removal, when the directory answers again.
+**Fix.** `add-replica` and `replace-replica` make it for every new replica, and before the old one is removed.
 
 **Test.** `a_copy_of_the_folder_that_missed_a_change_of_keys_hands_out_none_but_still_revokes`, in `cli/tests/orders/together.rs`.
 
 **Cost.** A new replica of the directory needs the directory to answer, which its vote always did.
 
-**Left.** `restore --replace` of the directory cannot ask it, so it takes the keys that the folder has. No fix was tried.
-`known_issue_a_copy_of_the_folder_that_missed_a_change_of_keys_restores_the_directory_with_none_of_its_old_ones`, in `cli/tests/orders/known_issues.rs`, shows it.
+For `restore`, which cannot ask the directory, see [bug-stale-copy-restores-old-keys.md](bug-stale-copy-restores-old-keys.md).

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_replica::{AdminError, Phase, create, examine, restore};
 use rustix::process::Signal;
@@ -101,13 +101,17 @@ async fn a_founder_with_its_first_disk_and_its_first_hints_is_called_back_before
     // This caller knows of no other replica either.
     history.fill(&cluster.group(), 3, 1).await;
     history.check(&cluster, 0..3).await;
+    assert_eq!(examine(&cluster.data(0).join("aside-1")).unwrap().term, 0, "it has led alone");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_founder_that_leads_alone_stops_once_a_member_reaches_it() {
     let (mut cluster, history) = grown_with_first_disk().await;
     cluster.hints = cluster.peers[..1].into();
+    let started = Instant::now();
     cluster.start(0);
+    cluster.settle(0..1).await;
+    assert!(started.elapsed() > Duration::from_secs(1), "a far member had no time to reach it");
     History::default().fill(&cluster.group(), 40, 1).await;
     cluster.hints = cluster.peers[..3].into();
     (1..3).for_each(|host| cluster.start(host));
