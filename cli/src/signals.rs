@@ -33,6 +33,11 @@ pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
     }))
 }
 
+/// Set by the handler itself, from the first [`stop_signal`] on.
+pub fn has_come() -> Arc<AtomicBool> {
+    HAS_COME.clone()
+}
+
 /// Lets those signals end the process again, for a wait in which nothing listens. Returns whether one has come.
 pub fn stop_listening() -> bool {
     IS_FATAL.store(true, Ordering::SeqCst);

@@ -7,6 +7,8 @@ use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use alibi_base::Home;
@@ -259,4 +261,61 @@ fn whatever_the_library_has_called_proved_gets_a_receipt_if_its_program_is_kille
     network.run(&["audit", "--home", "editor", "--story", "harbour", "--export", "all"]).fails(1, "no closing count");
     let saved = fs::read_to_string(network.path("all")).unwrap().matches(r#""verdict":"proved""#).count();
     assert!(proved > 1 && saved == proved, "{saved} of {proved}");
+}
+
+#[test]
+fn a_second_join_waits_for_the_first_and_leaves_its_key_and_place() {
+    let network = Network::start();
+    let (home, invitation) = (Home::new(network.path("ana")), network.invite("Ana"));
+    let join = ["join", &invitation, "--at", PLACE, "--fixed", "--never", FAR];
+    std::thread::scope(|scope| {
+        let mut second = None;
+        let meanwhile = |_: &Reporter| {
+            second = Some(scope.spawn(|| ana(&network, &join)));
+            std::thread::sleep(Duration::from_secs(2));
+            Ok(())
+        };
+        let change = |saved: &Settings| Ok(saved.clone());
+        let first = alibi_client::join_with(home.clone(), &invitation.parse().unwrap(), change, meanwhile).unwrap();
+        second.unwrap().join().unwrap().fails(2, "you have joined with this invitation");
+        assert_eq!(home.identity().unwrap().public(), first.identity.public());
+        assert!(first.position().is_err());
+    });
+}
+
+#[test]
+fn nothing_leaves_once_the_flag_of_a_signal_is_set() {
+    let (network, runtime) = (Network::start(), tokio::runtime::Runtime::new().unwrap());
+    network.join("ana");
+    let reporter = Reporter::open(Home::new(network.path("ana"))).unwrap();
+    let client = Client::start(&reporter, reporter.profile(Settings::default(), None).unwrap()).unwrap();
+    let message = || client.round_trip(Request::Message { service: "echo".into(), body: b"hello".to_vec() });
+    let flag = Arc::new(AtomicBool::new(false));
+    client.hush_when(flag.clone());
+    runtime.block_on(message().reply).unwrap().unwrap();
+    flag.store(true, Ordering::SeqCst);
+    assert_eq!(runtime.block_on(message().reply).unwrap().err(), Some(NoReply::Refused(Refusal::Closed)));
+}
+
+#[test]
+fn the_doctor_tells_of_unsaved_receipts_that_a_stopped_command_holds() {
+    let (mut network, runtime) = (Network::start(), tokio::runtime::Runtime::new().unwrap());
+    network.join("ana");
+    let reporter = Reporter::open(Home::new(network.path("ana"))).unwrap();
+    let client = Client::start(&reporter, reporter.profile(Settings::default(), None).unwrap()).unwrap();
+    let message = || client.round_trip(Request::Message { service: "echo".into(), body: b"hello".to_vec() });
+    runtime.block_on(message().saved).unwrap();
+    let logs = LOG_PORTS.map(|port| format!("log-{port}"));
+    logs.iter().for_each(|name| network.kill(name));
+    runtime.block_on(message().reply).unwrap().unwrap();
+    runtime.block_on(client.close(Duration::ZERO)).unwrap_err();
+
+    // A stopped command is a lock on its ledger, and nothing more.
+    let files = fs::read_dir(network.path("ana/data")).unwrap().map(|entry| fs::File::open(entry.unwrap().path()));
+    let held = Vec::from_iter(files.map(Result::unwrap).inspect(|file| file.lock().unwrap()));
+    logs.iter().for_each(|name| network.start_node(name));
+    eventually("she is ready", || Some(ana(&network, &["doctor"])).filter(|ran| ran.out.contains("ready")).ok_or(()))
+        .fails(1, "another command holds them");
+    drop(held);
+    ana(&network, &["doctor"]).ok();
 }

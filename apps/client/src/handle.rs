@@ -2,7 +2,8 @@
 
 use std::collections::hash_map::Entry;
 use std::io;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use alibi_net::udp::{Socket, Waker};
@@ -120,6 +121,7 @@ enum Order {
     KeepTo(String),
     Close,
     Hush,
+    HushWhen(Arc<AtomicBool>),
     Withdraw,
     Abandon,
 }
@@ -234,6 +236,11 @@ impl Client {
         self.order(Order::Hush);
     }
 
+    /// Hushes it as soon as the flag is set, which a signal's handler can do before any task has run.
+    pub fn hush_when(&self, flag: Arc<AtomicBool>) {
+        self.order(Order::HushWhen(flag));
+    }
+
     /// As [`Self::finish`], and those that have not left yet never do.
     pub fn withdraw(&self) {
         self.order(Order::Withdraw);
@@ -278,10 +285,14 @@ impl Worker {
         told: &watch::Sender<Status>,
     ) -> io::Result<Result<(), Unfinished>> {
         let mut tags = 1..;
-        let mut abandoned = false;
+        let (mut abandoned, mut stop) = (false, None::<Arc<AtomicBool>>);
         while !abandoned && !self.driver.is_closed() {
             loop {
-                match orders.try_recv() {
+                let order = orders.try_recv();
+                if stop.take_if(|flag| flag.load(Ordering::SeqCst)).is_some() {
+                    self.driver.hush(self.id);
+                }
+                match order {
                     Ok(Order::Offer(request, waiters)) => {
                         let tag = tags.next().expect("the range is endless");
                         self.waiters.insert(tag, waiters);
@@ -291,6 +302,7 @@ impl Worker {
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Hush) => self.driver.hush(self.id),
+                    Ok(Order::HushWhen(flag)) => stop = Some(flag),
                     Ok(Order::Withdraw) => self.driver.withdraw(self.id),
                     Ok(Order::Abandon) | Err(mpsc::TryRecvError::Disconnected) => {
                         self.driver.abandon(self.id);

@@ -1,5 +1,6 @@
 //! Joining: trading an invitation for the enrolment of a key that never leaves this machine.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +46,8 @@ pub fn join_with(
     if invitation.contacts.an_address().is_none() || invitation.contacts.bureaus.is_empty() {
         return Err(BadInput::new("the invitation names no relay or no bureau; ask for a new one").into());
     }
+    // Of two at once, the second then finds a complete home, and not one that it may give another key.
+    let _alone = (!home.config_path().exists()).then(|| take_new(&home)).transpose()?;
     let mut reporter =
         if home.config_path().exists() { join_again(home, invitation)? } else { make_home(home, invitation)? };
     // Setting a position may call a bureau, which must keep to her policy.
@@ -55,9 +58,13 @@ pub fn join_with(
     Ok(reporter)
 }
 
+fn take_new(home: &Home) -> anyhow::Result<File> {
+    make_folder(home)?;
+    Ok(files::take_turn(&home.path().join("joining"))?)
+}
+
 fn make_home(home: Home, invitation: &Invitation) -> anyhow::Result<Reporter> {
     // The key reaches the disk before the network hears of it, so that a spent invitation always has its key.
-    make_folder(&home)?;
     if !home.identity_path().exists() {
         Identity::generate().write(&home.identity_path())?;
     }

@@ -1,5 +1,6 @@
 //! A reporter's home folder: her key, her network, her settings and her position.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,7 @@ use alibi_base::{BadInput, Home, Identity, codec, files};
 use alibi_proof::Policy;
 use alibi_protocol::{Contacts, MixedContacts};
 use alibi_records::Network;
+use alibi_records::receipts::RunId;
 use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -96,6 +98,16 @@ impl Reporter {
     pub(crate) fn saved_settings(&self) -> Result<Settings, BadInput> {
         let path = self.home.config_path();
         if path.exists() { read(&path) } else { Ok(Settings::default()) }
+    }
+
+    /// The runs of claims that wait in her home to be saved, whichever command holds them.
+    pub fn unsaved_runs(&self) -> std::io::Result<HashSet<RunId>> {
+        let kept = store::peek_all(&self.home.data())?.into_iter().flat_map(|values| values.into_keys());
+        let run = |(client, slot)| match slot {
+            Slot::Run(id) if client == self.identity.public() => Some(id),
+            _ => None,
+        };
+        Ok(kept.filter_map(run).collect())
     }
 
     /// Keeps other commands from changing what she has said. None that sends ever waits for it.

@@ -162,15 +162,14 @@ fn combined(slot: Slot, earlier: Option<Vec<u8>>, later: Vec<u8>) -> Vec<u8> {
 
 /// One value as the home's programs have written it. No file is taken over.
 pub fn peek(folder: &Path, client: PublicKey, slot: Slot) -> io::Result<Option<Vec<u8>>> {
-    let mut newest = None;
-    if folder.try_exists()? {
-        for (_, mut file) in open_all(folder, false)? {
-            if let Some(value) = replay(&mut file)?.and_then(|mut values| values.remove(&(client, slot))) {
-                newest = Some(combined(slot, newest, value));
-            }
-        }
-    }
-    Ok(newest)
+    let written = peek_all(folder)?.into_iter().filter_map(|mut values| values.remove(&(client, slot)));
+    Ok(written.fold(None, |newest, value| Some(combined(slot, newest, value))))
+}
+
+/// What each of the home's programs has written, the latest last.
+pub fn peek_all(folder: &Path) -> io::Result<Vec<Values>> {
+    let files = if folder.try_exists()? { open_all(folder, false)? } else { Vec::new() };
+    files.into_iter().filter_map(|(_, mut file)| replay(&mut file).transpose()).collect()
 }
 
 pub fn names(folder: &Path) -> io::Result<Vec<OsString>> {

@@ -15,7 +15,7 @@ use alibi_base::PublicKey;
 use alibi_records::receipts::RunId;
 use foldhash::HashMap;
 use ledger::Ledger;
-pub(crate) use ledger::peek;
+pub(crate) use ledger::{peek, peek_all};
 use others::Others;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,7 @@
 
 use std::io::{Write, stdout};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::BadInput;
 use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
@@ -14,6 +14,7 @@ use super::{SessionArgs, setup};
 
 /// How long to wait for receipts that earlier commands left unsaved.
 const SAVE_PATIENCE: Duration = Duration::from_secs(5);
+const SAVE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Doctor {
@@ -60,13 +61,28 @@ async fn examine(reporter: &Reporter, profile: Profile, json: &Json) -> anyhow::
         Ok(outlook) => line(json, "Circuit", &in_words(outlook))?,
         Err(cause) => line(json, "Problem", &cause.to_string())?,
     }
-    let closed = client.close(SAVE_PATIENCE).await;
+    let closed = match client.close(SAVE_PATIENCE).await {
+        Ok(()) => saved_by_others(reporter).await,
+        Err(unfinished) => Err(unfinished.into()),
+    };
     let receipts = closed.as_ref().map_or_else(ToString::to_string, |()| "none waiting to be saved".to_owned());
     line(json, "Receipts", &receipts)?;
     let (circuit, problem) = (outlook.as_ref().ok().map(in_json), outlook.as_ref().err().map(ToString::to_string));
     json.note(json!({ "circuit": circuit, "problem": problem, "saved": closed.is_ok() }));
     outlook?;
     Ok(if closed.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Waits for the receipts that other commands hold just now, which only they can send.
+async fn saved_by_others(reporter: &Reporter) -> anyhow::Result<()> {
+    let (held, until) = (reporter.unsaved_runs()?, Instant::now() + SAVE_PATIENCE);
+    while !reporter.unsaved_runs()?.is_disjoint(&held) {
+        let why =
+            "some are not yet saved, and another command holds them; if it is stopped, as by Ctrl-Z, resume or end it";
+        anyhow::ensure!(Instant::now() < until, why);
+        tokio::time::sleep(SAVE_POLL).await;
+    }
+    Ok(())
 }
 
 pub fn in_json(outlook: &Outlook) -> Value {

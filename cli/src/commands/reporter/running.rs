@@ -14,6 +14,7 @@ const REFUSED_PATIENCE: Duration = Duration::from_secs(1);
 /// Starts a client, and fails unless payload can leave.
 pub async fn connect(reporter: &Reporter, profile: Profile) -> anyhow::Result<(Line, Outlook)> {
     let line = Line::new(Client::start(reporter, profile)?);
+    line.client().hush_when(crate::signals::has_come());
     let cause = match line.client().ready().await {
         Ok(outlook) => return Ok((line, outlook)),
         Err(cause) => cause,

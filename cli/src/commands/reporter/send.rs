@@ -53,6 +53,7 @@ pub async fn run(asked: &Send) -> anyhow::Result<ExitCode> {
 async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Json) -> anyhow::Result<ExitCode> {
     let stop = crate::signals::stop_signal()?;
     let (has_choice, client) = (!profile.bureaus.is_one(), Client::start(reporter, profile)?);
+    client.hush_when(crate::signals::has_come());
     let trip = client.round_trip(request);
     client.finish();
     json.note(json!({ "delivery": "unknown" }));
