@@ -1,9 +1,13 @@
-# An anchor with an empty disk leaves all suspended after the restore from old disks
+# An anchor with an empty disk left all suspended after the restore from old disks
 
-Open. The independent test of [the fix for old disks' testimony](bug-old-disks-testimony-suspends-all.md) found it. Case: `tools/blank-anchor-suspends-all`. Nobody can send until the anchors are surveyed again.
+**Found by** the independent test of [the fix for old disks' testimony](bug-old-disks-testimony-suspends-all.md). Case: `tools/blank-anchor-suspends-all`.
 
-**Cause.** An anchor with no testimony writes a note of the view of known old disks, which lists no anchor. After a restart it tells the restored directory so.
+**It showed** as nobody being able to send until the anchors were surveyed again.
 
-**No fix was tried.** Writing no note of such a view looks right, but it can leave an older note in place, which then counts towards the majority that clears anchors. That was not shown to be safe, and an anchor cleared wrongly means a false proof.
+**Cause.** An anchor with no testimony wrote a note of the view of known old disks, which lists no anchor. After a restart it told the restored directory so.
 
-**Test.** `known_issue_an_anchor_with_an_empty_disk_keeps_no_other_from_returning_with_the_restore`.
+**Fix.** No note is written of such a view (`vouched_view`). That can leave an older note in place, which is safe: the view says nothing of any anchor, so the disk holds what it would if the anchor had been switched off just before.
+
+**Test.** `an_anchor_with_an_empty_disk_keeps_no_other_from_returning_with_the_restore`.
+
+**Cost.** None.

@@ -16,9 +16,4 @@
 Take an anchor that lost the directory at noon. Either the directory was destroyed then, or the anchor was only cut off, and was suspended on the word of one that has since died. The copy, the operator's folder and the anchor's memory
 are the same in both, and only the others know which it was.
 
-**Still open**, for a directory that is put on old disks *without* a restore. It is believed until an anchor that saw more reaches it, which takes about a second if one is running and connected.
-`known_issue_a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more` is expected to fail.
-
-- If every anchor's disk went back too, all of the cooperative's machines are in just the state of an honest restart at that earlier time. No rule of theirs can tell the two apart. Reporters and the operator who have seen more refuse it.
-- Having it wait for most anchors after every start would close the rest. But it cannot tell old disks from a power cut, so each power cut that took half the anchors too would stop the bureaus that were left.
-- Anchors could tell each other how far they have seen the directory, in their answers. That helps only one that has lost its disk, while all that saw more reach it and not the directory. And one wrong figure would stop them all. It was not built.
+A directory that is put on old disks *without* a restore has [its own entry](bug-old-disks-believed-until-told.md).

@@ -1,9 +1,14 @@
-# An anchor that starts before old disks are noticed stays suspended after the restore
+# An anchor that started before old disks were noticed stayed suspended after the restore
 
-Open. The independent test of [the fix for old disks' testimony](bug-old-disks-testimony-suspends-all.md) found it. Case: `tools/early-anchor-drops-testimony`. The anchor had missed the lost order. It waits for a `resurvey`.
+**Found by** the independent test of [the fix for old disks' testimony](bug-old-disks-testimony-suspends-all.md). Case: `tools/early-anchor-drops-testimony`.
 
-**Cause,** by reading. It tells its note to a directory that does not know yet, hears that all is well, and drops it. Its next testimony is of a view that lists its earlier run, so it has no times and clears nobody.
+**It showed** when the anchor had missed the lost order. It waited for a `resurvey`.
 
-**No fix was tried.** Keeping the note would put an older word in place of a newer one, which may know of a suspension. Merging the two was not shown to be safe, and an anchor cleared wrongly means a false proof.
+**Cause.** It told its note to a directory that did not know yet, heard that all was well, and dropped it. Its next testimony was of a view that listed its earlier run, so it had no times and cleared nobody.
 
-**Test.** `known_issue_an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore`.
+**Fix.** It keeps the note until this run is listed, and tells it after each newer testimony. The two are not merged, so it says nothing that it has not seen. The directory already lets a newer snapshot that lacks an anchor overrule
+an older one that has it, and the newer is told first, so the note cannot undo a suspension that the anchor knows of.
+
+**Test.** `an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore`.
+
+**Cost.** None.

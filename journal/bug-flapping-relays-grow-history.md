@@ -1,8 +1,8 @@
-# Relays that keep restarting grow the directory's history
+# Relays that kept restarting grew the directory's history
 
-**Found by** reading `history.rs`. **Still open**, and no fix was built.
+**Found by** reading `history.rs`.
 
-**Cause.** Every snapshot is kept, since a receipt of any age names one. A restart gives a relay a new circuit key, which is a change, and nothing limits how often one relay may change.
+**Cause.** Every snapshot is kept, since a receipt of any age names one. A restart gives a relay a new circuit key, which is a change, and nothing limited how often one relay may change.
 
 **Measured.** On real processes, one relay that was restarted every 0.4 s caused 30 snapshots in 30 s, which is the most that volunteers can cause together.
 The sizes are those of the listing's own snapshots, encoded as they are stored, for ten minutes and times six:
@@ -15,13 +15,16 @@ The sizes are those of the listing's own snapshots, encoded as they are stored, 
 
 Each further address adds about as much. No answer is wrong for it and nothing is lost, but a directory whose disks are full takes no change.
 
-**Options.**
+**Fix.** An address earns one change a minute, and can save up 256 (`allowance.rs`). Beyond that the leader answers `Full`, which 0.5.0's relays understand, and the relay asks again in 20 to 30 s. A drop needs a listing before it, so drops are bounded too.
+The last 64 are kept for relays that have made fewer than four of the others, so one that keeps restarting shuts out no neighbour. One that keeps making new keys can. The cooperative's nodes are not counted.
+In the second hour, one relay that restarts every second adds 32 kB, and 64 that are each dropped in between add 60 kB.
+
+**Cost.** A relay that has restarted some 190 times in a row is listed again only after a minute or two. A new leader starts the count afresh. The history still grows with honest churn.
 
 | | Why not |
 |---|---|
 | Drop old snapshots | The directory does not know which of them receipts name, and a hold can keep a receipt for ever. |
 | Publish less often after a large change | One volunteer could then delay the listing and dropping of all others. |
 | A limit for each relay or operator | Keys cost nothing. |
-| An allowance of changes for each address, kept by the leader | The likeliest, and not tried. It must let an address's 64 relays return after an outage or a restore, and answer in a way that 0.5.0's relays understand. |
 
-**Test.** `known_issue_one_address_adds_no_more_history_than_a_whole_networks_churn`, which prints these sizes.
+**Test.** `one_address_adds_no_more_history_than_a_whole_networks_churn`, which prints the sizes, and `the_leader_turns_away_an_address_that_keeps_changing`.

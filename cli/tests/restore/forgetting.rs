@@ -279,10 +279,10 @@ fn a_reporter_whose_joining_old_disks_lack_stays_enrolled_however_long_they_ran(
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more() {
+fn a_directory_on_old_disks_is_not_believed_although_no_anchor_remembers_more() {
     let mut network = Network::start();
     network.join("ana");
+    network.await_times("relay-7300", 1);
     let replicas = network.keep_directory_disks();
     network.run(&["admin", "revoke", "ana"]).ok();
 
@@ -293,8 +293,49 @@ fn known_issue_a_directory_on_old_disks_is_not_believed_although_no_anchor_remem
     others.iter().for_each(|name| network.start_node(name));
     let until = Instant::now() + Duration::from_secs(60);
     while Instant::now() < until {
+        assert_ne!(network.send("ana", "harbour", "hello").code, Some(0), "her revocation is undone");
+    }
+}
+
+/// Every machine but the operator's is as it was after an honest power cut at the time of the copies.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_directory_on_old_disks_is_not_believed_although_the_anchors_went_back_with_it() {
+    let mut network = Network::start();
+    network.join("ana");
+    let anchors = ["relay-7300", "endpoint-7400"];
+    anchors.iter().for_each(|name| network.await_times(name, 1));
+    anchors.iter().for_each(|name| network.kill(name));
+    let replicas = network.keep_directory_disks();
+    network.run(&["admin", "revoke", "ana"]).ok();
+
+    let others = [network.stop("log"), network.stop("planner")].concat();
+    network.roll_back(&replicas);
+    others.iter().map(String::as_str).chain(anchors).for_each(|name| network.start_node(name));
+    let until = Instant::now() + Duration::from_secs(60);
+    while Instant::now() < until {
         assert_ne!(network.send("ana", "harbour", "hello").code, Some(0), "a known issue: her revocation is undone");
     }
+}
+
+#[test]
+fn after_a_power_cut_a_bureau_gives_leases_once_most_anchors_have_spoken_or_been_surveyed() {
+    let mut network = Network::start();
+    network.join("ana");
+    let await_send = |network: &Network| {
+        eventually("a send", || Some(network.send("ana", "harbour", "hello")).filter(|it| it.code == Some(0)).ok_or(()))
+    };
+    network.await_times("relay-7300", 1);
+    network.stop("directory").iter().for_each(|name| network.start_node(name));
+    await_send(&network);
+
+    network.kill("relay-7300");
+    fs::remove_dir_all(network.home_of("relay-7300").join("data")).unwrap();
+    network.stop("directory").iter().for_each(|name| network.start_node(name));
+    network.start_node("relay-7300");
+    eventually("the cause", || network.run(&["status"]).out.find("too few anchors have confirmed").ok_or(()));
+    network.run(&["admin", "resurvey", "tower", PLACE]).ok();
+    await_send(&network);
 }
 
 #[test]

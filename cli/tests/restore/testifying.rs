@@ -38,22 +38,14 @@ impl Network {
         eventually("the directory is back", || self.run(&["admin", "members"]).out.find("tower").ok_or(()));
         let until = Instant::now() + Duration::from_secs(10);
         while self.send("ana", "harbour", "hello").code != Some(0) {
-            assert!(Instant::now() < until, "a known issue: the bureau stays suspended");
+            assert!(Instant::now() < until, "the bureau stays suspended");
             sleep(Duration::from_millis(200));
         }
     }
 }
 
-/// Each is a race, which a busy machine sometimes lets the bureau win.
-const TRIES: usize = 4;
-
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_anchor_with_an_empty_disk_keeps_no_other_from_returning_with_the_restore() {
-    (0..TRIES).for_each(|_| restart_one_with_an_empty_disk());
-}
-
-fn restart_one_with_an_empty_disk() {
+fn an_anchor_with_an_empty_disk_keeps_no_other_from_returning_with_the_restore() {
     let (mut network, _switch) = with_mast_and_spire();
     network.add_editor("sacked");
     let replicas = network.keep_directory_disks();
@@ -72,12 +64,7 @@ fn restart_one_with_an_empty_disk() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore() {
-    (0..TRIES).for_each(|_| start_one_that_missed_the_last_order_first());
-}
-
-fn start_one_that_missed_the_last_order_first() {
+fn an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore() {
     let (mut network, switch) = switch::start();
     network.add_editor("sacked");
     network.await_times(BUREAU, 1);

@@ -171,7 +171,7 @@ pub enum Standing {
     /// A landmark or endpoint says that it is outside its surveyed disc.
     NeedsSurvey,
     Banned,
-    /// The directory, or this IP address, has all the relays that it may.
+    /// The directory, or this IP address, has all the relays that it may, or those at the address keep restarting.
     Full,
     /// The directory lists only nodes whose cells are of its own version.
     Version(Mismatch),
@@ -227,7 +227,10 @@ impl std::fmt::Display for Standing {
             Self::Unchecked => "not listed: it is enrolled as a landmark, and has yet to check its place",
             Self::Revoked => "not listed: the network's operator revoked it, so stop it",
             Self::Banned => "not listed: the network's operator banned it",
-            Self::Full => "not listed: too many relays are registered, in all or at this address",
+            Self::Full => {
+                "not listed: too many relays are registered, in all or at this address, or those at this address have \
+                 restarted too often; it will try again"
+            }
             Self::Version(mismatch) => return write!(f, "not listed: the directory {mismatch}"),
         })
     }

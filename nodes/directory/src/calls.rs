@@ -54,6 +54,8 @@ pub enum Feed {
     Whole(Box<View>),
     /// For a log replica or an anchor, from a directory that is known to be on old disks. It may have lost any order.
     Unvouched(Box<Feed>),
+    /// For an anchor, from one that may be. It gives no leases until most anchors have sent an [`Attend`].
+    RollCall(Box<Feed>),
 }
 
 /// From an endpoint: the boot of this replica's machine, and its raw clock. It needs no majority.
@@ -116,6 +118,16 @@ pub struct Testify {
     pub lost: Vec<SocketAddr>,
 }
 call!(Testify, "directory.testify", bool, 8 << 20);
+
+/// From an anchor that remembers the directory: the newest that it has seen. The reply says whether that counted.
+#[derive(Serialize, Deserialize)]
+pub struct Attend(pub Testimony);
+call!(Attend, "directory.attend", bool, 8 << 20);
+
+/// From a replica that has started. Returns once the leader has been running for longer, or has called the roll.
+#[derive(Serialize, Deserialize)]
+pub struct Resume;
+call!(Resume, "directory.resume", (), 0);
 
 /// From a log replica: whether its shard is full.
 #[derive(Serialize, Deserialize)]

@@ -17,13 +17,16 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
-use crate::calls::{Accuse, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
+use crate::calls::{Accuse, Attend, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::view::Event;
 use crate::{Case, Error, Finding, Recalled, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
+const ROLL_CALL_RETRY: Duration = Duration::from_millis(50);
+/// Two thirds of a lease.
+const BRIDGES_ROLL_CALL: Duration = Duration::from_millis(alibi_proof::LEASE_MS as u64 * 2 / 3);
 /// Several minutes' worth.
 const REMEMBERED_SNAPSHOTS: usize = 512;
 const WAITING_UPDATES: usize = 1024;
@@ -46,15 +49,25 @@ pub struct Read {
     pub begun: Stamp,
 }
 
+/// What the directory says of its own disks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Disks {
+    Sound,
+    InDoubt,
+    Old,
+}
+
 struct Following {
     group: Mutex<Group>,
     view: RwLock<View>,
     read: watch::Sender<Option<Read>>,
     /// While the directory is behind this view, as on old disks: the last read of it, and the roster that it had.
     behind: Mutex<Option<(Read, Arc<Roster>)>>,
-    /// The newest read, and whether the directory then said that it is on old disks.
-    unvouched: Mutex<Option<(Read, bool)>>,
-    /// Whether it said so with the view's last change. The view's lock guards it.
+    /// The newest read, and what the directory then said.
+    disks: Mutex<Option<(Read, Disks)>>,
+    /// The newest read of a directory that was sure of its disks or lists no anchor, unless the view may not follow on from it.
+    sound_read: Mutex<Option<Read>>,
+    /// Whether it said that they are old with the view's last change. The view's lock guards it.
     is_view_unvouched: AtomicBool,
     /// The view as it was when the directory first stopped following on from it, and whether it was such a one.
     before_gap: Mutex<Option<(View, bool)>>,
@@ -73,7 +86,8 @@ impl Follower {
             view: RwLock::default(),
             read: watch::Sender::new(None),
             behind: Mutex::default(),
-            unvouched: Mutex::default(),
+            disks: Mutex::default(),
+            sound_read: Mutex::default(),
             is_view_unvouched: AtomicBool::default(),
             before_gap: Mutex::default(),
             updates: broadcast::Sender::new(WAITING_UPDATES),
@@ -109,14 +123,25 @@ impl Follower {
         self.0.group().members()
     }
 
-    /// The newest read. Take it before the view, which is then sure to be as new.
+    /// The newest read on which a lease may rest. Take it before the view, which is then sure to be as new.
     pub fn last_read(&self) -> Option<Read> {
-        *self.0.read.borrow()
+        *self.0.sound_read.lock()
+    }
+
+    /// For anchors: whether the directory is waiting to hear what they remember of it.
+    pub fn is_calling_roll(&self) -> bool {
+        self.0.says(Disks::InDoubt)
+    }
+
+    /// The view, unless it is from a directory that knows it is on old disks, or the one before a gap is still to be taken.
+    pub fn vouched_view(&self) -> Option<RwLockReadGuard<'_, View>> {
+        let view = self.view();
+        (!self.0.is_view_unvouched.load(Ordering::Relaxed) && self.0.before_gap.lock().is_none()).then_some(view)
     }
 
     /// Whether the view is sure to be less than this far behind the directory.
     pub fn is_fresher_than(&self, age: Duration) -> bool {
-        self.last_read().is_some_and(|read| clock::now().at_most_since(read.begun) < age)
+        self.0.read.borrow().is_some_and(|read| clock::now().at_most_since(read.begun) < age)
     }
 
     /// Waits for the first read.
@@ -129,11 +154,31 @@ impl Follower {
     }
 
     /// Brings the view up to a read that begins after this call does.
+    ///
+    /// An anchor also waits for a roll call to end, unless its last read before that still leaves time for a lease.
     pub async fn refresh(&self) -> Result<(), Error> {
+        self.read_anew().await?;
+        let is_recent = |read: Read| clock::now().at_most_since(read.begun) < BRIDGES_ROLL_CALL;
+        if self.last_read().is_some_and(is_recent) { Ok(()) } else { self.await_roll_call().await }
+    }
+
+    pub async fn await_roll_call(&self) -> Result<(), Error> {
+        let given_up = clock::now() + TIMEOUT;
+        while self.is_calling_roll() {
+            if given_up <= clock::now() {
+                return Err(Unavailable::CatchingUp.into());
+            }
+            tokio::time::sleep(ROLL_CALL_RETRY).await;
+            self.read_anew().await?;
+        }
+        Ok(())
+    }
+
+    async fn read_anew(&self) -> Result<(), Error> {
         let asked = Read { begun: clock::now() };
         let refreshed = async {
             let _turn = self.0.refreshing.lock().await;
-            if self.last_read() > Some(asked) { Ok(()) } else { self.0.catch_up(false).await }
+            if *self.0.read.borrow() > Some(asked) { Ok(()) } else { self.0.catch_up(false).await }
         };
         tokio::time::timeout(TIMEOUT, refreshed).await.unwrap_or(Err(alibi_rpc::Error::TimedOut.into()))
     }
@@ -145,7 +190,7 @@ impl Follower {
     pub async fn role_now(&self, key: &PublicKey) -> Result<Option<Role>, Error> {
         let asked = Read { begun: clock::now() };
         let refreshed = self.refresh().await;
-        if self.0.unvouched.lock().is_some_and(|(_, is_so)| is_so) {
+        if self.0.says(Disks::Old) {
             return Err(Unavailable::CatchingUp.into());
         }
         let role = self.view().roster.role(key).cloned();
@@ -183,7 +228,7 @@ impl Follower {
     /// If they are from a directory that has lost its latest history, [`Self::take_view_before_gap`] shows it by then.
     pub async fn remember(&self, call: Remember) -> Result<Recalled, Error> {
         let recalled = self.0.group().call(&call, TIMEOUT).await?;
-        self.refresh().await.map(|()| recalled)
+        self.read_anew().await.map(|()| recalled)
     }
 
     /// The view before the first gap since the last call. The directory may have been restored, or have gone back, or
@@ -195,6 +240,11 @@ impl Follower {
 
     /// For anchors.
     pub async fn testify(&self, call: &Testify) -> Result<bool, Error> {
+        self.0.group().call(call, TIMEOUT).await
+    }
+
+    /// For anchors.
+    pub async fn attend(&self, call: &Attend) -> Result<bool, Error> {
         self.0.group().call(call, TIMEOUT).await
     }
 
@@ -239,6 +289,10 @@ impl Following {
         self.group.lock().clone()
     }
 
+    fn says(&self, disks: Disks) -> bool {
+        self.disks.lock().is_some_and(|(_, said)| said == disks)
+    }
+
     async fn catch_up(&self, wait: bool) -> Result<(), Error> {
         let read = Read { begun: clock::now() };
         let (seen, newest) = {
@@ -247,15 +301,20 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.behind.lock().is_some() { 0 } else { seen };
-        let (feed, is_unvouched) = match self.group().call_any(&Follow { after, wait }, TIMEOUT).await? {
-            Feed::Unvouched(feed) => (*feed, true),
-            feed => (feed, false),
+        let (feed, disks) = match self.group().call_any(&Follow { after, wait }, TIMEOUT).await? {
+            Feed::Unvouched(feed) => (*feed, Disks::Old),
+            Feed::RollCall(feed) => (*feed, Disks::InDoubt),
+            feed => (feed, Disks::Sound),
         };
-        let mut unvouched = self.unvouched.lock();
-        *unvouched = Some((read, is_unvouched)).max(*unvouched);
-        drop(unvouched);
+        let mut said = self.disks.lock();
+        *said = Some((read, disks)).max(*said);
+        drop(said);
+        let is_unvouched = disks == Disks::Old;
+        if disks != Disks::Sound && matches!(feed, Feed::Whole(_)) {
+            *self.sound_read.lock() = None;
+        }
         let refused = match feed {
-            Feed::Unvouched(_) => return Err(Unavailable::CatchingUp.into()),
+            Feed::Unvouched(_) | Feed::RollCall(_) => return Err(Unavailable::CatchingUp.into()),
             Feed::Whole(whole) if whole.position < seen || whole.number() < newest => Some(whole.roster),
             Feed::Whole(whole) => {
                 self.take_whole(*whole, is_unvouched);
@@ -275,6 +334,11 @@ impl Following {
             return Err(Unavailable::CatchingUp.into());
         }
         behind.take_if(|(last, _)| *last < read);
+        // Nothing can be proved under a snapshot with no anchor, and a reporter needs a lease to join.
+        if disks == Disks::Sound || is_unvouched && self.view.read_recursive().anchors.count() == 0 {
+            let mut sound = self.sound_read.lock();
+            *sound = Some(read).max(*sound);
+        }
         self.read.send_modify(|newest| *newest = Some(read).max(*newest));
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use alibi_base::{PublicKey, codec};
+use alibi_base::{Hash, PublicKey, codec};
 use alibi_records::snapshot::{Anchors, Delta, SignedHead};
 use alibi_replica::Files;
 use serde::de::DeserializeOwned;
@@ -17,7 +17,11 @@ const ANCHORS: &str = "anchors-1";
 const ROW_BYTES: usize = 256;
 
 #[derive(Clone)]
-pub struct History(pub Files);
+pub struct History {
+    files: Files,
+    /// The root of the newest snapshot's anchors, and where they are.
+    newest: Option<(Hash, Span)>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Row {
@@ -33,17 +37,22 @@ struct Span {
 }
 
 impl History {
-    /// Adds the next snapshot, whose anchors these are.
-    pub fn append(&self, delta: &Delta, anchors: &Anchors) -> io::Result<()> {
-        let previous = self.rows().checked_sub(1).map(|last| self.row(last)).transpose()?;
-        let anchors = match previous {
-            Some(row) if row.head.head.anchors_root == anchors.root() => row.anchors,
+    pub fn open(files: Files) -> io::Result<Self> {
+        let history = Self { files, newest: None };
+        let last = history.rows().checked_sub(1).map(|last| history.row(last)).transpose()?;
+        Ok(Self { newest: last.map(|row| (row.head.head.anchors_root, row.anchors)), ..history })
+    }
+
+    /// Adds the next snapshot, whose anchors these are. It must not read the disk: all that a replica does waits for it.
+    pub fn append(&mut self, delta: &Delta, anchors: &Anchors) {
+        let anchors = match self.newest {
+            Some((root, span)) if root == anchors.root() => span,
             _ => self.write(ANCHORS, anchors),
         };
+        self.newest = Some((delta.head.head.anchors_root, anchors));
         let mut row = codec::encode(&Row { head: delta.head, delta: self.write(DELTAS, delta), anchors });
         row.resize(ROW_BYTES, 0);
-        self.0.append(ROWS, &row);
-        Ok(())
+        self.files.append(ROWS, &row);
     }
 
     pub fn snapshot(&self, number: u64) -> io::Result<Option<(SignedHead, Anchors)>> {
@@ -81,7 +90,7 @@ impl History {
     }
 
     fn rows(&self) -> u64 {
-        self.0.len(ROWS) / ROW_BYTES as u64
+        self.files.len(ROWS) / ROW_BYTES as u64
     }
 
     fn row(&self, place: u64) -> io::Result<Row> {
@@ -90,11 +99,11 @@ impl History {
 
     fn write(&self, file: &str, value: &impl Serialize) -> Span {
         let bytes = codec::encode(value);
-        Span { offset: self.0.append(file, &bytes), len: bytes.len() }
+        Span { offset: self.files.append(file, &bytes), len: bytes.len() }
     }
 
     fn read<T: DeserializeOwned>(&self, file: &str, span: Span) -> io::Result<T> {
-        let bytes = self.0.read(file, span.offset, span.len)?;
+        let bytes = self.files.read(file, span.offset, span.len)?;
         codec::decode_prefix(&bytes).map(|(value, _)| value).map_err(io::Error::other)
     }
 }
@@ -102,6 +111,7 @@ impl History {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::time::{Duration, Instant};
 
     use alibi_base::Identity;
     use alibi_records::registration::{Descriptor, Endorsement};
@@ -109,34 +119,65 @@ mod tests {
 
     use super::*;
     use crate::listing::{Application, Listing};
-    use crate::{Event, View};
+    use crate::node::allowance::Allowances;
+    use crate::state::Command;
+    use crate::state::tests::{Lone, until};
+    use crate::{Event, Fault, Finding, View};
 
-    /// The bytes that are kept of so many snapshots, if so many relays at one address restart before each.
-    fn growth(snapshots: u16, relays: u8) -> usize {
+    /// The bytes that are kept of the second hour, if the relays at one address restart every so many seconds. Each
+    /// may be `dropped` as silent in between, which is a snapshot too.
+    fn growth(relays: u8, every_s: usize, is_limited: bool, dropped: bool) -> usize {
         let (mut listing, mut view, signer) = (Listing::default(), View::default(), Identity::from_seed([0; 32]));
         let endorsed = |key| (key, Endorsement::new(&signer, &key));
         let relays = Vec::from_iter((0..relays).map(|number| endorsed(PublicKey([number; 32]))));
-        let mut bytes = 0;
-        for run in 0..snapshots {
+        let (mut allowances, start, mut bytes) = (Allowances::default(), Instant::now(), 0);
+        let mut publish = |listing: &Listing, second| {
+            let Some(delta) = listing.next_snapshot(&view, view.number() + 1, &signer) else { return };
+            bytes += if second < 3600 { 0 } else { ROW_BYTES + codec::encode(&delta).len() };
+            view.apply(&Event::Snapshot(Arc::new(delta)));
+        };
+        for (run, second) in (0..7200).step_by(every_s).enumerate() {
             let (circuit_key, claimed) = (CircuitKey([run as u8; 32]), "48.86,2.35".parse().unwrap());
-            for &(key, endorsement) in &relays {
+            let (ip, now, before) = ([192, 0, 2, 1].into(), start + Duration::from_secs(second), listing.position());
+            let mut listed = Vec::new();
+            for &(key, endorsement) in relays.iter().filter(|it| !is_limited || allowances.spend(ip, it.0, now)) {
                 let descriptor = Descriptor { port: 7500, ipv6: None, circuit_key, claimed, capacity: 1, endorsement };
-                let (ip, ticket_position) = ([192, 0, 2, 1].into(), listing.position());
-                listing.register(Application { key, ip, descriptor, ticket_position }, &view.roster);
+                listing.register(Application { key, ip, descriptor, ticket_position: before }, &Default::default());
+                listed.push(Finding { key, circuit_key, fault: Fault::Silent });
             }
-            if let Some(delta) = listing.next_snapshot(&view, view.number() + 1, &signer) {
-                bytes += ROW_BYTES + codec::encode(&delta).len();
-                view.apply(&Event::Snapshot(Arc::new(delta)));
+            if !listed.is_empty() {
+                publish(&listing, second);
+                listed.into_iter().filter(|_| dropped).for_each(|finding| listing.note(finding));
+                publish(&listing, second);
             }
         }
         bytes
     }
 
-    /// Ten minutes of each. With 6,000 relays and 5% churn an hour, one comes or goes every six seconds.
+    /// With 6,000 relays and 5% churn an hour, one comes or goes every six seconds.
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_one_address_adds_no_more_history_than_a_whole_networks_churn() {
-        let [ordinary, one, most] = [growth(100, 1), growth(600, 1), growth(600, 64)];
-        assert!(most <= ordinary, "a known issue: {most} bytes, or {one} with one relay, against {ordinary}");
+    fn one_address_adds_no_more_history_than_a_whole_networks_churn() {
+        let ordinary = growth(1, 6, false, false);
+        for (relays, dropped) in [(1, false), (64, false), (64, true)] {
+            let bytes = growth(relays, 1, true, dropped);
+            println!("{relays} relays: {bytes} bytes an hour, against {ordinary}");
+            assert!(bytes <= ordinary / 4);
+        }
+    }
+
+    /// A read that hung would hold the state's lock, and so stop every thread of the replica.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_snapshot_is_published_without_reading_the_disk() {
+        let Lone { replica, identity, folder } = Lone::start().await;
+        let publish = async |number| {
+            let delta = replica.local(|state| state.listing.next_snapshot(&state.view, number, &identity)).unwrap();
+            replica.propose(&Command::Publish(delta.unwrap().into())).await.unwrap();
+            assert_eq!(replica.local(|state| state.view.number()), Ok(number));
+        };
+        publish(10).await;
+        until(|| replica.status().saved == replica.status().applied).await;
+        std::fs::remove_file(folder.path().join("files").join(ROWS)).unwrap();
+        publish(20).await;
+        replica.stop().await;
     }
 }

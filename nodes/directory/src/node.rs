@@ -1,8 +1,11 @@
 //! A directory replica's process: who may ask what, and the leader's publishing.
 
+pub(crate) mod allowance;
+
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Home, Identity, PublicKey};
@@ -12,9 +15,10 @@ use alibi_replica::{Group, Options, Replica, Unavailable};
 use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
+use self::allowance::Allowances;
 use crate::calls::{
-    Accuse, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetSnapshot, GetStandings, ReadClock,
-    Redeem, Register, Remember, Report, SetFull, Testify, WriteNothing,
+    Accuse, Attend, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetSnapshot, GetStandings,
+    ReadClock, Redeem, Register, Remember, Report, Resume, SetFull, Testify, WriteNothing,
 };
 use crate::charges::Accusation;
 use crate::checkup::Examine;
@@ -24,7 +28,7 @@ use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
-use crate::{Case, ListedKeys, Recalled, inheriting};
+use crate::{Case, ListedKeys, Recalled, Testimony, inheriting};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,6 +37,9 @@ pub const VOLUNTEERS_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a follower's call waits for news. Its lease is renewed at least this often. It is longer than
 /// `VOLUNTEERS_INTERVAL`, so that under churn one call does for both.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
+/// The same during a roll call, which is no news.
+const ROLL_CALL_WAIT: Duration = Duration::from_millis(200);
+const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
 /// Followers are many, and each makes few calls at once.
 const CALLS_PER_CALLER: u32 = 32;
 const DELTAS_A_CALL: usize = 256;
@@ -71,8 +78,21 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         ListedKeys::serve(&node, &network);
         let group = Group::new(&node, &network.directory_peers());
         let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
-        let (network, reads, boot) = (Arc::new(network), Arc::default(), alibi_net::clock::boot_id()?.into());
-        Server { node: node.clone(), replica: replica.clone(), group, network, reads, reminder, boot }.serve_all();
+        let (network, (reads, has_resumed, resuming, allowances)) = (Arc::new(network), Default::default());
+        let server = Server {
+            node: node.clone(),
+            replica: replica.clone(),
+            group,
+            network,
+            reads,
+            reminder,
+            boot: alibi_net::clock::boot_id()?.into(),
+            has_resumed,
+            resuming,
+            allowances,
+        };
+        server.serve_all();
+        tokio::spawn(server.resume());
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
         let own = replica.clone();
@@ -123,6 +143,10 @@ struct Server {
     reads: Arc<Reads>,
     reminder: Reminder,
     boot: Arc<str>,
+    /// Whether the roll has been called since the last moment at which no replica was running. This one has applied that.
+    has_resumed: Arc<AtomicBool>,
+    resuming: Arc<tokio::sync::Mutex<()>>,
+    allowances: Arc<parking_lot::Mutex<Allowances>>,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -227,7 +251,11 @@ impl Server {
             let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
             server.replica.local(|state| shards(&state.view.roster))
         });
-        self.serve(Callers::Replicas, |server, _, Register(all)| server.replica.propose(&Command::Register(all)));
+        self.serve(Callers::Replicas, |server, _, Register(all)| async move {
+            allowance::register(&server.replica, &server.allowances, all).await
+        });
+        self.serve(Callers::Replicas, |server, _, Resume| async move { server.call_roll_unless_resumed().await });
+        self.serve(Callers::Surveyors, Self::attend);
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
             server.replica.propose(&Command::Report(findings)).await.map(drop)
         });
@@ -268,6 +296,27 @@ impl Server {
         });
     }
 
+    /// A replica that has kept running would have kept the others from going back, so the leader's word will do.
+    async fn resume(self) {
+        while self.group.call(&Resume, RESUME_TIMEOUT).await.is_err() || self.replica.read(|_| ()).await.is_err() {
+            tokio::time::sleep(ROLL_CALL_WAIT).await;
+        }
+        self.has_resumed.store(true, Ordering::SeqCst);
+    }
+
+    async fn call_roll_unless_resumed(&self) -> Result<(), Unavailable> {
+        let _turn = self.resuming.lock().await;
+        if !self.has_resumed.load(Ordering::SeqCst) {
+            self.replica.propose(&Command::CallRoll).await?;
+            self.has_resumed.store(true, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    fn is_calling_roll(&self) -> bool {
+        !self.has_resumed.load(Ordering::SeqCst) || self.replica.local(|state| state.roll_call.is_on()) != Ok(false)
+    }
+
     async fn follow(self, caller: PublicKey, Follow { after, wait }: Follow) -> Result<Feed, Unavailable> {
         let arrived = Instant::now();
         if wait {
@@ -275,7 +324,7 @@ impl Server {
             let news = async {
                 while self.replica.local(|state| state.view.position) == Ok(after) && applied.changed().await.is_ok() {}
             };
-            drop(tokio::time::timeout(FOLLOW_WAIT, news).await);
+            drop(tokio::time::timeout(if self.is_calling_roll() { ROLL_CALL_WAIT } else { FOLLOW_WAIT }, news).await);
         }
         // An endpoint gives leases on what it reads.
         if matches!(self.role(&caller), Some(Role::Endpoint { .. })) {
@@ -284,10 +333,18 @@ impl Server {
         self.reads.confirm(&self.replica, arrived).await?;
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
+        let is_calling_roll = self.is_calling_roll();
         let feed = |state: &State| {
             let (feed, roster) = (state.feed(after, with_people), &state.view.roster);
-            let cares = matches!(roster.role(&caller), Some(Role::Log { .. })) || roster.surveyed(&caller).is_some();
-            if cares && state.may_lack_orders() { Feed::Unvouched(feed.into()) } else { feed }
+            let is_anchor = roster.surveyed(&caller).is_some();
+            let cares = is_anchor || matches!(roster.role(&caller), Some(Role::Log { .. }));
+            if cares && state.may_lack_orders() {
+                Feed::Unvouched(feed.into())
+            } else if is_anchor && is_calling_roll {
+                Feed::RollCall(feed.into())
+            } else {
+                feed
+            }
         };
         self.replica.local(|state| (!state.is_stale()).then(|| feed(state)))?.ok_or(Unavailable::CatchingUp)
     }
@@ -319,22 +376,39 @@ impl Server {
     }
 
     async fn hear(self, anchor: PublicKey, Testify { testimony, lost }: Testify) -> Result<bool, Unavailable> {
-        // One that a node read from its disk may be damaged.
-        let Ok(head) = testimony.head.verify(&self.network.snapshot_keys).map(|_| testimony.head.head) else {
-            return Ok(false);
-        };
-        let (restored, is_ahead) = self
-            .replica
-            .read(|state| (state.is_before_restore(head.number), testimony.is_ahead_of(&state.view)))
-            .await?;
-        if restored {
-            self.reminder.ask(lost);
-            return self
-                .replica
-                .propose(&Command::Testify { anchor, testimony: testimony.into() })
-                .await
-                .map(|_| false);
+        match self.is_since_restore(&testimony).await? {
+            None => Ok(false),
+            Some(false) => {
+                self.reminder.ask(lost);
+                self.replica.propose(&Command::Testify { anchor, testimony: testimony.into() }).await.map(|_| false)
+            }
+            Some(true) => self.has_gone_back(&testimony).await,
         }
+    }
+
+    async fn attend(self, anchor: PublicKey, Attend(testimony): Attend) -> Result<bool, Unavailable> {
+        self.call_roll_unless_resumed().await?;
+        if self.is_since_restore(&testimony).await? != Some(true) {
+            return Ok(false);
+        }
+        if self.replica.local(|state| state.roll_call.lacks(&anchor))? {
+            self.has_gone_back(&testimony).await?;
+            self.replica.propose(&Command::Attend(anchor)).await?;
+        }
+        Ok(true)
+    }
+
+    /// By a confirmed read. `None` for one that a node read from a damaged disk.
+    async fn is_since_restore(&self, testimony: &Testimony) -> Result<Option<bool>, Unavailable> {
+        if testimony.head.verify(&self.network.snapshot_keys).is_err() {
+            return Ok(None);
+        }
+        self.replica.read(|state| Some(!state.is_before_restore(testimony.head.head.number))).await
+    }
+
+    /// Suspends every anchor if this one has seen what the directory lacks.
+    async fn has_gone_back(&self, testimony: &Testimony) -> Result<bool, Unavailable> {
+        let (head, is_ahead) = (testimony.head.head, self.replica.local(|state| testimony.is_ahead_of(&state.view))?);
         let known = self.read_history(head.number, move |history| history.snapshot(head.number)).await?;
         let gone_back = is_ahead || known.is_none_or(|(known, _)| known.head != head);
         if gone_back {

@@ -1,5 +1,7 @@
 //! The state that the replicas agree on, and the commands that change it.
 
+mod roll_call;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use alibi_records::snapshot::Delta;
 use alibi_replica::{Files, Machine};
 use serde::{Deserialize, Serialize};
 
+use self::roll_call::RollCall;
 use crate::calls::Feed;
 use crate::doubts::Doubts;
 use crate::history::History;
@@ -22,7 +25,7 @@ use crate::view::Event;
 use crate::{Accusation, Word, same_site};
 use crate::{Fault, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
 
-/// Format 4 lacks the ledger, bars, marks and tidemarks, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
+/// Format 4 lacks the ledger, bars, marks, tidemarks and roll, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
 const FORMAT: u8 = 5;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
@@ -38,6 +41,7 @@ pub struct State {
     pub leapt_to: u64,
     pub ledger: Ledger,
     pub tidemarks: Tidemarks,
+    pub roll_call: RollCall,
     /// Anchors that the operator knew at a restore to have been surveyed or unlisted since the copy. They wait for a survey.
     doubted: BTreeSet<PublicKey>,
     /// The events that led to the view, the newest last.
@@ -104,6 +108,10 @@ pub enum Command {
     },
     /// Keys that were once anchors'. Those that are no nodes' any more were revoked.
     WereAnchors(Vec<PublicKey>),
+    /// No replica has kept running, so all may be on old disks.
+    CallRoll,
+    /// What this anchor remembers has been compared with the directory.
+    Attend(PublicKey),
 }
 
 impl Machine for State {
@@ -114,11 +122,11 @@ impl Machine for State {
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
         let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
-        let (mut bars, mut marks, mut tidemarks) = Default::default();
+        let (mut bars, mut marks, mut tidemarks, mut roll_call) = Default::default();
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                (doubts, ledger, bars, marks, tidemarks) = saved;
+                (doubts, ledger, bars, marks, tidemarks, roll_call) = saved;
                 older
             }),
             Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
@@ -133,8 +141,8 @@ impl Machine for State {
         let ((view, listing, founded), mut memory, (leapt_to, doubted)) = decoded.map_err(io::Error::other)?;
         let listing = Listing::with(listing, doubts, bars);
         memory.marks = marks;
-        let (history, recent) = (History(files), VecDeque::new());
-        Ok(Self { view, listing, memory, founded, leapt_to, ledger, tidemarks, doubted, history, recent })
+        let (history, recent) = (History::open(files)?, VecDeque::new());
+        Ok(Self { view, listing, memory, founded, leapt_to, ledger, tidemarks, roll_call, doubted, history, recent })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -171,7 +179,7 @@ impl Machine for State {
                 return Ok(applications.into_iter().map(|one| self.register(one)).collect());
             }
             Command::Report(findings) => findings.into_iter().for_each(|finding| self.listing.note(finding)),
-            Command::Publish(delta) => self.publish(Arc::from(delta))?,
+            Command::Publish(delta) => self.publish(Arc::from(delta)),
             // One that is unlisted may not be at its surveyed place.
             Command::Remember { anchor, learned } if self.listing.lists(&anchor, &self.view.roster) => {
                 self.memory.learn(anchor, false, learned);
@@ -193,7 +201,14 @@ impl Machine for State {
                 self.ledger.leap(self.leapt_to);
                 self.recent.clear();
             }
-            Command::Doubt => self.listing.restored(&self.view.roster),
+            Command::Doubt => {
+                // Each anchor now waits for the others' word by itself, or for its own survey.
+                self.roll_call = RollCall::default();
+                self.listing.restored(&self.view.roster);
+            }
+            Command::CallRoll => self.roll_call.begin(),
+            Command::Attend(anchor) if self.view.roster.surveyed(&anchor).is_some() => self.roll_call.hear(anchor),
+            Command::Attend(_) => {}
             Command::Testify { anchor, testimony } => {
                 // A running anchor's times are the newest. Those on a disk may be older than the copy's.
                 let may_rise = !testimony.from_disk;
@@ -208,7 +223,7 @@ impl Machine for State {
 
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, memory, leapt_to, doubted, .. } = self;
-        let newest = (&self.ledger, listing.bars(), &memory.marks, &self.tidemarks);
+        let newest = (&self.ledger, listing.bars(), &memory.marks, &self.tidemarks, &self.roll_call);
         codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts(), newest))
     }
 }
@@ -302,6 +317,10 @@ impl State {
         let places = places.chain(removed.iter().map(|key| (key, None)));
         let surveys = Vec::from_iter(places.filter_map(|(key, new)| Some((key, self.view.roster.surveyed(key)?, new))));
         for &(anchor, old, new) in &surveys {
+            match new {
+                Some(_) => self.roll_call.excuse(anchor),
+                None => self.roll_call.remove(anchor),
+            }
             let stayed = new.is_some_and(|new| same_site(old.centre, new.centre));
             self.memory
                 .surveyed(anchor, stayed)
@@ -365,12 +384,11 @@ impl State {
         false
     }
 
-    fn publish(&mut self, delta: Arc<Delta>) -> io::Result<()> {
-        if !self.view.is_followed_by(&delta) {
-            return Ok(());
+    fn publish(&mut self, delta: Arc<Delta>) {
+        if self.view.is_followed_by(&delta) {
+            self.record(Event::Snapshot(delta.clone()));
+            self.history.append(&delta, &self.view.anchors);
         }
-        self.record(Event::Snapshot(delta.clone()));
-        self.history.append(&delta, &self.view.anchors)
     }
 
     fn record(&mut self, event: Event) {
@@ -389,6 +407,44 @@ impl State {
             Some(seen) => Feed::Events(self.recent.range(seen..).map(Event::without_people).collect()),
             None if with_people => Feed::Whole(Box::new(self.view.clone())),
             None => Feed::Whole(Box::new(self.view.without_people())),
+        }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::time::Duration;
+
+    use alibi_base::Identity;
+    use alibi_replica::{Options, Replica, Tuning};
+    use alibi_rpc::Node;
+
+    use super::State;
+
+    /// A group of one in this process, which saves after every command.
+    pub struct Lone {
+        pub replica: Replica<State>,
+        pub identity: Identity,
+        pub folder: tempfile::TempDir,
+    }
+
+    impl Lone {
+        pub async fn start() -> Self {
+            let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([0; 32]));
+            let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into()).unwrap();
+            let options =
+                Options { data: folder.path().into(), members: vec![node.peer()], operator: identity.public() };
+            alibi_replica::create(&options.data, &options.members).unwrap();
+            let tuning = Tuning { save_after_bytes: 1, ..Tuning::default() };
+            let replica = Replica::start_tuned(&node, options, tuning, ()).await.unwrap();
+            until(|| replica.leading().is_ok()).await;
+            Self { replica, identity, folder }
+        }
+    }
+
+    pub async fn until(holds: impl Fn() -> bool) {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
 }

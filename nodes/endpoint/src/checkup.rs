@@ -57,8 +57,12 @@ impl Examinee {
             let answer = self.node.call(replica, &GetRelease, PING_TIMEOUT).await;
             matches!(answer, Err(Error::TimedOut | Error::Unreachable(_))).then_some(replica.address)
         };
+        let read = async {
+            directory.refresh().await?;
+            directory.await_roll_call().await
+        };
         let (read, shards, unreached, inbox_down) = tokio::join!(
-            timeout(Examine::TRYING, directory.refresh()),
+            timeout(Examine::TRYING, read),
             join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
             join_all(replicas.chain(roster.planners()).map(unreached)),
             inboxes::any_is_down(&self.services, Examine::TRYING),
@@ -66,6 +70,7 @@ impl Examinee {
         Checkup {
             in_place: confirmation.is_confirmed(clock::now()),
             reads_directory: matches!(read, Ok(Ok(()))),
+            awaits_anchors: directory.is_calling_roll(),
             shards,
             inbox_down,
             unreached: unreached.into_iter().flatten().collect(),

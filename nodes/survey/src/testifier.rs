@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use alibi_base::{Hash, Home, PublicKey, codec};
-use alibi_directory::calls::Testify;
+use alibi_directory::calls::{Attend, Testify};
 use alibi_directory::{Follower, Testimony, View};
 use alibi_records::snapshot::CircuitKey;
 use tokio::runtime::Handle;
@@ -16,6 +16,7 @@ use crate::note::Note;
 const FILE: &str = "testimony-1";
 /// News of the anchors or of this one's times is written at once, and any other no more often than this.
 const WRITE_EVERY: Duration = Duration::from_secs(1);
+const ATTEND_EVERY: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
 
 type Times = Vec<(PublicKey, u32)>;
@@ -32,6 +33,14 @@ pub(crate) struct Testifier {
     /// What it has told, or is telling. While the directory admits to having gone back, it and the file are kept for a restore.
     testimony: Option<Testimony>,
     telling: Option<JoinHandle<bool>>,
+    /// What an earlier run left, until this one is listed. No later testimony has times, so it is told after each.
+    left: Option<Testimony>,
+    /// Whether it has known a directory that was sure of its disks. If not, it can vouch for none, now or after a restart.
+    remembers: bool,
+    /// Whether the directory has it on its roll, as far as it knows, and when it may next say that it remembers.
+    on_roll: bool,
+    attending: Option<JoinHandle<bool>>,
+    attend_at: Instant,
 }
 
 impl Testifier {
@@ -40,9 +49,25 @@ impl Testifier {
         runtime.block_on(directory.ready());
         let note = Note::new(home, FILE, runtime.clone());
         let has_gone_back = |it: &Testimony| runtime.block_on(tell(key, directory.clone(), it.clone(), Vec::new()));
-        let (testimony, telling) = (read(&note).filter(has_gone_back), None);
-        let (written, written_at) = ((Hash::ZERO, Times::new()), (0, Instant::now()));
-        Self { key, directory, runtime, note, written, written_at, testimony, telling }
+        let left = read(&note);
+        let testimony = left.clone().filter(has_gone_back);
+        // The check of its place comes next, and may have to wait for others.
+        let attending = left.clone().map(|left| runtime.spawn(attend(directory.clone(), left)));
+        Self {
+            key,
+            directory,
+            runtime,
+            note,
+            written: (Hash::ZERO, Times::new()),
+            written_at: (0, Instant::now()),
+            testimony,
+            telling: None,
+            remembers: left.is_some(),
+            left,
+            on_roll: false,
+            attending,
+            attend_at: Instant::now(),
+        }
     }
 
     /// Returns whether the directory has heard all that there is to tell. Until then its memory is not to be taken.
@@ -61,10 +86,23 @@ impl Testifier {
             let view = self.directory.view();
             let lost = before.entries.values().filter(|entry| !view.entries.contains_key(&entry.key));
             let lost = lost.map(|entry| entry.address).collect();
-            let tell = |testimony| self.runtime.spawn(tell(self.key, self.directory.clone(), testimony, lost));
-            self.telling = self.testimony.clone().map(tell);
+            let (key, directory, left) = (self.key, self.directory.clone(), self.left.clone());
+            // The newer goes first, since it may know of a suspension.
+            let tell_both = async move |testimony| {
+                let gone_back = tell(key, directory.clone(), testimony, lost).await;
+                if let Some(left) = left {
+                    tell(key, directory, left, Vec::new()).await;
+                }
+                gone_back
+            };
+            self.telling = self.testimony.clone().map(|testimony| self.runtime.spawn(tell_both(testimony)));
+            (self.on_roll, self.attending) = (false, None);
         }
-        if self.testimony.is_none() && self.note.is_idle() {
+        self.remembers |= self.directory.last_read().is_some() && self.directory.vouched_view().is_some();
+        if self.remembers && self.telling.is_none() {
+            self.attend(run, &rtts_us);
+        }
+        if self.remembers && self.testimony.is_none() && self.note.is_idle() {
             self.write(run, rtts_us);
         }
         self.telling.is_none()
@@ -72,11 +110,25 @@ impl Testifier {
 
     /// Call this when the anchor is listed anew. What it saw before then no longer matters.
     pub fn listed(&mut self) {
-        self.testimony = None;
+        (self.testimony, self.left) = (None, None);
+    }
+
+    /// Has the directory compare itself with what this anchor has seen: at first, and whenever it calls the roll.
+    fn attend(&mut self, run: CircuitKey, rtts_us: &Times) {
+        if let Some(attended) = self.attending.take_if(|attending| attending.is_finished()) {
+            self.on_roll = self.runtime.block_on(attended).unwrap_or(false);
+        }
+        let is_wanted = !self.on_roll || self.directory.is_calling_roll();
+        if is_wanted && self.attending.is_none() && self.attend_at <= Instant::now() {
+            let newest = || self.testimony_of(&*self.directory.vouched_view()?, run, rtts_us);
+            let Some(testimony) = self.testimony.clone().or_else(newest) else { return };
+            self.attending = Some(self.runtime.spawn(attend(self.directory.clone(), testimony)));
+            self.attend_at = Instant::now() + ATTEND_EVERY;
+        }
     }
 
     fn write(&mut self, run: CircuitKey, rtts_us: Times) {
-        let view = self.directory.view();
+        let Some(view) = self.directory.vouched_view() else { return };
         let news = (view.anchors.root(), rtts_us);
         let has_moved_on = view.position > self.written_at.0 && self.written_at.1.elapsed() >= WRITE_EVERY;
         // While an earlier run is still listed, what it left holds.
@@ -103,6 +155,10 @@ impl Testifier {
 fn read(note: &Note) -> Option<Testimony> {
     let unhashed = || codec::decode::<Testimony>(&note.bytes()?).ok();
     note.read().or_else(|| unhashed().map(|it| Testimony { position: it.head.head.number, ..it }))
+}
+
+async fn attend(directory: Follower, testimony: Testimony) -> bool {
+    directory.attend(&Attend(testimony)).await.unwrap_or(false)
 }
 
 /// Returns whether the directory has gone back without a restore.
