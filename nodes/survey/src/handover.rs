@@ -16,7 +16,7 @@ const FILE: &str = "handover-1";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const ROUNDING: Duration = Duration::from_millis(1);
 
-type Times = Vec<(PublicKey, u32)>;
+type Times = Vec<(PublicKey, Option<u32>)>;
 
 /// A stretch of a machine's life with no reboot or suspend.
 #[derive(Serialize, Deserialize)]
@@ -57,7 +57,7 @@ mod tests {
 
     #[tokio::test]
     async fn times_are_handed_over_across_no_reboot_or_suspend() {
-        let (folder, times) = (tempfile::tempdir().unwrap(), vec![(PublicKey([1; 32]), 9)]);
+        let (folder, times) = (tempfile::tempdir().unwrap(), vec![(PublicKey([1; 32]), Some(9))]);
         let mut handover = Handover::new(&Home::new(folder.path()), Handle::current());
         let read = async |handover: &Handover| {
             while !handover.0.is_idle() {

@@ -28,7 +28,7 @@ use alibi_records::snapshot::CircuitKey;
 use foldhash::HashMap;
 
 use crate::places::{Timed, longest_too_soon_us};
-use crate::witness::{Heard, SILENCE, Witness};
+use crate::witness::{Heard, SILENCE, SPELL, Witness};
 
 /// How long a confirmation lasts, and so how long an anchor that is moved while it runs can go on.
 const GOOD_FOR: Duration = Duration::from_secs(8);
@@ -179,20 +179,24 @@ impl PlaceCheck {
 
     /// Takes what an earlier run handed over, on a machine that has neither rebooted nor slept since. Call
     /// [`Self::follow`] first.
-    pub fn take_over(&mut self, rtts_us: &[(PublicKey, u32)]) {
+    pub fn take_over(&mut self, rtts_us: &[(PublicKey, Option<u32>)]) {
         for (key, rtt_us) in rtts_us {
-            self.witnesses.entry(*key).and_modify(|witness| witness.handed_us = Some(*rtt_us));
+            self.witnesses.entry(*key).and_modify(|it| (it.handed_us, it.missed) = (*rtt_us, rtt_us.is_none()));
         }
     }
 
-    /// Now and then, the times of a steady anchor that only its machine's running keeps in its place.
-    pub fn hand_over(&mut self, now: Stamp) -> Option<Vec<(PublicKey, u32)>> {
+    /// Now and then, the times of a steady anchor that only its machine's running keeps in its place. A witness that
+    /// it has missed so far has `None`.
+    pub fn hand_over(&mut self, now: Stamp) -> Option<Vec<(PublicKey, Option<u32>)>> {
         let is_kept = self.steady && self.beyond_doubt && now < self.confirmed_until() && !self.is_vouched_for(now);
         if is_kept && now < self.gathering + HAND_OVER_EVERY {
             return None;
         }
         self.gathering = now;
-        let take = |witness: &mut Witness| Some((witness.peer.key, witness.lately_us.take()?));
+        let take = |witness: &mut Witness| match witness.lately_us.take() {
+            _ if witness.missed => Some((witness.peer.key, None)),
+            lately_us => Some((witness.peer.key, Some(lately_us?))),
+        };
         Some(self.witnesses.values_mut().filter_map(take).collect()).filter(|_| is_kept)
     }
 
@@ -217,15 +221,21 @@ impl PlaceCheck {
             witness.came_near &= witness.remembered_us.is_some();
         }
         let (vouched, borne_out) = (self.weigh(now), self.borne_out(now).min(self.came_no_nearer(now)));
+        // A site that was away when it started may be the only one that can tell that it had moved by then.
+        let is_overruled =
+            vouched.is_none() && self.sites.iter().any(|site| site.is_back_and_late(now, &self.witnesses));
         let vouched = vouched.min(borne_out);
         self.first_confirmed = self.first_confirmed.or(vouched.map(|_| now));
         // One lucky answer, or a moment's silence of those who would object, must not last for the whole run.
         let renewed = vouched.zip(self.first_confirmed).is_some_and(|(vouched, first)| first + SILENCE <= vouched);
         let is_silent = |site: &Site| site.consulted && matches!(site.voice(now, true, &self.witnesses), Voice::Silent);
-        self.beyond_doubt = self.beyond_doubt || renewed && !self.sites.iter().any(is_silent) || self.is_as_handed(now);
+        let settles = !self.beyond_doubt && renewed && !self.sites.iter().any(is_silent);
+        self.note_the_missed(now, settles);
+        self.beyond_doubt = self.beyond_doubt || settles || self.is_as_handed(now);
         self.vouched = self.vouched.max(vouched);
         // A steady anchor that has run without a suspend since it confirmed its place cannot have moved.
-        self.confirmed = self.confirmed.max(if self.beyond_doubt && self.steady { borne_out } else { vouched });
+        self.confirmed =
+            self.confirmed.max(if self.beyond_doubt && self.steady && !is_overruled { borne_out } else { vouched });
         let is_vouched_for = self.is_vouched_for(now);
         if !is_vouched_for {
             // What it measures in doubt must not be remembered, even if it later comes home.
@@ -300,6 +310,17 @@ impl PlaceCheck {
 
     fn is_vouched_for(&self, now: Stamp) -> bool {
         self.vouched.is_some_and(|vouched| now < vouched + GOOD_FOR)
+    }
+
+    /// A site that is away when the anchor `settles` beyond doubt is missed until it has once answered in its time.
+    fn note_the_missed(&mut self, now: Stamp, settles: bool) {
+        for site in &self.sites {
+            let is_gone = site.consulted && matches!(site.voice(now, false, &self.witnesses), Voice::Gone);
+            let missed = site.last(&self.witnesses, |heard| heard.prompt).is_none() && (is_gone || !settles);
+            for key in site.members.iter().filter(|_| settles || !missed) {
+                self.witnesses.entry(*key).and_modify(|witness| witness.missed = missed);
+            }
+        }
     }
 
     /// Whether it is steady, and most sites, and all that answer, do so in the times that its last run handed over.
@@ -468,6 +489,10 @@ impl Site {
         self.remembered(all).filter_map(|witness| kind(&witness.heard)).max()
     }
 
+    fn is_back_and_late(&self, now: Stamp, all: &HashMap<PublicKey, Witness>) -> bool {
+        self.remembered(all).any(|witness| witness.missed) && matches!(self.voice(now, true, all), Voice::Heard)
+    }
+
     /// When its word needs renewing, unless it has none to give or is long overdue.
     fn renewal(&self, now: Stamp, started: Stamp, all: &HashMap<PublicKey, Witness>) -> Option<Stamp> {
         self.remembered(all).next().filter(|_| self.consulted)?;
@@ -488,7 +513,9 @@ impl Site {
         let usual_us = self.remembered(all).filter_map(|witness| witness.remembered_us).min();
         let answered = |asked: Stamp| asked + Duration::from_micros(usual_us.unwrap_or(0).into()) <= now;
         let eager = now < self.word.unwrap_or(started) + EAGER_FOR && asked.is_none_or(answered);
-        if self.consulted && old && (eager || rested) {
+        // One that is held in reserve is timed now and then, or a delayed first time would stay its standard.
+        let is_stale = self.wanted && learns && asked.is_none_or(|asked| asked + SPELL <= now);
+        if self.consulted && old && (eager || rested) || is_stale {
             due.extend(self.remembered(all).min_by_key(|witness| witness.asked).map(|witness| witness.peer.key));
         }
         due

@@ -25,9 +25,12 @@ const LOSS: Duration = Duration::from_secs(4);
 const STEADILY: u32 = 8;
 /// A time is first remembered as the least of this many.
 const FIRST_ANSWERS: u32 = 4;
-/// It then falls, by steps of at least this much, for this long. Later a passing short cut cannot become the standard.
+/// It then falls, by steps of at least this much, for this long.
 const STEP_US: u32 = 200;
 const SETTLING: Duration = Duration::from_secs(600);
+/// Later it falls only to a time from nearer that this many spells in a row have shown, so not for a passing short cut.
+const SPELLS: usize = 3;
+pub(crate) const SPELL: Duration = Duration::from_secs(10);
 /// The most of a witness's lateness that is put down to its own routes.
 const MOST_RISE_US: u32 = 5_000;
 
@@ -42,6 +45,8 @@ pub(crate) struct Witness {
     pub too_soon_us: Option<u32>,
     /// Whether it has been in a firm dispute with this anchor, and has not answered in its remembered time since.
     pub came_near: bool,
+    /// Whether this anchor came to be beyond doubt without its word.
+    pub missed: bool,
     /// The time that an earlier run handed over, and the least since this one last did so.
     pub handed_us: Option<u32>,
     pub lately_us: Option<u32>,
@@ -80,6 +85,9 @@ struct Lesson {
     answers: u32,
     /// With when it was measured.
     least_us: Option<(u32, Stamp)>,
+    /// Once it has settled: when the present spell began, and the least time of each of the latest, the newest first.
+    spell: Option<Stamp>,
+    spells_us: [Option<u32>; SPELLS],
 }
 
 impl Witness {
@@ -94,6 +102,7 @@ impl Witness {
             outdated,
             too_soon_us,
             came_near: false,
+            missed: false,
             handed_us: None,
             lately_us: None,
             asked,
@@ -219,6 +228,19 @@ impl Lesson {
             if self.least_us.is_none_or(|(least_us, _)| rtt_us < least_us) {
                 self.least_us = Some((rtt_us, sent));
             }
+            return;
+        }
+        if self.spell.is_none_or(|began| began + SPELL <= sent) {
+            self.spells_us.rotate_right(1);
+            (self.spell, self.spells_us[0]) = (Some(sent), None);
+        }
+        self.spells_us[0] = Some(self.spells_us[0].map_or(rtt_us, |least_us| least_us.min(rtt_us)));
+        let lasting_us = self.spells_us.iter().try_fold(0, |most_us, least_us| least_us.map(|it| it.max(most_us)));
+        if let Some(lasting_us) =
+            lasting_us.filter(|&it| self.least_us.is_some_and(|(least_us, _)| is_nearer(it, least_us)))
+        {
+            // Its old times were delayed, so it settles afresh.
+            *self = Self { least_us: Some((lasting_us, sent)), answers: FIRST_ANSWERS, ..Self::default() };
         }
     }
 }

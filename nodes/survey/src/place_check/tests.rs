@@ -60,7 +60,7 @@ struct Scene {
     check: PlaceCheck,
     links: Arc<Links>,
     steady: bool,
-    handed: Vec<(PublicKey, u32)>,
+    handed: Vec<(PublicKey, Option<u32>)>,
 }
 
 fn peer(number: u8) -> Peer {
@@ -328,6 +328,37 @@ fn an_objection_outlasts_both_the_objector_and_the_run_that_heard_it() {
     scene.objectors.clear();
     scene.restart();
     assert!(scene.run(20, |_| 0) > 0, "nothing else keeps it out");
+}
+
+/// London, with Dublin and Edinburgh behind its way to Tunis.
+#[test]
+fn witnesses_that_were_away_at_a_steady_anchors_start_have_their_say_when_they_return() {
+    for (place, goes_on) in [("36.8,10.2", false), (WORLD[1], true)] {
+        let mut scene = Scene { steady: true, ..Scene::new(&[WORLD[1], WORLD[8], "55.9,-3.2", "36.8,3.1"]) };
+        scene.anchors[1..3].iter_mut().for_each(|anchor| (anchor.alive, anchor.listed_run) = (false, None));
+        scene.go(0, place);
+        scene.restart();
+        assert!(scene.run(12, |_| 0) >= 80, "nobody is there to see it");
+        scene.anchors[1..3].iter_mut().for_each(|it| (it.alive, it.run, it.listed_run) = (true, 1, Some(1)));
+        scene.run(12, |_| 0);
+        assert_eq!(scene.run(130, |_| 25_000), if goes_on { 1300 } else { 0 });
+        assert_eq!(scene.handed.is_empty(), !goes_on);
+    }
+}
+
+#[test]
+fn first_times_that_were_delayed_fall_however_long_that_lasted_but_not_for_a_passing_short_cut() {
+    let mut scene = Scene::new(&WORLD);
+    let true_us = std::mem::take(&mut scene.memory);
+    scene.restart();
+    scene.anchors[0].listed_run = Some(1);
+    scene.run(630, |_| 25_000);
+    let delayed_us = scene.memory.clone();
+    scene.run(8, |_| 0);
+    scene.run(60, |_| 25_000);
+    assert_eq!(scene.memory, delayed_us);
+    scene.run(50, |_| 0);
+    assert_eq!(scene.memory, true_us);
 }
 
 #[test]
