@@ -40,6 +40,7 @@ impl Fitness {
             (!self.disk.takes_commands(), "its disk is full, failing or hung"),
             (!self.disk.is_reading(), "its disk fails or hangs on reads"),
             (self.state.is_stuck(), "it cannot apply a command"),
+            (self.state.is_held_up(), "a command waits for its disk"),
             (self.cut_off.load(Relaxed), "it is cut off"),
         ];
         flaws.into_iter().find_map(|(holds, why)| holds.then_some(why))

@@ -6,6 +6,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use alibi_base::{PublicKey, codec};
 use futures_util::{Stream, TryStreamExt};
@@ -19,7 +20,11 @@ use crate::raft::{self, Command, Entry, LogId, Members, Outcome, Types};
 use crate::store::disk::Disk;
 use crate::store::manifest::{Manifest, RULES};
 use crate::store::wal::Wal;
+use crate::store::watchdog::STALLED_AFTER;
 use crate::{Files, Machine, blocking};
+
+/// How often one who waits for the machine looks whether that is worth it.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// A [`Machine`] with its types erased, so that Raft is compiled once for all services.
 pub(crate) trait AnyMachine: Any + Send + Sync {
@@ -69,6 +74,8 @@ struct Kept {
     driving: Mutex<()>,
     /// Whether the machine has failed to apply or open, and has yet to get further.
     stuck: AtomicBool,
+    /// When it began the command that it is applying.
+    applying: Mutex<Option<Instant>>,
 }
 
 impl State {
@@ -91,6 +98,7 @@ impl State {
             run: 0.into(),
             driving: ().into(),
             stuck: false.into(),
+            applying: None.into(),
         };
         Self(Arc::new(kept), 0)
     }
@@ -109,13 +117,23 @@ impl State {
         self.0.stuck.load(Relaxed)
     }
 
+    /// Whether a command keeps the machine locked while it waits for the disk.
+    pub fn is_held_up(&self) -> bool {
+        self.0.applying.lock().is_some_and(|began| began.elapsed() >= STALLED_AFTER) && self.0.disk.reads().is_stalled()
+    }
+
     /// The last entry that was applied.
     pub fn position(&self) -> Option<LogId> {
         self.0.position.lock().0
     }
 
+    /// `None` while the machine is not open, or is held up. The threads that call this also carry all the replica's calls.
     pub fn view<M: Machine, T>(&self, view: impl FnOnce(&M) -> T) -> Option<T> {
-        let machine = self.0.machine.read();
+        let mut machine = self.0.machine.try_read();
+        while machine.is_none() && !self.is_held_up() {
+            machine = self.0.machine.try_read_for(LOOK_EVERY);
+        }
+        let machine = machine?;
         (machine.as_deref()? as &dyn Any).downcast_ref().map(view)
     }
 
@@ -263,7 +281,10 @@ impl State {
         let mut slot = self.0.machine.write();
         // A machine that failed may be half changed, so it is not put back.
         let mut machine = slot.take().ok_or_else(|| io::Error::other("the machine is not open"))?;
-        let outcome = apply_to(machine.as_mut(), entry)?;
+        *self.0.applying.lock() = Some(Instant::now());
+        let outcome = apply_to(machine.as_mut(), entry);
+        *self.0.applying.lock() = None;
+        let outcome = outcome?;
         *slot = Some(machine);
         let mut position = self.0.position.lock();
         position.0 = Some(entry.log_id);
@@ -342,5 +363,72 @@ impl RaftStateMachine<Types> for State {
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Arc<Manifest>>>> {
         Ok(Some(self.saved()).filter(|save| save.applied.is_some()).map(snapshot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+
+    use alibi_base::Identity;
+    use alibi_rpc::Node;
+    use rustix::fs::{CWD, Mode, mkfifoat};
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::{Options, Replica, Tuning, Unavailable};
+
+    /// Each command appends a byte, and reads the first.
+    struct Rereader(Files);
+
+    impl Machine for Rereader {
+        type Config = ();
+        type Command = ();
+        type Outcome = ();
+
+        fn open((): &(), _: Option<&[u8]>, files: Files) -> io::Result<Self> {
+            Ok(Self(files))
+        }
+
+        fn apply(&mut self, (): ()) -> io::Result<()> {
+            self.0.append("bytes", &[1]);
+            self.0.read("bytes", 0, 1).map(drop)
+        }
+
+        fn save(&self) -> Vec<u8> {
+            Vec::new()
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn nobody_waits_for_a_machine_whose_command_hangs_on_a_read() {
+        let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::generate());
+        let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into()).unwrap();
+        let options = Options { data: folder.path().into(), members: vec![node.peer()], operator: identity.public() };
+        crate::create(&options.data, &options.members).unwrap();
+        let tuning = Tuning { save_after_bytes: 1, ..Tuning::default() };
+        let replica = Replica::<Rereader>::start_tuned(&node, options, tuning, ()).await.unwrap();
+        while replica.leading().is_err() {
+            sleep(LOOK_EVERY).await;
+        }
+        replica.propose(&()).await.unwrap();
+        while replica.status().saved < replica.status().applied {
+            sleep(LOOK_EVERY).await;
+        }
+        // Opening a pipe hangs until it has a writer.
+        let path = folder.path().join("files/bytes");
+        fs::remove_file(&path).unwrap();
+        mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        tokio::spawn(replica.propose(&()));
+        let reader = replica.clone();
+        let refusal = tokio::task::spawn_blocking(move || {
+            while reader.local(|_| ()) != Err(Unavailable::CatchingUp) {
+                std::thread::sleep(LOOK_EVERY);
+            }
+        });
+        let refusal = timeout(Duration::from_secs(15), refusal).await;
+        let _writer = File::options().read(true).write(true).open(&path).unwrap();
+        replica.stop().await;
+        assert!(refusal.is_ok());
     }
 }
