@@ -10,7 +10,7 @@ Case: `sender/lost-uploads-exits-0`.
 
 **Fix.** Her record of an upload has a random tag, and the inbox says under which tag the upload began. If that is another, the whole file counts as unknown, she is told that a record is lost, and the command exits 1. The inbox notes the first tag in `begun/` before it asks for any piece, and keeps it when the upload is deleted, abandoned or stored.
 
-**Tests.** `an_upload_that_began_under_a_lost_record_is_unknown_although_nothing_arrived`, `an_upload_names_the_record_that_it_first_began_under_although_its_pieces_are_lost`, `a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost`.
+**Tests.** `an_upload_that_began_under_a_lost_record_is_unknown_although_nothing_arrived`, `an_upload_names_every_attempt_although_its_pieces_are_lost`, `a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost`.
 
 **Cost.** A new version of the upload's mark. Nobody knows how often a lost attempt repeated its bytes, so no bound is printed for it. The inbox keeps a small file for each upload, for good. If its whole folder is lost too, neither side has anything left that could show the attempt; its receipts do.
 

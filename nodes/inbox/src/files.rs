@@ -9,9 +9,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
+use crate::attempts;
 use crate::check::{self, Check};
 use crate::partial::{self, unless_gone};
-use crate::store::{Folders, make_folder};
+use crate::store::Folders;
 use crate::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, Tag, UploadId};
 
 const MAX_RANGES: usize = 128;
@@ -97,7 +98,7 @@ impl Files {
         let folder = self.folders.upload(id);
         let found = partial::find(&folder, manifest)?;
         let is_new = found.is_none();
-        let (begun_by, mut pieces) = found.unwrap_or_else(|| (tag, std::iter::once(0..manifest.pieces()).collect()));
+        let mut pieces = found.unwrap_or_else(|| std::iter::once(0..manifest.pieces()).collect());
         let lacking: u64 = pieces.iter().map(|range| manifest.span(range.clone())).map(|at| at.end - at.start).sum();
         if is_new || lacking > 0 && abandoned::idleness(&folder) >= BOOKED_FOR / 2 {
             if let Some(lack) = self.make_room(&folder, lacking, checks)? {
@@ -105,22 +106,13 @@ impl Files {
             }
             if is_new { partial::begin(&folder, manifest, tag) } else { partial::touch(&folder) }?;
         }
-        let begun_by = self.first_tag(id, begun_by)?;
         pieces.truncate(MAX_RANGES);
-        Ok((lacking > 0).then(|| Answer::Missing { pieces, held_bytes: manifest.size - lacking, begun_by }))
+        Ok((lacking > 0).then(|| Answer::Missing { pieces, held_bytes: manifest.size - lacking }))
     }
 
-    /// The tag under which an upload first began, which is this one unless another is noted.
-    ///
-    /// The note is on disk before any piece is asked for, and outlasts the upload. So no attempt that sent a byte of the
-    /// file is forgotten.
-    fn first_tag(&self, id: UploadId, tag: Tag) -> io::Result<Tag> {
-        let path = self.folders.all_begun().join(id.to_string());
-        if let Some(noted) = unless_gone(std::fs::read(&path))? {
-            return Ok(noted.try_into().map_or(!tag, Tag::from_be_bytes));
-        }
-        make_folder(&self.folders.all_begun())?;
-        alibi_base::files::write_durably(&path, &tag.to_be_bytes()).map(|()| tag)
+    pub fn attempts(&self, id: UploadId, visit: &Visit) -> io::Result<Answer> {
+        let _turn = self.checks.lock();
+        attempts::note(&self.folders, id, visit.tag).map(Answer::Attempts)
     }
 
     /// Gives up stale uploads until this one's `bytes` fit, or else says what is lacking.

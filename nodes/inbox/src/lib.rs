@@ -4,6 +4,7 @@
 //! learns nothing of who sent what, and knows nothing of circuits or proofs.
 
 mod abandoned;
+mod attempts;
 mod check;
 mod files;
 mod partial;

@@ -28,15 +28,19 @@ struct Begun {
     tag: Tag,
 }
 
-/// Who began the upload, and the pieces that it lacks. `None` unless all its parts are there.
-pub fn find(folder: &Path, manifest: &Manifest) -> io::Result<Option<(Tag, Vec<Range<u64>>)>> {
+/// The pieces that the upload lacks. `None` unless all its parts are there.
+pub fn find(folder: &Path, manifest: &Manifest) -> io::Result<Option<Vec<Range<u64>>>> {
     let found = || {
         let (begun, marks) = (read_begun(folder)?, fs::read(folder.join(MARKS))?);
         let lengths = (folder.join(file_name(&manifest.name)).metadata()?.len(), marks.len() as u64);
         let is_sound = begun.manifest == *manifest && lengths == (manifest.size, manifest.pieces());
-        Ok(is_sound.then(|| (begun.tag, unmarked(&marks))))
+        Ok(is_sound.then(|| unmarked(&marks)))
     };
     unless_gone(found()).map(Option::flatten)
+}
+
+pub fn begun_by(folder: &Path) -> io::Result<Option<Tag>> {
+    unless_gone(read_begun(folder).map(|begun| begun.tag))
 }
 
 /// Begins the upload anew, whatever is left of it.

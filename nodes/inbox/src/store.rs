@@ -87,6 +87,7 @@ impl Store {
         let answer = match ask {
             Ask::Offer { secret, manifest } => self.files.offer(manifest.id(&secret), manifest, visit),
             Ask::Piece { id, index, bytes } => self.files.take_piece(id, index, &bytes),
+            Ask::Attempts(id) => self.files.attempts(id, visit),
         };
         answer.unwrap_or_else(refusal)
     }

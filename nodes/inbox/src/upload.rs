@@ -25,7 +25,7 @@ alibi_base::byte_string!(
     16
 );
 
-/// Names a sender's record of an upload, so that she can tell if it began under one that she has lost.
+/// Names one attempt at an upload, so that its sender can tell if there was one that her record lacks.
 pub type Tag = u32;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub enum Ask {
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
+    /// Has the greeting's attempt noted, and asks for all that are.
+    Attempts(UploadId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +57,6 @@ pub enum Answer {
     Missing {
         pieces: Vec<Range<u64>>,
         held_bytes: u64,
-        begun_by: Tag,
     },
     /// The piece is on disk.
     Taken,
@@ -68,6 +69,7 @@ pub enum Answer {
     /// The pieces did not add up to the manifest's hash, and were thrown away.
     Damaged,
     Refused(String),
+    Attempts(Vec<Tag>),
 }
 
 impl Manifest {

@@ -100,10 +100,7 @@ fn an_upload_resumes_after_a_restart() {
     drop(inbox);
 
     let inbox = Inbox::start(folder.path());
-    assert_eq!(
-        inbox.offer(&manifest),
-        Answer::Missing { pieces: vec![0..1, 2..4], held_bytes: PIECE_BYTES, begun_by: TAG }
-    );
+    assert_eq!(inbox.offer(&manifest), Answer::Missing { pieces: vec![0..1, 2..4], held_bytes: PIECE_BYTES });
     for (index, piece) in [(3, pieces[0]), (4, pieces[3]), (u64::MAX, &[][..])] {
         assert!(matches!(inbox.piece(&manifest, index, piece), Answer::Refused(_)));
     }
@@ -331,23 +328,27 @@ fn an_upload_that_began_before_there_were_tags_resumes() {
     let folder = tempfile::tempdir().unwrap();
     let (inbox, manifest) = (Inbox::start(folder.path()), manifest("a", &[1; 40_000]));
     alibi_base::files::write_toml(&abandon(&inbox, folder.path(), "a", 2).join("manifest.toml"), &manifest).unwrap();
-    fs::remove_dir_all(folder.path().join("begun")).unwrap();
-    assert!(matches!(inbox.offer(&manifest), Answer::Missing { held_bytes: PIECE_BYTES, begun_by: 0, .. }));
+    assert_eq!(inbox.ask(&Ask::Attempts(manifest.id(&Hash::ZERO))), Answer::Attempts(vec![0, TAG]));
+    assert!(matches!(inbox.offer(&manifest), Answer::Missing { held_bytes: PIECE_BYTES, .. }));
     assert_eq!(inbox.piece(&manifest, 1, &[1; 7360]), Answer::Taken);
     stored(inbox.offer(&manifest));
 }
 
 #[test]
-fn an_upload_names_the_record_that_it_first_began_under_although_its_pieces_are_lost() {
-    let folder = tempfile::tempdir().unwrap();
-    let begun_by = |tag| {
-        let offer = Ask::Offer { secret: Hash::ZERO, manifest: manifest("a", b"x") };
-        let answer = Store::open(folder.path()).unwrap().answer(offer, &Visit::new(tag));
+fn an_upload_names_every_attempt_although_its_pieces_are_lost() {
+    let (folder, id) = (tempfile::tempdir().unwrap(), manifest("a", b"x").id(&Hash::ZERO));
+    let attempts = |tag| {
+        let (store, visit) = (Store::open(folder.path()).unwrap(), Visit::new(tag));
+        store.answer(Ask::Offer { secret: Hash::ZERO, manifest: manifest("a", b"x") }, &visit);
+        let answer = store.answer(Ask::Attempts(id), &visit);
         fs::remove_dir_all(folder.path().join("partial")).unwrap();
-        let Answer::Missing { begun_by, .. } = answer else { panic!("{answer:?}") };
-        begun_by
+        answer
     };
-    assert_eq!([1, 2, 1].map(begun_by), [1, 1, 1]);
+    assert_eq!([1, 2, 1].map(attempts), [vec![1], vec![1, 2], vec![1, 2]].map(Answer::Attempts));
+    for damaged in [&b""[..], b"12345"] {
+        fs::write(folder.path().join("begun").join(id.to_string()), damaged).unwrap();
+        assert_eq!(attempts(1), Answer::Attempts(vec![!1, 1]));
+    }
 }
 
 #[test]

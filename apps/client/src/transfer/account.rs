@@ -38,15 +38,23 @@ struct Record {
     format: u32,
     /// Where the file began to go, and so must end.
     bureau: Option<String>,
-    #[serde(default)]
-    tag: Tag,
+    #[serde(default = "untagged")]
+    attempts: Vec<Tag>,
     bytes: Account,
+}
+
+/// How an inbox names the attempts of releases that gave them no tag.
+fn untagged() -> Vec<Tag> {
+    vec![Tag::default()]
 }
 
 pub struct AccountFile {
     path: PathBuf,
     pub bureau: Option<String>,
+    /// This attempt's.
     pub tag: Tag,
+    /// Those that the record counts, with this one.
+    attempts: Vec<Tag>,
     earlier: Account,
     /// What may still leave under the record on disk.
     advanced: u64,
@@ -60,23 +68,37 @@ impl AccountFile {
         DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| folder.display().to_string())?;
         let lock = File::create(path.with_extension("lock"))?;
         lock.try_lock().ok().context("another command is sending this file")?;
-        let (bureau, tag, earlier) = match path.exists().then(|| files::read_toml(&path)).transpose()? {
-            None => (None, rand::random(), Account::default()),
-            Some(Record { format: FORMAT, bureau, tag, bytes }) => (bureau, tag, bytes),
+        let (bureau, mut attempts, earlier) = match path.exists().then(|| files::read_toml(&path)).transpose()? {
+            None => (None, Vec::new(), Account::default()),
+            Some(Record { format: FORMAT, bureau, attempts, bytes }) => (bureau, attempts, bytes),
             Some(_) => return Err(files::blame(&path, format!("this version reads only format {FORMAT}")).into()),
         };
-        Ok(Self { path, bureau, tag, earlier, advanced: 0, has_heard: false, _lock: lock })
+        let tag = rand::random();
+        attempts.push(tag);
+        Ok(Self { path, bureau, tag, attempts, earlier, advanced: 0, has_heard: false, _lock: lock })
     }
 
-    /// Takes what the inbox holds of a file of this `size`, and under which record that began, if it says.
+    /// Takes the attempts that the inbox has noted at a file of this `size`. They must be this one, and others of the record's.
     ///
-    /// If that is another, or the inbox first has more than was recorded, an attempt is missing here. What arrived
-    /// says nothing of how much it sent, since bytes that are lost are Unproved too.
-    pub fn found(&mut self, held_bytes: u64, begun_by: Option<Tag>, size: u64) {
-        let Account { proved, unproved, unknown, record_lost } = self.earlier;
-        let has_more = !std::mem::replace(&mut self.has_heard, true) && held_bytes > proved + unproved + unknown;
-        if !record_lost && (has_more || begun_by.is_some_and(|tag| tag != self.tag)) {
-            (self.earlier.unknown, self.earlier.record_lost) = (unknown + size, true);
+    /// A record that names an attempt counts all of it: it was written either at that attempt's end, or with bytes unknown.
+    pub fn compare(&mut self, noted: &[Tag], size: u64) {
+        if !noted.contains(&self.tag) || noted.iter().any(|tag| !self.attempts.contains(tag)) {
+            self.lacks_an_attempt(size);
+        }
+    }
+
+    /// Takes what the inbox holds of the file. If that is at first more than was recorded, neither has all the attempts.
+    pub fn found(&mut self, held_bytes: u64, size: u64) {
+        let Account { proved, unproved, unknown, .. } = self.earlier;
+        if !std::mem::replace(&mut self.has_heard, true) && held_bytes > proved + unproved + unknown {
+            self.lacks_an_attempt(size);
+        }
+    }
+
+    /// What arrived says nothing of how much it sent, since bytes that are lost are Unproved too.
+    fn lacks_an_attempt(&mut self, size: u64) {
+        if !std::mem::replace(&mut self.earlier.record_lost, true) {
+            self.earlier.unknown += size;
         }
     }
 
@@ -114,7 +136,8 @@ impl AccountFile {
     fn write(&mut self, tally: &Tally, advance: u64) -> io::Result<()> {
         let mut bytes = self.count(tally);
         bytes.unknown += advance;
-        files::write_toml(&self.path, &Record { format: FORMAT, bureau: self.bureau.clone(), tag: self.tag, bytes })?;
+        let (bureau, attempts) = (self.bureau.clone(), self.attempts.clone());
+        files::write_toml(&self.path, &Record { format: FORMAT, bureau, attempts, bytes })?;
         self.advanced = advance;
         Ok(())
     }
@@ -127,6 +150,9 @@ fn with_envelopes(count: Count) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use alibi_inbox::upload::{Answer, Ask};
+    use alibi_inbox::{Store, Visit};
+
     use super::*;
 
     const ID: UploadId = UploadId([1; 16]);
@@ -153,7 +179,7 @@ mod tests {
     fn bytes_that_the_record_has_lost_are_unknown() {
         let folder = tempfile::tempdir().unwrap();
         let mut file = AccountFile::open(folder.path(), ID).unwrap();
-        file.found(500, None, 500);
+        file.found(500, 500);
         assert_eq!(file.count(&Tally::default()), Account { proved: 0, unproved: 0, unknown: 500, record_lost: true });
     }
 
@@ -166,9 +192,55 @@ mod tests {
         drop(file);
         for (begun_by, unknown) in [(tag, 0), (!tag, 30_000), (!tag, 30_000)] {
             let mut file = AccountFile::open(folder.path(), ID).unwrap();
-            file.found(0, Some(begun_by), 30_000);
+            file.compare(&[begun_by, file.tag], 30_000);
+            file.found(0, 30_000);
             file.settle(&nothing).unwrap();
             assert_eq!(file.count(&nothing), Account { unknown, record_lost: unknown > 0, ..Account::default() });
         }
+    }
+
+    /// Makes an attempt at this inbox, and returns whether it finds an earlier one missing.
+    fn misses_one(uploads: &Path, inbox: &Path) -> bool {
+        let mut file = AccountFile::open(uploads, ID).unwrap();
+        let answer = Store::open(inbox).unwrap().answer(Ask::Attempts(ID), &Visit::new(file.tag));
+        let Answer::Attempts(noted) = answer else { panic!("{answer:?}") };
+        file.compare(&noted, 9);
+        file.settle(&Tally::default()).unwrap();
+        file.count(&Tally::default()).record_lost
+    }
+
+    #[test]
+    fn a_record_from_before_a_later_attempt_is_seen_to_lack_it() {
+        let [uploads, inbox] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (path, attempt) = (uploads.path().join(format!("{ID}.toml")), || misses_one(uploads.path(), inbox.path()));
+        assert!(!attempt() && !attempt());
+        let copy = std::fs::read(&path).unwrap();
+        assert!(!attempt());
+        for _ in 0..2 {
+            std::fs::write(&path, &copy).unwrap();
+            assert!(attempt() && attempt());
+        }
+    }
+
+    #[test]
+    fn a_record_with_no_tags_covers_the_untagged_attempts_and_an_attempt_that_is_not_noted_is_not_covered() {
+        let uploads = tempfile::tempdir().unwrap();
+        let record = "format = 1\nbytes = { proved = 5, unproved = 0, unknown = 0 }";
+        std::fs::write(uploads.path().join(format!("{ID}.toml")), record).unwrap();
+        let mut file = AccountFile::open(uploads.path(), ID).unwrap();
+        file.compare(&[0, file.tag], 9);
+        assert!(!file.earlier.record_lost);
+        file.compare(&[0], 9);
+        assert!(file.earlier.record_lost);
+    }
+
+    /// Only the lost record and the first bureau knew of that attempt.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_lost_record_of_an_attempt_at_another_bureau_is_noticed() {
+        let [uploads, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        assert!(!misses_one(uploads.path(), first.path()));
+        std::fs::remove_dir_all(&uploads).unwrap();
+        assert!(misses_one(uploads.path(), second.path()), "a known issue");
     }
 }

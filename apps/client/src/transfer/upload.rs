@@ -150,15 +150,22 @@ impl Upload {
     }
 
     async fn converse(&self, mut inbox: DuplexStream, told: &watch::Sender<Progress>) -> Result<String, Setback> {
-        let offer = frame(&Ask::Offer { secret: self.secret, manifest: self.manifest.clone() });
+        // With each offer, since a copy of her home may be sending the file too.
+        let attempts = Ask::Attempts(self.manifest.id(&self.secret));
+        let offer = [attempts, Ask::Offer { secret: self.secret, manifest: self.manifest.clone() }];
+        let offer = offer.map(|ask| frame(&ask)).concat();
         let (greeting, size) = (greeting(self.account.lock().tag), self.manifest.size);
         inbox.write_all(&greeting).await?;
         let mut wait = Duration::ZERO;
         loop {
             inbox.write_all(&offer).await?;
             match next_answer(&mut inbox).await? {
+                Answer::Attempts(noted) => self.account.lock().compare(&noted, size),
+                other => return Err(other.into()),
+            }
+            match next_answer(&mut inbox).await? {
                 Answer::Stored(path) => {
-                    self.account.lock().found(size, None, size);
+                    self.account.lock().found(size, size);
                     return Ok(path);
                 }
                 Answer::Checking(bytes) => {
@@ -167,8 +174,8 @@ impl Upload {
                     wait = if stands_still { (2 * wait).clamp(FIRST_WAIT, LONGEST_WAIT) } else { Duration::ZERO };
                     sleep(wait).await;
                 }
-                Answer::Missing { pieces, held_bytes, begun_by } => {
-                    self.account.lock().found(held_bytes, Some(begun_by), size);
+                Answer::Missing { pieces, held_bytes } => {
+                    self.account.lock().found(held_bytes, size);
                     self.send_pieces(&mut inbox, &pieces, held_bytes, told).await?;
                 }
                 other => return Err(other.into()),
