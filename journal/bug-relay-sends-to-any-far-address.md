@@ -15,6 +15,9 @@ A node answers hails outside its ration of rejects, or 2,000 junk cells a second
 **Cost.** A circuit takes one more round trip of each link that is new to its relay: up to twice the time, and in a large network most links are new. Round trips are as before. A create toward a node can cause two cells, the second once that node has answered.
 Junk can still use up the rejects of a relay of 0.5.0, which then gains no new neighbours meanwhile.
 
+The lab's networks are not public, so its relays do not hail. In a build where they did, the simulator's tests all passed, and 30 s of `fenwater` at scale 0.05 saved 36,764 proofs against 36,603.
+With half of the volunteers on 0.5.0, each of those answered hails and got creates, and 30 of 30 messages were Proved and saved.
+
 **Passed over.** Dropping the create, as for a near address: a client sends it only three times, and there are three links. Hailing by a surveyor's challenge, which is shorter: it must name the next hop's key, which a relay is not told.
 
 **Still open.** The hail itself reaches such a host, at a port that the stranger chooses. The two expected failures of `nodes/relay/src/neighbourhood.rs` show that. Only the directory's signature in each create would end it, and relays of 0.5.0 could not read that.
