@@ -90,20 +90,22 @@ impl Session {
     /// Puts the spare signing keys to use, and lists new spares. `tell` hears whether that finished an earlier change.
     ///
     /// A key is listed one change before it signs, so that everyone's `network.toml` has it by then. So a change that
-    /// was cut short must not be followed by a second.
-    pub async fn change_signing_keys(&self, tell: impl FnOnce(bool)) -> anyhow::Result<()> {
+    /// was cut short must not be followed by a second. With `only_spares`, the keys in use stay so, and are listed again
+    /// before the new spares.
+    pub async fn change_signing_keys(&self, only_spares: bool, tell: impl FnOnce(bool)) -> anyhow::Result<()> {
         let mut folder = self.folder.lock()?;
         self.present_keys().await?;
         let (mark, pairs) = (folder.home().path().join(CHANGING), folder.network.snapshot_keys.len());
         let resumed = mark.exists();
-        if !resumed {
+        if !resumed || files::read_toml::<Changing>(&mark)?.from == pairs {
+            let to_use = folder.keys_to_use(only_spares)?;
             files::write_toml(&mark, &Changing { from: pairs })?;
-        }
-        if files::read_toml::<Changing>(&mark)?.from == pairs {
-            let [snapshot, log] = folder.new_signing_keys()?;
+            let spares = folder.new_signing_keys()?;
             folder.publish(|network| {
-                network.snapshot_keys.push(snapshot);
-                network.log_keys.push(log);
+                let lists = [&mut network.snapshot_keys, &mut network.log_keys];
+                for ((list, to_use), spare) in lists.into_iter().zip(to_use).zip(spares) {
+                    list.extend(only_spares.then_some(to_use).into_iter().chain([spare]));
+                }
             })?;
         }
         self.present_keys().await?;
@@ -122,6 +124,21 @@ impl Folder {
         let id = ids_for(pairs).start() | id_of(&network.log_keys) & WHICH_KEYS;
         let mut changes = (pairs..pairs + LATER_PAIRS).flat_map(|pairs| ledger.done.range(ids_for(pairs)));
         changes.all(|change| *change == id).then_some((network, id)).ok_or_else(outdated)
+    }
+
+    /// The spares, or else the keys in use. A copy of the folder that missed a change has no secret for the former.
+    fn keys_to_use(&self, only_spares: bool) -> Result<Vec<PublicKey>, BadInput> {
+        let advice = match only_spares {
+            true => "is missing: it is the `signing.key` of a replica of the directory or the log, so copy that here",
+            false => {
+                "is missing: copy `keys` from the folder that last changed the keys, or if that is lost, list new \
+                 spares with `alibi admin change-keys --only-spares`"
+            }
+        };
+        let lists = [&self.network.snapshot_keys, &self.network.log_keys];
+        let keys = lists.into_iter().filter_map(|keys| keys.iter().nth_back(usize::from(only_spares)));
+        let held = |key: &PublicKey| Identity::read(&self.key_path(key)).is_ok_and(|secret| secret.public() == *key);
+        keys.map(|key| held(key).then_some(*key).ok_or_else(|| files::blame(&self.key_path(key), advice))).collect()
     }
 
     /// One for snapshots and one for checkpoints.

@@ -144,7 +144,11 @@ pub enum Action {
         replace: Vec<(SocketAddr, SocketAddr)>,
     },
     /// Put new keys in use for signing snapshots and checkpoints
-    ChangeKeys,
+    ChangeKeys {
+        /// The spare keys' secrets are lost: list new spares for the next change, and put no new key in use
+        #[arg(long)]
+        only_spares: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -235,7 +239,10 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Resurvey { who, place, radius_m, steady } => {
             let (surveyed, home) = session(folder)?.resurvey(&who, place, radius_m, steady).await?;
             println!("Recorded: {who} is within {} m of {}.", surveyed.radius_m, surveyed.centre);
-            home.inspect(|home| println!("Copy {} to its host, and restart it.", home.config_path().display()));
+            home.inspect(|home| {
+                let written = home.config_path();
+                println!("In the node.toml on its host, set `position` as in {}, and restart it.", written.display())
+            });
         }
         Action::ReplaceReplica { old, new } => {
             let session = session(folder)?;
@@ -258,9 +265,9 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             );
             to_start(&homes);
         }
-        Action::ChangeKeys => {
+        Action::ChangeKeys { only_spares } => {
             session(folder)?
-                .change_signing_keys(|resumed| {
+                .change_signing_keys(only_spares, |resumed| {
                     if resumed {
                         println!("This finished a change of keys that was cut short, and made no second one.");
                     }
@@ -292,7 +299,9 @@ fn parse_replacement(text: &str) -> anyhow::Result<(SocketAddr, SocketAddr)> {
 }
 
 fn to_start(homes: &[Home]) {
-    println!("Copy each of these folders into /var/lib/alibi on its host, and give it a unit with `alibi service`:");
+    println!(
+        "Copy each of these folders into /var/lib/alibi on its host, `chown -R alibi` it, and give it a unit with `alibi service`:"
+    );
     homes.iter().for_each(|home| println!("  {}", home.path().display()));
 }
 

@@ -83,3 +83,23 @@ fn a_forced_removal_is_refused_before_it_is_made() {
     network.start_node("directory-7004");
     network.await_status(&old);
 }
+
+#[test]
+fn keys_are_changed_again_after_the_folder_with_the_spares_was_lost() {
+    let network = Network::start();
+    let copy = network.copy_folder();
+    network.say("admin change-keys").ok();
+    fs::copy(network.path(FOLDER).join("network.toml"), network.path(copy).join("network.toml")).unwrap();
+    fs::remove_dir_all(network.path(FOLDER).join("keys")).unwrap();
+    let change = |option: &str| network.say(&format!("admin change-keys{option} --home {copy}"));
+    let home = Home::new(network.path(copy).join(format!("hosts/{}/log-7100", network.ip)));
+    let keys = || (alibi_records::Network::of(&home).unwrap().log_keys, home.signing_key().unwrap().public());
+
+    change("").fails(2, "--only-spares");
+    change(" --only-spares").ok();
+    let (listed, in_use) = keys();
+    assert_eq!(in_use, network.keys().log_keys[1]);
+    change("").ok();
+    assert_eq!(Some(&keys().1), listed.last());
+    assert!(!network.keys().log_keys.contains(&keys().1));
+}
