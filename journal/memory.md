@@ -47,6 +47,37 @@ On one machine, at 12,500 receipts a second, a leader also rose from 130 to 170 
 The next thing to try is an allocator that keeps each size on pages of its own, in every role but relays. Fewer glibc heaps would be a smaller change. Neither was tried.
 A session must keep something for each circuit that had an Unproved round trip, so a client can never be quite flat: that is now about 3 bytes a minute.
 
+## What bounds each table
+
+This comes from reading the code, and no run was made for it. It bounds what is in use, and not the allocator's holes. No table was found that grows with receipts or requests without an end.
+
+| In a log replica | Bound |
+|---|---|
+| Recent runs | Two generations of 400,000 leaves. They fill at the rate of the shard's runs, which can take hours. |
+| The open segment's contexts and snapshots | 12 MiB of each on disk, which is about 500,000 contexts. The table keeps its room, so it doubles until the busiest segment yet has been cut. |
+| Readers' dictionaries | Four segments', and four reads at once |
+| The leader's circuits and geometry | 100,000 of each, and only those used in the last three minutes |
+| Snapshots | The newest 512, and 1,024 that were fetched |
+| Runs that wait | 65,536 |
+| Raft's entries | Those since 16 saves ago, and no more than 256 MiB of the saved ones |
+| Connections, shares, and endpoints that were heard | One for each enrolled key |
+| A mark's days | 96 that were filed and 96 that were lost |
+| Segments and their files, pruned or not | **None**: by arithmetic about 1 kB each, so under 1 MB for a shard that fills with 150 GB, and 0.4 MB a year |
+| Losses, and the names of released holds | **None**: tens of bytes for each restore or name |
+
+The first two and the snapshots fill slowly, and could each explain a rise that lasts an hour. Which did was not measured.
+
+| In a planner | Bound |
+|---|---|
+| Relays, operators and blame | Those that the directory lists |
+| Places | 2,048 |
+| Links | One for each pair of one-degree areas that was timed in the last half hour |
+| Goals, legs, refusals and bureaus | 100,000 each, but a million legs, and only while in use |
+| Shared tables | Dropped each second |
+
+A client's outbox, queue and memories of relays, leases and bureaus have fixed sizes, or end with their circuit or time. Its counts do not: it keeps 24 bytes for each circuit that had an Unproved round trip, and 8 for each that it stopped, until it exits.
+Forgetting one would let that circuit carry more Unproved payload than she allowed.
+
 ## The second round
 
 ### Clients

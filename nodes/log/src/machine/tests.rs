@@ -403,31 +403,47 @@ async fn a_restore_that_repeats_a_prune_still_knows_which_held_stories_it_spared
     assert_eq!([story(1), story(4), Filter::default()].map(is_whole), [true, false, false]);
 }
 
-#[tokio::test]
-async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
-    /// Receipts of one day, with a restore at each 0.
-    async fn log_of(clients: &[u8]) -> Log {
-        let mut log = new_log(SMALL).await;
-        for (place, &client) in clients.iter().enumerate() {
-            let (context, mut rng) = (context(client, 0), StdRng::seed_from_u64(client.into()));
-            let commands = match client {
-                0 => [carrying_out(&Orders::default(), 0), vec![Command::Name(clients[place + 1].into())]].concat(),
-                _ => vec![append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))])],
-            };
-            commands.into_iter().for_each(|command| drop(log.apply(command).unwrap()));
-        }
-        log
+/// Receipts of one day, with a restore at each 0.
+async fn log_of(clients: &[u8]) -> Log {
+    let mut log = new_log(SMALL).await;
+    for (place, &client) in clients.iter().enumerate() {
+        let (context, mut rng) = (context(client, 0), StdRng::seed_from_u64(client.into()));
+        let commands = match client {
+            0 => [carrying_out(&Orders::default(), 0), vec![Command::Name(clients[place + 1].into())]].concat(),
+            _ => vec![append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))])],
+        };
+        commands.into_iter().for_each(|command| drop(log.apply(command).unwrap()));
     }
+    log
+}
+
+/// Restores a copy of a day that was restored once before, then pruned, and then held.
+async fn restored_after_pruning(copy: &[u8]) -> Log {
     let (mut pruned, mut orders) = (log_of(&[1, 0, 11, 21]).await, Orders::default());
     prunable(&pruned, Day(9)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
     hold(&mut pruned, "later", 1, Some(story(1)));
     orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
+    let mut log = log_of(copy).await;
+    carrying_out(&orders, 0).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
+    log
+}
+
+#[tokio::test]
+async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
     // The last two have a held receipt that was lost, and that nobody had deleted.
     for (copy, left) in [(&[1][..], 0), (&[1, 0, 11], 0), (&[1, 0, 11, 21], 0), (&[1, 6], 2), (&[1, 0, 6], 2)] {
-        let mut log = log_of(copy).await;
-        carrying_out(&orders, 0).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
-        assert_eq!(days_left(&log).len(), left, "{copy:?}");
+        assert_eq!(days_left(&restored_after_pruning(copy).await).len(), left, "{copy:?}");
     }
+}
+
+/// A segment is kept or deleted whole.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back() {
+    let log = restored_after_pruning(&[1, 6]).await;
+    let left = Vec::from_iter(read(&log, &Filter::default(), log.head()).iter().map(|it| it.1.session.client.0[0]));
+    assert!(left.contains(&6));
+    assert_eq!(left, [6], "a known issue");
 }
 
 #[tokio::test]
