@@ -76,7 +76,7 @@ pub fn write_line(out: &mut impl Write, line: &impl Serialize) -> io::Result<()>
 impl Editor {
     /// Needs a tokio runtime.
     pub async fn connect(network: Network, identity: Identity) -> anyhow::Result<Self> {
-        Ok(Self { shards: Shards::find(&network, &identity).await?, verifier: Arc::new(Verifier::new(network)) })
+        Ok(Self { shards: Shards::find_all(&network, &identity).await?, verifier: Arc::new(Verifier::new(network)) })
     }
 
     /// Shows every receipt that the filter takes, rechecked. An id comes again only with a worse receipt.

@@ -5,13 +5,14 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, eventually};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
 use crate::switch;
 
 /// The switch's name for the operator's commands.
 const COMMANDS: u16 = 1;
 const LANDMARK: u16 = 7300;
 const ENDPOINT: u16 = 7400;
+const LYON: &str = "45.76,4.84";
 
 #[test]
 fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_running_nodes_have_seen() {
@@ -149,6 +150,27 @@ fn groups_are_restored_onto_new_addresses_and_a_shard_that_the_backup_lacks_says
 }
 
 #[test]
+fn an_audit_refuses_the_shards_of_a_directory_that_was_replaced_and_came_back() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("eve");
+    network.send("ana", "harbour", "hello").ok();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let old = network.stop("directory");
+    old.iter().for_each(|name| network.copy(&network.home_of(name), name));
+    let moves = DIRECTORY_PORTS.map(|old| format!("--replace={}={}", network.address(old), network.address(old + 10)));
+    network.restore(&["backup", "--group", "directory", &moves[0], &moves[1], &moves[2]]);
+    let hand_out = |home: &std::path::Path| {
+        fs::copy(network.path("alibi-network/network.toml"), home.join("network.toml")).unwrap();
+    };
+    LOG_PORTS.iter().for_each(|port| hand_out(&network.home_of(&format!("log-{port}"))));
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
+    eventually("the new shard", || network.run(&["admin", "add", "more.toml"]).code.filter(|it| *it == 0).ok_or(()));
+    old.iter().for_each(|name| network.spawn(name, &["directory", "--home", name]));
+    network.run(&["audit", "--home", "eve", "--story", "harbour"]).fails(1, "the present network.toml");
+}
+
+#[test]
 fn a_survivor_with_a_damaged_entry_is_taken_only_at_the_operators_word() {
     let mut network = Network::start();
     network.stop("log");
@@ -244,9 +266,8 @@ fn an_audit_waits_for_a_bureau_that_is_down_and_was_surveyed_since_the_restore()
     let mut network = Network::start();
     network.add_editor("eve");
     network.take_both_back(false);
-    eventually("the survey", || {
-        network.run(&["admin", "resurvey", BUREAU, PLACE]).code.filter(|it| *it == 0).ok_or(())
-    });
+    // At another place, so that it is not listed.
+    eventually("the survey", || network.run(&["admin", "resurvey", BUREAU, LYON]).code.filter(|it| *it == 0).ok_or(()));
     network.await_the_bureaus_word();
 }
 
@@ -258,7 +279,7 @@ fn a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restart
     assert_eq!(network.audit("harbour").0.code, Some(0));
     network.kill("endpoint-7400");
     // That takes it off the list sooner than its silence would.
-    network.run(&["admin", "resurvey", BUREAU, "45.76,4.84"]).ok();
+    network.run(&["admin", "resurvey", BUREAU, LYON]).ok();
     for name in LOG_PORTS.map(|port| format!("log-{port}")) {
         network.kill(&name);
         network.start_node(&name);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use alibi_base::{Hash, PublicKey, Signature};
+use alibi_base::{Hash, Peer, PublicKey, Signature};
 use alibi_records::receipts::{
     Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, SessionId, Verdicts,
 };
@@ -80,6 +80,15 @@ pub struct Latest;
 impl Call for Latest {
     const NAME: &'static str = "log.checkpoint";
     type Reply = Reply<Checkpoint>;
+}
+
+/// Asks for every shard's replicas, as this shard's own directory has them now.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct AllShards;
+
+impl Call for AllShards {
+    const NAME: &'static str = "log.shards";
+    type Reply = Reply<Vec<Vec<Peer>>>;
 }
 
 /// From the operator to one replica: the furthest position in the directory that it has followed.

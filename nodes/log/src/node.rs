@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use crate::calendar::Calendar;
 use crate::calls::{
-    AskScope, Consistency, FindPrunable, Followed, GetStatus, HeldSessions, Latest, Losses, Read, Retain, Spare,
-    Submit, Trial,
+    AllShards, AskScope, Consistency, FindPrunable, Followed, GetStatus, HeldSessions, Latest, Losses, Read, Retain,
+    Spare, Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::gate::{Gate, is_reader};
@@ -191,6 +191,11 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(endpoint(), move |caller, call: Attest| it.clone().hear_attest(caller, call));
     let (it, replicas) = (log.clone(), with_role(&log.directory, |role| matches!(role, Role::Log { .. })));
     node.serve(replicas, move |_, Cleared| std::future::ready(it.cleared()));
+    serve_readers(node, &log, |log, _, _, AllShards| async move {
+        // The gate has just brought it up to date.
+        let roster = log.directory.view().roster.clone();
+        Ok(Ok((0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect()))
+    });
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);

@@ -9,11 +9,14 @@ use alibi_rpc::{Call, Node};
 use anyhow::Context;
 
 use crate::Status;
-use crate::calls::{GetStatus, Reply};
+use crate::calls::{AllShards, GetStatus, Reply};
 
 /// Long enough for a page of receipts over a slow line.
 const CALL_TIME: Duration = Duration::from_secs(120);
 const STATUS_TIME: Duration = Duration::from_secs(3);
+/// The lists also differ for a moment while the operator changes a shard.
+const TRIES: usize = 4;
+const TRY_PAUSE: Duration = Duration::from_millis(300);
 
 /// The shards that the directory listed when it was asked.
 #[derive(Clone)]
@@ -31,6 +34,34 @@ impl Shards {
             .context("cannot find the log (is this key enrolled, and the directory up?)")?;
         let shards = listed.into_iter().map(|members| (members.clone(), Group::new(&node, &members))).collect();
         Ok(Self { node, shards })
+    }
+
+    /// The same for a reader, once each shard has listed the same ones.
+    ///
+    /// Her `network.toml` may name a directory that was replaced and has come back, with shards that were replaced too.
+    /// Any shard that follows the present one then says otherwise.
+    pub async fn find_all(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
+        let mut tries = 1;
+        loop {
+            let shards = Self::find(network, identity).await?;
+            let Some(shard) = shards.dissenter().await? else { return Ok(shards) };
+            anyhow::ensure!(
+                tries < TRIES,
+                "log shard {shard} knows of other shards or replicas than your directory lists, so receipts could be \
+                 missed: ask the operator for the present network.toml"
+            );
+            tries += 1;
+            tokio::time::sleep(TRY_PAUSE).await;
+        }
+    }
+
+    async fn dissenter(&self) -> anyhow::Result<Option<u16>> {
+        for shard in self.numbers() {
+            if !self.read(shard, &AllShards).await?.iter().eq(self.shards.iter().map(|(members, _)| members)) {
+                return Ok(Some(shard));
+            }
+        }
+        Ok(None)
     }
 
     pub fn numbers(&self) -> std::ops::Range<u16> {
