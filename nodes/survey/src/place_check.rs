@@ -349,7 +349,13 @@ impl PlaceCheck {
         // An anchor in doubt is not cleared by having outlived all who knew it.
         let all_gone = voices.iter().any(|voice| matches!(voice, Voice::Gone))
             && voices.iter().all(|voice| matches!(voice, Voice::Gone | Voice::Unknown));
-        vouched.filter(|_| !(doubted && all_gone))
+        // Nor by the absence of all who would see a move in some direction.
+        let is_blind = |direction| {
+            let astern = || self.sites.iter().zip(&voices).filter(|(site, _)| site.is_astern(direction));
+            astern().any(|(site, voice)| site.is_behind(direction) && matches!(voice, Voice::Gone))
+                && astern().all(|(site, voice)| !site.consulted || matches!(voice, Voice::Gone | Voice::Unknown))
+        };
+        vouched.filter(|_| !(doubted && (all_gone || (0..DIRECTIONS).any(is_blind))))
     }
 
     /// The latest moment at which no dispute stood against its place, or most sites that are in none bore it out.

@@ -163,6 +163,20 @@ impl Scene {
         (self.links.plain(here, there).delay_us + self.links.plain(there, here).delay_us) as u64
     }
 
+    /// London with Dublin and Edinburgh down, which are behind its way to Tunis. The far sites on that side cannot show
+    /// the move, since the ways to them have become straighter.
+    fn without_its_near_witnesses() -> Self {
+        let places = [WORLD[1], WORLD[8], "55.9,-3.2", WORLD[14], WORLD[9], "36.8,3.1"];
+        let mut scene = Scene { steady: true, ..Scene::new(&places) };
+        scene.anchors[1..3].iter_mut().for_each(|anchor| (anchor.alive, anchor.listed_run) = (false, None));
+        scene.leave_room([3, 4]);
+        scene
+    }
+
+    fn leave_room<const N: usize>(&mut self, witnesses: [u8; N]) {
+        witnesses.iter().for_each(|&number| *self.memory.get_mut(&peer(number).key).unwrap() += 40_000);
+    }
+
     fn go(&mut self, number: usize, place: &str) {
         self.anchors[number].truth = place.parse().unwrap();
     }
@@ -317,7 +331,9 @@ fn a_witness_s_survey_frees_no_moved_anchor_and_one_in_its_place_learns_the_new_
 
 #[test]
 fn an_objection_outlasts_both_the_objector_and_the_run_that_heard_it() {
-    let mut scene = Scene::new(&[WORLD[0], WORLD[3], WORLD[14]]);
+    // The last two could stand in for Frankfurt, but the ways to them have become straighter.
+    let mut scene = Scene::new(&[WORLD[0], WORLD[3], WORLD[14], "69.6,19.0", "6.5,13.4"]);
+    scene.leave_room([3, 4]);
     scene.go(0, "48.4,-4.5");
     scene.restart();
     assert_eq!(scene.run(3, |_| 0), 0);
@@ -330,18 +346,33 @@ fn an_objection_outlasts_both_the_objector_and_the_run_that_heard_it() {
     assert!(scene.run(20, |_| 0) > 0, "nothing else keeps it out");
 }
 
-/// London, with Dublin and Edinburgh behind its way to Tunis.
+#[test]
+fn an_anchor_does_not_start_while_all_who_would_see_a_move_are_down_unless_they_are_revoked() {
+    // The second has an instance beside it, which is moved along.
+    for places in [&[WORLD[1], WORLD[8], "36.8,3.1"][..], &[WORLD[1], WORLD[8], "36.8,3.1", WORLD[1]]] {
+        let mut scene = Scene::new(places);
+        (scene.anchors[1].alive, scene.anchors[1].listed_run) = (false, None);
+        assert_eq!(scene.run(20, |_| 0), 200);
+        let mut moved = scene.clone();
+        (0..places.len()).filter(|&it| places[it] == WORLD[1]).for_each(|number| moved.go(number, "36.8,10.2"));
+        moved.restart();
+        assert_eq!(moved.run(20, |_| 0), 0);
+        scene.memory.remove(&peer(1).key);
+        scene.restart();
+        assert!(scene.run(10, |_| 0) >= 80);
+    }
+}
+
 #[test]
 fn witnesses_that_were_away_at_a_steady_anchors_start_have_their_say_when_they_return() {
     for (place, goes_on) in [("36.8,10.2", false), (WORLD[1], true)] {
-        let mut scene = Scene { steady: true, ..Scene::new(&[WORLD[1], WORLD[8], "55.9,-3.2", "36.8,3.1"]) };
-        scene.anchors[1..3].iter_mut().for_each(|anchor| (anchor.alive, anchor.listed_run) = (false, None));
+        let mut scene = Scene::without_its_near_witnesses();
         scene.go(0, place);
         scene.restart();
         assert!(scene.run(12, |_| 0) >= 80, "nobody is there to see it");
         scene.anchors[1..3].iter_mut().for_each(|it| (it.alive, it.run, it.listed_run) = (true, 1, Some(1)));
         scene.run(12, |_| 0);
-        assert_eq!(scene.run(130, |_| 25_000), if goes_on { 1300 } else { 0 });
+        assert_eq!(scene.run(130, |_| 60_000), if goes_on { 1300 } else { 0 });
         assert_eq!(scene.handed.is_empty(), !goes_on);
     }
 }

@@ -51,15 +51,14 @@ fn times_that_were_handed_over_admit_no_other_times_no_sleeper_and_no_anchor_tha
 
 #[test]
 fn a_handover_does_not_silence_a_witness_that_was_away_when_the_anchor_moved() {
-    let mut scene = Scene { steady: true, ..Scene::new(&[WORLD[1], WORLD[8], "36.8,3.1"]) };
-    (scene.anchors[1].alive, scene.anchors[1].listed_run) = (false, None);
+    let mut scene = Scene::without_its_near_witnesses();
     scene.go(0, "36.8,10.2");
     scene.restart();
     scene.run(12, |_| 0);
-    assert_eq!(scene.run(120, |_| RISE_US), 1200);
-    (scene.anchors[1].alive, scene.anchors[1].listed_run) = (true, Some(0));
+    assert_eq!(scene.run(120, |_| 3 * RISE_US), 1200);
+    scene.anchors[1..3].iter_mut().for_each(|anchor| (anchor.alive, anchor.listed_run) = (true, Some(0)));
     scene.restart_without_a_reboot();
-    assert!(scene.run(30, |_| RISE_US) <= 90);
+    assert!(scene.run(30, |_| 3 * RISE_US) <= 90);
 }
 
 #[test]
