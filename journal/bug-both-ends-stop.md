@@ -1,20 +1,36 @@
 # Both ends' clocks stop around one round trip
 
-**Found by** the argument for [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses). It is open.
+**Found by** the argument for [the rule of two clocks](stopped-clocks.md#one-rule-in-place-of-the-guesses). It is mended for all but short stops, and those that no third clock is in reach to see.
 
-**It shows** as a proof of a detoured round trip, or on a lease that is too old, if her clocks and an unsteady bureau's both stop meanwhile.
+**How it showed.** A round trip of 136 ms by Beijing was Proved as never CN, with a time of 57 ms, when her process and an unsteady bureau's were both paused for 75 ms. That was on real processes, with the pause hidden from their clocks.
 
 **Cause.** Every reading at both ends is then that of a sound round trip.
 
-**What is safe.** With a steady bureau, everything. With a steady landmark in the circuit, the round trip's stages, and since [the legs' fix](bug-delay-changes-sides-hides-stop.md) its legs.
+**Fix.** The endpoint [has the directory's replicas check its clock](../docs/proof.md#both-ends-at-once), and her verdict waits for that. The same round trip is now `timed_out`, and her proxy's connection goes on by a new circuit.
+The check comes before she signs, so a verdict is still signed once, and a receipt has no new field.
 
-**Why no third clock closes the rest.**
+**Tests.** `a_stop_of_both_ends_that_is_longer_than_a_call_to_the_directory_hides_no_detour`, `a_stop_of_both_ends_does_not_prolong_a_lease_and_costs_only_a_circuit` and `a_far_directory_delays_verdicts_and_costs_no_proof` in the client,
+those of the endpoint's `clocks.rs`, and `a_bureau_whose_clocks_were_stopped_ends_its_circuits_and_a_proof_waits_for_the_check` on real processes.
 
-| Third clock | Why not |
+**Cost.**
+
+- A verdict through an unsteady bureau is later by a call to the directory's majority, and up to 20 ms. In a stream it can be later by one more of her requests, and a circuit that dies meanwhile leaves it Unproved. Replies wait for nothing.
+- When a bureau loses the directory's majority, its verdicts stall once, for 2 s, and so can payload.
+- An endpoint makes 10 to 50 calls a second to each replica. What that takes of a full machine was not measured, and the simulator has no such wait.
+- A stop of an endpoint's clocks, or a suspend, ends all its circuits. If it is cut off from the majority too, it gives no more leases.
+- Each of its cells has one more byte of frames. No packets are added: with calls of 30 ms, the client's rig took 25.8 and 17.8 a round trip at 0.1 and 1 a second, within the limits of 27 and 18.
+
+**Still open, and why no rule closes it.**
+
+| Case | Proof | Expected to fail |
+|---|---|---|
+| A stop no longer than a call to the replicas | Take a run with no stop, in which the call before takes its time on the way out and the call after on the way back. A run with a stop of that length between them, and the delays the other way round, has the same readings everywhere. | `known_issue_a_stop_of_both_ends_that_is_no_longer_than_a_call_to_the_directory_hides_no_detour` |
+| No third clock in reach, or all of them stopped too | The readings are those of a cut alone, or of a sound run. A rule that refuses the one refuses the other: nothing would prove from the moment that the directory is lost. | `known_issue_both_ends_stopping_with_no_third_clock_in_reach_hides_no_detour` |
+
+| Passed over | Why |
 |---|---|
-| Any, in a network with no steady anchor, which is the default | One host can stop any set of machines together, and then all their readings are those of a sound run. The only sound rule there proves nothing. |
-| The directory's majority | Its replicas are not steady, and have no surveyed places. So the whole RTT to them would be added to each round trip, and that is more than most have to spare. |
-| Any, for a lease | The lease matters while the bureau is cut off. A proof would then need a third party's word after each round trip, so the 30 s that a lease gives would be none. |
-| A steady landmark that the bureau asks after each round trip | Sound where one exists, and **not built**. Each far time would be raised by what that exchange took beyond light's time, and each verdict would wait for it. The same bound on never-twice's legs left 7 of 183 proofs on measured pings with half the anchors steady. A landmark at the bureau's own site would cost little, but whoever has that machine can run the bureau on it, as steady. |
-
-**Test.** `known_issue_both_ends_stopping_at_once_hides_no_detour` is expected to fail.
+| Adding the call's time to each round trip, which is sound for short stops too | It is more than most have to spare. The like bound on never-twice's legs left 7 of 183 proofs on measured pings. |
+| Having the endpoint check before it passes claims on | She has signed by then. A refused run leaves a gap in her session, and she can send it by another endpoint. |
+| Adding the time that was lost to the endpoint's clock, and keeping its circuits | It gives a new false proof. Her bound on the exit leg subtracts that clock, so a leap after a stop would hide the stop from her. |
+| Taking the first replica's answer | It may be on the same host. |
+| Landmarks as third clocks, whose brackets are narrower by light's time | A network need have none. It would serve beside the replicas, and was not built. |

@@ -16,3 +16,7 @@
 |---|---|
 | Asking only whether she is in an overload | Not built. That needs queues that vary, so it misses one that stands. |
 | A dozen answers in a row that are each over 12 ms late | A standing queue of 20 to 24 ms held nothing back, since her jitter is taken off each. |
+
+**Still open.** A queue that stands on her own link counts as the network's. With the log down, one of 20 ms had 184 of some 200 offers refused in 40 s, and none with the log up.
+The endpoint's word that the log is unreachable cannot tell the two apart, since a log that an overload starves gives the same. Only timing her entry against its usual time could, and that was not built.
+`known_issue_a_lasting_queue_on_her_own_link_holds_no_payload_back_while_the_log_is_down` is expected to fail.

@@ -1,6 +1,7 @@
 //! Links are cut and nodes die. Receipts must still be saved, and `alibi status` must name each cause.
 
 mod anchors;
+mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
 mod switch;

@@ -16,6 +16,11 @@ const OTHER_SOCKETS: u32 = 0x7fff_0000;
 
 /// A network on a switch, with a reporter called `ana`.
 pub fn start() -> (Network, Switch) {
+    start_with(echo_service())
+}
+
+/// The same, with this server behind its service.
+pub fn start_with(service: SocketAddr) -> (Network, Switch) {
     let mut network = Network::empty(own_ip(), THIS_BUILD.into());
     let switch = Switch::start(network.ip);
     let (seams, faults) = (switch.clone(), network.path("faults"));
@@ -25,7 +30,7 @@ pub fn start() -> (Network, Switch) {
         let faults = format!("{}-{port}", faults.display());
         vec![(alibi_net::seam::VARIABLE, seams.seam(port).to_string()), ("ALIBI_DISK_FAULTS", faults)]
     });
-    let network = network.found(&format!("services.echo.address = \"{}\"", echo_service()));
+    let network = network.found(&format!("services.echo.address = \"{service}\""));
     network.join("ana");
     (network, switch)
 }
@@ -82,8 +87,17 @@ impl Switch {
 
     /// Steps a running node's wall clock.
     pub fn step_date(&self, node: u16, days: i64) {
+        self.adjust_clocks(node, days * 86_400_000, 0);
+    }
+
+    /// Has a running node's steady clocks stand still for a while.
+    pub fn stop_clocks(&self, node: u16, ms: u16) {
+        self.adjust_clocks(node, 0, ms);
+    }
+
+    fn adjust_clocks(&self, node: u16, step_ms: i64, stop_ms: u16) {
         let (to, mut datagram) = (SocketAddrV4::new(*self.address.ip(), node), Vec::new());
-        Frame::clock(to, days * 86_400_000, 0, 0).write(&[], &mut datagram);
+        Frame::clock(to, step_ms, 0, stop_ms).write(&[], &mut datagram);
         self.socket.send_to(&datagram, to).unwrap();
     }
 

@@ -58,10 +58,12 @@ pub enum Frame<'a> {
         reason: Vec<u8>,
     },
     /// Begins each of the endpoint's cells: when it left. On one circuit its dates follow its steady clock.
-    Date(Date),
+    Date(Date, Unchecked),
     /// Asks when this cell arrived. It moves no payload, and waits for no token.
     When {
         number: u32,
+        /// Has the answer wait until third clocks have checked the endpoint's, up to that arrival.
+        checked: bool,
     },
     Then {
         number: u32,
@@ -80,6 +82,23 @@ impl Date {
 
     pub fn us(self) -> i64 {
         self.0.iter().rev().fold(0, |us, &byte| us << 8 | i64::from(byte))
+    }
+}
+
+/// At least the time before a cell left for which no third clock has yet checked the endpoint's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unchecked(u8);
+
+impl Unchecked {
+    const STEP_US: u32 = 4_000;
+
+    pub fn new(us: u64) -> Self {
+        Self(us.div_ceil(Self::STEP_US.into()).try_into().unwrap_or(u8::MAX))
+    }
+
+    /// `None` if it is too long to tell.
+    pub fn us(self) -> Option<u32> {
+        (self.0 < u8::MAX).then(|| u32::from(self.0) * Self::STEP_US)
     }
 }
 
@@ -169,7 +188,7 @@ mod tests {
             assert_eq!(frames(text).collect::<Vec<_>>(), [Frame::Floor(trip), frame]);
         }
         let (mut draft, date) = (Draft::new(), Date::from_us(1 << 55));
-        draft.push(&Frame::Date(date));
+        draft.push(&Frame::Date(date, Unchecked::new(u64::MAX)));
         draft.push(&Frame::Reply { trip, held, chunk });
         assert_eq!(date.us(), 1 << 55);
     }

@@ -3,6 +3,8 @@
 //! Every endpoint knows the replicas' clocks, so a client can time from a word of one endpoint to a word of another, and
 //! trust no date.
 
+use std::time::Duration;
+
 use alibi_base::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,11 @@ impl ClockId {
     /// Clones and containers share a `boot`, but not a clock.
     pub fn new(node: &PublicKey, boot: &str) -> Self {
         Self(*Hash::of("alibi clock 1", &(node, boot)).0.first_chunk().expect("a hash is longer"))
+    }
+
+    /// The name that an endpoint gives its own clock once it has found that it stopped.
+    pub fn after_stop(self) -> Self {
+        Self::new(&PublicKey(Hash::of_parts(&[&self.0]).0), "")
     }
 }
 
@@ -35,6 +42,17 @@ impl Leads {
 
     pub fn all(&self) -> &[Lead] {
         &self.0
+    }
+
+    pub fn own(&self) -> ClockId {
+        self.0.first().map(|lead| lead.clock).unwrap_or_default()
+    }
+
+    /// About the time that the endpoint took to hear from most of the replicas.
+    pub fn time_to_majority(&self) -> Duration {
+        let mut doubts_ms = Vec::from_iter(self.0.iter().skip(1).map(|lead| lead.doubt_ms));
+        doubts_ms.sort_unstable();
+        Duration::from_millis(doubts_ms.get(doubts_ms.len() / 2).map_or(0, |&ms| ms.into()))
     }
 
     /// The length has a bound, whatever the readings.

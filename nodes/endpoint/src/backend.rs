@@ -14,6 +14,7 @@ use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_stream::Streams;
 use parking_lot::{Mutex, RwLock};
 
+use crate::comparing::Rounds;
 use crate::{Clocks, Question, Senders, Summary, lease, read_patience};
 
 pub struct Backend {
@@ -25,6 +26,7 @@ pub struct Backend {
     pub senders: Senders,
     pub pulse: Arc<Mutex<Pulse>>,
     pub clocks: Clocks,
+    pub rounds: Rounds,
     /// As the newest `network.toml` names them.
     pub replicas: RwLock<Vec<DirectoryReplica>>,
     pub registrar: Mutex<Registrar>,

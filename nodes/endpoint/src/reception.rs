@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rand::CryptoRng;
 
 use crate::caller::Caller;
-use crate::clocks::Clocks;
+use crate::clocks::{Check, Clocks, SinceStop};
 use crate::control::{self, Answer, Question};
 use crate::leases::{self, Directory};
 use crate::once::{Progress, Sender, Senders};
@@ -61,6 +61,8 @@ pub struct Reception {
     circuits: Endpoint<Caller>,
     services: ServiceList,
     clocks: Clocks,
+    /// When the last stop of the clocks was found. No circuit is from before.
+    stopped: Option<Stamp>,
     /// The anchors root under which every circuit was last checked.
     checked_under: Hash,
     senders: Senders,
@@ -83,6 +85,7 @@ impl Reception {
             circuits,
             services: ServiceList::default(),
             clocks,
+            stopped: None,
             checked_under: Hash::ZERO,
             senders,
             peers,
@@ -105,9 +108,10 @@ impl Reception {
         self.circuits.stand(in_place, rise_us);
     }
 
-    /// See [`Endpoint::see_date`].
+    /// See [`Endpoint::see_date`]. It also looks whether the clocks have stopped.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
         self.circuits.see_date(date, now);
+        self.heed_clocks(now);
     }
 
     /// Has it tell each client what it serves, so that one which may use any bureau can go on to another.
@@ -164,8 +168,23 @@ impl Reception {
         }
     }
 
+    /// A circuit that spans a stop must never say that it was checked: its times, and its client's lease, may be too short.
+    fn heed_clocks(&mut self, now: Stamp) {
+        let Check { stopped, until } = self.clocks.check(now);
+        if std::mem::replace(&mut self.stopped, stopped) != stopped {
+            self.dismiss(|_, _| Some(Dismissal::Paused));
+        }
+        self.circuits.see_check(until);
+    }
+
+    /// See [`Endpoint::awaits_check`].
+    pub fn awaits_check(&self) -> bool {
+        self.circuits.awaits_check()
+    }
+
     /// Answers the messages that have arrived, up to the first that it cannot answer by itself.
     pub fn next_errand(&mut self, now: Stamp, directory: &impl Directory) -> Option<Errand> {
+        let directory = &SinceStop(directory, self.stopped);
         loop {
             let errand = match self.circuits.next_event()? {
                 Event::Request { circuit, trip, request } => self.request((circuit, trip), &request, now, directory),
@@ -220,6 +239,7 @@ impl Reception {
 
     /// Hands out the packets to send. They must leave after `now` was read.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        self.heed_clocks(now);
         if self.look_at <= now {
             self.look_at = now + RETRY_LOOK;
             self.senders.sweep(now);

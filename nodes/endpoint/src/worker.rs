@@ -35,6 +35,7 @@ enum Done {
     Reply(Asker, Reply),
     Control(Waiting, Option<Down>),
     Directory { updates: broadcast::Receiver<Update>, roster_changed: bool },
+    Hastened,
 }
 
 struct Worker {
@@ -48,6 +49,8 @@ struct Worker {
     /// Streams that have something to fetch, each with its circuit.
     rung: mpsc::UnboundedReceiver<(Handle, u64)>,
     bells: mpsc::UnboundedSender<(Handle, u64)>,
+    /// Whether an errand is hastening the check of the clocks.
+    is_hastening: bool,
 }
 
 /// Runs until the socket fails, on a thread inside a tokio runtime. The first worker of an endpoint registers it.
@@ -72,6 +75,7 @@ pub fn run(
         errands: Errands::new()?,
         rung,
         bells,
+        is_hastening: false,
     };
     worker.circuits.see_date(clock::wall(), clock::now());
     worker.follow(worker.backend.directory.subscribe());
@@ -171,6 +175,7 @@ impl Worker {
                 Done::Reply(asker, reply) => self.circuits.reply(asker, &reply),
                 Done::Control(waiting, Some(answer)) => self.circuits.answer(waiting, &answer),
                 Done::Control(_, None) => {}
+                Done::Hastened => self.is_hastening = false,
                 Done::Directory { updates, roster_changed } => {
                     self.recheck(roster_changed);
                     self.follow(updates);
@@ -190,6 +195,14 @@ impl Worker {
         let out = &mut |packet: Outgoing<'_>| self.outbox.push(packet.to, None, packet.tag, packet.bytes);
         self.circuits.transmit(now, out);
         socket.send(&mut self.outbox);
+        if self.circuits.awaits_check() && !std::mem::replace(&mut self.is_hastening, true) {
+            let backend = self.backend.clone();
+            self.errands.start(async move {
+                backend.rounds.hasten().await;
+                Done::Hastened
+            });
+            self.errands.bell.wake();
+        }
     }
 
     fn serve(&mut self, asker @ (circuit, _): Asker, client: PublicKey, request: Request, now: Stamp) {

@@ -1,8 +1,8 @@
 //! What the network's steady clocks read, at the least, as she confirmed her position.
 //!
 //! Her own clocks may stop, so her position's age is also the most that any of those has gone on since. A *floor* is a
-//! reading that an endpoint told, plus the time that her machine has run since. No date has a part in it, so whatever
-//! stops, sleeps or restarts before she confirms can only lower a floor, and make her position older.
+//! reading that an endpoint told, plus the time that her machine has run since. Whatever stops, sleeps or restarts
+//! before she confirms can only lower a floor, and make her position older. No date is trusted, but one may add to the age.
 
 #[cfg(test)]
 mod tests;
@@ -28,6 +28,7 @@ pub struct Told<'a> {
     /// Its steady clock as it gave those, and now.
     pub given_ms: i64,
     pub steady_ms: i64,
+    pub date: Duration,
 }
 
 impl Told<'_> {
@@ -80,7 +81,7 @@ impl Sighting {
     /// The floors for a confirmation at this moment.
     pub fn floors(&self, now: &Reading) -> Floors {
         let passed_ms = now.passed_ms(&self.at);
-        Floors { clocks: self.floors.clocks.iter().map(|&(clock, ms)| (clock, ms.saturating_add(passed_ms))).collect() }
+        self.floors.clone().later_by(passed_ms)
     }
 
     /// Whether her date suggests that more time has passed than is certain, so that a fresh word would make her position younger.
@@ -92,7 +93,10 @@ impl Sighting {
     pub fn is_news_after(&self, earlier: &Self) -> bool {
         let expected = earlier.floors(&self.at);
         let gaps_ms = self.floors.clocks.iter().filter_map(|&(clock, ms)| Some(expected.of(clock)?.abs_diff(ms)));
-        earlier.wants_a_call(&self.at) || gaps_ms.max().is_none_or(|gap_ms| gap_ms > NEWS_MS)
+        let date_gap_ms = self.floors.date.and_then(|(endpoint, ms)| Some(expected.date_of(endpoint)?.abs_diff(ms)));
+        earlier.wants_a_call(&self.at)
+            || date_gap_ms > Some(NEWS_MS)
+            || gaps_ms.max().is_none_or(|gap_ms| gap_ms > NEWS_MS)
     }
 
     /// The one that was heard last. A wrong choice only makes her position older.
@@ -106,13 +110,25 @@ impl Sighting {
 pub struct Floors {
     #[serde(default)]
     clocks: Vec<(ClockId, i64)>,
+    /// That of the endpoint that told them. Once set right, it shows a stop of all those clocks together.
+    date: Option<(PublicKey, i64)>,
 }
 
 impl Floors {
     /// For the moment so long before this word.
     pub(crate) fn before(told: Told<'_>, time: Duration) -> Self {
-        let back_ms = time.as_millis() as i64;
-        Self { clocks: told.readings_ms().map(|(clock, [ms, _])| (clock, ms.saturating_sub(back_ms))).collect() }
+        let clocks = told.readings_ms().map(|(clock, [least_ms, _])| (clock, least_ms)).collect();
+        Self { clocks, date: Some((told.endpoint, told.date.as_millis() as i64)) }.later_by(-(time.as_millis() as i64))
+    }
+
+    fn later_by(mut self, by_ms: i64) -> Self {
+        let floors = self.clocks.iter_mut().map(|(_, ms)| ms).chain(self.date.as_mut().map(|(_, ms)| ms));
+        floors.for_each(|ms| *ms = ms.saturating_add(by_ms));
+        self
+    }
+
+    fn date_of(&self, endpoint: PublicKey) -> Option<i64> {
+        self.date.filter(|(known, _)| *known == endpoint).map(|(_, ms)| ms)
     }
 
     fn of(&self, clock: ClockId) -> Option<i64> {
@@ -124,6 +140,8 @@ impl Floors {
     pub(crate) fn age(&self, told: Told<'_>) -> Option<Duration> {
         let gone_ms = told.readings_ms().filter_map(|(clock, [_, ms])| Some(ms.saturating_sub(self.of(clock)?)));
         let gone_ms = gone_ms.max().filter(|ms| *ms > -(NEGLIGIBLE_MS as i64))?;
+        let by_date_ms = self.date_of(told.endpoint).map_or(0, |ms| (told.date.as_millis() as i64).saturating_sub(ms));
+        let gone_ms = gone_ms.max(by_date_ms);
         Some(Duration::from_millis(gone_ms.saturating_add(gone_ms / DRIFT_PART + 1).try_into().unwrap_or(0)))
     }
 }

@@ -28,7 +28,7 @@ impl Circuit {
     /// What its endpoint's clocks read at a date by this circuit's reckoning.
     fn told(&self, date: Duration) -> Told<'_> {
         let [given_ms, steady_ms] = self.wire.dates().readings_ms(date);
-        Told { endpoint: self.endpoint, leads: &self.leads, given_ms, steady_ms }
+        Told { endpoint: self.endpoint, leads: &self.leads, given_ms, steady_ms, date }
     }
 }
 

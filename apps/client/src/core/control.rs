@@ -129,7 +129,7 @@ impl Core {
     fn hear(&mut self, index: usize, message: Down, turn: &mut Turn) {
         match message {
             Down::Lease(lease) => {
-                if !self.leases.answered(&lease, turn) {
+                if !self.leases.answered(&lease, self.circuits[index].leads.own(), turn) {
                     return;
                 }
                 match Duration::from_millis(lease.read_age_ms.into()) < FAILING_READ {
@@ -229,7 +229,9 @@ impl Core {
         }
         if circuit.is_chosen() {
             let dismissed = dial::dismissal(ending);
-            if matches!(ending, Ending::Hop { hop: RELAYS, .. }) || dismissed == Some(Dismissal::AnchorGone) {
+            if matches!(ending, Ending::Hop { hop: RELAYS, .. })
+                || matches!(dismissed, Some(Dismissal::AnchorGone | Dismissal::Paused))
+            {
                 self.leases.doubt();
             }
             let left = match *ending {

@@ -31,8 +31,8 @@ pub struct Knock {
     pub from: Option<Point>,
     pub policy: Policy,
     pub first: Option<PublicKey>,
-    /// The latest endpoint to open a circuit, its leads, and its steady clock then.
-    welcomed: Option<(PublicKey, Leads, i64)>,
+    /// The latest endpoint to open a circuit, its leads, and its steady clock and date then.
+    welcomed: Option<(PublicKey, Leads, i64, Duration)>,
     pub outcome: Option<Result<(), Refusal>>,
 }
 
@@ -62,8 +62,8 @@ impl Knock {
     }
 
     pub fn told(&self) -> Option<Told<'_>> {
-        let &(endpoint, ref leads, given_ms) = self.welcomed.as_ref()?;
-        Some(Told { endpoint, leads, given_ms, steady_ms: given_ms })
+        let &(endpoint, ref leads, given_ms, date) = self.welcomed.as_ref()?;
+        Some(Told { endpoint, leads, given_ms, steady_ms: given_ms, date })
     }
 
     pub fn receive(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) {
@@ -83,7 +83,8 @@ impl Knock {
                 match event {
                     Event::Ready { welcome } => {
                         let [opened_ms, _] = circuit.wire.dates().readings_ms(Duration::ZERO);
-                        self.welcomed = Some((circuit.endpoint, Welcome::decode(&welcome).leads, opened_ms));
+                        let date = circuit.date(now).unwrap_or_default();
+                        self.welcomed = Some((circuit.endpoint, Welcome::decode(&welcome).leads, opened_ms, date));
                         if self.redemption.is_none() {
                             self.outcome = Some(Ok(()));
                         }

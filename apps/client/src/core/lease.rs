@@ -13,7 +13,7 @@ use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_onion::{ClientCircuit, LinkId};
 use alibi_proof::LEASE_MS;
-use alibi_protocol::{Lease, LeaseRequest};
+use alibi_protocol::{ClockId, Lease, LeaseRequest};
 use alibi_records::snapshot::{Entry, SnapshotId, VerifiedHead};
 use rand::Rng;
 
@@ -97,6 +97,8 @@ pub struct Grant {
     pub open_shards: Vec<u16>,
     head: VerifiedHead,
     read: Read,
+    /// The clock that dated that read.
+    clock: ClockId,
     /// The earliest that each open circuit's date can have been when it was asked for.
     dates: Vec<(LinkId, Duration)>,
     /// What the snapshot is known to say of these keys: each entry was checked against its anchors root.
@@ -205,10 +207,11 @@ impl Leases {
             && self.current().is_some_and(|grant| grant.freshness.age(now) < USABLE || planted(Fault::IgnoreLease))
     }
 
-    pub fn footing(&self, endpoint: PublicKey, wire: &ClientCircuit) -> Option<Footing> {
-        let Grant { freshness, read, dates, .. } = self.current()?;
+    pub fn footing(&self, far: ClockId, wire: &ClientCircuit) -> Option<Footing> {
+        let Grant { freshness, read, clock, dates, .. } = self.current()?;
         // A circuit is vouched for only if it ends at the process that the lease lists, so no restart lies between them.
-        let begun = if read.endpoint == endpoint {
+        // Nor does a stop that the endpoint has found, since it then renames its clock.
+        let begun = if *clock == far {
             Some(wire.dates().at_reading(Duration::from_millis(read.begun_ms)))
         } else {
             dates.iter().find(|(id, _)| *id == wire.id()).map(|(_, asked)| asked.saturating_sub(freshness.read_age))
@@ -218,7 +221,7 @@ impl Leases {
 
     /// The lease's age by her clocks and by an open circuit's endpoint's too, as far as she has heard.
     fn ages_on(&self, circuit: &Circuit, now: Stamp) -> Option<[Duration; 2]> {
-        let footing = self.footing(circuit.endpoint, &circuit.wire).filter(|footing| footing.begun.is_some())?;
+        let footing = self.footing(circuit.leads.own(), &circuit.wire).filter(|footing| footing.begun.is_some())?;
         Some([footing.freshness.age(now), footing.age(now, circuit.date(now)?)])
     }
 
@@ -232,10 +235,9 @@ impl Leases {
     }
 
     /// The age of the youngest lease on the snapshot under which a round trip left.
-    pub fn age_ms(&self, sent_under: Footing, endpoint: PublicKey, wire: &ClientCircuit, now: Stamp) -> u32 {
+    pub fn age_ms(&self, sent_under: Footing, far: ClockId, wire: &ClientCircuit, now: Stamp) -> u32 {
         let is_same = |ours: &Footing| ours.freshness.snapshot == sent_under.freshness.snapshot;
-        let (renewed, date) =
-            (self.footing(endpoint, wire).filter(is_same), wire.dates().latest(now).unwrap_or_default());
+        let (renewed, date) = (self.footing(far, wire).filter(is_same), wire.dates().latest(now).unwrap_or_default());
         let age = renewed.unwrap_or(sent_under).age(now, date).min(sent_under.age(now, date));
         age.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
     }
@@ -374,8 +376,8 @@ impl Leases {
         self.settle(nonce, turn);
     }
 
-    /// Takes an answer, and returns whether it was good.
-    pub fn answered(&mut self, lease: &Lease, turn: &mut Turn) -> bool {
+    /// Takes an answer from the endpoint that has this `clock`, and returns whether it was good.
+    pub fn answered(&mut self, lease: &Lease, clock: ClockId, turn: &mut Turn) -> bool {
         let Some(ask) = self.settle(lease.nonce, turn) else { return false };
         let Some(head) = turn.shared.verify(&lease.head) else {
             self.fault = Some(Refusal::UnknownSigner);
@@ -387,7 +389,7 @@ impl Leases {
         self.fault = rewound.then_some(Refusal::Rewound { used: self.newest, offered: number });
         self.read = None;
         self.wants_read &= ask.after.is_some();
-        let Some(grant) = self.check(ask, lease, head).filter(|_| !rewound) else { return false };
+        let Some(grant) = self.check(ask, lease, clock, head).filter(|_| !rewound) else { return false };
         let is_old = |grant: &Grant| grant.freshness.age(turn.now) >= RENEW_AT[0];
         if self.current().is_some_and(is_old) && !is_old(&grant) {
             // Whatever else she needs must not sit out the pause that old leases have earned.
@@ -405,7 +407,7 @@ impl Leases {
         true
     }
 
-    fn check(&self, ask: Ask, lease: &Lease, head: VerifiedHead) -> Option<Grant> {
+    fn check(&self, ask: Ask, lease: &Lease, clock: ClockId, head: VerifiedHead) -> Option<Grant> {
         let same_root = self.current().filter(|ours| ours.head.anchors_root == head.anchors_root);
         let mut anchors = same_root.map_or(Vec::new(), |ours| ours.anchors.clone());
         match &lease.anchors {
@@ -425,7 +427,7 @@ impl Leases {
         let read_age = own_age.max(Duration::from_millis(lease.read_age_ms.into()));
         let freshness = Freshness { snapshot: head.id(), asked: ask.at, read_age };
         let read = Read { endpoint: ask.endpoint, begun_ms: lease.read_begun_ms, freshness };
-        Some(Grant { freshness, open_shards: lease.open_shards.clone(), head, read, dates: ask.dates, anchors })
+        Some(Grant { freshness, open_shards: lease.open_shards.clone(), head, read, clock, dates: ask.dates, anchors })
     }
 
     /// Takes word that this number is on disk.

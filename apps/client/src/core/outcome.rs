@@ -34,7 +34,7 @@ impl Core {
         }
         let (tag, relays) = (flight.attempt.offer.tag, prover.context.relays());
         let id = self.session.as_mut().expect("a prover has a session").number(&prover.context);
-        let under = self.leases.footing(circuit.endpoint, &circuit.wire).expect("payload was cleared under a lease");
+        let under = self.leases.footing(circuit.leads.own(), &circuit.wire).expect("payload was cleared under a lease");
         flight.left = Some(Left { id, under, first_payload: at, last_payload: at, replied: None, counted: None });
         turn.act(Action::Tell(
             at,
@@ -156,11 +156,13 @@ impl Core {
 
     /// Gives a round trip its one claim, and counts it.
     fn claim(&mut self, index: usize, flight: Flight, measured: Result<Timings, Reason>, turn: &mut Turn) {
-        let Circuit { wire, prover: Some(prover), relays, endpoint, .. } = &mut self.circuits[index] else { return };
+        let Circuit { wire, prover: Some(prover), relays, endpoint, leads, .. } = &mut self.circuits[index] else {
+            return;
+        };
         let Flight { attempt, cells, left: Some(left) } = flight else { return };
         let Left { id, under, first_payload, last_payload, replied, counted } = left;
         let (tag, relays) = (attempt.offer.tag, *relays);
-        let lease_age_ms = self.leases.age_ms(under, *endpoint, wire, turn.now);
+        let lease_age_ms = self.leases.age_ms(under, leads.own(), wire, turn.now);
         let judge = |measured: Result<Timings, Reason>| {
             measured.map_or_else(Verdict::Unproved, |timings| prover.terms.judge(&timings, lease_age_ms))
         };

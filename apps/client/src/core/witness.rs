@@ -3,12 +3,15 @@
 //! That takes a cell that came shortly before the request left, and one that leaves after the reply has come. Each adds
 //! the clocks' drift for as long as it is apart from the payload, so the less time a circuit has to spare, the nearer
 //! they must be.
+//!
+//! Both may have stopped together, so a proof also waits until the endpoint has had third clocks check its own.
 
 use std::time::Duration;
 
 use alibi_base::Stamp;
-use alibi_onion::client::{Crossings, LATER_CELLS};
+use alibi_onion::client::{Crossing, Crossings, LATER_CELLS};
 use alibi_proof::{Reason, Timings};
+use alibi_protocol::Leads;
 use alibi_protocol::advice::Cause;
 
 use super::circuit::{Circuit, Role};
@@ -26,6 +29,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// Unanswered questions are repeated at times that double this often, and for this long.
 const MOST_DOUBLINGS: u8 = 3;
 const PATIENCE: Duration = Duration::from_secs(6);
+/// What a check may take beyond twice the usual time to the directory's replicas, and the most that is allowed for in all.
+const CHECK_WAIT: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
 /// A circuit's round trips that her own clock would prove, oldest first.
 #[derive(Default)]
@@ -49,6 +54,10 @@ struct Pending {
     answers: u8,
     /// What the latest answer bore out.
     borne_out: Option<Timings>,
+    /// Once that proves: the cell up to whose arrival the endpoint's clock must be checked.
+    rests_on: Option<Crossing>,
+    /// How long its questions may wait for a request to serve in their place.
+    wait: Duration,
 }
 
 impl Witness {
@@ -58,10 +67,12 @@ impl Witness {
 }
 
 impl Pending {
-    fn ask(&mut self, circuit: &mut alibi_onion::ClientCircuit, wait: Duration, turn: &mut Turn) {
-        circuit.compare_clocks(turn.now + wait);
+    fn ask(&mut self, circuit: &mut alibi_onion::ClientCircuit, leads: &Leads, wait: Duration, turn: &mut Turn) {
+        circuit.check_clocks(turn.now + wait);
+        let check = (CHECK_WAIT[0] + 2 * leads.time_to_majority()).min(CHECK_WAIT[1]);
+        let check = check * u32::from(circuit.dates().is_checking());
         let timeout = circuit.timeout() * (1 << self.repeats.min(MOST_DOUBLINGS));
-        (self.asked, self.overdue) = (turn.now, turn.after(wait + timeout));
+        (self.asked, self.overdue) = (turn.now, turn.after(wait + check + timeout));
     }
 }
 
@@ -84,9 +95,10 @@ impl Core {
         let more_will_leave = self.outbox.is_gathering() && self.phase == Phase::Open && circuit.role == Role::Active;
         let wait = if more_will_leave { LONGEST_WAIT.min(drifts_in(circuit) / 8) } else { Duration::ZERO };
         let (ended, asked, overdue) = (turn.now, turn.now, turn.now);
+        let (repeats, answers, borne_out, rests_on) = Default::default();
         let mut pending =
-            Pending { flight, own, crossings, ended, asked, overdue, repeats: 0, answers: 0, borne_out: None };
-        pending.ask(&mut circuit.wire, wait, turn);
+            Pending { flight, own, crossings, ended, asked, overdue, repeats, answers, borne_out, rests_on, wait };
+        pending.ask(&mut circuit.wire, &circuit.leads, wait, turn);
         circuit.witness.pending.push(pending);
     }
 
@@ -120,29 +132,38 @@ impl Core {
         is_news: bool,
         turn: &mut Turn,
     ) -> Option<Result<Timings, Reason>> {
-        let Circuit { wire, witness, prover, health, .. } = &mut self.circuits[index];
+        let Circuit { wire, witness, prover, health, leads, .. } = &mut self.circuits[index];
         let (pending, terms) = (&mut witness.pending[place], &prover.as_ref()?.terms);
-        if let Some(timings) = is_news.then(|| wire.dates().bear_out(pending.own, &pending.crossings, terms)).flatten()
+        if is_news
+            && pending.rests_on.is_none()
+            && let Some(timings) = wire.dates().bear_out(pending.own, &pending.crossings, terms)
         {
             pending.borne_out = Some(timings);
-            let is_answer = witness.edition >= Some(pending.asked);
-            pending.answers += u8::from(is_answer);
-            if terms.judge(&timings, 0).is_proved() || usize::from(pending.answers) >= LATER_CELLS {
-                return Some(Ok(timings));
-            }
-            if is_answer {
-                pending.ask(wire, Duration::ZERO, turn);
+            if terms.judge(&timings, 0).is_proved() {
+                pending.rests_on = wire.dates().last_arrival();
+                if pending.rests_on.is_some_and(|cell| !wire.dates().is_checked(cell)) {
+                    pending.ask(wire, leads, pending.wait, turn);
+                }
+            } else if witness.edition >= Some(pending.asked) {
+                pending.answers += 1;
+                if usize::from(pending.answers) >= LATER_CELLS {
+                    return Some(Ok(timings));
+                }
+                pending.ask(wire, leads, Duration::ZERO, turn);
             }
         }
+        if pending.rests_on.is_some_and(|cell| wire.dates().is_checked(cell)) {
+            return pending.borne_out.map(Ok);
+        }
         if !wire.is_open() || self.watch.expired().is_some() || turn.reached(pending.ended + PATIENCE) {
-            return Some(pending.borne_out.ok_or(Reason::TimedOut));
+            return Some(pending.borne_out.filter(|_| pending.rests_on.is_none()).ok_or(Reason::TimedOut));
         }
         if turn.reached(pending.overdue) {
             if pending.repeats > 0 {
                 health.unanswered(turn);
             }
             pending.repeats = pending.repeats.saturating_add(1);
-            pending.ask(wire, Duration::ZERO, turn);
+            pending.ask(wire, leads, Duration::ZERO, turn);
         }
         None
     }

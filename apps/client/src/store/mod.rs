@@ -251,8 +251,13 @@ mod tests {
     fn the_program_that_writes_last_hides_no_date_that_another_heard() {
         use crate::confirmation::sightings::{Reading, Sighting, Told};
         let heard = |endpoint: u8, second| {
-            let told =
-                Told { endpoint: PublicKey([endpoint; 32]), leads: &Default::default(), given_ms: 0, steady_ms: 0 };
+            let told = Told {
+                endpoint: PublicKey([endpoint; 32]),
+                leads: &Default::default(),
+                given_ms: 0,
+                steady_ms: 0,
+                date: Duration::ZERO,
+            };
             let at = Reading::new("boot".into(), Default::default(), Duration::from_secs(second));
             Some(alibi_base::codec::encode(&Sighting::new(told, at)))
         };

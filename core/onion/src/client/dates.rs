@@ -14,7 +14,7 @@ use alibi_proof::{Stage, StageTimes, Terms, Timings};
 
 use super::Route;
 use crate::create::Welcome;
-use crate::frame::Held;
+use crate::frame::{Frame, Held, Unchecked};
 use crate::timing::{drift_apart_us, far_rtt_us, pair_rtt_us, steady_us};
 
 /// A quick cell is preferred to later ones for at most this long, since a stop of the far clock makes it seem quicker.
@@ -147,6 +147,7 @@ impl Crossings {
 struct Question {
     number: u32,
     left: Departure,
+    checked: bool,
 }
 
 /// What a circuit has seen of its endpoint's clock.
@@ -172,6 +173,10 @@ pub struct Dates {
     asked: u32,
     /// When a question is to leave.
     pub(super) due: Option<Stamp>,
+    pub(super) wants_check: bool,
+    /// The date up to which third clocks have checked the endpoint's, and whether its latest cell was later than that.
+    checked_us: i64,
+    is_checking: bool,
     /// When a cell last came sooner than her clock can account for.
     stop_seen: Option<Stamp>,
 }
@@ -187,8 +192,11 @@ impl Dates {
     }
 
     /// Takes a cell from the endpoint.
-    pub(super) fn came(&mut self, now: Stamp, date_us: i64, stamp_us: u32) -> Crossing {
+    pub(super) fn came(&mut self, now: Stamp, date_us: i64, unchecked: Unchecked, stamp_us: u32) -> Crossing {
         self.heard += 1;
+        // An arrival's date is rounded up, and this one down.
+        let checked_us = unchecked.us().map_or(0, |us| date_us - i64::from(us) + i64::from(us == 0));
+        (self.checked_us, self.is_checking) = (self.checked_us.max(checked_us), unchecked.us() != Some(0));
         let back = Crossing { own: now, date_us, stamp_us, heard: self.heard };
         self.note_stop(self.out.map(|(latest, _)| latest), back);
         self.told = Some(back);
@@ -242,7 +250,7 @@ impl Dates {
 
     /// Begins the record of a round trip whose first cell is leaving. Its reply makes a question that can wait needless.
     pub(super) fn begin(&mut self, now: Stamp) -> Crossings {
-        self.due.take_if(|due| !self.time_legs && *due > now);
+        self.wants_check &= self.due.take_if(|due| !self.time_legs && *due > now).is_none();
         let best = |kept: Option<(Crossing, Crossing)>| kept.map(|(_, best)| best);
         Crossings { back_before: best(self.back), out_before: best(self.out), ..Crossings::default() }
     }
@@ -251,12 +259,13 @@ impl Dates {
         Box::new(Crossings { heard: self.heard, ..crossings })
     }
 
-    /// Numbers a question that is leaving.
-    pub(super) fn ask(&mut self, now: Stamp) -> u32 {
+    /// Makes the question that is leaving.
+    pub(super) fn ask(&mut self, now: Stamp) -> Frame<'static> {
+        let checked = std::mem::take(&mut self.wants_check) && !self.is_steady;
         (self.due, self.asked) = (None, self.asked.wrapping_add(1));
         self.questions.truncate(MOST_QUESTIONS - 1);
-        self.questions.push_front(Question { number: self.asked, left: self.depart(now) });
-        self.asked
+        self.questions.push_front(Question { number: self.asked, left: self.depart(now), checked });
+        Frame::When { number: self.asked, checked }
     }
 
     pub(super) fn told_date(
@@ -267,8 +276,11 @@ impl Dates {
         stamper: Option<usize>,
     ) -> Option<()> {
         let index = self.questions.iter().position(|question| question.number == number)?;
-        let Question { left, .. } = self.questions.remove(index)?;
+        let Question { left, checked, .. } = self.questions.remove(index)?;
         let out = left.arrived(answer, held, stamper);
+        if checked {
+            self.checked_us = self.checked_us.max(out.date_us);
+        }
         self.note_stop(Some(out), answer);
         self.went(out, answer);
         self.came_fit(answer);
@@ -293,6 +305,22 @@ impl Dates {
     /// Tells one forward cell whose arrival is known from the next.
     pub fn edition(&self) -> Option<Stamp> {
         self.out.map(|(latest, _)| latest.own)
+    }
+
+    /// The latest forward cell whose arrival is known.
+    pub fn last_arrival(&self) -> Option<Crossing> {
+        self.out.map(|(latest, _)| latest)
+    }
+
+    /// Whether the endpoint has said that third clocks show no stop of its own before a cell arrived, or that it reaches
+    /// none. It ends its circuits when they do show one.
+    pub fn is_checked(&self, arrival: Crossing) -> bool {
+        self.is_steady || arrival.date_us <= self.checked_us
+    }
+
+    /// Whether an answer may have to wait for that.
+    pub fn is_checking(&self) -> bool {
+        self.is_checking && !self.is_steady
     }
 
     /// Times that hold if either end's clock ran throughout, given the client's `own`. `None` until the arrival of a cell

@@ -15,7 +15,7 @@ use alibi_base::{Stamp, prefetch};
 use rand::prelude::*;
 
 use self::build::Builder;
-pub use self::dates::{Crossings, Dates, LATER_CELLS};
+pub use self::dates::{Crossing, Crossings, Dates, LATER_CELLS};
 pub use self::event::{Cause, Ending, Event, Flaw, LinkLoss, Trip};
 use self::flight::{Arrival, Cargo, CircuitState, Flight};
 pub use self::route::{Hop, Route};
@@ -219,6 +219,12 @@ impl ClientCircuit {
         *due = Some(due.map_or(by, |due| due.min(by)));
     }
 
+    /// The same, and its answer waits until third clocks have [checked](Dates::is_checked) the endpoint's.
+    pub fn check_clocks(&mut self, by: Stamp) {
+        self.compare_clocks(by);
+        self.shared.dates.wants_check = true;
+    }
+
     /// Since when the round trips that have their replies have lacked some of their timings.
     pub fn untimed(&self) -> impl Iterator<Item = Stamp> {
         self.flights.iter().filter_map(Flight::untimed_since)
@@ -358,9 +364,9 @@ impl ClientCircuit {
                     self.end(Ending::Endpoint { reason });
                     break;
                 }
-                Frame::Date(left) => {
+                Frame::Date(left, unchecked) => {
                     let stamp_us = stamper.map_or(0, |hop| stamps[hop]);
-                    back = Some(self.shared.dates.came(now, left.us(), stamp_us));
+                    back = Some(self.shared.dates.came(now, left.us(), unchecked, stamp_us));
                 }
                 Frame::Then { number, held } => _ = self.shared.dates.told_date(number, back?, held, stamper),
                 _ => {}

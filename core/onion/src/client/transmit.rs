@@ -82,7 +82,7 @@ impl ClientCircuit {
     fn send_the_rest(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         let mut asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask(&self.shared)).collect();
         let dates = &mut self.shared.dates;
-        asks.extend(dates.due.filter(|due| *due <= now).map(|_| Frame::When { number: dates.ask(now) }));
+        asks.extend(dates.due.filter(|due| *due <= now).map(|_| dates.ask(now)));
         let mut asks = asks.iter().peekable();
         while asks.peek().is_some() || self.confirm_by.is_some_and(|by| by <= now) || self.outbound.claim_cell(now) {
             let mut draft = self.draft();

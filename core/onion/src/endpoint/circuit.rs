@@ -12,7 +12,7 @@ use super::{Event, Handle};
 use crate::channel::Channel;
 use crate::client::Trip;
 use crate::create::{Check, Greeting, Opened, UNCONFIRMED_TIMEOUT};
-use crate::frame::{Date, Draft, Frame, frames};
+use crate::frame::{Date, Draft, Frame, Unchecked, frames};
 use crate::layer::{CELL, CREATED};
 use crate::leg::{Heard, Leg};
 use crate::link::{Link, Signal};
@@ -22,6 +22,9 @@ use crate::packet::{Cell, put};
 use crate::stamping::{self, STAMPERS, Seal, Stamps};
 use crate::timing::steady_us;
 use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, RELAYS, SendError, WINDOW, control, noise};
+
+/// The questions that may wait for a check. The client forgets any before those.
+const MOST_QUESTIONS: usize = 8;
 
 /// What is fixed by the create.
 pub struct Mode {
@@ -48,6 +51,12 @@ pub struct Arrival<'a, T> {
     pub events: &'a mut VecDeque<Event<T>>,
 }
 
+struct Question {
+    number: u32,
+    arrived: (Stamp, Stamps),
+    awaits_check: bool,
+}
+
 pub struct Circuit {
     link: Link,
     layer: Channel,
@@ -59,8 +68,8 @@ pub struct Circuit {
     jobs: BTreeMap<Trip, Job>,
     job_bytes: usize,
     notices: Notices,
-    /// The latest question of when a cell arrived, until its answer leaves.
-    question: Option<(u32, (Stamp, Stamps))>,
+    /// The questions of when a cell arrived, until their answers leave.
+    questions: VecDeque<Question>,
     leg: Leg,
     pacer: Pacer,
     pub outbound: control::Outbound,
@@ -80,7 +89,7 @@ impl Circuit {
             jobs: BTreeMap::new(),
             job_bytes: 0,
             notices: Notices::default(),
-            question: None,
+            questions: VecDeque::new(),
             leg: Leg::default(),
             pacer: Pacer::for_cells(),
             outbound: control::Outbound::new(),
@@ -167,7 +176,10 @@ impl Circuit {
                 self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
             }
             Frame::Resend { trip, wanted } => self.jobs.get_mut(&trip)?.resend(wanted),
-            Frame::When { number } => self.question = Some((number, (now, stamps))),
+            Frame::When { number, checked } => {
+                self.questions.truncate(MOST_QUESTIONS - 1);
+                self.questions.push_front(Question { number, arrived: (now, stamps), awaits_check: checked });
+            }
             Frame::Control(fragment) if arrival.has_room => {
                 arrival.events.push_back(Event::Control { circuit, message: self.inbound.add(fragment)? });
             }
@@ -214,18 +226,32 @@ impl Circuit {
         }
     }
 
-    pub fn transmit(&mut self, now: Stamp, rng: &mut StdRng, out: &mut impl FnMut(Outgoing<'_>)) {
+    /// Whether a question is left, given that `transmit` has just run.
+    pub fn awaits_check(&self) -> bool {
+        !self.questions.is_empty()
+    }
+
+    /// Third clocks have checked this one for all that came before `checked`. With `None`, nothing waits for them.
+    pub fn transmit(
+        &mut self,
+        now: Stamp,
+        checked: Option<Stamp>,
+        rng: &mut StdRng,
+        out: &mut impl FnMut(Outgoing<'_>),
+    ) {
         self.leg.answer_bells(now, rng, &mut self.link, out);
         if self.greeting.is_some() {
             return;
         }
-        let date = self.mode.date(now);
-        let mut answer = self.question.take().map(|(number, arrived)| Frame::Then { number, held: held(now, arrived) });
-        // On a reply it would wait for a token, and so say less of the clocks.
-        answer.take_if(|_| !self.mode.time_legs).into_iter().for_each(|answer| self.notices.push(answer));
+        let unchecked_us = checked.map_or(0, |checked| (steady_us(now) - steady_us(checked)).max(0) as u64 + 1);
+        let date = Frame::Date(self.mode.date(now), Unchecked::new(unchecked_us));
+        // On a reply an answer would wait for a token, and so say less of the clocks.
+        if !self.mode.time_legs {
+            self.answer_questions(now, checked);
+        }
         for (&trip, job) in &mut self.jobs {
             while job.has_unsent() && (job.is_probe || self.pacer.take(now)) {
-                let (mut draft, holds) = (dated_draft(date), job.holds(now, trip));
+                let (mut draft, holds) = (dated_draft(&date), job.holds(now, trip));
                 let Some((frame, tag)) = job.next_cell(now, trip) else { break };
                 draft.push(&frame);
                 if let Some(holds) = holds.filter(|holds| !draft.try_push(holds)) {
@@ -237,19 +263,29 @@ impl Circuit {
                 send(&mut self.layer, &mut self.link, &mut draft, signal, tag, out);
             }
         }
-        answer.into_iter().for_each(|answer| self.notices.push(answer));
+        self.answer_questions(now, checked);
         while !self.notices.is_empty() || self.outbound.claim_cell(now) {
-            let mut draft = dated_draft(date);
+            let mut draft = dated_draft(&date);
             self.notices.fill(&mut draft);
             self.outbound.fill(&mut draft);
             send(&mut self.layer, &mut self.link, &mut draft, Signal::Plain, 0, out);
         }
     }
+
+    fn answer_questions(&mut self, now: Stamp, checked: Option<Stamp>) {
+        self.questions.retain(|&Question { number, arrived, awaits_check }| {
+            let waits = awaits_check && checked.is_some_and(|checked| checked.raw_ns <= arrived.0.raw_ns);
+            if !waits {
+                self.notices.push(Frame::Then { number, held: held(now, arrived) });
+            }
+            waits
+        });
+    }
 }
 
-fn dated_draft(date: Date) -> Draft {
+fn dated_draft(date: &Frame<'_>) -> Draft {
     let mut draft = Draft::new();
-    draft.push(&Frame::Date(date));
+    draft.push(date);
     draft
 }
 

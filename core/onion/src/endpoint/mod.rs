@@ -101,6 +101,9 @@ pub struct Endpoint<T> {
     rise_us: u32,
     /// The wall clock less the steady clock.
     date_lead_us: i64,
+    checked: Option<Stamp>,
+    /// The circuits with a question that waits for a later check.
+    unchecked: BTreeSet<Handle>,
 }
 
 struct Entry<T> {
@@ -136,6 +139,8 @@ impl<T> Endpoint<T> {
             in_place: true,
             rise_us: 0,
             date_lead_us: 0,
+            checked: None,
+            unchecked: BTreeSet::new(),
         }
     }
 
@@ -148,6 +153,18 @@ impl<T> Endpoint<T> {
     /// Takes the wall clock, from which each new circuit's dates start. Call it as the endpoint starts, and often after that.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
         self.date_lead_us = date.as_micros() as i64 - steady_us(now);
+    }
+
+    /// Says that third clocks have found no stop of this one before that moment. With `None`, no answer waits for them.
+    pub fn see_check(&mut self, checked: Option<Stamp>) {
+        if std::mem::replace(&mut self.checked, checked) != checked {
+            self.touched.extend(std::mem::take(&mut self.unchecked));
+        }
+    }
+
+    /// Whether an answer waits for a later check.
+    pub fn awaits_check(&self) -> bool {
+        !self.unchecked.is_empty()
     }
 
     /// Takes a datagram that was received before `now`. Returns whether it was a surveyor's challenge, or a cell that
@@ -300,7 +317,8 @@ impl<T> Endpoint<T> {
         self.buffered_bytes -= entry.circuit.buffered_bytes();
         let is_held = !self.in_place && entry.circuit.carries_payload();
         if !is_held {
-            entry.circuit.transmit(now, &mut self.gate.rng, out);
+            entry.circuit.transmit(now, self.checked, &mut self.gate.rng, out);
+            self.unchecked.extend(entry.circuit.awaits_check().then_some(handle));
         }
         self.buffered_bytes += entry.circuit.buffered_bytes();
         entry.touched = false;

@@ -27,8 +27,9 @@ struct Machine {
 struct World {
     true_ms: i64,
     own: Machine,
-    /// How far her date is ahead of the true one. No other machine's is told.
+    /// How far her date is ahead of the true one, and each bureau's.
     error_ms: i64,
+    errors_ms: [i64; BUREAUS],
     machines: [Machine; MACHINES],
     sighting: Option<Sighting>,
     /// The bureau that she heard last, and the machines as they were then.
@@ -86,7 +87,8 @@ impl World {
         };
         let leads = &[bureau].into_iter().chain(BUREAUS..MACHINES).map(lead).collect();
         let steady_ms = self.true_ms - self.machines[bureau].origin_ms;
-        let told = Told { endpoint: PublicKey([bureau as u8; 32]), leads, given_ms: steady_ms, steady_ms };
+        let date = time(self.true_ms + self.errors_ms[bureau]);
+        let told = Told { endpoint: PublicKey([bureau as u8; 32]), leads, given_ms: steady_ms, steady_ms, date };
         (self.sighting, self.heard) = (Some(Sighting::new(told, self.reading())), (bureau, self.machines));
         take(told);
     }
@@ -133,7 +135,8 @@ impl World {
             1 => self.pause(span_ms, &[]),
             2 => self.pause(span_ms, &[machine]),
             3 => self.error_ms = span_ms * [-1, 0, 0, 1].choose(random).unwrap(),
-            4 | 5 => self.reboot(machine),
+            4 => self.errors_ms[machine % BUREAUS] = span_ms * [-1, 0, 0, 1].choose(random).unwrap(),
+            5 => self.reboot(machine),
             _ => self.hear(machine % BUREAUS, |_| {}),
         }
     }
@@ -221,6 +224,16 @@ fn her_position_holds_while_one_clock_that_she_heard_runs_on_and_expires_with_th
         rebooted.for_each(|machine| world.reboot(machine));
         assert_eq!(world.send(&confirmed, bureau).is_some(), holds);
     }
+}
+
+#[test]
+fn her_bureaus_date_shows_a_stop_of_every_clock_and_anothers_makes_her_position_no_older() {
+    let mut world = World::new();
+    let confirmed = world.confirm(Some(0));
+    world.errors_ms[1] = 2 * HOUR_MS;
+    assert!(world.send(&confirmed, 1).is_some_and(|age| age < time(1_000)));
+    world.pause(2 * HOUR_MS, &Vec::from_iter(0..MACHINES));
+    assert!(world.send(&confirmed, 0) >= Some(time(2 * HOUR_MS)));
 }
 
 #[test]

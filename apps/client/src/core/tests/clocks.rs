@@ -470,10 +470,84 @@ fn one_quick_cell_hides_no_stop_on_a_leg() {
     }
 }
 
+/// A client whose endpoint has its clock checked by a directory that is so far away.
+fn checked(seed: u64, check_time: Duration, never_twice: bool) -> Sim {
+    let mut sim = Sim::new(seed, |profile| ask_twice(profile, never_twice));
+    sim.check_time = Some(check_time);
+    assert!(sim.try_one().is_proved());
+    sim
+}
+
+/// In a stream the next request is the later cell, and nothing is asked.
+#[test]
+fn a_stop_of_both_ends_that_is_longer_than_a_call_to_the_directory_hides_no_detour() {
+    for (stop, is_stream) in [FAR, ms(5_000)].into_iter().flat_map(|stop| [(stop, false), (stop, true)]) {
+        for (node, links) in (0..8).flat_map(|links| [(CLIENT, links), (ENDPOINT, links)]) {
+            let mut sim = checked(76, ms(30), false);
+            sim.load(u64::from(is_stream), 100.0);
+            sim.detour = detour(node, false, false, FAR);
+            let caught = leave(&mut sim);
+            sim.run(LINK * links + LINK / 2);
+            sim.stop_both_ends_clocks(stop);
+            sim.run(RTT);
+            straighten(&mut sim);
+            sim.load(u64::from(is_stream), 100.0);
+            sim.run_s(8);
+            assert!(is_unproved(&sim.history()[&caught]), "{:?}", (stop, is_stream, node, links));
+        }
+    }
+}
+
+#[test]
+fn a_stop_of_both_ends_does_not_prolong_a_lease_and_costs_only_a_circuit() {
+    for is_told in [true, false] {
+        let mut sim = checked(85, ms(30), false);
+        sim.bureau.snapshot += 1;
+        sim.stop_both_ends_clocks(Duration::from_secs(40));
+        // Relays may drop the cell that ends her circuit.
+        sim.detour = Box::new(move |from, _, _| (is_told || from != ENDPOINT).then_some(Duration::ZERO));
+        sim.run(ms(200));
+        straighten(&mut sim);
+        let trips = [(); 3].map(|()| sim.try_one());
+        assert!(trips.iter().all(|trip| !trip.is_proved() || trip.sent.unwrap().snapshot == 11), "{is_told}");
+        assert!(trips[2].is_proved());
+    }
+}
+
+#[test]
+fn a_lease_from_before_a_stop_that_was_found_counts_on_no_new_circuit() {
+    let mut sim = checked(87, ms(30), false);
+    sim.bureau.cut_off_since = Some(sim.now);
+    sim.stop_both_ends_clocks(Duration::from_secs(40));
+    sim.run(ms(200));
+    assert!((0..3).all(|_| !sim.try_one().is_proved()));
+}
+
+#[test]
+fn a_far_directory_delays_verdicts_and_costs_no_proof() {
+    for (check_ms, never_twice) in [(1, false), (30, true), (300, false), (300, true)] {
+        let mut sim = checked(86, ms(check_ms), never_twice);
+        for rate in [0.5, 5.0, 50.0] {
+            sim.load(20, rate);
+        }
+        sim.run_s(5);
+        assert!(sim.history().values().all(Trip::is_proved), "{check_ms} ms");
+    }
+}
+
 #[test]
 #[should_panic(expected = "a known issue")]
-fn known_issue_both_ends_stopping_at_once_hides_no_detour() {
-    let mut sim = working(76);
+fn known_issue_a_stop_of_both_ends_that_is_no_longer_than_a_call_to_the_directory_hides_no_detour() {
+    assert_both_ends_stopping_hides_no_detour(checked(76, FAR, false));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_both_ends_stopping_with_no_third_clock_in_reach_hides_no_detour() {
+    assert_both_ends_stopping_hides_no_detour(working(76));
+}
+
+fn assert_both_ends_stopping_hides_no_detour(mut sim: Sim) {
     sim.diversion = FAR;
     let caught = leave(&mut sim);
     sim.run(LINK);

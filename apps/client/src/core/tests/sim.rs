@@ -1,6 +1,6 @@
 //! One client in Berlin, twelve real relays and an endpoint in Paris, on virtual time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use alibi_onion::survey::Load;
 use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_protocol::service::Welcome;
-use alibi_protocol::{ClockId, Contacts, Lead};
+use alibi_protocol::{ClockId, Contacts, Dismissal, Lead};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -29,6 +29,7 @@ pub const LANDMARK: usize = 1;
 pub const ENDPOINT: usize = RELAYS;
 pub const CLIENT: usize = RELAYS + 1;
 pub const LINK: Duration = Duration::from_millis(3);
+const CHECK_GAP: Duration = Duration::from_millis(20);
 const FSYNC: Duration = Duration::from_millis(5);
 
 pub fn place(text: &str) -> Point {
@@ -111,6 +112,8 @@ pub struct Sim {
     /// Whether each cell from the endpoint is followed by a false warning of its death.
     pub false_warnings: bool,
     pub sheds: bool,
+    /// The time that the endpoint takes to have the directory's clocks check its own, if it reaches them.
+    pub check_time: Option<Duration>,
     pub far_boot: &'static str,
     pub directory_boot: &'static str,
     relays: Vec<Relay>,
@@ -124,6 +127,11 @@ pub struct Sim {
     napped: Duration,
     /// The same as `stopped`, for the endpoint's.
     far_stopped: (Duration, Stamp),
+    /// The checks under way, by when each began and how long the endpoint's clocks had then been stopped in all.
+    checks: VecDeque<(Stamp, Duration)>,
+    next_check: Stamp,
+    /// The part of `far_stopped` that the endpoint has found.
+    far_found: Duration,
     offered: u64,
 }
 
@@ -197,6 +205,10 @@ impl Sim {
             dead: BTreeSet::new(),
             false_warnings: false,
             sheds: false,
+            check_time: None,
+            checks: VecDeque::new(),
+            next_check: now,
+            far_found: Duration::ZERO,
             far_boot: "",
             directory_boot: "",
             in_flight: BTreeMap::new(),
@@ -294,6 +306,7 @@ impl Sim {
         self.turn();
         loop {
             let far = self.bureau.answers.iter().map(|(ready, ..)| *ready).chain(self.endpoint.deadline());
+            let far = far.chain(self.check_time.map(|time| self.next_check_step(time)));
             let far = far.map(|due| (due + self.far_stopped.0).max(self.far_stopped.1));
             let timers = far.chain([self.wake]).chain(self.storing.map(|(at, _)| at));
             let arrival_ns = self.in_flight.keys().next().map_or(u64::MAX, |(at_ns, _)| *at_ns);
@@ -333,6 +346,7 @@ impl Sim {
         }
         let mut sent = Sent::default();
         if let Some(now) = far_now {
+            self.check_time.into_iter().for_each(|time| self.check_clocks(time, now));
             self.bureau.serve(&mut self.endpoint, now);
             self.endpoint.transmit(now, &mut |packet| sent.send(packet));
         }
@@ -350,13 +364,37 @@ impl Sim {
         }
     }
 
+    fn next_check_step(&self, time: Duration) -> Stamp {
+        let begins = self.next_check + if self.endpoint.awaits_check() { Duration::ZERO } else { CHECK_GAP * 4 };
+        self.checks.front().map_or(begins, |&(begun, _)| begins.min(begun + time))
+    }
+
+    /// As a real endpoint does, by its own clock.
+    fn check_clocks(&mut self, time: Duration, now: Stamp) {
+        if self.next_check_step(time) > now {
+            return;
+        }
+        let Some((begun, stopped)) = self.checks.pop_front_if(|(begun, _)| *begun + time <= now) else {
+            self.next_check = now + CHECK_GAP;
+            return self.checks.push_back((now, self.far_stopped.0));
+        };
+        if stopped > self.far_found + time {
+            self.far_found = stopped;
+            for circuit in Vec::from_iter(self.endpoint.circuits().map(|(circuit, _)| circuit)) {
+                self.endpoint.close(circuit, codec::encode(&Dismissal::Paused));
+            }
+        }
+        self.endpoint.see_check(Some(begun));
+    }
+
     /// It tells of the endpoint's clock, and of the directory's, which never stops.
     fn welcome(&self) -> Vec<u8> {
-        let leads = [(self.far_boot, Duration::ZERO), (self.directory_boot, self.far_stopped.0)].into_iter().zip(0..);
+        let own = format!("{}{:?}", self.far_boot, self.far_found);
+        let leads = [(own.as_str(), Duration::ZERO), (self.directory_boot, self.far_stopped.0)].into_iter().zip(0..);
         let leads = leads.map(|((boot, lead), node): (_, u8)| Lead {
             clock: ClockId::new(&PublicKey([node; 32]), boot),
             least_ms: lead.as_millis() as i64,
-            doubt_ms: 1,
+            doubt_ms: 1 + u32::from(node) * self.check_time.unwrap_or_default().as_millis() as u32,
         });
         Welcome { record: self.bureau.record, leads: leads.collect(), ..Welcome::default() }.encode()
     }

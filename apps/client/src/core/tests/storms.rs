@@ -5,8 +5,9 @@ use std::time::Duration;
 use alibi_base::Stamp;
 
 use super::history::Trip;
-use super::sim::{ENDPOINT, Sim};
+use super::sim::{CLIENT, ENDPOINT, Sim};
 use super::working;
+use crate::Refusal;
 
 pub(super) const USUAL_PER_S: f64 = 5.0;
 /// A cell crosses four links, and so does its answer.
@@ -190,6 +191,20 @@ fn on_a_network_that_queues_she_stops_sending_what_is_not_saved() {
     assert!(
         sim.try_one().is_proved() && sim.history().values().all(|trip| trip.sent.is_some() == trip.saved.is_some())
     );
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_lasting_queue_on_her_own_link_holds_no_payload_back_while_the_log_is_down() {
+    for log_down in [false, true] {
+        let mut sim = usual(7);
+        (sim.bureau.log_down, sim.slow) = (log_down, Some((CLIENT, 20..=24)));
+        sim.load(40, USUAL_PER_S);
+        let is_held = |trip: &Trip| matches!(trip.refused, Some(Refusal::OutboxFull(_)));
+        let held = sim.history().values().filter(|trip| is_held(trip)).count();
+        assert!(held == 0 || log_down);
+        assert_eq!(held, 0, "a known issue: she takes it for the network's");
+    }
 }
 
 #[test]
