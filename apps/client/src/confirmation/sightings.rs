@@ -84,8 +84,13 @@ impl Sighting {
         self.floors.clone().later_by(passed_ms)
     }
 
-    /// Whether her date suggests that more time has passed than is certain, so that a fresh word would make her position younger.
+    /// Whether it is stale, or her date is not the endpoint's, so that a fresh word could make her position younger.
     pub fn wants_a_call(&self, now: &Reading) -> bool {
+        self.is_stale(now) || self.floors(now).date.is_none_or(|(_, ms)| ms.abs_diff(now.wall_ms) > NEGLIGIBLE_MS)
+    }
+
+    /// Whether her date suggests that more time has passed than is certain.
+    fn is_stale(&self, now: &Reading) -> bool {
         now.boot != self.at.boot || now.passed_ms(&self.at).abs_diff(now.wall_ms - self.at.wall_ms) > NEGLIGIBLE_MS
     }
 
@@ -94,9 +99,7 @@ impl Sighting {
         let expected = earlier.floors(&self.at);
         let gaps_ms = self.floors.clocks.iter().filter_map(|&(clock, ms)| Some(expected.of(clock)?.abs_diff(ms)));
         let date_gap_ms = self.floors.date.and_then(|(endpoint, ms)| Some(expected.date_of(endpoint)?.abs_diff(ms)));
-        earlier.wants_a_call(&self.at)
-            || date_gap_ms > Some(NEWS_MS)
-            || gaps_ms.max().is_none_or(|gap_ms| gap_ms > NEWS_MS)
+        earlier.is_stale(&self.at) || date_gap_ms > Some(NEWS_MS) || gaps_ms.max().is_none_or(|gap_ms| gap_ms > NEWS_MS)
     }
 
     /// The one that was heard last. A wrong choice only makes her position older.

@@ -34,6 +34,8 @@ struct World {
     sighting: Option<Sighting>,
     /// The bureau that she heard last, and the machines as they were then.
     heard: (usize, [Machine; MACHINES]),
+    /// Whether her date and that bureau's were wrong alike then.
+    erred_alike: bool,
 }
 
 struct Confirmed {
@@ -90,6 +92,7 @@ impl World {
         let date = time(self.true_ms + self.errors_ms[bureau]);
         let told = Told { endpoint: PublicKey([bureau as u8; 32]), leads, given_ms: steady_ms, steady_ms, date };
         (self.sighting, self.heard) = (Some(Sighting::new(told, self.reading())), (bureau, self.machines));
+        self.erred_alike = self.error_ms != 0 && self.error_ms.abs_diff(self.errors_ms[bureau]) < 12_000;
         take(told);
     }
 
@@ -204,6 +207,24 @@ fn a_refusal_and_one_more_confirmation_let_her_send_whatever_the_dates_are() {
         let answers = Some(random.random_range(0..=BUREAUS)).filter(|&bureau| bureau < BUREAUS);
         assert!(world.sends_at_once(answers, bureau) || world.sends_at_once(answers, bureau), "{case}");
     }
+}
+
+/// But she cannot know that every machine whose clock she heard has restarted, or that two dates which agreed were both wrong.
+#[test]
+fn once_dates_are_right_one_confirmation_lets_her_send() {
+    let (mut random, mut tried) = (StdRng::seed_from_u64(4), 0);
+    for case in 0..10_000 {
+        let (mut world, bureau) = (World::after_a_history(&mut random), case % BUREAUS);
+        (world.error_ms, world.errors_ms) = Default::default();
+        let (heard, then) = world.heard;
+        let mut known = (BUREAUS..MACHINES).chain((heard == bureau).then_some(bureau));
+        if world.erred_alike || known.all(|index| then[index].boot != world.machines[index].boot) {
+            continue;
+        }
+        tried += 1;
+        assert!(world.sends_at_once(Some(random.random_range(0..BUREAUS)), bureau), "{case}");
+    }
+    assert!(tried > 9_000, "{tried}");
 }
 
 #[test]

@@ -517,10 +517,16 @@ fn a_stop_of_both_ends_does_not_prolong_a_lease_and_costs_only_a_circuit() {
 #[test]
 fn a_lease_from_before_a_stop_that_was_found_counts_on_no_new_circuit() {
     let mut sim = checked(87, ms(30), false);
-    sim.bureau.cut_off_since = Some(sim.now);
+    sim.run_s(1);
+    // Her entries fall silent, so she hears nothing of the stop, and has no cause to doubt her lease.
+    let is_entry = |node: &usize| sim.core.circuits.iter().any(|it| it.relays[0] == sim.bureau.listed[*node].key);
+    sim.dead = (0..RELAYS).filter(is_entry).collect();
+    sim.bureau.snapshot += 1;
     sim.stop_both_ends_clocks(Duration::from_secs(40));
-    sim.run(ms(200));
-    assert!((0..3).all(|_| !sim.try_one().is_proved()));
+    let trips = [(); 3].map(|()| sim.try_one());
+    sim.run_s(5);
+    assert!(sim.history().values().skip(1).all(|trip| !trip.is_proved() || trip.sent.unwrap().snapshot == 11));
+    assert!(trips[2].is_proved());
 }
 
 #[test]
