@@ -8,8 +8,9 @@ Found by the independent test of the last fix to IPv6 prefixes. 0.5.0 has it too
 
 **Fix.** A prefix is absent, deprecated or in use. It is a move if one stands higher than it did, or higher than one that was in use behind the same router. When the provider's IPv6 is down all of a router's fall alike, which expires nothing.
 
-If both stay in use, no address has changed, and the machine sees as little as behind a hotspot with only IPv4. The time of each prefix's last renewal was considered for that. Two routers that advertise in turn on one link give the same times, so a desktop there would expire every few minutes. A position that is not fixed is safe either way, since its disc grows.
+That alone left the plain case, as the independent test of it showed: both stay preferred for hours, so no address changes. But the kernel notes when each was last advertised. So a prefix that its router's latest word left out counts as deprecated, and is back in use when it is named again.
+Two routers on one link advertise in turn, and DHCPv6 and temporary addresses have times of their own, so none of those is compared. Refusing `--fixed` with two prefixes was considered, and would keep such desktops from it for good.
 
-**Test.** `of_two_prefixes_in_use_one_that_outlasts_the_other_is_a_move`, which fails without the second half of the rule.
+**Tests.** `of_two_prefixes_in_use_one_that_outlasts_the_other_is_a_move` and `a_prefix_that_was_never_withdrawn_shows_her_return_by_being_renewed`. Each fails without its half of the rule.
 
-**Cost.** If she confirms just after a renumbering at home, with both prefixes in use, she must confirm again when the old one runs out.
+**Cost.** One router that names two public prefixes in separate advertisements expires her position at each.

@@ -20,7 +20,8 @@ pub struct Link {
     /// Every device that has a route, in each family, since nothing says which of them a VPN uses. Nor did those releases store these.
     #[serde(default)]
     pub ways: Vec<Way>,
-    /// The public IPv6 prefixes that the kernel only keeps until they run out. One may be the last place's.
+    /// The public IPv6 prefixes that the kernel only keeps until they run out, since their router has withdrawn them or no longer names them.
+    /// One may be the last place's.
     #[serde(default)]
     pub deprecated: Vec<Private<IpAddr>>,
 }

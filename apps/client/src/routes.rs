@@ -20,6 +20,8 @@ use crate::link::{Link, Way, is_public_ipv6};
 
 /// The most that the kernel puts in one datagram of a dump.
 const DATAGRAM_BYTES: usize = 32 << 10;
+/// One advertisement renews all its prefixes within this many of the kernel's hundredths of a second.
+const SAME_RENEWAL: i32 = 200;
 const DISCARD_PORT: u16 = 9;
 
 #[derive(Debug, Default)]
@@ -27,8 +29,8 @@ pub struct Tables {
     routes: Vec<Route>,
     /// Each device's own addresses, but for those that cannot leave its link.
     addresses: Vec<(u32, IpAddr)>,
-    /// Those that are not deprecated.
-    in_use: Vec<IpAddr>,
+    /// Those that are not deprecated, each with its device and, if a router advertises it, when that last did.
+    in_use: Vec<(u32, IpAddr, Option<u32>)>,
     neighbours: Vec<(u32, IpAddr, [u8; 6])>,
 }
 
@@ -106,6 +108,20 @@ impl Tables {
         unknown.filter_map(address).collect()
     }
 
+    /// Whether a prefix is neither deprecated nor left out of its router's latest word. Several routers speak in turn.
+    fn is_in_use(&self, prefix: IpAddr) -> bool {
+        let is_left_out = |device: u32, renewed: u32| {
+            let routes = self.routes.iter().filter(|it| it.device == device && it.is_ipv6 && it.is_default);
+            let beside = self.in_use.iter().filter(|&&(its, other, _)| its == device && is_public_ipv6(other));
+            BTreeSet::from_iter(routes.map(|it| it.gateway)).len() < 2
+                && beside.filter_map(|it| it.2).any(|other| other.wrapping_sub(renewed).cast_signed() > SAME_RENEWAL)
+        };
+        let own = self.in_use.iter().filter(|it| it.1 == prefix);
+        // An address that no router renews says nothing, beside one that it does.
+        let is_current = own.filter_map(|&(device, _, renewed)| Some(!is_left_out(device, renewed?))).max();
+        is_current.unwrap_or_else(|| self.in_use.iter().any(|it| it.1 == prefix))
+    }
+
     /// The network of a machine whose packets leave from `source`.
     pub fn link(&self, source: Option<IpAddr>) -> Link {
         let has_source = |route: &Route| self.own(route.device).any(|address| Some(address) == source);
@@ -132,7 +148,7 @@ impl Tables {
             router: routes.iter().find(|route| route.has_router()).and_then(|route| self.router(route)),
             uplink: routes.iter().find(|route| !may_be_vpn(route)).and_then(|route| addresses(route).next()),
             ways: ways.filter(|way| *way != Way::default()).collect(),
-            deprecated: prefixes.filter(|it| !self.in_use.contains(it)).map(Private).collect(),
+            deprecated: prefixes.filter(|&it| !self.is_in_use(it)).map(Private).collect(),
         }
     }
 
@@ -150,7 +166,15 @@ impl Tables {
                 });
                 let own = own.min().map(|(_, address)| lasting(address));
                 self.addresses.extend(own.map(|address| (header.index, address)));
-                self.in_use.extend(own.filter(|_| !header.flags.contains(AddressHeaderFlags::Deprecated)));
+                // A temporary address, or one from DHCPv6, is renewed at times of its own.
+                let is_advertised = header.prefix_len == 64
+                    && !header.flags.intersects(AddressHeaderFlags::Permanent | AddressHeaderFlags::Secondary);
+                let renewed = attributes.iter().find_map(|attribute| match attribute {
+                    AddressAttribute::CacheInfo(times) if is_advertised => Some(times.tstamp),
+                    _ => None,
+                });
+                let in_use = own.filter(|_| !header.flags.contains(AddressHeaderFlags::Deprecated));
+                self.in_use.extend(in_use.map(|address| (header.index, address, renewed)));
             }
             Message::NewNeighbour(NeighbourMessage { header, attributes, .. }) => {
                 let (mut address, mut hardware) = (None, None);
@@ -235,6 +259,8 @@ fn dump(socket: &OwnedFd, request: Message, tables: &mut Tables) -> io::Result<(
 
 #[cfg(test)]
 mod tests {
+    use netlink_packet_route::address::AddressCacheInfo;
+
     use super::*;
 
     const WIFI: u32 = 2;
@@ -391,6 +417,33 @@ mod tests {
         let settled = with_prefixes(&[(lisbon, used), (tunis, old)]);
         assert!(settled.is_left_for(&with_prefixes(&[(tunis, old)])));
         assert!(!settled.is_left_for(&with_prefixes(&[(lisbon, used)])));
+    }
+
+    /// A laptop behind so many IPv6 routers, whose addresses have these lengths and were last renewed at these seconds.
+    fn renewed(routers: usize, addresses: [(u8, u32); 2]) -> Link {
+        let routes = ["192.168.1.1", "fe80::1", "fe80::2"].map(|via| route(WIFI, via, true));
+        let mut tables = Tables { routes: routes[..=routers].into(), ..Tables::default() };
+        for (net, (length, second)) in addresses.into_iter().enumerate() {
+            let (mut message, mut times) = (AddressMessage::default(), AddressCacheInfo::default());
+            (message.header.index, message.header.prefix_len, times.tstamp) = (WIFI, length, 100 * second);
+            message.attributes.push(AddressAttribute::Address(ip(&format!("2001:db8:{net}::2"))));
+            message.attributes.push(AddressAttribute::CacheInfo(times));
+            tables.take(Message::NewAddress(message));
+        }
+        tables.link(Some(ip("192.168.1.2")))
+    }
+
+    #[test]
+    fn a_prefix_that_was_never_withdrawn_shows_her_return_by_being_renewed() {
+        let is_move = |routers, length, then: [u32; 2], now: [u32; 2]| {
+            let at = |[first, second]: [u32; 2]| renewed(routers, [(64, first), (length, second)]);
+            at(then).is_left_for(&at(now))
+        };
+        assert!(is_move(1, 64, [500, 10], [500, 900]));
+        assert!(!is_move(1, 64, [500, 10], [900, 10]), "she has stayed");
+        assert!(!is_move(1, 64, [500, 500], [900, 901]), "one router names both");
+        assert!(!is_move(2, 64, [500, 10], [500, 900]), "two routers take turns");
+        assert!(!is_move(1, 128, [500, 10], [500, 900]), "one is from DHCPv6");
     }
 
     #[test]
