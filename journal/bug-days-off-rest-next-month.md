@@ -6,7 +6,8 @@
 
 **Cause.** The correction lands over a day from where the date left, so it counts as a fall.
 
-**Fix.** When the directory's date is in the relay's month too, the relay forgets the later months that it has seen, so the next starts afresh. Test: `once_the_directory_has_borne_out_its_month_the_next_starts_afresh_even_after_days_off`.
+**Open.** A fix had the relay forget the later months that it had seen, once the directory's date was in its own month. The independent test of that fix (`shared-wrong-date-doubles-cap`) put both dates back for 12 s, as one
+bad time server would, and the relay carried 1.8 times its cap. It was undone, and `a_wrong_date_that_the_directory_shares_clears_no_count` fails with it.
 
-**Still open** for a relay that hears no such date: the directory is down, the network is not public, or the relay had spent its cap before its date was put right, and so sends nothing. The relay sees 10 March, 13 April, 13 March and 1 April, whether April's first date was wrong or all those after it were. In the first case it must start afresh, and in the second
+The relay sees 10 March, 13 April, 13 March and 1 April, whether April's first date was wrong or all those after it were. In the first case it must start afresh, and in the second
 that can take it over its cap. No rule on the machine's dates serves both. Going over costs the volunteer money, so the cap is kept.

@@ -4,7 +4,7 @@
 //! which is about a thousand times a month, and a restart goes on from the file's figure.
 //!
 //! Any date may be wrong. So the relay follows the date both ways, and remembers the counts of the months that it left.
-//! The directory's date never begins or ends a month. It only shows which of two that the relay has been in is true.
+//! The directory's date may be wrong along with its own, so that can only keep a count, and never clears one.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -91,15 +91,9 @@ impl Month {
         Ok(())
     }
 
-    /// Takes the directory's date. If that is in this month too, no later one has begun, and what was carried under
-    /// such a date has been counted here. If it is past this month, the relay's own has fallen behind.
+    /// Takes the directory's date. If that is past this month, the relay's own has fallen behind.
     pub fn compare(&mut self, directorys: Duration) -> anyhow::Result<()> {
-        let (this, before) = ((self.saved.year, self.saved.month), (self.saved.left.len(), self.saved.fell));
-        if (self.starts..self.ends).contains(&directorys) {
-            self.saved.left.retain(|&(year, month, _)| (year, month) < this);
-        }
-        self.saved.fell |= directorys >= self.ends;
-        if (self.saved.left.len(), self.saved.fell) == before { Ok(()) } else { self.save() }
+        if directorys >= self.ends && !std::mem::replace(&mut self.saved.fell, true) { self.save() } else { Ok(()) }
     }
 
     fn save(&self) -> anyhow::Result<()> {
@@ -260,7 +254,7 @@ mod tests {
         assert!(stays_spent("2031-12-31T00:00:00Z"), "a known issue");
     }
 
-    /// With no word from the directory, it sees just the same dates if April's was the right one, and then the cap must hold.
+    /// It sees just the same dates if April's was the right one, and then the cap must hold.
     #[test]
     #[should_panic(expected = "a known issue")]
     fn known_issue_the_month_ends_on_time_after_days_off_and_a_start_under_a_date_in_the_next() {
@@ -299,11 +293,9 @@ mod tests {
     }
 
     #[test]
-    fn once_the_directory_has_borne_out_its_month_the_next_starts_afresh_even_after_days_off() {
-        let march = ("2031-03-13T00", "2031-03-13T00", 1 << 30);
-        let runs = [("2031-03-10T00", "2031-03-10T00", 1), ("2031-04-13T00", "2031-03-13T00", 1), march];
-        let is_spent = ["2031-03-31T00", "2031-04-01T00", "2031-04-03T00"].map(|last| is_spent_after(&runs, last));
-        assert_eq!(is_spent, [true, false, false]);
+    fn a_wrong_date_that_the_directory_shares_clears_no_count() {
+        let (march, wrong) = ("2031-03-10T00", "2031-02-15T00");
+        assert!(is_spent_after(&[(march, march, 1 << 30), (wrong, wrong, 0)], "2031-03-11T00"));
     }
 
     #[test]
