@@ -6,7 +6,7 @@ Found by the independent test of 0.6.0's operator's tools. Case: `metrics-port-a
 
 **Cause.** `alibi service` took a TCP port without looking at who else needs it, and any answer counts as a plain service's.
 
-**Fix.** `alibi service` refuses a unit whose metrics would stand at the inbox's address, or at that of a service which an endpoint among the homes lists. A service may be listed later, so the metrics port also answers nothing that is not an HTTP request.
+**Fix.** `alibi service` refuses a unit whose metrics would stand at the inbox's address, or at that of a service which an endpoint among the homes lists. A service may be listed later, so the metrics port also answers nothing but an HTTP GET or HEAD, which brings it nothing to keep. At first it answered any HTTP, and the independent test of that had a POST called delivered (`metrics-port-takes-http-message`).
 Moving the metrics to another loopback address was considered. It would break every scraper, and still collide with a service that listens on all addresses.
 
 **Tests.** `no_unit_serves_metrics_at_a_services_address` and `a_message_that_is_meant_for_a_service_gets_no_answer`. Each fails without its half.

@@ -2,14 +2,13 @@
 //! node's descriptors.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Request, Response};
+use hyper::{Method, Request, Response};
 use hyper_util::rt::TokioIo;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::io::AsyncWriteExt;
@@ -52,13 +51,15 @@ async fn accept(listener: TcpListener, metrics: PrometheusHandle) {
     }
 }
 
-/// Answers one request, and only if it is HTTP. A message meant for a service would take any answer for its delivery.
+/// Answers one request, and only if it is an HTTP GET or HEAD. A message meant for a service would take any answer for its delivery.
 async fn answer(mut connection: TcpStream, metrics: PrometheusHandle) {
     let service = service_fn(|request: Request<_>| {
-        let mut response =
+        let mut response: Response<String> =
             Response::new(if request.uri().path() == "/health" { "OK".into() } else { metrics.render() });
         response.headers_mut().insert(CONTENT_TYPE, hyper::header::HeaderValue::from_static("text/plain"));
-        std::future::ready(Ok::<Response<String>, Infallible>(response))
+        std::future::ready(
+            Some(response).filter(|_| [Method::GET, Method::HEAD].contains(request.method())).ok_or("no scrape"),
+        )
     });
     let mut answer = Vec::new();
     let held_back = TokioIo::new(tokio::io::join(&mut connection, &mut answer));

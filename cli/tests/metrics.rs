@@ -26,6 +26,7 @@ fn a_message_that_is_meant_for_a_service_gets_no_answer() {
         answer
     };
     assert_eq!(["the minister, at nine", "GET the papers today\n"].map(ask), ["", ""]);
+    assert_eq!(ask("POST /notes HTTP/1.1\r\nHost: here\r\nContent-Length: 4\r\n\r\nnine"), "");
     assert!(ask("GET /health HTTP/1.1\r\nHost: here\r\n\r\n").ends_with("\r\n\r\nOK"));
 }
 
