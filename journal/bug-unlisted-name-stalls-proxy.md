@@ -7,9 +7,12 @@ The program, or a `send` to a mistyped service, was told that the directory does
 
 **Cause.** An instance that she had never met might have any service. So it was the only one that could have this, and she left a working circuit for it, however often it failed.
 
-**Fix.** One that she has not met has the services of its bureau's other instances. A whole bureau that she has not met may have any, but for 30 s after the directory was found not to list it.
-Passing over every unmet bureau that is silent or refuses was considered. It would tell her that a service does not exist when it is only out of reach.
+**Fix.** While she has a stream open, no service draws her from its instance. Otherwise one that she has not met is tried. If it fails, and is unlisted, or its bureau has answered by another instance, or the request is a program's, it is left out for 30 s.
 
-**Tests.** `an_unknown_service_draws_her_to_no_other_instance_of_the_bureau` and `an_unknown_service_is_sought_at_another_bureau_until_that_is_found_unlisted`. Both fail without the fix.
+Taking an unmet instance to have its bureau's services was tried first. The independent test of that (`service-on-one-instance-denied`) listed a service on one instance only, and 5 reporters of 6 never found it.
+It also showed a dead bureau under `--bureau any` keeping the proxy from a sound one (`dead-bureau-and-unlisted-name-stop-proxy`).
+For her own message a silent bureau is still waited for, or she would be told that a service does not exist when it is only out of reach.
 
-**Cost.** A service that only some of a bureau's instances list may not be found. List it on all.
+**Tests.** `an_unknown_service_is_sought_at_another_instance_unless_she_has_streams_or_it_is_silent`, `a_silent_bureau_is_waited_for_with_a_message_and_not_with_a_programs_connection` and `an_unknown_service_is_sought_at_another_bureau_until_that_is_found_unlisted`. Each fails without the fix.
+
+**Cost.** A service that her instance lacks is refused while another connection is open. With none open, an unlisted name costs a try at a missing instance every 30 s.

@@ -10,7 +10,7 @@ use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_proof::{Borders, Disc, Policy, Terms};
 use alibi_protocol::Bureau;
 use alibi_protocol::advice::{Cause, LEG_WORTH, Plan, Refusal};
-use alibi_protocol::service::{Request, ServiceList};
+use alibi_protocol::service::{Request, ServiceList, Step, UPLOAD_PORT};
 use alibi_records::receipts::Session;
 
 /// Slack that even a mobile link's jitter seldom uses up.
@@ -136,17 +136,19 @@ impl Prospects {
         current.is_some_and(|current| !self.may_serve(current, errand))
     }
 
-    /// One that she has not met has the services of its bureau's other instances. If she has met none it may have any,
-    /// unless the directory has just been found not to list it.
+    /// No service is worth her open streams. One that she has not met may have any, and is tried. If it then has to be
+    /// passed over, it is waited for only if it is listed, no other instance has spoken for its bureau, and the request
+    /// is her own: programs ask for names that nobody has, and others wait behind them.
     fn may_serve(&self, it: &Prospect, errand: Errand) -> bool {
-        let Some(request) = errand.request else { return true };
+        let Some(request) = errand.request.filter(|_| !errand.has_streams) else { return true };
         if let Some(services) = &it.services {
             return services.may_serve(request);
         }
-        let kin = self.all.iter().filter(|other| other.bureau.name == it.bureau.name);
+        let is_spoken_for = self.all.iter().any(|kin| kin.bureau.name == it.bureau.name && kin.services.is_some());
         let is_unlisted = it.refusal.as_ref().is_some_and(|refusal| refusal.cause == Cause::UnknownEndpoint);
-        let any_serves = kin.filter_map(|it| Some(it.services.as_ref()?.may_serve(request))).max();
-        any_serves.unwrap_or(!is_unlisted || it.passed_until <= errand.now)
+        let is_programs =
+            matches!(request, Request::Stream { step: Step::Open { port, .. }, .. } if *port != UPLOAD_PORT);
+        it.passed_until <= errand.now || !(is_spoken_for || is_unlisted || is_programs)
     }
 
     /// Those that the errand allows. If none has the service, any will do to say so.
@@ -303,10 +305,22 @@ mod tests {
     }
 
     #[test]
-    fn an_unknown_service_draws_her_to_no_other_instance_of_the_bureau() {
-        let (prospects, keys, request) = at_the_first(&["paris", "paris"]);
-        let errand = Errand { has_streams: true, ..errand(keys[0], &request) };
-        assert_eq!(prospects.ranked(errand)[0].peer.key, keys[0]);
+    fn an_unknown_service_is_sought_at_another_instance_unless_she_has_streams_or_it_is_silent() {
+        let (mut prospects, keys, request) = at_the_first(&["paris", "paris"]);
+        let (here, there) = (errand(keys[0], &request), errand(keys[1], &request));
+        assert_eq!(prospects.ranked(Errand { has_streams: true, ..here })[0].peer.key, keys[0]);
+        assert_eq!(prospects.ranked(here)[0].peer.key, keys[1]);
+        assert!(prospects.silent(keys[1], there));
+        assert_eq!([here, there].map(|errand| prospects.ranked(errand)[0].peer.key), [keys[0]; 2]);
+    }
+
+    #[test]
+    fn a_silent_bureau_is_waited_for_with_a_message_and_not_with_a_programs_connection() {
+        let (mut prospects, keys, message) = at_the_first(&["paris", "berlin"]);
+        let connection = Request::Stream { id: 1, step: Step::Open { host: "www.example.org".into(), port: 80 } };
+        assert!(prospects.silent(keys[1], errand(keys[1], &connection)));
+        let best = [&connection, &message].map(|request| prospects.ranked(errand(keys[1], request))[0].peer.key);
+        assert_eq!(best, *keys);
     }
 
     #[test]
