@@ -22,4 +22,4 @@ stranger's create came to, so the reply could replace the router's address with 
 **Also.** A router's new address counted as far until the relay next registered, for up to five minutes. It asks every 10 s, and after a stop of its own it asks before it forwards. That costs about 70 MB a month.
 Tests: `its_routers_new_address_is_near_within_seconds_and_no_circuit_waits_for_the_directory`, `after_a_long_stop_it_asks_for_its_routers_address_before_it_forwards`.
 
-**Still open.** The new address is far for those seconds, and while the directory is down, which must not stop the relays. It then gets [only hails](bug-relay-sends-to-any-far-address.md): `known_issue_its_routers_new_address_is_near_while_the_directory_is_down`.
+**Still open.** The new address is far for those seconds, and while the directory is down, which must not stop the relays. [Hailing it first](bug-relay-sends-to-any-far-address.md) was tried, and undone. The test is `known_issue_its_routers_new_address_is_near_while_the_directory_is_down`.

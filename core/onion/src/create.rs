@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use crate::channel::{Channel, Secret};
 use crate::client::{Cause, Hop};
 use crate::frame::Date;
-use crate::hail::is_hail;
 use crate::link::Link;
 use crate::noise::{self, Initiator};
 use crate::pace::Pacer;
@@ -191,22 +190,10 @@ impl Gate {
     /// someone who watches a link can end a circuit on it. That costs time, and never a wrong timing.
     pub fn reject(&mut self, now: Stamp, to: SocketAddr, id: LinkId, cause: Cause, out: &mut impl FnMut(Outgoing<'_>)) {
         if self.rejects.take(now) {
-            send_reject(to, id, cause, out);
-        }
-    }
-
-    /// Rejects a cell of no circuit. A hail is outside the ration, or a little junk would keep every new neighbour out.
-    #[cold]
-    pub fn reject_cell(
-        &mut self,
-        now: Stamp,
-        to: SocketAddr,
-        id: LinkId,
-        cell: &Cell,
-        out: &mut impl FnMut(Outgoing<'_>),
-    ) {
-        if is_hail(cell) || self.rejects.take(now) {
-            send_reject(to, id, Cause::Forgotten, out);
+            let mut datagram = [0; REJECT_BYTES];
+            write_header(&mut datagram, Kind::Reject, id);
+            put(&mut datagram[HEADER_BYTES..], &cause);
+            out(Outgoing::untagged(to, &datagram, Purpose::Setup));
         }
     }
 
@@ -225,13 +212,6 @@ impl Gate {
             out(Outgoing { bytes: &datagram, ..reject });
         });
     }
-}
-
-fn send_reject(to: SocketAddr, id: LinkId, cause: Cause, out: &mut impl FnMut(Outgoing<'_>)) {
-    let mut datagram = [0; REJECT_BYTES];
-    write_header(&mut datagram, Kind::Reject, id);
-    put(&mut datagram[HEADER_BYTES..], &cause);
-    out(Outgoing::untagged(to, &datagram, Purpose::Setup));
 }
 
 pub fn parse_reject(datagram: &[u8]) -> Option<Cause> {

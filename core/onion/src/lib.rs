@@ -15,7 +15,6 @@ pub mod endpoint;
 mod frame;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzz;
-mod hail;
 mod keys;
 mod layer;
 mod leg;

@@ -79,14 +79,6 @@ impl<H: Hook> Host for Hooked<'_, H> {
         self.uplink.admit(now, application)
     }
 
-    fn knows(&mut self, now: Stamp, next: SocketAddr) -> bool {
-        self.uplink.knows(now, next)
-    }
-
-    fn met(&mut self, now: Stamp, next: SocketAddr) {
-        self.uplink.met(now, next);
-    }
-
     fn load(&mut self, now: Stamp) -> Load {
         let mut load = self.uplink.load(now);
         self.hook.load(&mut load);

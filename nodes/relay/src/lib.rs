@@ -3,7 +3,6 @@
 //! It registers with the directory, admits only the circuits that it can carry, keeps within its owner's caps, and
 //! says why it is or isn't used. It keeps nothing on disk but the month's count of bytes, and logs no address.
 
-mod acquaintances;
 mod admission;
 mod carrier;
 mod config;

@@ -407,37 +407,6 @@ mod tests {
     }
 
     #[test]
-    fn no_byte_of_a_strangers_goes_to_a_far_address_until_a_node_has_answered_there() {
-        let (now, identity, network) = (Stamp::default(), Identity::from_seed([1; 32]), network(&["192.0.2.1:7001"]));
-        let config =
-            toml::from_str("listen = '0.0.0.0:7400'\nposition = { lat = 1.0, lon = 2.0 }\ncapacity = 400").unwrap();
-        // Its router's new address while the directory is down, and a host behind its firewall.
-        for next in ["198.51.100.4:53", "203.0.114.9:53"].map(at) {
-            let [mut relay, mut node] =
-                [(); 2].map(|()| Carrier::new(&config, &identity, &network, Honest, &mut rand::rng()));
-            relay.uplink.neighbourhood = Some(behind_a_router());
-            let create = || {
-                let route = Route::new([Peer { key: identity.public(), address: next }.into(); 4]);
-                let (mut client, mut create) =
-                    (ClientCircuit::new(now, &mut rand::rng(), &route, |_| Vec::new()).unwrap(), Vec::new());
-                client.transmit(now, &mut |packet| create = packet.bytes.to_vec());
-                create
-            };
-            let drawn = |carrier: &mut Carrier<Honest>, from, mut bytes: Vec<u8>| {
-                let mut sent = Vec::new();
-                carrier.receive(now, Incoming { from, bytes: &mut bytes, tag: 0 });
-                carrier.outbox().drain(|_, _, bytes| sent.push(bytes.to_vec()));
-                <[_; 1]>::try_from(sent).map(|[bytes]| bytes).unwrap()
-            };
-            let (stranger, is_blank) = (at("192.0.2.99:1"), |bytes: &[u8]| bytes[9..].iter().all(|byte| *byte == 0));
-            let hails = [(); 2].map(|()| drawn(&mut relay, stranger, create()));
-            assert!(hails.iter().all(|hail| is_blank(hail)) && hails[0] != hails[1]);
-            let answer = drawn(&mut node, at("203.0.113.4:7400"), hails[0].clone());
-            assert!(!is_blank(&drawn(&mut relay, next, answer)) && !is_blank(&drawn(&mut relay, stranger, create())));
-        }
-    }
-
-    #[test]
     fn a_relay_passes_no_create_to_its_own_machine_but_for_a_listed_node() {
         let (now, identity, network) = (Stamp::default(), Identity::from_seed([1; 32]), network(&["192.0.2.1:7001"]));
         let config =

@@ -14,7 +14,6 @@ use alibi_records::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
-use crate::acquaintances::Acquaintances;
 use crate::config::HEADER_BYTES;
 use crate::neighbourhood::{Neighbourhood, Question};
 
@@ -60,7 +59,6 @@ pub struct Uplink {
     pub scope: Scope,
     /// On a machine of a public network.
     pub neighbourhood: Option<Neighbourhood>,
-    acquaintances: Acquaintances,
 }
 
 impl Uplink {
@@ -83,7 +81,6 @@ impl Uplink {
             rate: gap.map(|gap| Pacer::new(gap, BURST.div_duration_f64(gap) as u32)),
             scope,
             neighbourhood: None,
-            acquaintances: Acquaintances::default(),
         }
     }
 
@@ -140,15 +137,6 @@ impl Host for Uplink {
         }
         self.totals.circuits_admitted += 1;
         Ok(())
-    }
-
-    /// In a network that is not public, every address is the operator's own.
-    fn knows(&mut self, now: Stamp, next: SocketAddr) -> bool {
-        self.scope != Scope::Public || self.acquaintances.has(now, next)
-    }
-
-    fn met(&mut self, now: Stamp, next: SocketAddr) {
-        self.acquaintances.add(now, next);
     }
 
     fn sheds(&mut self, now: Stamp, circuits: usize, tolerant: bool) -> bool {

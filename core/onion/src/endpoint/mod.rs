@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use rand::CryptoRng;
 
 use self::circuit::{Arrival, Circuit, Mode};
-use crate::client::Trip;
+use crate::client::{Cause, Trip};
 use crate::create::{Create, EndpointOrders, Gate, Welcome};
 use crate::packet::{Cell, Kind, get, parse_header};
 use crate::stamping::Seal;
@@ -175,7 +175,7 @@ impl<T> Endpoint<T> {
         match (kind, <&mut Cell>::try_from(&mut *bytes)) {
             (Kind::Forward, Ok(cell)) => match self.handles.get(&id) {
                 Some(&handle) => return self.cell(now, handle, cell, tag),
-                None => self.gate.reject_cell(now, from, id, cell, &mut self.loose.sink()),
+                None => self.gate.reject(now, from, id, Cause::Forgotten, &mut self.loose.sink()),
             },
             (Kind::Create, Ok(cell)) => {
                 if let Some(create) = self.gate.check(from, id, cell, RELAYS..RELAYS + 1) {

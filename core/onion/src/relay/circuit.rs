@@ -12,7 +12,6 @@ use super::{Host, Passing};
 use crate::channel::Channel;
 use crate::client::Cause;
 use crate::create::{Check, Create, ORDERS_BYTES, Opened, RelayOrders, STOP, UNCONFIRMED_TIMEOUT};
-use crate::hail::hail;
 use crate::layer::{CELL, CREATED, Note};
 use crate::link::{Link, Nonce, Onward, Signal};
 use crate::packet::{Cell, Kind, parse_header};
@@ -46,9 +45,6 @@ pub struct Circuit {
     depth: usize,
     back: Link,
     onward: Onward,
-    /// The id of the hail that the next hop must answer. Until then no create goes to it and no link to it opens,
-    /// so it gets no byte of the client's choosing.
-    hail: Option<LinkId>,
     layer: Channel,
     stamper: Option<Box<Stamper>>,
     /// When the client was last heard.
@@ -84,7 +80,6 @@ impl Circuit {
             depth: create.depth,
             back,
             onward,
-            hail: None,
             layer: opened.layer,
             stamper: orders.stamp_key.map(|key| Stamper::new(&key, now).into()),
             heard: now,
@@ -94,23 +89,6 @@ impl Circuit {
             spared_until: now,
             building: Some(building.into()),
         })
-    }
-
-    pub fn hail_first(&mut self, id: LinkId) {
-        self.hail = Some(id);
-    }
-
-    /// Sends the create that waited.
-    pub fn hail_answered(&mut self, cx: &mut Context<'_, impl Host>, id: LinkId) -> Option<Fate> {
-        self.hail.take_if(|hail| *hail == id)?;
-        cx.host.met(cx.now, self.onward.peer);
-        self.pass_create(cx.host, 0).map(|()| Fate::Lives)
-    }
-
-    fn pass_create(&self, host: &mut impl Host, tag: u64) -> Option<()> {
-        let cell = self.hail.map_or(self.building.as_ref()?.next_create, hail);
-        host.send(Outgoing { to: self.onward.peer, bytes: &cell, tag, purpose: Purpose::Setup });
-        Some(())
     }
 
     pub fn onward_id(&self) -> LinkId {
@@ -138,9 +116,8 @@ impl Circuit {
         if usize::from(create.stop) == self.depth {
             self.answer(cx.host, &mut [0; CELL_BYTES], Note::Reached, tag)?;
         } else {
-            // Only one create waits for a hail's answer, so that is the one which goes all the way.
-            building.next_create[STOP] = if self.hail.is_some() { RELAYS as u8 } else { create.stop };
-            self.pass_create(cx.host, tag)?;
+            building.next_create[STOP] = create.stop;
+            cx.host.send(Outgoing { to: self.onward.peer, bytes: &building.next_create, tag, purpose: Purpose::Setup });
         }
         Some(Fate::Lives)
     }
@@ -151,8 +128,6 @@ impl Circuit {
     }
 
     pub fn created(&mut self, cx: &mut Context<'_, impl Host>, cell: &mut Cell, tag: u64) -> Option<Fate> {
-        // The client could make this cell herself.
-        self.hail.is_none().then_some(())?;
         self.onward.open_created(cell)?;
         self.answer(cx.host, cell, Note::Pass, tag).map(|()| Fate::Lives)
     }

@@ -1,8 +1,7 @@
 //! Every circuit that passes through one relay.
 //!
 //! A cell costs three AES-GCM calls (the link in, the layer, the link out) and no allocation. A relay never
-//! resends, and a packet from someone who knows no circuit's ids makes it send at most one, and none longer. The
-//! one packet that it keeps back is a create, which waits for its next hop to answer a hail.
+//! resends, and a packet from someone who knows no circuit's ids makes it send at most one, and none longer.
 
 mod circuit;
 mod shares;
@@ -13,7 +12,7 @@ use std::time::Duration;
 
 use alibi_base::{Stamp, prefetch};
 use foldhash::HashMap;
-use rand::prelude::*;
+use rand::CryptoRng;
 
 use self::circuit::{Circuit, Context, Fate};
 use self::shares::Shares;
@@ -37,14 +36,6 @@ pub trait Host {
     }
 
     fn admit(&mut self, now: Stamp, application: &Application) -> Result<(), Cause>;
-
-    /// Whether a node is known to be at this address. Any other gets nothing but hails until it answers one.
-    fn knows(&mut self, _now: Stamp, _next: SocketAddr) -> bool {
-        true
-    }
-
-    /// Hears that a hail to this address was answered.
-    fn met(&mut self, _now: Stamp, _next: SocketAddr) {}
 
     /// What to tell a surveyor. The relay fills in the count of circuits.
     fn load(&mut self, now: Stamp) -> Load;
@@ -108,8 +99,6 @@ pub struct Relay {
     onward: HashMap<LinkId, LinkId>,
     /// From the aliases by which warnings name its links to endpoints, to their ids.
     aliases: HashMap<LinkId, LinkId>,
-    /// From the ids of unanswered hails to those of their circuits, toward the client.
-    hails: HashMap<LinkId, LinkId>,
     waiting: WaitingRoom,
     shares: Shares,
     next_sweep: Stamp,
@@ -123,7 +112,6 @@ impl Relay {
             circuits: HashMap::default(),
             onward: HashMap::default(),
             aliases: HashMap::default(),
-            hails: HashMap::default(),
             waiting: WaitingRoom::default(),
             shares: Shares::new(limits.circuits),
             next_sweep: Stamp::default(),
@@ -156,7 +144,7 @@ impl Relay {
             (Kind::Forward, Ok(cell)) => {
                 let known = self.visit(now, id, host, |circuit, cx| circuit.receive(cx, Direction::Forward, cell, tag));
                 if !known {
-                    self.gate.reject_cell(now, from, id, cell, &mut |packet| host.send(packet));
+                    self.gate.reject(now, from, id, Cause::Forgotten, &mut |packet| host.send(packet));
                 }
             }
             (Kind::Backward, Ok(cell)) => {
@@ -170,10 +158,7 @@ impl Relay {
             (Kind::Created, Ok(cell)) => self.visit_onward(now, id, host, |circuit, cx| circuit.created(cx, cell, tag)),
             (Kind::Reject, Err(_)) => {
                 let cause = create::parse_reject(bytes);
-                match cause.and_then(|_| self.hails.remove(&id)) {
-                    Some(hailed) => _ = self.visit(now, hailed, host, |circuit, cx| circuit.hail_answered(cx, id)),
-                    None => self.visit_onward(now, id, host, |circuit, cx| circuit.rejected(cx, from, cause?)),
-                }
+                self.visit_onward(now, id, host, |circuit, cx| circuit.rejected(cx, from, cause?));
             }
             (Kind::Warning, Err(_)) => {
                 for alias in watch::warned(bytes) {
@@ -210,7 +195,6 @@ impl Relay {
         self.circuits.clear();
         self.onward.clear();
         self.aliases.clear();
-        self.hails.clear();
         self.shares = Shares::new(self.limits.circuits);
     }
 
@@ -237,7 +221,6 @@ impl Relay {
             self.shares = Shares::new(self.limits.circuits);
         }
         self.aliases.retain(|_, id| self.onward.contains_key(id));
-        self.hails.retain(|_, id| self.circuits.contains_key(id));
     }
 
     fn create(&mut self, now: Stamp, create: &Create<'_>, tag: u64, host: &mut impl Host) {
@@ -269,11 +252,6 @@ impl Relay {
         yielding.into_iter().for_each(|id| self.remove(id));
         if carries_payload && create.depth + 1 == RELAYS {
             self.aliases.insert(watch::alias(circuit.onward_id()), circuit.onward_id());
-        }
-        if !host.knows(now, next) {
-            let hail = LinkId(self.gate.rng.random());
-            circuit.hail_first(hail);
-            self.hails.insert(hail, create.id);
         }
         self.onward.insert(circuit.onward_id(), create.id);
         self.circuits.insert(create.id, Box::new(circuit));

@@ -2,7 +2,6 @@
 
 mod building;
 mod control;
-mod hails;
 mod hostile;
 mod junk;
 mod network;

@@ -62,8 +62,6 @@ type Link = Box<dyn FnMut(&mut Packet) -> Vec<Packet>>;
 type Plot = Box<dyn FnMut(&Seen) -> Option<Vec<Seen>>>;
 
 pub struct Network {
-    /// The addresses that have answered a hail, if the relays hail.
-    pub met: Option<Vec<SocketAddr>>,
     pub time: Duration,
     pub rng: StdRng,
     pub route: Route,
@@ -122,7 +120,6 @@ impl Network {
             link: Box::new(|_| Vec::new()),
             plot: Box::new(|_| None),
             refusing: None,
-            met: None,
             asleep_ns: [0; _],
             service_time: Duration::ZERO,
             log: Vec::new(),
@@ -312,8 +309,7 @@ impl Network {
 
     pub fn at_relay(&mut self, node: usize, act: impl FnOnce(&mut Relay, &mut Owner<'_>)) {
         let refuses = self.refusing == Some(node);
-        let mut owner =
-            Owner { node, refuses, met: &mut self.met, plot: &mut self.plot, out: Vec::new(), injected: Vec::new() };
+        let mut owner = Owner { node, refuses, plot: &mut self.plot, out: Vec::new(), injected: Vec::new() };
         act(&mut self.relays[node - 1], &mut owner);
         let Owner { out, injected, .. } = owner;
         out.into_iter().for_each(|packet| self.post(packet));
@@ -347,7 +343,6 @@ fn capture(from: usize, Outgoing { to, bytes, tag, purpose }: Outgoing<'_>) -> P
 pub struct Owner<'a> {
     node: usize,
     refuses: bool,
-    met: &'a mut Option<Vec<SocketAddr>>,
     plot: &'a mut Plot,
     out: Vec<Packet>,
     injected: Vec<Seen>,
@@ -360,14 +355,6 @@ impl Host for Owner<'_> {
 
     fn admit(&mut self, _: Stamp, application: &Application) -> Result<(), Cause> {
         if self.refuses && !application.tolerant { Err(Cause::Busy) } else { Ok(()) }
-    }
-
-    fn knows(&mut self, _: Stamp, next: SocketAddr) -> bool {
-        self.met.as_ref().is_none_or(|met| met.contains(&next))
-    }
-
-    fn met(&mut self, _: Stamp, next: SocketAddr) {
-        self.met.iter_mut().for_each(|met| met.push(next));
     }
 
     fn sheds(&mut self, _: Stamp, _: usize, tolerant: bool) -> bool {
