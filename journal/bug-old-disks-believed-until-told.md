@@ -6,12 +6,13 @@
 
 **Cause.** The directory took silence for agreement. No replica can tell old disks from a power cut.
 
-**Fix.** A roll call (`roll_call.rs`). A replica that starts asks the leader. One that has itself not been running since a roll call proposes a new one, so there is one after every moment at which no replica ran. Until more than half of the anchors
+**Fix.** A roll call (`roll_call.rs`). A replica that starts asks the leader. If neither that nor any other voter has been running since a roll call, it proposes a new one, so there is one after every moment at which no replica ran. Until more than half of the anchors
 have had what they remember compared with the directory, an endpoint's reads count for no lease. One that has seen more suspends them all, as before.
 
 - An anchor with an empty disk does not answer, and writes no note, until it has read a directory that is in no doubt. Otherwise a restart would give it a voice.
-- The roll holds those that have once answered, so a new network, or one that is upgraded, waits for nobody.
+- The roll holds those that have once answered, so a new network waits for nobody. A state of 0.5.0, such as the copy from before an upgrade, waits for the anchors that it lists. Earlier releases' anchors kept no note.
 - An endpoint that kept running goes on with its last read from before, at its true age, so a quick restart costs nothing. The first draft refused at once, and failed `an_anchor_that_missed_what_old_disks_lack_returns_with_the_restore`.
+- At first the leader did not ask the others, and called the roll when it had restarted alone and was elected again: `a_leader_that_restarts_alone_calls_no_roll`.
 - A `resurvey` stands for that anchor's answer, and a revoked one leaves the roll.
 - A restore empties the roll, since each anchor then waits for the others or for its survey anyway.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Remembered times fell only in a run's first 600 s, so that a passing short cut could not become the standard. Witnesses that were held in reserve were never timed again at all.
 
-**Fix.** Later, a time falls if three spells of 10 s in a row each show one from nearer, which is 3 ms and 5% sooner. It then settles afresh. Each site in reserve is timed every 10 s.
+**Fix.** Later, a time falls if ones from nearer, which is 3 ms and 5% sooner, keep coming for 30 s. The first draft asked for three spells of 10 s, which a short cut of 15 s could touch. It then settles afresh. Each site in reserve is timed every 10 s.
 
 **Test.** `first_times_that_were_delayed_fall_however_long_that_lasted_but_not_for_a_passing_short_cut`.
 

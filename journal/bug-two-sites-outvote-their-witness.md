@@ -12,13 +12,13 @@ It left two movers vouching for each other, if the way between them was as long 
 
 **Fix.** Where no measurement can tell, both sides stop (`came_no_nearer`). If a time that an anchor remembers has fallen below light's, one of the two has moved. The anchor then goes on only by evidence that no other mover can have given:
 
-- It is steady, and has run since it last had the remembered time.
+- It is steady, and has run since it first measured the remembered time. At first any answer in that time would do, and the independent test of this fix freed two movers with 3 s of queue (`passing-delay-frees-movers`).
 - Or sites behind it, as seen from the witness, answer as before, and are in no dispute with that witness. The directory names those that are (`Case::fellows`).
 
 So however many sites one witness sees move, none vouches for another. A mistyped landmark stops nobody, since no time to it was ever remembered: one that beats light is not learned.
 A `resurvey` that finds the witness at its old site says nothing for the others, so a running one then waits for an answer in the remembered time.
 
-**Tests.** `two_sites_that_move_at_once_stop_although_the_way_between_them_is_as_long_as_it_was` and the three after it, and on real processes `two_sites_that_come_too_near_to_one_witness_stop_until_the_operator_has_dealt_with_it`.
+**Tests.** `two_sites_that_move_at_once_stop_although_the_way_between_them_is_as_long_as_it_was` and the four after it, and on real processes `two_sites_that_come_too_near_to_one_witness_stop_until_the_operator_has_dealt_with_it`.
 Two tests of restores had a bureau that was not steady work on through just such a move. Their witnesses are now steady.
 
 **Cost.** An anchor that is really moved without a `resurvey` stops those of its witnesses that are not steady, or have restarted, and have no impartial site behind them. They return when it is revoked, resurveyed elsewhere, or back.

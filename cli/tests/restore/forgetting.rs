@@ -129,6 +129,28 @@ fn a_suspension_outlasts_a_restore_and_the_other_anchors_return_unless_their_dis
     network.await_status("3 landmarks");
 }
 
+#[test]
+fn a_suspension_outlasts_a_restore_and_witnesses_that_are_not_steady_return_by_their_own_surveys() {
+    let (mut network, switch) = with_mast_and_spire();
+    ["endpoint-7400", "relay-7300", "relay-7302"].iter().for_each(|name| network.await_times(name, 3));
+    network.run(&["admin", "backup", "backup"]).ok();
+    switch.delay(MAST, 0);
+    network.await_log("relay-7301", "contradicted=3");
+    switch.delay(MAST, FROM_WARSAW_MS);
+    eventually("the witnesses to stop", || network.run(&["status"]).out.find("0 landmarks, 0 endpoints").ok_or(()));
+    // The anchors note that within a second.
+    std::thread::sleep(Duration::from_secs(1));
+
+    network.stop("directory");
+    network.restore(&["backup", "--group", "directory"]);
+    network.await_suspended(&["mast", "spire", "tower", "paris"]);
+    for (name, place) in [("paris", PLACE), ("tower", PLACE), ("spire", RENNES)] {
+        network.run(&["admin", "resurvey", name, place]).ok();
+    }
+    network.await_suspended(&["mast"]);
+    network.send("ana", "harbour", "the bureau is back").ok();
+}
+
 /// Paris and Rennes may as well have gone to Warsaw together.
 #[test]
 fn two_sites_that_come_too_near_to_one_witness_stop_until_the_operator_has_dealt_with_it() {
@@ -315,6 +337,27 @@ fn known_issue_a_directory_on_old_disks_is_not_believed_although_the_anchors_wen
     let until = Instant::now() + Duration::from_secs(60);
     while Instant::now() < until {
         assert_ne!(network.send("ana", "harbour", "hello").code, Some(0), "a known issue: her revocation is undone");
+    }
+}
+
+#[test]
+fn a_leader_that_restarts_alone_calls_no_roll() {
+    let mut network = Network::start();
+    network.await_times("relay-7300", 1);
+    network.kill("relay-7300");
+    let status = |network: &Network| serde_json::from_str::<Value>(&network.run(&["status", "--json"]).out).unwrap();
+    let leader = |network: &Network| {
+        let port = |status: Value| Some(status["groups"][0]["leader"].as_str()?.rsplit(':').next()?.to_owned());
+        format!("directory-{}", eventually("a leader", || port(status(network)).ok_or(())))
+    };
+    // It is not always elected again.
+    for _ in 0..3 {
+        network.restart(&leader(&network));
+        eventually("only the landmark to be missed", || {
+            let problems = status(&network)["problems"].as_array().unwrap().clone();
+            let is_landmark = |problem: &Value| problem["subject"].as_str().unwrap().contains("tower");
+            problems.iter().all(is_landmark).then_some(()).ok_or(problems)
+        });
     }
 }
 

@@ -124,7 +124,12 @@ call!(Testify, "directory.testify", bool, 8 << 20);
 pub struct Attend(pub Testimony);
 call!(Attend, "directory.attend", bool, 8 << 20);
 
-/// From a replica that has started. Returns once the leader has been running for longer, or has called the roll.
+/// From another replica: whether this one's [`Resume`] has been answered, so that it has kept the group from going back.
+#[derive(Serialize, Deserialize)]
+pub struct HasResumed;
+call!(HasResumed, "directory.has-resumed", bool, 0);
+
+/// From a replica that has started. Returns once the leader has found one that kept running, or has called the roll.
 #[derive(Serialize, Deserialize)]
 pub struct Resume;
 call!(Resume, "directory.resume", (), 0);

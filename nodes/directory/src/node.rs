@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::allowance::Allowances;
 use crate::calls::{
     Accuse, Attend, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetSnapshot, GetStandings,
-    ReadClock, Redeem, Register, Remember, Report, Resume, SetFull, Testify, WriteNothing,
+    HasResumed, ReadClock, Redeem, Register, Remember, Report, Resume, SetFull, Testify, WriteNothing,
 };
 use crate::charges::Accusation;
 use crate::checkup::Examine;
@@ -255,6 +255,10 @@ impl Server {
             allowance::register(&server.replica, &server.allowances, all).await
         });
         self.serve(Callers::Replicas, |server, _, Resume| async move { server.call_roll_unless_resumed().await });
+        self.serve(
+            Callers::Replicas,
+            |server, _, HasResumed| async move { Ok(server.has_resumed.load(Ordering::SeqCst)) },
+        );
         self.serve(Callers::Surveyors, Self::attend);
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
             server.replica.propose(&Command::Report(findings)).await.map(drop)
@@ -296,7 +300,7 @@ impl Server {
         });
     }
 
-    /// A replica that has kept running would have kept the others from going back, so the leader's word will do.
+    /// A replica that has kept running would have kept the others from going back.
     async fn resume(self) {
         while self.group.call(&Resume, RESUME_TIMEOUT).await.is_err() || self.replica.read(|_| ()).await.is_err() {
             tokio::time::sleep(ROLL_CALL_WAIT).await;
@@ -307,10 +311,31 @@ impl Server {
     async fn call_roll_unless_resumed(&self) -> Result<(), Unavailable> {
         let _turn = self.resuming.lock().await;
         if !self.has_resumed.load(Ordering::SeqCst) {
-            self.replica.propose(&Command::CallRoll).await?;
+            self.replica.leading()?;
+            if self.has_another_resumed().await {
+                self.replica.read(|_| ()).await?;
+            } else {
+                self.replica.propose(&Command::CallRoll).await?;
+            }
             self.has_resumed.store(true, Ordering::SeqCst);
         }
         Ok(())
+    }
+
+    /// A leader that restarts at once is often elected again.
+    async fn has_another_resumed(&self) -> bool {
+        let ask = |peer| {
+            let node = self.node.clone();
+            async move { node.call(peer, &HasResumed, RESUME_TIMEOUT / 2).await == Ok(Ok(true)) }
+        };
+        let others = self.replica.status().voters.into_iter().filter(|peer| peer.key != self.node.peer().key);
+        let mut answers = tokio::task::JoinSet::from_iter(others.map(ask));
+        while let Some(answer) = answers.join_next().await {
+            if answer.unwrap_or(false) {
+                return true;
+            }
+        }
+        false
     }
 
     fn is_calling_roll(&self) -> bool {

@@ -122,7 +122,7 @@ impl Machine for State {
 
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
         let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
-        let (mut bars, mut marks, mut tidemarks, mut roll_call) = Default::default();
+        let ((mut bars, mut marks, mut tidemarks), mut roll_call) = (Default::default(), RollCall::default());
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
@@ -130,7 +130,7 @@ impl Machine for State {
                 older
             }),
             Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                doubts = saved;
+                (doubts, roll_call.is_inherited) = (saved, true);
                 older
             }),
             Some([3, state @ ..]) => codec::decode(state),
@@ -206,7 +206,7 @@ impl Machine for State {
                 self.roll_call = RollCall::default();
                 self.listing.restored(&self.view.roster);
             }
-            Command::CallRoll => self.roll_call.begin(),
+            Command::CallRoll => self.roll_call.begin(self.view.anchors.entries().map(|entry| entry.key)),
             Command::Attend(anchor) if self.view.roster.surveyed(&anchor).is_some() => self.roll_call.hear(anchor),
             Command::Attend(_) => {}
             Command::Testify { anchor, testimony } => {

@@ -12,7 +12,7 @@
 //! An answer that came too soon shows that one of two anchors is misplaced, and the directory may blame the wrong one. So
 //! the one that it spares goes on only while most of its other sites find it neither farther nor nearer than it was.
 //! If the two once had a time that light allows, one of them has moved, and no count of sites can say which. Then it also
-//! needs the word of sites behind it that are in no such dispute, unless it is steady and has run since it had that time.
+//! needs the word of sites behind it that are in no such dispute, unless it is steady and has run since it first measured that time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::f64::consts::TAU;
@@ -378,7 +378,7 @@ impl PlaceCheck {
     fn came_no_nearer(&self, now: Stamp) -> Option<Stamp> {
         let all = &self.witnesses;
         let may_be_own_move = |witness: &Witness| {
-            witness.came_near && !(self.steady && self.beyond_doubt && witness.heard.once_as_remembered)
+            witness.came_near && !(self.steady && self.beyond_doubt && witness.heard.gave_the_standard)
         };
         let by_those_behind = |direction| {
             let is_no_fellow = |site: &&Site| !site.members.iter().any(|key| self.fellows.contains(key));

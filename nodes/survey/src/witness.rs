@@ -28,8 +28,8 @@ const FIRST_ANSWERS: u32 = 4;
 /// It then falls, by steps of at least this much, for this long.
 const STEP_US: u32 = 200;
 const SETTLING: Duration = Duration::from_secs(600);
-/// Later it falls only to a time from nearer that this many spells in a row have shown, so not for a passing short cut.
-const SPELLS: usize = 3;
+/// Later it falls only to a time from nearer that keeps being seen for this long, with no longer break than a spell.
+const LASTING: Duration = Duration::from_secs(30);
 pub(crate) const SPELL: Duration = Duration::from_secs(10);
 /// The most of a witness's lateness that is put down to its own routes.
 const MOST_RISE_US: u32 = 5_000;
@@ -69,8 +69,9 @@ pub(crate) struct Heard {
     pub risen: Option<Stamp>,
     /// As near to the time that was handed over as a prompt one is to the remembered, on either side.
     pub as_handed: Option<Stamp>,
-    /// Whether any was prompt, and neither from nearer nor too soon.
-    pub once_as_remembered: bool,
+    /// Whether the remembered time was itself measured in this run. No later answer can stand for that, since delay can
+    /// make up any time.
+    pub gave_the_standard: bool,
     unchanged: Option<Stamp>,
     sooner: Option<Stamp>,
     nearer: Option<Stamp>,
@@ -85,9 +86,8 @@ struct Lesson {
     answers: u32,
     /// With when it was measured.
     least_us: Option<(u32, Stamp)>,
-    /// Once it has settled: when the present spell began, and the least time of each of the latest, the newest first.
-    spell: Option<Stamp>,
-    spells_us: [Option<u32>; SPELLS],
+    /// Once it has settled: the first and the last of an unbroken series of times from nearer.
+    nearer: Option<(Stamp, Stamp)>,
 }
 
 impl Witness {
@@ -125,6 +125,7 @@ impl Witness {
         let run = CircuitKey(answer.circuit_key);
         if learns && self.listed == Some(run) && self.too_soon_us < Some(rtt_us) {
             self.lesson.take(sent, rtt_us);
+            self.heard.gave_the_standard |= self.remembered_us.is_none();
         }
         let usual_us = self.remembered_us.or(self.lesson.least_us.map(|(least_us, _)| least_us));
         let prompt = usual_us.is_some_and(|usual_us| rtt_us <= longest_prompt_us(usual_us));
@@ -137,9 +138,7 @@ impl Witness {
             self.late_in_a_row = if prompt { 0 } else { self.late_in_a_row.saturating_add(1) };
             if let Some(usual_us) = usual_us {
                 self.heard.take(sent, rtt_us, usual_us, answer.load.rise_us);
-                if prompt && !is_nearer(rtt_us, usual_us) && self.too_soon_us < Some(rtt_us) {
-                    (self.heard.once_as_remembered, self.came_near) = (true, false);
-                }
+                self.came_near &= !prompt || is_nearer(rtt_us, usual_us) || Some(rtt_us) <= self.too_soon_us;
             }
         }
     }
@@ -230,17 +229,15 @@ impl Lesson {
             }
             return;
         }
-        if self.spell.is_none_or(|began| began + SPELL <= sent) {
-            self.spells_us.rotate_right(1);
-            (self.spell, self.spells_us[0]) = (Some(sent), None);
+        if !self.least_us.is_some_and(|(least_us, _)| is_nearer(rtt_us, least_us)) {
+            self.nearer.take_if(|(_, last)| *last + SPELL <= sent);
+            return;
         }
-        self.spells_us[0] = Some(self.spells_us[0].map_or(rtt_us, |least_us| least_us.min(rtt_us)));
-        let lasting_us = self.spells_us.iter().try_fold(0, |most_us, least_us| least_us.map(|it| it.max(most_us)));
-        if let Some(lasting_us) =
-            lasting_us.filter(|&it| self.least_us.is_some_and(|(least_us, _)| is_nearer(it, least_us)))
-        {
+        let first = self.nearer.map_or(sent, |(first, _)| first);
+        self.nearer = Some((first, sent));
+        if first + LASTING <= sent {
             // Its old times were delayed, so it settles afresh.
-            *self = Self { least_us: Some((lasting_us, sent)), answers: FIRST_ANSWERS, ..Self::default() };
+            *self = Self { least_us: Some((rtt_us, sent)), answers: FIRST_ANSWERS, ..Self::default() };
         }
     }
 }

@@ -20,6 +20,7 @@ const EARNED_EVERY: Duration = Duration::from_secs(60);
 const MOST: usize = 256;
 /// The last of these are for relays that have made few of the others, so one that keeps restarting shuts out no neighbour.
 const RESERVE: usize = 64;
+/// Few is less than this many, or than this part of another relay's.
 const FEW: usize = 4;
 /// Beyond this many addresses it forgets them all.
 const MOST_ADDRESSES: usize = 200_000;
@@ -70,8 +71,12 @@ impl Allowances {
         let earned = (now.duration_since(*since).as_secs() / EARNED_EVERY.as_secs()).min(changes.len() as u64);
         changes.drain(..earned as usize);
         *since = if changes.is_empty() { now } else { *since + EARNED_EVERY * earned as u32 };
-        let own = changes.iter().filter(|key| **key == relay).count();
-        let allowed = changes.len() < if own < FEW { MOST } else { MOST - RESERVE };
+        let has_made_few = || {
+            let mut counts = HashMap::<_, usize>::new();
+            changes.iter().for_each(|key| *counts.entry(key).or_default() += 1);
+            counts.get(&relay).is_none_or(|&own| own < FEW || counts.values().any(|&other| FEW * own < other))
+        };
+        let allowed = changes.len() < MOST - RESERVE || changes.len() < MOST && has_made_few();
         changes.extend(allowed.then_some(relay));
         allowed
     }
@@ -122,7 +127,7 @@ mod tests {
             allowances.spend([192, 0, 2, host].into(), PublicKey([relay; 32]), start + Duration::from_secs(second))
         };
         assert_eq!((0..3600).filter(|&second| spend(1, 0, second)).count(), MOST - RESERVE + 59);
-        assert!((0..63).all(|change| spend(1, 1 + change / 3, 3599)));
+        assert!((0..63).all(|change| spend(1, 1 + change / 21, 3599)));
         assert!(!spend(1, 0, 3599) && spend(2, 0, 3599));
         assert!((0..3 * 64).all(|change| spend(1, change % 64, 86_400)));
     }

@@ -14,10 +14,15 @@ pub struct RollCall {
     roll: BTreeSet<PublicKey>,
     /// Emptied once most have answered.
     unheard: BTreeSet<PublicKey>,
+    /// Whether the state is from 0.5.0, which kept no roll, though its anchors remembered it.
+    pub is_inherited: bool,
 }
 
 impl RollCall {
-    pub fn begin(&mut self) {
+    pub fn begin(&mut self, listed: impl Iterator<Item = PublicKey>) {
+        if std::mem::take(&mut self.is_inherited) {
+            self.roll.extend(listed);
+        }
         self.unheard.clone_from(&self.roll);
     }
 
@@ -60,7 +65,7 @@ mod tests {
     fn begun(anchors: u8) -> RollCall {
         let mut call = RollCall::default();
         (0..anchors).for_each(|number| call.hear(key(number)));
-        call.begin();
+        call.begin([key(9)].into_iter());
         call
     }
 
@@ -71,8 +76,15 @@ mod tests {
         for _ in 0..2 {
             let answers = [0, 0, 1, 2].map(|number| (call.hear(key(number)), call.is_on()).1);
             assert_eq!(answers, [true, true, true, false]);
-            call.begin();
+            call.begin([].into_iter());
         }
+    }
+
+    #[test]
+    fn an_inherited_state_waits_for_the_anchors_that_it_lists() {
+        let mut call = RollCall { is_inherited: true, ..RollCall::default() };
+        call.begin((0..3).map(key));
+        assert_eq!([0, 1].map(|number| (call.hear(key(number)), call.is_on()).1), [true, false]);
     }
 
     #[test]

@@ -385,8 +385,10 @@ fn first_times_that_were_delayed_fall_however_long_that_lasted_but_not_for_a_pas
     scene.anchors[0].listed_run = Some(1);
     scene.run(630, |_| 25_000);
     let delayed_us = scene.memory.clone();
-    scene.run(8, |_| 0);
-    scene.run(60, |_| 25_000);
+    for seconds in [8, 15, 15, 28] {
+        scene.run(seconds, |_| 0);
+        scene.run(41, |_| 25_000);
+    }
     assert_eq!(scene.memory, delayed_us);
     scene.run(50, |_| 0);
     assert_eq!(scene.memory, true_us);

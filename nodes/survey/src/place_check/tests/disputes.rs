@@ -127,6 +127,20 @@ fn a_witness_that_moved_stops_no_steady_anchor_and_any_other_only_until_it_is_ba
 }
 
 #[test]
+fn a_queue_that_makes_up_the_old_time_frees_no_steady_anchor_that_has_restarted() {
+    for is_at_start in [false, true] {
+        let mut scene = Scene { steady: true, ..Scene::new(&PLACES[..2]) };
+        scene.go(0, MILAN);
+        scene.restart();
+        let [old_us, new_us] = scene.times_us(ROME);
+        scene.run(10, |_| if is_at_start { old_us - new_us } else { 0 });
+        scene.dispute(ROME, Dispute::Firm);
+        scene.run(10, |_| if is_at_start { 0 } else { old_us - new_us });
+        assert_eq!(scene.run(30, |_| 0), 0);
+    }
+}
+
+#[test]
 fn a_witness_that_was_surveyed_wrongly_stops_nobody() {
     for mut scene in each_kind(&PLACES) {
         let (surveyed, truth) = ("48.9,22.4".parse().unwrap(), "48.9,2.4".parse().unwrap());
