@@ -58,6 +58,8 @@ fn an_anchor_with_an_empty_disk_keeps_no_other_from_returning_with_the_restore()
     network.roll_back(&replicas);
     network.await_old_disks_noticed(&replicas);
     network.start_and_settle(TOWER);
+    // Whether such a note suspends the bureau in time to be seen below is a race.
+    assert!(!network.home_of(TOWER).join("data/testimony-1").exists(), "it has noted a view with no anchor");
     network.kill(TOWER);
     network.start_and_settle(TOWER);
     network.restore_and_expect_the_bureau(&replicas[0]);
@@ -75,7 +77,10 @@ fn an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore()
     [BUREAU, TOWER].iter().for_each(|name| network.kill(name));
     switch.heal();
     network.roll_back(&replicas);
+    // So the bureau cannot check its place, and be listed anew, before the old disks are noticed.
+    switch.cut(&[7300], &[7400]);
     [BUREAU, TOWER].iter().for_each(|name| network.start_and_settle(name));
     network.await_old_disks_noticed(&replicas);
+    switch.heal();
     network.restore_and_expect_the_bureau(&replicas[0]);
 }

@@ -252,6 +252,7 @@ impl Server {
             server.replica.local(|state| shards(&state.view.roster))
         });
         self.serve(Callers::Replicas, |server, _, Register(all)| async move {
+            server.call_roll_unless_resumed().await?;
             allowance::register(&server.replica, &server.allowances, all).await
         });
         self.serve(Callers::Replicas, |server, _, Resume| async move { server.call_roll_unless_resumed().await });

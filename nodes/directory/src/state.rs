@@ -123,6 +123,7 @@ impl Machine for State {
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
         let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
         let ((mut bars, mut marks, mut tidemarks), mut roll_call) = (Default::default(), RollCall::default());
+        roll_call.is_inherited = matches!(saved, None | Some([4, ..]));
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
@@ -130,7 +131,7 @@ impl Machine for State {
                 older
             }),
             Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                (doubts, roll_call.is_inherited) = (saved, true);
+                doubts = saved;
                 older
             }),
             Some([3, state @ ..]) => codec::decode(state),

@@ -14,7 +14,8 @@ pub struct RollCall {
     roll: BTreeSet<PublicKey>,
     /// Emptied once most have answered.
     unheard: BTreeSet<PublicKey>,
-    /// Whether the state is from 0.5.0, which kept no roll, though its anchors remembered it.
+    /// Whether the state may be from 0.5.0, which kept no roll, though its anchors remembered it. A new directory
+    /// calls the roll before it lists any.
     pub is_inherited: bool,
 }
 
