@@ -11,3 +11,4 @@ Found by the independent test of the rule that dates a confirmation. No release 
 **Tests.** `a_sleep_that_was_measured_too_long_hides_no_pause`, which failed first. `known_issue_a_confirmation_after_a_sleep_needs_no_call` is expected to fail.
 
 [The rule with no dates](bug-slow-date-hides-pause.md) does not mend it. With no word from the network, only the hardware clock tells how long she slept, and a floor that rests on it can be too high.
+Since [no time at all is added to a floor](bug-directory-pause-hides-hers.md), the same holds without a sleep, if her last circuit opened long before.

@@ -7,8 +7,8 @@ So was a pause that followed a confirmation at which her date and the last burea
 
 **Cause.** Two endpoints had no clock in common but the date.
 
-**Fix.** They now have the raw clocks of the directory's replicas, and [the rule](../docs/proof.md#her-positions-age) trusts no date. Hers and that of the bureau that she heard last can only add to the age.
-The three guesses, the settings and the list of 64 endpoints are gone: her home keeps one word.
+**Fix.** They now have the raw clocks of the directory's replicas, and [the rule](../docs/proof.md#her-positions-age) trusts no date. Hers and a bureau's can only add to the age.
+The settings, and all that was reckoned from them, are gone.
 
 **Tests.** `a_slow_date_at_a_bureau_that_she_has_not_met_hides_no_stop` and `a_stop_of_both_ends_between_two_commands_ages_her_position`, in the client's `clocks.rs`.
 The seeded `her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_restarts_do` now excuses no date, and also pauses and restarts bureaus and replicas.
@@ -19,7 +19,8 @@ It replaces the tests of single wrong dates at bureaus. On real processes, with 
 - Each endpoint calls each replica ten times a second, for this and [the check of its own clock](bug-both-ends-stop.md), and opens no circuit until one has answered. A welcome is up to 101 bytes longer.
 - A position that is not fixed expires when the machines of all the replicas have restarted, and that of the bureau that she heard last, or she turns to another.
 - One that an earlier release confirmed has no floors, and must be confirmed again.
-- The replicas' clocks are carried along a circuit by its endpoint's, so each day that it has been open adds 35 s to her position's age, or 70 s if she confirmed by its word.
+- The replicas' clocks are carried along a circuit by its endpoint's, so each day that it has been open adds 35 s to her position's age.
+- Its first form had three bugs: [floors](bug-directory-pause-hides-hers.md), [leads](bug-stale-leads-hide-pause.md) and [old circuits](bug-reboot-then-failover.md).
 
 | Passed over | Why |
 |---|---|

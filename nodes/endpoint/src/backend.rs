@@ -45,8 +45,15 @@ impl Backend {
                 Down::Redeemed { accepted: self.directory.redeem(invitation, client).await.ok()? }
             }
             Question::Lease(request) => {
-                match tokio::time::timeout(read_patience(&self.directory, clock::now()), self.directory.refresh()).await
-                {
+                let asked = clock::now();
+                // A stop that is yet to be found has left this circuit's leads too low, and her position too young.
+                let compared = async {
+                    while !self.clocks.has_heard_since(asked) {
+                        self.rounds.hasten().await;
+                    }
+                };
+                let read = async { tokio::join!(self.directory.refresh(), compared).0 };
+                match tokio::time::timeout(read_patience(&self.directory, asked), read).await {
                     Ok(Ok(())) => lease(&self.key, &self.directory, &request, clock::now()),
                     _ => Down::NoLease { nonce: request.nonce },
                 }

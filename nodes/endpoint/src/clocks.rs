@@ -17,7 +17,7 @@ use crate::Directory;
 
 /// Two raw clocks drift apart by at most one part in this many.
 const DRIFT_PART: i64 = 2_500;
-/// A replica's clock is left out once others have been heard for this long without it.
+/// A replica's clock is forgotten once others have been heard for this long without it.
 const SILENT: Duration = Duration::from_secs(60);
 /// The tightest bracket is kept for this long, and a stop must exceed it by this much more than drift.
 const KEPT: Duration = Duration::from_secs(2);
@@ -128,6 +128,11 @@ impl Clocks {
         known.heard.retain(|_, it| answer.sent < it.latest.sent + SILENT);
     }
 
+    /// Whether any replica has answered a call that left after this moment.
+    pub fn has_heard_since(&self, moment: Stamp) -> bool {
+        self.0.lock().heard.values().any(|it| it.latest.sent > moment)
+    }
+
     pub fn check(&self, now: Stamp) -> Check {
         let known = self.0.lock();
         let begun = || known.replicas.iter().filter_map(|replica| Some(known.heard.get(replica)?.latest.sent));
@@ -144,9 +149,13 @@ impl Clocks {
             doubt_ms: u32::try_from((most_us - least_us) / 1_000 + 2).unwrap_or(u32::MAX),
         };
         let known = self.0.lock();
-        let replicas = known.heard.values().map(|it| it.latest).filter(|it| !now.slept_since(it.sent));
-        let replicas = replicas.map(|it| lead(it.clock, it.bracket_us(now)));
-        Some(Leads::from_iter([lead(known.own, [0, 0])].into_iter().chain(replicas))).filter(|it| it.all().len() > 1)
+        let latest = || known.heard.values().map(|it| it.latest).filter(|it| !now.slept_since(it.sent));
+        let newest = latest().map(|it| it.sent).max()?;
+        // A clock may have stood still since it was read. One that alone is silent would only make her position older.
+        let replicas = latest().filter(|it| newest < it.sent + PATIENCE);
+        let replicas =
+            replicas.map(|it| lead(it.clock, [it.reading.as_micros() as i64 - raw_us(now), it.bracket_us(now)[1]]));
+        Some(Leads::from_iter([lead(known.own, [0, 0])].into_iter().chain(replicas)))
     }
 }
 
@@ -167,14 +176,14 @@ mod tests {
     }
 
     #[test]
-    fn a_lead_holds_the_true_one_whatever_the_delay_and_the_drift_since() {
+    fn a_lead_holds_the_true_one_whatever_the_delay_and_any_drift_or_stop_of_the_replica_since() {
         let clocks = Clocks::new(ClockId::default());
         assert_eq!(clocks.leads(at(0)), None);
         clocks.hear(REPLICAS[0], answer(0, 1_000));
         for (later_ms, drift_ms) in [(40, 0), (1_000_000, 400)] {
             let Lead { least_ms, doubt_ms, .. } = clocks.leads(at(1_000 + later_ms)).unwrap().all()[1];
-            assert!(least_ms <= 6_970 - drift_ms && 7_010 + drift_ms <= least_ms + i64::from(doubt_ms));
-            assert!(i64::from(doubt_ms) < 45 + 2 * drift_ms);
+            assert!(least_ms <= 7_010 - later_ms as i64 && 7_010 + drift_ms <= least_ms + i64::from(doubt_ms));
+            assert!(i64::from(doubt_ms) < 5 + later_ms as i64 + drift_ms);
         }
     }
 

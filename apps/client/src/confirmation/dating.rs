@@ -1,4 +1,4 @@
-//! Finding the [sighting](super::sightings) that dates a confirmation: the latest of her commands, or if need be a new one.
+//! Finding the [sighting](super::sightings) that dates a confirmation: a new one, or else the latest of her commands.
 
 use std::io;
 use std::path::PathBuf;
@@ -48,6 +48,7 @@ impl Reporter {
             && latest.as_ref().is_none_or(|it| it.wants_a_call(&now))
             && let Some(fresh) = join::ask_clocks(self, place, latest.as_ref().map(|it| it.endpoint), PATIENCE)?
         {
+            let fresh = fresh.after(latest.take());
             keep(&self.home, latest.insert(fresh))?;
         }
         let (now, date) = reading()?;

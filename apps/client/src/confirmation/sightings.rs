@@ -1,8 +1,8 @@
 //! What the network's steady clocks read, at the least, as she confirmed her position.
 //!
 //! Her own clocks may stop, so her position's age is also the most that any of those has gone on since. A *floor* is a
-//! reading that an endpoint told, plus the time that her machine has run since. Whatever stops, sleeps or restarts
-//! before she confirms can only lower a floor, and make her position older. No date is trusted, but one may add to the age.
+//! reading that was told before she confirmed. Nothing is added for the time between, in which that clock may have stood
+//! still. No date is trusted, but one may add to the age.
 
 #[cfg(test)]
 mod tests;
@@ -15,10 +15,12 @@ use serde::{Deserialize, Serialize};
 
 /// Two steady clocks drift apart by at most one part in this many.
 const DRIFT_PART: i64 = 2_500;
-/// A position that starts this much older is not worth a call.
+/// A word this recent is as good as a new one.
+const FRESH_MS: u64 = 2_000;
+/// More than rounding, slews and a cell's way can make two words differ.
 const NEGLIGIBLE_MS: u64 = 10_000;
-/// More than rounding and a cell's way can make two words differ.
-const NEWS_MS: u64 = 2_000;
+/// The endpoints whose dates are remembered.
+const MOST_DATES: usize = 16;
 
 /// An endpoint's word of the clocks that it knows.
 #[derive(Debug, Clone, Copy)]
@@ -46,9 +48,7 @@ impl Told<'_> {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Reading {
     boot: String,
-    /// It leaves out sleep, which is measured by the hardware clock. That can be wrong at waking.
     steady_ms: i64,
-    /// It only decides whether to ask anew.
     wall_ms: i64,
 }
 
@@ -56,16 +56,9 @@ impl Reading {
     pub fn new(boot: String, now: Stamp, wall: Duration) -> Self {
         Self { boot, steady_ms: (now.raw_ns / 1_000_000) as i64, wall_ms: wall.as_millis() as i64 }
     }
-
-    /// The least that any running clock has gone on, whatever stops and restarts of her machine lie between.
-    fn passed_ms(&self, earlier: &Self) -> i64 {
-        // Another boot may be another machine's, which was running before the word was told.
-        let run_ms = if self.boot == earlier.boot { (self.steady_ms - earlier.steady_ms - 1).max(0) } else { 0 };
-        run_ms - run_ms / DRIFT_PART
-    }
 }
 
-/// What an endpoint told, and this machine's clocks just after.
+/// What an endpoint told as a circuit opened, and this machine's clocks just after.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Sighting {
     pub endpoint: PublicKey,
@@ -75,75 +68,74 @@ pub struct Sighting {
 
 impl Sighting {
     pub fn new(told: Told<'_>, at: Reading) -> Self {
-        Self { endpoint: told.endpoint, floors: Floors::before(told, Duration::ZERO), at }
+        let since_welcome = Duration::from_millis(told.steady_ms.abs_diff(told.given_ms));
+        Self { endpoint: told.endpoint, floors: Floors::before(told, since_welcome), at }
     }
 
     /// The floors for a confirmation at this moment.
     pub fn floors(&self, now: &Reading) -> Floors {
-        let passed_ms = now.passed_ms(&self.at);
-        self.floors.clone().later_by(passed_ms)
+        Floors { any_date_ms: self.floors.any_date_ms.min(now.wall_ms), ..self.floors.clone() }
     }
 
-    /// Whether it is stale, or her date is not the endpoint's, so that a fresh word could make her position younger.
+    /// Whether a new word could make her position younger.
     pub fn wants_a_call(&self, now: &Reading) -> bool {
-        self.is_stale(now) || self.floors(now).date.is_none_or(|(_, ms)| ms.abs_diff(now.wall_ms) > NEGLIGIBLE_MS)
+        now.boot != self.at.boot
+            || now.steady_ms.abs_diff(self.at.steady_ms).max(now.wall_ms.abs_diff(self.at.wall_ms)) > FRESH_MS
+            || now.wall_ms.abs_diff(self.floors.any_date_ms) > NEGLIGIBLE_MS
     }
 
-    /// Whether her date suggests that more time has passed than is certain.
-    fn is_stale(&self, now: &Reading) -> bool {
-        now.boot != self.at.boot || now.passed_ms(&self.at).abs_diff(now.wall_ms - self.at.wall_ms) > NEGLIGIBLE_MS
-    }
-
-    /// Whether it would serve a confirmation otherwise than an `earlier` one.
-    pub fn is_news_after(&self, earlier: &Self) -> bool {
-        let expected = earlier.floors(&self.at);
-        let gaps_ms = self.floors.clocks.iter().filter_map(|&(clock, ms)| Some(expected.of(clock)?.abs_diff(ms)));
-        let date_gap_ms = self.floors.date.and_then(|(endpoint, ms)| Some(expected.date_of(endpoint)?.abs_diff(ms)));
-        earlier.is_stale(&self.at) || date_gap_ms > Some(NEWS_MS) || gaps_ms.max().is_none_or(|gap_ms| gap_ms > NEWS_MS)
-    }
-
-    /// The one that was heard last. A wrong choice only makes her position older.
+    /// The one that was heard last, with the others' dates. A wrong choice only makes her position older.
     pub fn latest(all: impl IntoIterator<Item = Self>, now: &Reading) -> Option<Self> {
-        all.into_iter().max_by_key(|it| ((it.at.boot == now.boot).then_some(it.at.steady_ms), it.at.wall_ms))
+        let mut all = Vec::from_iter(all);
+        all.sort_by_key(|it| ((it.at.boot == now.boot).then_some(it.at.steady_ms), it.at.wall_ms));
+        all.into_iter().reduce(|earlier, later| later.after(Some(earlier)))
+    }
+
+    /// Takes over the dates of other endpoints from an `earlier` one.
+    pub fn after(mut self, earlier: Option<Self>) -> Self {
+        for (endpoint, ms) in earlier.into_iter().flat_map(|it| it.floors.dates) {
+            if self.floors.dates.len() < MOST_DATES && self.floors.dates.iter().all(|(known, _)| *known != endpoint) {
+                self.floors.dates.push((endpoint, ms));
+            }
+        }
+        self
     }
 }
 
 /// The least that each clock read at some moment, in milliseconds.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Floors {
-    #[serde(default)]
     clocks: Vec<(ClockId, i64)>,
-    /// That of the endpoint that told them. Once set right, it shows a stop of all those clocks together.
-    date: Option<(PublicKey, i64)>,
+    /// A date that is right shows a stop of all those clocks together. This is a guess at any endpoint's.
+    any_date_ms: i64,
+    /// What each that she has lately heard told, so that one whose date is fast refuses her only once.
+    dates: Vec<(PublicKey, i64)>,
 }
 
 impl Floors {
     /// For the moment so long before this word.
     pub(crate) fn before(told: Told<'_>, time: Duration) -> Self {
-        let clocks = told.readings_ms().map(|(clock, [least_ms, _])| (clock, least_ms)).collect();
-        Self { clocks, date: Some((told.endpoint, told.date.as_millis() as i64)) }.later_by(-(time.as_millis() as i64))
+        let back = |ms: i64| ms.saturating_sub(time.as_millis() as i64);
+        let clocks = told.readings_ms().map(|(clock, [least_ms, _])| (clock, back(least_ms))).collect();
+        let date_ms = back(told.date.as_millis() as i64);
+        Self { clocks, any_date_ms: date_ms, dates: vec![(told.endpoint, date_ms)] }
     }
 
-    fn later_by(mut self, by_ms: i64) -> Self {
-        let floors = self.clocks.iter_mut().map(|(_, ms)| ms).chain(self.date.as_mut().map(|(_, ms)| ms));
-        floors.for_each(|ms| *ms = ms.saturating_add(by_ms));
-        self
-    }
-
-    fn date_of(&self, endpoint: PublicKey) -> Option<i64> {
-        self.date.filter(|(known, _)| *known == endpoint).map(|(_, ms)| ms)
+    fn date_of(&self, endpoint: PublicKey) -> i64 {
+        self.dates.iter().filter(|(known, _)| *known == endpoint).fold(self.any_date_ms, |ms, it| ms.max(it.1))
     }
 
     fn of(&self, clock: ClockId) -> Option<i64> {
         self.clocks.iter().find(|(known, _)| *known == clock).map(|&(_, ms)| ms)
     }
 
-    /// At least the time since that moment, if any clock that both name has run throughout. `None` if they name none alike,
+    /// At least the time since that moment, if any clock that both name has run since. `None` if they name none alike,
     /// or those have all gone back, as a machine's does when it is put back to an earlier state.
     pub(crate) fn age(&self, told: Told<'_>) -> Option<Duration> {
         let gone_ms = told.readings_ms().filter_map(|(clock, [_, ms])| Some(ms.saturating_sub(self.of(clock)?)));
         let gone_ms = gone_ms.max().filter(|ms| *ms > -(NEGLIGIBLE_MS as i64))?;
-        let by_date_ms = self.date_of(told.endpoint).map_or(0, |ms| (told.date.as_millis() as i64).saturating_sub(ms));
+        let by_date_ms = (told.date.as_millis() as i64).saturating_sub(self.date_of(told.endpoint));
         let gone_ms = gone_ms.max(by_date_ms);
         Some(Duration::from_millis(gone_ms.saturating_add(gone_ms / DRIFT_PART + 1).try_into().unwrap_or(0)))
     }

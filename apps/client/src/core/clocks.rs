@@ -20,7 +20,9 @@ pub struct Clocks {
     own_date: Option<(Duration, Stamp)>,
     /// When her own date last leapt ahead.
     pub leapt: Stamp,
-    /// What the next confirmation of her position will start from, if this program has heard any.
+    /// When she last confirmed her position, if this program was running.
+    pub confirmed: Stamp,
+    /// What the next confirmation starts from if no bureau answers, once this program has heard any.
     kept: Option<Sighting>,
 }
 
@@ -44,18 +46,20 @@ impl Core {
 
     /// Takes a date that a circuit's endpoint has just told.
     pub(super) fn see_endpoint_date(&mut self, index: usize, date: Duration, turn: &mut Turn) {
-        self.watch.see_clocks(self.circuits[index].told(date), turn.now);
-        self.look_at_position(turn);
-        self.keep_sighting(index, turn);
+        // An earlier circuit carries no more payload, and its leads may be from before a replica's stop or restart.
+        if self.circuits[index].built >= self.clocks.confirmed {
+            self.watch.see_clocks(self.circuits[index].told(date), turn.now);
+            self.look_at_position(turn);
+        }
     }
 
-    /// Keeps the least that a circuit's clocks can read, unless that is no news.
-    fn keep_sighting(&mut self, index: usize, turn: &mut Turn) {
+    /// Keeps what a circuit that has just opened was told, unless that is no news.
+    pub(super) fn keep_sighting(&mut self, index: usize, turn: &mut Turn) {
         let (circuit, Clocks { own_date, kept, .. }) = (&self.circuits[index], &mut self.clocks);
         let (Some(date), Some((own, at))) = (circuit.date(turn.now), *own_date) else { return };
-        let reading = Reading::new(turn.shared.boot.clone(), turn.now, own + turn.now.at_least_since(at));
-        let sighting = Sighting::new(circuit.told(date), reading);
-        if kept.as_ref().is_none_or(|earlier| sighting.is_news_after(earlier)) {
+        let now = Reading::new(turn.shared.boot.clone(), turn.now, own + turn.now.at_least_since(at));
+        if kept.as_ref().is_none_or(|earlier| earlier.endpoint != circuit.endpoint || earlier.wants_a_call(&now)) {
+            let sighting = Sighting::new(circuit.told(date), now).after(kept.take());
             turn.keep(Slot::Sightings, kept.insert(sighting));
         }
     }

@@ -64,6 +64,7 @@ impl Core {
                 self.lateness.opened(circuit.rtt());
                 let (endpoint, date) = (circuit.endpoint, circuit.date(turn.now));
                 date.into_iter().for_each(|date| self.see_endpoint_date(index, date, turn));
+                self.keep_sighting(index, turn);
                 if !self.leaseless.is_empty() && !self.gives_no_lease(endpoint) {
                     self.leases.ask_again();
                 }

@@ -263,7 +263,7 @@ impl Core {
             self.outbox.disown_position();
         }
         let expired = position.expired;
-        self.watch = Watch::new(position, now);
+        (self.watch, self.clocks.confirmed) = (Watch::new(position, now), now);
         expired.into_iter().for_each(|cause| self.expire_position(cause, turn));
         self.see_link(self.link.clone(), now, shared);
     }

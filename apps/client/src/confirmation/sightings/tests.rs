@@ -91,7 +91,8 @@ impl World {
         let steady_ms = self.true_ms - self.machines[bureau].origin_ms;
         let date = time(self.true_ms + self.errors_ms[bureau]);
         let told = Told { endpoint: PublicKey([bureau as u8; 32]), leads, given_ms: steady_ms, steady_ms, date };
-        (self.sighting, self.heard) = (Some(Sighting::new(told, self.reading())), (bureau, self.machines));
+        self.sighting = Some(Sighting::new(told, self.reading()).after(self.sighting.take()));
+        self.heard = (bureau, self.machines);
         self.erred_alike = self.error_ms != 0 && self.error_ms.abs_diff(self.errors_ms[bureau]) < 12_000;
         take(told);
     }
@@ -133,11 +134,15 @@ impl World {
     /// Anything but a restart of her machine, which ends a position.
     fn stir(&mut self, random: &mut StdRng) {
         let (machine, span_ms) = (random.random_range(0..MACHINES), *SPANS_MS.choose(random).unwrap());
-        match random.random_range(0..8) {
+        match random.random_range(0..9) {
             0 => self.true_ms += span_ms,
             1 => self.pause(span_ms, &[]),
             2 => self.pause(span_ms, &[machine]),
             3 => self.error_ms = span_ms * [-1, 0, 0, 1].choose(random).unwrap(),
+            8 => {
+                self.true_ms += span_ms;
+                self.machines[machine].origin_ms += span_ms;
+            }
             4 => self.errors_ms[machine % BUREAUS] = span_ms * [-1, 0, 0, 1].choose(random).unwrap(),
             5 => self.reboot(machine),
             _ => self.hear(machine % BUREAUS, |_| {}),
@@ -159,14 +164,14 @@ impl World {
 }
 
 impl Confirmed {
-    /// Whether `docs/proof.md` promises anything: not if every clock that is common to both words has stopped.
+    /// Whether `docs/proof.md` promises anything: not if every clock that is common to both words has stopped since she confirmed.
     fn is_covered(&self, bureau: usize, now: &World) -> bool {
         let (heard, then) = self.world.heard;
         let mut common = (BUREAUS..MACHINES)
             .chain((heard == bureau).then_some(bureau))
             .filter(|&index| then[index].boot == now.machines[index].boot)
             .peekable();
-        common.peek().is_none() || common.any(|index| then[index] == now.machines[index])
+        common.peek().is_none() || common.any(|index| self.world.machines[index] == now.machines[index])
     }
 }
 
@@ -195,7 +200,7 @@ fn any_bureau_shows_a_pause_in_full_though_it_was_paused_too_or_she_has_never_me
         world.hear(0, |_| {});
         let (confirmed, pause_ms) = (world.confirm(None), *SPANS_MS.choose(&mut random).unwrap());
         world.pause(pause_ms, &[0, 1, BUREAUS][..case % 4]);
-        assert!(world.send(&confirmed, case % BUREAUS) >= Some(time(pause_ms)), "{case}");
+        assert!(world.send(&confirmed, case % BUREAUS).is_none_or(|age| age >= time(pause_ms)), "{case}");
     }
 }
 
@@ -228,16 +233,6 @@ fn once_dates_are_right_one_confirmation_lets_her_send() {
 }
 
 #[test]
-fn after_a_restart_of_her_machine_one_confirmation_lets_her_send_to_any_bureau_whatever_the_dates_are() {
-    let mut random = StdRng::seed_from_u64(4);
-    for case in 0..10_000 {
-        let mut world = World::after_a_history(&mut random);
-        world.restart(HOUR_MS);
-        assert!(world.sends_at_once(Some(random.random_range(0..BUREAUS)), case % BUREAUS), "{case}");
-    }
-}
-
-#[test]
 fn her_position_holds_while_one_clock_that_she_heard_runs_on_and_expires_with_the_last() {
     for (rebooted, bureau, holds) in [(0..MACHINES - 1, 1, true), (1..MACHINES, 0, true), (1..MACHINES, 1, false)] {
         let mut world = World::new();
@@ -248,13 +243,27 @@ fn her_position_holds_while_one_clock_that_she_heard_runs_on_and_expires_with_th
 }
 
 #[test]
-fn her_bureaus_date_shows_a_stop_of_every_clock_and_anothers_makes_her_position_no_older() {
-    let mut world = World::new();
-    let confirmed = world.confirm(Some(0));
-    world.errors_ms[1] = 2 * HOUR_MS;
-    assert!(world.send(&confirmed, 1).is_some_and(|age| age < time(1_000)));
-    world.pause(2 * HOUR_MS, &Vec::from_iter(0..MACHINES));
-    assert!(world.send(&confirmed, 0) >= Some(time(2 * HOUR_MS)));
+fn a_right_date_shows_a_stop_of_every_clock_at_any_bureau() {
+    for bureau in [0, 1] {
+        let mut world = World::new();
+        let confirmed = world.confirm(Some(0));
+        world.pause(2 * HOUR_MS, &Vec::from_iter(0..MACHINES));
+        assert!(world.send(&confirmed, bureau) >= Some(time(2 * HOUR_MS)));
+    }
+}
+
+#[test]
+fn a_stop_of_the_directory_before_she_confirms_hides_none_of_hers_whether_or_not_a_bureau_answers() {
+    for answers in [None, Some(0)] {
+        let mut world = World::new();
+        world.hear(0, |_| {});
+        world.true_ms += HOUR_MS;
+        world.machines[BUREAUS..].iter_mut().for_each(|replica| replica.origin_ms += HOUR_MS);
+        let confirmed = world.confirm(answers);
+        world.pause(HOUR_MS, &[]);
+        world.errors_ms[1] = -2 * HOUR_MS;
+        assert!(world.send(&confirmed, 1) >= Some(time(HOUR_MS)));
+    }
 }
 
 #[test]

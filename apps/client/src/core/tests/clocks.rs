@@ -719,6 +719,22 @@ fn a_stop_of_both_ends_between_two_commands_ages_her_position() {
 }
 
 #[test]
+fn a_circuit_from_before_the_directory_restarted_ends_no_position_that_she_confirms_afterwards() {
+    let mut sim = Sim::new(88, |_| {});
+    (sim.far_boot, sim.directory_boot) = ("later", "later");
+    assert_eq!(run_command(&mut sim, Duration::ZERO), None);
+    confirm(&mut sim, Duration::ZERO);
+    let position = std::mem::replace(&mut sim.profile.position, super::berlin(0));
+    (sim.far_boot, sim.directory_boot) = ("", "");
+    assert_eq!(run_command(&mut sim, Duration::ZERO), None);
+    (sim.far_boot, sim.directory_boot) = ("later", "later");
+    // The answer comes by the old circuit.
+    sim.core.circuits.iter_mut().for_each(|circuit| circuit.wire.compare_clocks(Stamp::default()));
+    sim.core.confirm_position(position, sim.own_now(), &mut sim.shared);
+    assert!(sim.try_one().is_proved());
+}
+
+#[test]
 fn a_position_expires_if_no_clock_that_she_heard_has_run_on() {
     let mut sim = Sim::new(66, |_| {});
     assert_eq!(run_command(&mut sim, Duration::ZERO), None);
