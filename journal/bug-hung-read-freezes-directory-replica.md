@@ -9,7 +9,9 @@ It did not keep the lead: its heartbeats stopped too, another led at the first l
 
 **Fix.** The one fact that it needed from that row is read when the state is opened, and then kept in memory. No other command of the directory reads the disk.
 The log's must. So once any command has waited a second for the disk, whoever asks for the state is refused instead of waiting, and a leader hands over.
+The scrubber had the same fault: it read the manifest unwatched, under the lock that saves need. It now reads it first, and watched.
 
-**Tests.** `a_snapshot_is_published_without_reading_the_disk`, `nobody_waits_for_a_machine_whose_command_hangs_on_a_read`.
+**Tests.** `a_snapshot_is_published_without_reading_the_disk`, `nobody_waits_for_a_machine_whose_command_hangs_on_a_read`, `no_save_waits_for_a_scrub_of_the_manifest_that_hangs`.
+The case's form for the directory asks that `reads` be 0, which no longer applies: no command reads, so that replica goes on leading.
 
 **Cost.** A replica whose last row is damaged now needs another's copy to start, where it needed it for the next snapshot.

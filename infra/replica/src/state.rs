@@ -239,8 +239,14 @@ impl State {
 
     /// Rewrites the manifest from memory if the disk's copy is damaged. Returns whether it was.
     pub fn scrub_manifest(&self) -> io::Result<bool> {
+        let disk = &self.0.disk;
+        let is_sound = || matches!(disk.reads().watch(|| Manifest::read(&disk.manifest())), Ok(Some(_)));
+        // No save must wait for a read that hangs. It looks again before it writes, as the folder may have changed.
+        if is_sound() {
+            return Ok(false);
+        }
         let _saving = self.0.saving.lock();
-        let damaged = !matches!(Manifest::read(&self.0.disk.manifest()), Ok(Some(_)));
+        let damaged = !is_sound();
         if damaged {
             self.saved().write(&self.0.disk)?;
         }
@@ -400,21 +406,46 @@ mod tests {
         }
     }
 
-    #[tokio::test(flavor = "multi_thread")]
-    async fn nobody_waits_for_a_machine_whose_command_hangs_on_a_read() {
+    /// A group of one that has saved one command.
+    async fn start(scrub_pause: Duration) -> (Replica<Rereader>, tempfile::TempDir) {
         let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::generate());
         let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into()).unwrap();
         let options = Options { data: folder.path().into(), members: vec![node.peer()], operator: identity.public() };
         crate::create(&options.data, &options.members).unwrap();
-        let tuning = Tuning { save_after_bytes: 1, ..Tuning::default() };
+        let tuning = Tuning { save_after_bytes: 1, scrub_pause, ..Tuning::default() };
         let replica = Replica::<Rereader>::start_tuned(&node, options, tuning, ()).await.unwrap();
         while replica.leading().is_err() {
             sleep(LOOK_EVERY).await;
         }
+        save_one(&replica).await;
+        (replica, folder)
+    }
+
+    async fn save_one(replica: &Replica<Rereader>) {
         replica.propose(&()).await.unwrap();
         while replica.status().saved < replica.status().applied {
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn no_save_waits_for_a_scrub_of_the_manifest_that_hangs() {
+        let (replica, folder) = start(LOOK_EVERY).await;
+        let [pipe, link, manifest] = ["pipe", "link", "manifest"].map(|name| folder.path().join(name));
+        mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+        let writer = File::options().read(true).write(true).open(&pipe).unwrap();
+        fs::hard_link(&pipe, &link).and_then(|()| fs::rename(&link, &manifest)).unwrap();
+        sleep(STALLED_AFTER).await;
+        let saved = timeout(Duration::from_secs(15), save_one(&replica)).await;
+        fs::remove_file(&manifest).unwrap();
+        drop(writer);
+        replica.stop().await;
+        assert!(saved.is_ok());
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn nobody_waits_for_a_machine_whose_command_hangs_on_a_read() {
+        let (replica, folder) = start(Tuning::default().scrub_pause).await;
         // Opening a pipe hangs until it has a writer.
         let path = folder.path().join("files/bytes");
         fs::remove_file(&path).unwrap();
