@@ -17,7 +17,7 @@ Each further address adds about as much. No answer is wrong for it and nothing i
 
 **Fix.** An address earns one change a minute, and can save up 256 (`allowance.rs`). Beyond that the leader answers `Full`, which 0.5.0's relays understand, and the relay asks again in 20 to 30 s. A drop needs a listing before it, so drops are bounded too.
 The last 64 are kept for relays that have made fewer than four of the others, or under a quarter of a neighbour's, so one that keeps restarting shuts out no neighbour. One that keeps making new keys can. The cooperative's nodes are not counted.
-In the second hour, one relay that restarts every second adds 32 kB, and 64 that are each dropped in between add 60 kB.
+The first hour adds at most 251 kB. In the second, one relay that restarts every second adds 32 kB, and 64 that are each dropped in between add 60 kB.
 
 **Cost.** A relay that has restarted some 190 times in a row is listed again only after a minute or two. A new leader starts the count afresh. The history still grows with honest churn.
 

@@ -124,16 +124,16 @@ mod tests {
     use crate::state::tests::{Lone, until};
     use crate::{Event, Fault, Finding, View};
 
-    /// The bytes that are kept of the second hour, if the relays at one address restart every so many seconds. Each
+    /// The bytes that are kept of each of two hours, if the relays at one address restart every so many seconds. Each
     /// may be `dropped` as silent in between, which is a snapshot too.
-    fn growth(relays: u8, every_s: usize, is_limited: bool, dropped: bool) -> usize {
+    fn growth(relays: u8, every_s: usize, is_limited: bool, dropped: bool) -> [usize; 2] {
         let (mut listing, mut view, signer) = (Listing::default(), View::default(), Identity::from_seed([0; 32]));
         let endorsed = |key| (key, Endorsement::new(&signer, &key));
         let relays = Vec::from_iter((0..relays).map(|number| endorsed(PublicKey([number; 32]))));
-        let (mut allowances, start, mut bytes) = (Allowances::default(), Instant::now(), 0);
+        let (mut allowances, start, mut bytes) = (Allowances::default(), Instant::now(), [0; 2]);
         let mut publish = |listing: &Listing, second| {
             let Some(delta) = listing.next_snapshot(&view, view.number() + 1, &signer) else { return };
-            bytes += if second < 3600 { 0 } else { ROW_BYTES + codec::encode(&delta).len() };
+            bytes[usize::from(second >= 3600)] += ROW_BYTES + codec::encode(&delta).len();
             view.apply(&Event::Snapshot(Arc::new(delta)));
         };
         for (run, second) in (0..7200).step_by(every_s).enumerate() {
@@ -157,11 +157,11 @@ mod tests {
     /// With 6,000 relays and 5% churn an hour, one comes or goes every six seconds.
     #[test]
     fn one_address_adds_no_more_history_than_a_whole_networks_churn() {
-        let ordinary = growth(1, 6, false, false);
-        for (relays, dropped) in [(1, false), (64, false), (64, true)] {
-            let bytes = growth(relays, 1, true, dropped);
-            println!("{relays} relays: {bytes} bytes an hour, against {ordinary}");
-            assert!(bytes <= ordinary / 4);
+        let [ordinary, _] = growth(1, 6, false, false);
+        for (relays, dropped) in [(1, false), (1, true), (64, false), (64, true)] {
+            let [first, later] = growth(relays, 1, true, dropped);
+            println!("{relays} relays: {first} bytes in the first hour and {later} in the next, against {ordinary}");
+            assert!(first <= ordinary && later <= ordinary / 4);
         }
     }
 
