@@ -22,8 +22,5 @@ the date has fallen, and the next midnight is no true turn: `the_cap_holds_when_
 **Also.** A fall into days on which the relay was off was taken for a leap ahead that was put right. But that comes back to where it left, plus the time that the relay ran meanwhile. Any return more than a day from there is a fall:
 `the_cap_holds_when_the_date_falls_back_into_days_on_which_the_relay_was_off`. So a relay whose date was in the next month, and which was off for over a day around that, counts the rest of this month in the next too.
 
-**Also.** The directory's replies to inquiries carry its date. One past the relay's month marks a fall, wherever it landed: `the_directorys_date_tells_a_fall_from_a_leap_that_was_put_right`. It never begins or ends a month, since one replica's wrong date
-would then break every volunteer's cap: `a_wrong_date_at_the_directory_alone_changes_nothing`.
-
-**Still open**, if the directory says nothing meanwhile, as in a network that is not public. A fall to within that day gives the same dates as a leap that was put right, after which the month must end on time:
+**Still open.** A fall to within that day gives the same dates as a leap that was put right, after which the month must end on time:
 `known_issue_the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off`.

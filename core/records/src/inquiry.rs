@@ -31,8 +31,6 @@ pub struct Reply {
     /// Where the inquiry came from, which behind NAT is the router's address.
     pub seen_at: IpAddr,
     pub is_listed: bool,
-    /// The replica's date, as seconds since 1970, or 0. It only helps a relay to tell which of its own was wrong.
-    pub date_s: u64,
 }
 
 /// The addresses that start with the same bits as one.
@@ -67,7 +65,7 @@ impl Inquiry {
     /// Only its neighbours are told of a node, so that no stranger can search the Internet for the relays.
     pub fn reply(self, from: IpAddr, is_listed: impl FnOnce(SocketAddr) -> bool) -> Reply {
         let about = self.about.filter(|about| Prefix::around(from, NEIGHBOUR_BITS).contains(about.ip()));
-        Reply { inquiry: self, seen_at: from, is_listed: about.is_some_and(is_listed), date_s: 0 }
+        Reply { inquiry: self, seen_at: from, is_listed: about.is_some_and(is_listed) }
     }
 }
 

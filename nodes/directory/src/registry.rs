@@ -53,11 +53,7 @@ impl Addresses {
             self.hosts = self.listed.iter().map(SocketAddr::ip).collect();
             self.made = Some((state.view.position, Instant::now()));
         }
-        let (is_host, is_listed) = (self.hosts.contains(&from), |it| self.listed.contains(&it));
-        Reply {
-            date_s: clock::wall().as_secs(),
-            ..self.discretion.reply(clock::now(), inquiry, from, is_host, is_listed)
-        }
+        self.discretion.reply(clock::now(), inquiry, from, self.hosts.contains(&from), |it| self.listed.contains(&it))
     }
 }
 

@@ -4,7 +4,6 @@
 //! which is about a thousand times a month, and a restart goes on from the file's figure.
 //!
 //! Any date may be wrong. So the relay follows the date both ways, and remembers the counts of the months that it left.
-//! The directory's date may be wrong along with its own, so that can only keep a count, and never clears one.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -86,19 +85,10 @@ impl Month {
         self.used_bytes += if self.is_spent() { 0 } else { bytes };
         if turns || self.used_bytes > self.saved.bytes {
             self.saved.bytes = self.used_bytes + (self.cap_bytes / WRITES_PER_CAP).max(LEAST_ADVANCE_BYTES);
-            self.save()?;
+            files::write_toml(&self.path, &self.saved)
+                .with_context(|| format!("cannot keep the monthly cap without writing {}", self.path.display()))?;
         }
         Ok(())
-    }
-
-    /// Takes the directory's date. If that is past this month, the relay's own has fallen behind.
-    pub fn compare(&mut self, directorys: Duration) -> anyhow::Result<()> {
-        if directorys >= self.ends && !std::mem::replace(&mut self.saved.fell, true) { self.save() } else { Ok(()) }
-    }
-
-    fn save(&self) -> anyhow::Result<()> {
-        files::write_toml(&self.path, &self.saved)
-            .with_context(|| format!("cannot keep the monthly cap without writing {}", self.path.display()))
     }
 
     /// Only a later month that it has not seen starts from nothing. When the date leaps to one that it has, the date
@@ -247,7 +237,7 @@ mod tests {
         assert!(open("2031-12-31").is_spent() && !open("2032-01-01").is_spent());
     }
 
-    /// With no word from the directory, it sees just the same dates if January's was the wrong one, and was put right within hours.
+    /// It sees just the same dates if January's was the wrong one, and was put right within hours.
     #[test]
     #[should_panic(expected = "a known issue")]
     fn known_issue_the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off() {
@@ -265,45 +255,6 @@ mod tests {
         }
         assert!(open("2031-03-31").is_spent());
         assert!(!open("2031-04-01").is_spent(), "a known issue");
-    }
-
-    /// Whether it is spent under the last date. Under each earlier one it hears the directory's, and then carries bytes.
-    fn is_spent_after(runs: &[(&str, &str, u64)], last: &str) -> bool {
-        let (folder, at) = (tempfile::tempdir().unwrap(), |date| at(&format!("{date}:00:00Z")));
-        for &(own, directorys, bytes) in runs {
-            let mut month = Month::open(folder.path(), 1.0, at(own)).unwrap();
-            month.compare(at(directorys)).unwrap();
-            month.count(bytes, at(own)).unwrap();
-        }
-        Month::open(folder.path(), 1.0, at(last)).unwrap().is_spent()
-    }
-
-    #[test]
-    fn the_directorys_date_tells_a_fall_from_a_leap_that_was_put_right() {
-        for (true_dates, has_fallen) in
-            [(["2032-01-06T12", "2032-01-06T13"], true), (["2031-12-31T11", "2031-12-31T12"], false)]
-        {
-            let runs = [
-                ("2031-12-31T00", "2031-12-31T00", 1),
-                ("2032-01-06T12", true_dates[0], 300_000_000),
-                ("2031-12-31T12", true_dates[1], 700_000_000),
-            ];
-            assert_eq!(is_spent_after(&runs, "2032-01-01T00"), has_fallen);
-        }
-    }
-
-    #[test]
-    fn a_wrong_date_that_the_directory_shares_clears_no_count() {
-        let (march, wrong) = ("2031-03-10T00", "2031-02-15T00");
-        assert!(is_spent_after(&[(march, march, 1 << 30), (wrong, wrong, 0)], "2031-03-11T00"));
-    }
-
-    #[test]
-    fn a_wrong_date_at_the_directory_alone_changes_nothing() {
-        for wrong in ["1970-01-01T00", "2031-02-15T00", "2031-04-15T00", "2041-03-15T00"] {
-            let runs = [("2031-02-20T00", wrong, 5), ("2031-03-10T00", wrong, 1 << 30), ("2031-03-11T00", wrong, 0)];
-            assert_eq!(["2031-03-31T00", "2031-04-01T00"].map(|last| is_spent_after(&runs, last)), [true, false]);
-        }
     }
 
     #[test]

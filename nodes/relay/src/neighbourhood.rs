@@ -43,8 +43,6 @@ pub struct Neighbourhood {
     /// When it was last told that, and when it first and last asked since.
     located: Stamp,
     asked: Option<(Stamp, Stamp)>,
-    /// The date that came with that word, until it is taken.
-    pub directorys_date: Option<Duration>,
     /// Whether its socket hears a reply at any of the machine's addresses.
     pub listens_everywhere: bool,
     /// The first is the next to be asked.
@@ -59,19 +57,7 @@ pub struct Neighbourhood {
 impl Neighbourhood {
     pub fn new(network: &Network, links: Links, nonce: u64) -> Self {
         let (registries, (near, seen_at, located, asked, renewed, told)) = (network.registries(), Default::default());
-        Self {
-            links,
-            near,
-            seen_at,
-            located,
-            asked,
-            directorys_date: None,
-            listens_everywhere: true,
-            registries,
-            nonce,
-            renewed,
-            told,
-        }
+        Self { links, near, seen_at, located, asked, listens_everywhere: true, registries, nonce, renewed, told }
     }
 
     /// Takes the directory's replicas from a newer file.
@@ -165,10 +151,9 @@ impl Neighbourhood {
 
     /// Takes a registry's datagram, and returns whether it was a reply to an inquiry.
     pub fn receive(&mut self, now: Stamp, from: SocketAddr, bytes: &[u8]) -> bool {
-        let Some(Reply { inquiry, seen_at, is_listed, date_s }) = Reply::decode(bytes) else { return false };
+        let Some(Reply { inquiry, seen_at, is_listed }) = Reply::decode(bytes) else { return false };
         if inquiry.nonce == self.nonce {
             (self.seen_at, self.located, self.asked) = (Some(seen_at), now, None);
-            self.directorys_date = Some(Duration::from_secs(date_s));
         }
         if [self.nonce, !self.nonce].contains(&inquiry.nonce) {
             self.registries.sort_by_key(|registry| *registry != from);

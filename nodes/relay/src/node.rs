@@ -116,8 +116,6 @@ impl<H: Hook> Node<H> {
             self.run_timers(now);
             if let Some(month) = &mut self.month {
                 month.count(self.carrier.uplink.totals.bytes - bytes_before, clock::wall())?;
-                let heard = self.carrier.uplink.neighbourhood.as_mut().and_then(|near| near.directorys_date.take());
-                heard.map(|date| month.compare(date)).transpose()?;
             }
             self.socket.send(&mut self.carrier.uplink.outbox);
             if now >= self.next_report || self.is_resting() {
