@@ -16,3 +16,6 @@ For her own message a silent bureau is still waited for, or she would be told th
 **Tests.** `an_unknown_service_is_sought_at_another_instance_unless_she_has_streams_or_it_is_silent`, `a_silent_bureau_is_waited_for_with_a_message_and_not_with_a_programs_connection` and `an_unknown_service_is_sought_at_another_bureau_until_that_is_found_unlisted`. Each fails without the fix.
 
 **Cost.** A service that her instance lacks is refused while another connection is open. With none open, an unlisted name costs a try at a missing instance every 30 s.
+
+**Still open,** from the test of this rule (`restarted-bureau-called-no-service`). If the one that is left out alone has the service, she is told for those 30 s that the endpoint lists none such, which is true only of the one that answered.
+She cannot tell that from a name that nobody has, and waiting for it was the bug. `known_issue_an_instance_that_was_silent_once_is_still_asked_for_a_service_that_only_it_may_have` is expected to fail.

@@ -14,3 +14,9 @@ Two routers on one link advertise in turn, and DHCPv6 and temporary addresses ha
 **Tests.** `of_two_prefixes_in_use_one_that_outlasts_the_other_is_a_move` and `a_prefix_that_was_never_withdrawn_shows_her_return_by_being_renewed`. Each fails without its half of the rule.
 
 **Cost.** One router that names two public prefixes in separate advertisements expires her position at each.
+
+The test of that rule (`place-without-ipv6-hides-return --outage`) found that the stale prefix rose when the present one was withdrawn. A withdrawn one's renewal counts too: `the_last_places_prefix_does_not_rise_when_this_ones_is_withdrawn`.
+
+**Still open.** The same case, plain, `--bare` and `--new-gateway`. If the new place gives no public prefix, the stale one has nothing to be compared with, and her machine shows just what a desktop does between two advertisements.
+Asking the router takes a raw socket, and so root. A private prefix would sometimes do, but many homes have a hub that advertises one at times of its own, and every desktop there would keep expiring. A router with a new link-local address looks like two.
+`known_issue_the_last_places_prefix_hides_no_return_from_a_place_that_gave_none` is expected to fail.

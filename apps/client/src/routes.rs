@@ -29,8 +29,10 @@ pub struct Tables {
     routes: Vec<Route>,
     /// Each device's own addresses, but for those that cannot leave its link.
     addresses: Vec<(u32, IpAddr)>,
-    /// Those that are not deprecated, each with its device and, if a router advertises it, when that last did.
-    in_use: Vec<(u32, IpAddr, Option<u32>)>,
+    /// Those that are not deprecated.
+    in_use: Vec<IpAddr>,
+    /// The public prefixes that a router advertises, each with its device and when it last did.
+    renewals: Vec<(u32, IpAddr, u32)>,
     neighbours: Vec<(u32, IpAddr, [u8; 6])>,
 }
 
@@ -110,16 +112,14 @@ impl Tables {
 
     /// Whether a prefix is neither deprecated nor left out of its router's latest word. Several routers speak in turn.
     fn is_in_use(&self, prefix: IpAddr) -> bool {
-        let is_left_out = |device: u32, renewed: u32| {
+        let is_left_out = |&(device, _, renewed): &(u32, IpAddr, u32)| {
             let routes = self.routes.iter().filter(|it| it.device == device && it.is_ipv6 && it.is_default);
-            let beside = self.in_use.iter().filter(|&&(its, other, _)| its == device && is_public_ipv6(other));
+            let mut beside = self.renewals.iter().filter(|it| it.0 == device);
             BTreeSet::from_iter(routes.map(|it| it.gateway)).len() < 2
-                && beside.filter_map(|it| it.2).any(|other| other.wrapping_sub(renewed).cast_signed() > SAME_RENEWAL)
+                && beside.any(|it| it.2.wrapping_sub(renewed).cast_signed() > SAME_RENEWAL)
         };
-        let own = self.in_use.iter().filter(|it| it.1 == prefix);
-        // An address that no router renews says nothing, beside one that it does.
-        let is_current = own.filter_map(|&(device, _, renewed)| Some(!is_left_out(device, renewed?))).max();
-        is_current.unwrap_or_else(|| self.in_use.iter().any(|it| it.1 == prefix))
+        let own = self.renewals.iter().filter(|it| it.1 == prefix);
+        self.in_use.contains(&prefix) && own.map(is_left_out).min() != Some(true)
     }
 
     /// The network of a machine whose packets leave from `source`.
@@ -173,8 +173,9 @@ impl Tables {
                     AddressAttribute::CacheInfo(times) if is_advertised => Some(times.tstamp),
                     _ => None,
                 });
-                let in_use = own.filter(|_| !header.flags.contains(AddressHeaderFlags::Deprecated));
-                self.in_use.extend(in_use.map(|address| (header.index, address, renewed)));
+                let renewal = own.filter(|&it| is_public_ipv6(it)).zip(renewed);
+                self.renewals.extend(renewal.map(|(prefix, renewed)| (header.index, prefix, renewed)));
+                self.in_use.extend(own.filter(|_| !header.flags.contains(AddressHeaderFlags::Deprecated)));
             }
             Message::NewNeighbour(NeighbourMessage { header, attributes, .. }) => {
                 let (mut address, mut hardware) = (None, None);
@@ -420,24 +421,43 @@ mod tests {
     }
 
     /// A laptop behind so many IPv6 routers, whose addresses have these lengths and were last renewed at these seconds.
-    fn renewed(routers: usize, addresses: [(u8, u32); 2]) -> Link {
+    fn renewed(routers: usize, addresses: &[(u8, u32)]) -> Tables {
         let routes = ["192.168.1.1", "fe80::1", "fe80::2"].map(|via| route(WIFI, via, true));
         let mut tables = Tables { routes: routes[..=routers].into(), ..Tables::default() };
-        for (net, (length, second)) in addresses.into_iter().enumerate() {
+        for (net, (length, second)) in addresses.iter().copied().enumerate() {
             let (mut message, mut times) = (AddressMessage::default(), AddressCacheInfo::default());
             (message.header.index, message.header.prefix_len, times.tstamp) = (WIFI, length, 100 * second);
             message.attributes.push(AddressAttribute::Address(ip(&format!("2001:db8:{net}::2"))));
             message.attributes.push(AddressAttribute::CacheInfo(times));
             tables.take(Message::NewAddress(message));
         }
-        tables.link(Some(ip("192.168.1.2")))
+        tables
+    }
+
+    fn is_left(then: &Tables, now: &Tables) -> bool {
+        let [then, now] = [then, now].map(|tables| tables.link(Some(ip("192.168.1.2"))));
+        then.is_left_for(&now)
+    }
+
+    #[test]
+    fn the_last_places_prefix_does_not_rise_when_this_ones_is_withdrawn() {
+        let mut outage = renewed(1, &[(64, 900), (64, 10)]);
+        outage.in_use.remove(0);
+        assert!(!is_left(&renewed(1, &[(64, 500), (64, 10)]), &outage));
+    }
+
+    /// She confirms between the two renewals, in a place that gives no prefix. A desktop whose router is slow shows the same.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_the_last_places_prefix_hides_no_return_from_a_place_that_gave_none() {
+        assert!(is_left(&renewed(1, &[(64, 10)]), &renewed(1, &[(64, 900)])), "a known issue");
     }
 
     #[test]
     fn a_prefix_that_was_never_withdrawn_shows_her_return_by_being_renewed() {
         let is_move = |routers, length, then: [u32; 2], now: [u32; 2]| {
-            let at = |[first, second]: [u32; 2]| renewed(routers, [(64, first), (length, second)]);
-            at(then).is_left_for(&at(now))
+            let at = |[first, second]: [u32; 2]| renewed(routers, &[(64, first), (length, second)]);
+            is_left(&at(then), &at(now))
         };
         assert!(is_move(1, 64, [500, 10], [500, 900]));
         assert!(!is_move(1, 64, [500, 10], [900, 10]), "she has stayed");

@@ -315,6 +315,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_an_instance_that_was_silent_once_is_still_asked_for_a_service_that_only_it_may_have() {
+        let (mut prospects, keys, request) = at_the_first(&["paris", "paris"]);
+        prospects.silent(keys[1], errand(keys[1], &request));
+        assert_eq!(prospects.ranked(errand(keys[0], &request))[0].peer.key, keys[1], "a known issue");
+    }
+
+    #[test]
     fn a_silent_bureau_is_waited_for_with_a_message_and_not_with_a_programs_connection() {
         let (mut prospects, keys, message) = at_the_first(&["paris", "berlin"]);
         let connection = Request::Stream { id: 1, step: Step::Open { host: "www.example.org".into(), port: 80 } };
