@@ -10,7 +10,8 @@ And a replica that ran on through a restore kept what it had heard before.
 **Fix.** A replica waits for every enrolled endpoint that has ever registered (`nodes/log/src/roll.rs`). One that never ran cannot have saved, and stops nothing. The leader notes each day on which it has heard them all, and the wait covers the days from the eve of that.
 A copy's note is no later than the copy, so with right dates all that it lacks is covered. In a replica's first seconds the wait covers every day.
 
-A dead bureau would then stop audits after any restart. So replicas pass on whom they have heard, since the shard cannot have gone back while one of them ran, and a new shard waits for no bureau that was down when it started.
+A dead bureau would then stop audits after any restart. So replicas pass on whom they have heard, and a new shard waits for no bureau that was down when it started.
+That took one replica's word at first, which [was wrong](bug-lagging-replica-clears-dead-bureau.md).
 
 **Tests.** `an_audit_waits_for_a_bureau_that_is_down_and_was_surveyed_since_the_restore` and `a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn`, in `cli/tests/restore/doubting.rs`.
 

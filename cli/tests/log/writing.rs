@@ -90,7 +90,11 @@ async fn a_bad_run_is_refused_and_spoils_no_other_in_its_batch() {
     let (contexts, runs) = cases.iter().map(|(signed, _)| (signed.context.clone(), signed.run.clone())).unzip();
     let leader = room.rig.log_peer(0, room.rig.leader(0).await.unwrap()).unwrap();
     let node = Node::caller(&room.endpoint.0, leader.address).unwrap();
-    let (answers, _) = node.call(leader, &Submit { contexts, runs }, Duration::from_secs(30)).await.unwrap().unwrap();
+    let (answers, _) = node
+        .call(leader, &Submit { contexts, runs, ..Submit::default() }, Duration::from_secs(30))
+        .await
+        .unwrap()
+        .unwrap();
     let answers: Vec<_> = answers.into_iter().map(|answer| answer.map(drop)).collect();
     assert_eq!(answers, cases.each_ref().map(|(_, answer)| *answer));
 

@@ -5,7 +5,9 @@ mod common;
 mod dates;
 mod doubting;
 mod forgetting;
+mod grown;
 mod known_issues;
+mod lagging;
 #[path = "../outages/switch.rs"]
 mod switch;
 mod testifying;

@@ -22,6 +22,7 @@ mod recalling;
 mod recovery;
 mod rejoining;
 mod replica;
+mod seats;
 mod settling;
 mod skipping;
 mod state;
@@ -43,6 +44,7 @@ pub use machine::Machine;
 pub use options::{Options, Tuning};
 pub use process::runtime;
 pub use replica::Replica;
+pub use seats::Seats;
 pub use status::{Phase, Status};
 pub use store::files::Files;
 

@@ -257,6 +257,12 @@ impl Member {
         *floor = survey.last.min(*floor);
     }
 
+    /// Has this replica stop answering, and recover again.
+    pub fn recall(&self) {
+        self.caught_up.store(false, Relaxed);
+        self.recalled.send_replace(());
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.caught_up.load(Relaxed)
     }

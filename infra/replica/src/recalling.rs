@@ -78,7 +78,7 @@ impl Member {
             && self.roll.add_hint(*holder)
         {
             tracing::warn!(by = %holder.address, "this replica is called back to a group that has grown since its disk");
-            self.recalled.send_replace(());
+            self.recall();
         }
     }
 

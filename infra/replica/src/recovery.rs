@@ -94,6 +94,8 @@ struct Known {
     lists: BTreeMap<History, Lists>,
     /// Those that the settings name, and those that have [shown a ticket](crate::recalling).
     hints: Vec<Peer>,
+    /// Voters by [a caller's word](crate::seats) alone. They are waited for, but neither asked nor believed.
+    rumoured: Vec<Peer>,
     /// Peers that the operator has declared dead.
     excused: BTreeSet<PublicKey>,
     waiting_for: Vec<Peer>,
@@ -149,6 +151,20 @@ impl Roll {
         let is_new = !self.everyone().contains(&peer);
         self.known.write().hints.extend(is_new.then_some(peer));
         is_new
+    }
+
+    /// Waits for those of these voters that it has never heard of. If there are any, returns whether that is news.
+    pub fn await_strangers(&self, mut voters: Vec<Peer>) -> Option<bool> {
+        let everyone = self.everyone();
+        let known = &mut *self.known.write();
+        let is_known = |key| key == self.own || everyone.iter().any(|it| it.key == key) || known.excused.contains(&key);
+        voters.retain(|voter| !is_known(voter.key));
+        (!voters.is_empty()).then(|| std::mem::replace(&mut known.rumoured, voters) != known.rumoured)
+    }
+
+    pub fn vouch_for(&self, peers: &[Peer]) {
+        let rumoured = self.known.read().rumoured.clone();
+        peers.iter().filter(|peer| rumoured.contains(peer)).for_each(|peer| _ = self.add_hint(*peer));
     }
 
     pub fn hear(&self, report: &Report) {
@@ -233,7 +249,10 @@ impl Roll {
             }
             let new = self.everyone().into_iter().filter(|peer| asking.insert(*peer));
             calls.extend(new.map(|peer| ask(peer, Duration::ZERO)));
-            let Some((peer, asked, reply)) = calls.next().await else { return std::future::pending().await };
+            let Some((peer, asked, reply)) = calls.next().await else {
+                tokio::time::sleep(ASK_AGAIN).await;
+                continue;
+            };
             if let Ok((report, line)) = reply {
                 self.hear(&report);
                 let same_run = lines.get(&peer).filter(|(known, _)| *known == line);
@@ -293,7 +312,7 @@ impl Roll {
         let mut needed: BTreeSet<_> = groups.flat_map(raft::voters).filter(|peer| peer.key != self.own).collect();
         if needed.is_empty() {
             // The disk may be from when the group had one replica, and any node that it knows of may have a vote by now.
-            let named = raft::nodes(&lists.newest).chain(known.hints.iter().copied());
+            let named = raft::nodes(&lists.newest).chain(known.hints.iter().chain(&known.rumoured).copied());
             needed.extend(named.filter(|peer| peer.key != self.own));
         }
         needed.retain(|peer| !known.excused.contains(&peer.key));

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use alibi_base::codec;
+use alibi_base::{Peer, codec};
 use alibi_rpc::Node;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use crate::member::{COMMIT_TIMEOUT, Member};
 use crate::raft::Command;
 use crate::state::Opener;
-use crate::{History, MAX_COMMAND, Machine, Options, Status, Tuning, Unavailable};
+use crate::{History, MAX_COMMAND, Machine, Options, Seats, Status, Tuning, Unavailable};
 
 /// One replica of a group. Clones share it, and it runs until [`Replica::stop`] or the end of its runtime.
 pub struct Replica<M> {
@@ -132,6 +132,20 @@ impl<M: Machine> Replica<M> {
 
     pub fn history(&self) -> Option<History> {
         self.member.roll.history()
+    }
+
+    pub fn seats(&self) -> Seats {
+        self.member.seats()
+    }
+
+    /// Fails if these show that this replica is alone only because its disk is old. It then waits for the others.
+    pub fn heed(&self, shown: &Seats) -> Result<(), Unavailable> {
+        self.member.heed(shown)
+    }
+
+    /// Says who the service knows to be of the group. Those that [`Replica::heed`] has it wait for are then asked.
+    pub fn vouch_for(&self, peers: &[Peer]) {
+        self.member.roll.vouch_for(peers);
     }
 
     pub fn status(&self) -> Status {

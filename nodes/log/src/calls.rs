@@ -9,7 +9,7 @@ use alibi_records::receipts::{
     Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, SessionId, Verdicts,
 };
 use alibi_records::snapshot::SnapshotId;
-use alibi_replica::Unavailable;
+use alibi_replica::{Seats, Unavailable};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ pub struct Submit {
     /// Those of the runs' contexts that the leader may not have.
     pub contexts: Vec<Arc<Context>>,
     pub runs: Vec<Run>,
+    /// Those of the endpoint's marks of this shard.
+    pub seats: Vec<Seats>,
 }
 
 impl Submit {

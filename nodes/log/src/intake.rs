@@ -68,6 +68,7 @@ impl Intake {
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
         self.worker.replica.leading()?;
+        call.seats.iter().try_for_each(|seats| self.worker.replica.heed(seats))?;
         let weight = call.runs.len().max(call.contexts.len()).max(1);
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);

@@ -137,10 +137,12 @@ impl Server {
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
-        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar));
+        tasks.spawn(upkeep::vouch_for_replicas(replica.clone(), directory.clone(), shard));
+        let log =
+            Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, node.clone()));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         tasks.spawn(log.clone().keep_witness());
-        tasks.spawn(log.clone().keep_roll(node.clone()));
+        tasks.spawn(log.clone().keep_roll());
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         serve(&node, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));

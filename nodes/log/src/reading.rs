@@ -10,6 +10,7 @@ use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{Checkpoint, Permit};
 use alibi_records::roster::Role;
 use alibi_replica::{Replica, Unavailable};
+use alibi_rpc::Node;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -45,6 +46,7 @@ impl Reading {
         directory: Follower,
         replica: Replica<Log>,
         calendar: Calendar,
+        node: Node,
     ) -> Self {
         let (dictionaries, turns) = (Mutex::default(), Arc::new(Semaphore::new(READS_AT_ONCE)));
         Self {
@@ -54,7 +56,7 @@ impl Reading {
             directory,
             replica,
             calendar,
-            witnesses: Witnesses::default(),
+            witnesses: Witnesses::new(node),
             dictionaries,
             turns,
             shares: Mutex::default(),

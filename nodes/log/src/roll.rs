@@ -1,16 +1,21 @@
 //! Which endpoints a replica has yet to hear from, and which days' audits wait for them.
 //!
 //! A replica that starts cannot tell whether its shard has gone back, and an endpoint that is down may be the only one
-//! that knows. So it waits for each that has ever run, unless a replica that ran before it has heard that one already.
+//! that knows. So an audit waits for each that has ever run, until half of the voters have it on their rolls.
+//!
+//! An endpoint is on a replica's roll from a moment at which the shard lacked nothing that it had saved, but for losses
+//! on record. From then on, that process keeps whatever it acknowledges. One replica may lag, and so says nothing of the
+//! others' disks. But half of the voters include one of every majority, so nothing that was saved since is lost either.
+//! The replica that finds this puts the endpoint on its own roll, which lets replicas restart in turn.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_records::receipts::Day;
 use alibi_records::roster::Role;
-use alibi_replica::{History, Unavailable};
+use alibi_replica::{Seats, Unavailable};
 use alibi_rpc::{Call, Node};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -27,35 +32,44 @@ const CALL_TIME: Duration = Duration::from_secs(1);
 const LISTED_IS_DUE: Duration = Duration::from_secs(10);
 const OTHER_IS_DUE: Duration = Duration::from_secs(3);
 
-/// Asks another replica which endpoints are known to have no news for its history.
+/// Asks another replica which endpoints are on its roll.
 #[derive(Serialize, Deserialize)]
 pub struct Cleared;
 
 impl Call for Cleared {
-    const NAME: &'static str = "log.cleared";
-    type Reply = (Option<History>, BTreeSet<PublicKey>);
+    const NAME: &'static str = "log.cleared.2";
+    type Reply = (Seats, BTreeSet<PublicKey>);
 }
 
 /// What this process has heard.
-#[derive(Default)]
-pub struct Witnesses(Mutex<Roll>);
+pub struct Witnesses {
+    node: Node,
+    roll: Mutex<Roll>,
+}
+
+impl Witnesses {
+    pub fn new(node: Node) -> Self {
+        Self { node, roll: Mutex::default() }
+    }
+}
 
 struct Roll {
     /// A replica whose disk is filled anew while it runs, as in a restore, counts as a new process.
     filling: u64,
-    history: Option<History>,
+    /// So does one whose group changes, since half of the new voters may miss a majority of the old.
+    seats: Seats,
     process: u64,
     caught_up: Option<Instant>,
     /// The endpoints that have shown it that they know of no loss but those on record.
     content: BTreeSet<PublicKey>,
-    /// Those too that have shown another replica so, or that were there before the shard.
+    /// Those too that half of the voters had on their rolls, or that were there before the shard.
     cleared: BTreeSet<PublicKey>,
 }
 
 impl Default for Roll {
     fn default() -> Self {
         let (content, cleared) = Default::default();
-        Self { filling: 0, history: None, process: rand::random(), caught_up: None, content, cleared }
+        Self { filling: 0, seats: Seats::default(), process: rand::random(), caught_up: None, content, cleared }
     }
 }
 
@@ -64,6 +78,7 @@ pub struct Unheard {
     is_due: bool,
     /// In this replica's own view, which may be newer than a directory that has gone back.
     listed: BTreeSet<PublicKey>,
+    /// By half of the voters, just now.
     cleared: BTreeSet<PublicKey>,
 }
 
@@ -75,10 +90,10 @@ impl Unheard {
 
 impl Reading {
     fn roll(&self) -> MutexGuard<'_, Roll> {
-        let mut roll = self.witnesses.0.lock();
-        let (filling, history) = (self.replica.fillings(), self.replica.history());
-        if (roll.filling, roll.history) != (filling, history) {
-            *roll = Roll { filling, history, ..Roll::default() };
+        let mut roll = self.witnesses.roll.lock();
+        let (filling, seats) = (self.replica.fillings(), self.replica.seats());
+        if (roll.filling, &roll.seats) != (filling, &seats) {
+            *roll = Roll { filling, seats, ..Roll::default() };
         }
         roll
     }
@@ -101,7 +116,12 @@ impl Reading {
 
     pub fn cleared(&self) -> <Cleared as Call>::Reply {
         let roll = self.roll();
-        (roll.history, roll.cleared.clone())
+        (roll.seats.clone(), roll.cleared.clone())
+    }
+
+    fn note_cleared(&self, process: u64, endpoints: &[PublicKey]) -> Result<(), Unavailable> {
+        let mut roll = self.roll();
+        (roll.process == process).then(|| roll.cleared.extend(endpoints)).ok_or(Unavailable::CatchingUp)
     }
 
     fn endpoints(&self) -> Vec<PublicKey> {
@@ -109,14 +129,15 @@ impl Reading {
         roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. })).map(|node| node.key).collect()
     }
 
-    pub fn unheard(&self) -> Unheard {
+    pub async fn unheard(&self) -> Result<Unheard, Unavailable> {
+        let cleared = self.call_roll().await?;
         let (endpoints, view) = (self.endpoints(), self.directory.view());
         let listed = BTreeSet::from_iter(endpoints.iter().copied().filter(|key| view.anchors.get(key).is_some()));
         let roll = self.roll();
         let waited = roll.caught_up.map_or(Duration::ZERO, |at| at.elapsed());
         let patience = |key| if listed.contains(key) { LISTED_IS_DUE } else { OTHER_IS_DUE };
         let is_due = endpoints.iter().any(|key| !roll.content.contains(key) && waited < patience(key));
-        Unheard { is_due, listed, cleared: roll.cleared.clone() }
+        Ok(Unheard { is_due, listed, cleared })
     }
 
     /// The days of which one that is unheard may know more.
@@ -136,50 +157,61 @@ impl Reading {
         Ok(Some(Loss { from: first.map(|first| Day(first.min(today).0.saturating_sub(1))), to: Loss::UNDATED }))
     }
 
-    /// Before the directory is told that the shard has started: nobody can have saved to it until then.
+    /// Before the directory is told that the shard has started: nobody can have saved to it until then. Fails while
+    /// too few of the other replicas have done the same.
     pub async fn clear_all_if_new(&self) -> Result<(), Unavailable> {
-        let endpoints = self.endpoints();
-        if self.ask_directory().await?.savers.is_none() {
-            self.roll().cleared.extend(endpoints);
+        let (process, endpoints) = (self.process(), self.endpoints());
+        if self.ask_directory().await?.savers.is_some() {
+            return Ok(());
         }
-        Ok(())
+        self.note_cleared(process, &endpoints)?;
+        let cleared = self.call_roll().await?;
+        endpoints.iter().all(|key| cleared.contains(key)).then_some(()).ok_or(Unavailable::NoWitness)
     }
 
-    pub async fn keep_roll(self: Arc<Self>, node: Node) {
+    pub async fn keep_roll(self: Arc<Self>) {
         loop {
             if self.replica.local(|_| ()).is_ok() {
                 self.roll().caught_up.get_or_insert_with(Instant::now);
-                self.ask_others(&node).await;
+                if self.endpoints().iter().any(|key| !self.roll().cleared.contains(key)) {
+                    drop(self.call_roll().await);
+                }
                 drop(self.note_witnessed().await);
             }
             sleep(CALL_EVERY).await;
         }
     }
 
-    async fn ask_others(&self, node: &Node) {
-        if self.endpoints().iter().all(|key| self.roll().cleared.contains(key)) {
-            return;
-        }
-        let others = self.replica.status().voters.into_iter().filter(|voter| voter.key != node.peer().key);
-        let mut calls = JoinSet::from_iter(others.map(|voter| {
-            let node = node.clone();
-            async move { node.call(voter, &Cleared, CALL_TIME).await }
-        }));
+    /// The endpoints that half of the voters have on their rolls, after this call began.
+    async fn call_roll(&self) -> Result<BTreeSet<PublicKey>, Unavailable> {
+        // A replica that lags may not know who votes.
+        let (process, (seats, own)) = self.replica.read(|_| ()).await.map(|()| (self.process(), self.cleared()))?;
+        let mut calls =
+            JoinSet::from_iter(seats.voters.iter().map(|&voter| {
+                let (node, own) = (self.witnesses.node.clone(), (seats.clone(), own.clone()));
+                async move {
+                    if voter.key == node.peer().key { Ok(own) } else { node.call(voter, &Cleared, CALL_TIME).await }
+                }
+            }));
+        let (mut awaited, mut counts, mut cleared) = (self.endpoints(), BTreeMap::new(), Vec::new());
         while let Some(answer) = calls.join_next().await {
-            let mut roll = self.roll();
-            if let Ok(Ok((history, cleared))) = answer
-                && history == roll.history
-            {
-                roll.cleared.extend(cleared);
+            for key in answer.into_iter().flatten().filter(|(of, _)| *of == seats).flat_map(|(_, roll)| roll) {
+                let count = counts.entry(key).and_modify(|count| *count += 1).or_insert(1);
+                cleared.extend((*count == seats.voters.len().div_ceil(2)).then_some(key));
+            }
+            awaited.retain(|key| !cleared.contains(key));
+            if awaited.is_empty() {
+                break;
             }
         }
+        self.note_cleared(process, &cleared).map(|()| cleared.into_iter().collect())
     }
 
     async fn note_witnessed(&self) -> Result<(), Unavailable> {
         self.replica.leading()?;
-        let (unheard, today) = (self.unheard(), self.calendar.today().await?);
+        let today = self.calendar.today().await?;
         if self.replica.local(Log::witnessed)? != Some(today)
-            && !unheard.includes_any(self.ask_directory().await?.savers)
+            && !self.unheard().await?.includes_any(self.ask_directory().await?.savers)
         {
             self.replica.propose(&Command::Witnessed(today)).await?;
         }

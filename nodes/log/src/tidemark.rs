@@ -6,6 +6,7 @@
 
 use alibi_base::Hash;
 use alibi_records::receipts::Day;
+use alibi_replica::Seats;
 use serde::{Deserialize, Serialize};
 
 use crate::Loss;
@@ -99,6 +100,8 @@ pub struct Tidemark {
     pub losses: Vec<Loss>,
     /// The last day that the shard had noted.
     pub date: Option<Day>,
+    /// Its replicas. One that is alone on a disk from before they joined must not take what it lacks for a loss.
+    pub seats: Seats,
 }
 
 /// What a mark shows that a shard has yet to record.

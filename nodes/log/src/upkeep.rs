@@ -41,12 +41,12 @@ pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
     let Reading { replica, directory, .. } = &*log;
     loop {
         tokio::time::sleep(PAUSE).await;
-        let Ok(bytes) = replica.leading().and_then(|_| replica.local(Log::stored_bytes)) else { continue };
         let roster = directory.view().roster.clone();
         let Some(&Role::Log { shard, .. }) = roster.role(&own) else { continue };
         if !roster.has_started(shard) && log.clear_all_if_new().await.is_err() {
             continue;
         }
+        let Ok(bytes) = replica.leading().and_then(|_| replica.local(Log::stored_bytes)) else { continue };
         // A replica that was enrolled later may be marked otherwise than the rest.
         let marks = || roster.log_replicas(shard).into_iter().map(|peer| roster.role(&peer.key));
         let was_full = marks().any(|role| matches!(role, Some(Role::Log { full: true, .. })));
@@ -54,6 +54,14 @@ pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
         if (full != was_full || !roster.has_started(shard)) && directory.set_full(full).await.is_ok() {
             tracing::info!(full, bytes, "told the directory whether this shard is full");
         }
+    }
+}
+
+/// Lets a replica that was [stopped by a mark](Replica::heed) ask the others, once the roster has them too.
+pub async fn vouch_for_replicas(replica: Replica<Log>, directory: Follower, shard: u16) {
+    loop {
+        tokio::time::sleep(PAUSE).await;
+        replica.vouch_for(&directory.view().roster.log_replicas(shard));
     }
 }
 

@@ -60,7 +60,7 @@ impl Reading {
     /// Those that are recorded, and any that the leader has yet to find.
     pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<Vec<Loss>> {
         // An endpoint is content only once its loss is on record, so this is asked first.
-        let (unheard, days) = (self.unheard(), Filter { from, to, ..Filter::default() });
+        let (unheard, days) = (self.unheard().await?, Filter { from, to, ..Filter::default() });
         let Marked { mark, savers } = self.ask_directory().await?;
         let found = self.compare(decoded(mark.as_deref())).await?;
         let found = found.iter().flat_map(|lost| lost.spans.iter().map(Span::days).chain(lost.losses.iter().copied()));
@@ -72,18 +72,22 @@ impl Reading {
         Ok(Ok(Loss::joined(losses)))
     }
 
+    fn mark(&self, log: &Log) -> Tidemark {
+        Tidemark { seats: self.replica.seats(), ..log.tidemark() }
+    }
+
     pub fn reached(&self) -> Result<Reached, Unavailable> {
         static SERIAL: AtomicU64 = AtomicU64::new(0);
         let process = self.process();
         // No command is applied between drawing the number and taking the mark.
-        let reached = |log: &Log| Reached { process, serial: SERIAL.fetch_add(1, Relaxed), mark: log.tidemark() };
+        let reached = |log: &Log| Reached { process, serial: SERIAL.fetch_add(1, Relaxed), mark: self.mark(log) };
         Some(self.replica.local(reached)?).filter(|_| self.process() == process).ok_or(Unavailable::CatchingUp)
     }
 
     pub async fn keep_witness(self: Arc<Self>) {
         // The directory's mark, and the term in which this replica set it.
         let (mut marked, mut checked) = (None, Instant::now());
-        let own = |log: &Log| codec::encode(&log.tidemark());
+        let own = |log: &Log| codec::encode(&self.mark(log));
         loop {
             sleep(LOOK_EVERY).await;
             marked = marked.filter(|_| checked.elapsed() < CHECK_EVERY);
@@ -106,14 +110,14 @@ impl Reading {
         if let Some(why) = self.replica.leading().err().filter(|why| *why != Unavailable::DiskFull) {
             return Err(why);
         }
-        let (process, now) = (self.process(), self.replica.read(Log::tidemark).await?);
+        let (process, now) = (self.process(), self.replica.read(|log| self.mark(log)).await?);
         for seen in marks.into_iter().filter(|seen| *seen != now) {
             self.record(seen).await?;
         }
         Some(self.reached()?).filter(|reached| reached.process == process).ok_or(Unavailable::CatchingUp)
     }
 
-    /// Once is enough, since disks do not go back under a running replica. The leader records any loss.
+    /// Once is enough, for as long as this replica's [roll](crate::roll) lasts. The leader records any loss.
     pub async fn hear_attest(self: Arc<Self>, endpoint: PublicKey, Attest(marks): Attest) -> Result<(), Unavailable> {
         if !self.is_content(&endpoint) {
             let process = self.process();
@@ -137,7 +141,7 @@ impl Reading {
     async fn check_mark(&self) -> Result<SetTidemark, Unavailable> {
         let expected = self.ask_directory().await?.mark;
         self.record(decoded(expected.as_deref())).await?;
-        Ok(SetTidemark { expected, new: codec::encode(&self.replica.read(Log::tidemark).await?) })
+        Ok(SetTidemark { expected, new: codec::encode(&self.replica.read(|log| self.mark(log)).await?) })
     }
 
     pub async fn ask_directory(&self) -> Result<Marked, Unavailable> {
@@ -146,6 +150,7 @@ impl Reading {
 
     /// What the mark shows that is not on record, by a read that begins after this call does.
     async fn compare(&self, mark: Tidemark) -> Result<Option<Lost>, Unavailable> {
+        self.replica.heed(&mark.seats)?;
         let (standing, today) = (self.replica.read(Log::standing).await?, self.calendar.today().await?);
         let found = self.with_view(standing.size, move |view| standing.compare(&mark, today, view)).await?;
         found.map_err(|_| Unavailable::CatchingUp)

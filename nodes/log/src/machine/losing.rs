@@ -74,11 +74,17 @@ impl State {
 }
 
 impl Log {
+    /// Its replica adds the seats.
     pub fn tidemark(&self) -> Tidemark {
         let State { missing, losses, date, .. } = &self.state;
         let latest = &losses[losses.len().saturating_sub(MOST_LOSSES)..];
         let losses = latest.iter().copied().filter(|loss| loss.to != Loss::UNDATED).collect();
-        Tidemark { spans: [&self.state.filed_so_far().0[..], &missing.0].concat(), losses, date: *date }
+        Tidemark {
+            spans: [&self.state.filed_so_far().0[..], &missing.0].concat(),
+            losses,
+            date: *date,
+            ..Tidemark::default()
+        }
     }
 
     pub fn standing(&self) -> Standing {

@@ -156,7 +156,7 @@ impl Lines {
 impl Line {
     async fn save(&self, batch: &[Waiting]) -> Vec<Result<Saved, NotSaved>> {
         self.sent.enter_period(self.opened.elapsed().div_duration_f32(IDLE_CIRCUIT) as u32);
-        let (mut call, mut attached) = (Submit::default(), HashSet::default());
+        let (mut call, mut attached) = (Submit { seats: self.marks.seats(), ..Submit::default() }, HashSet::default());
         // One oversized context would have the whole batch refused.
         let mut add = |Waiting { context, run, .. }: &Waiting| {
             if self.sent.get(&run.context).is_none() && !attached.contains(&run.context) {

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, codec, files};
 use alibi_directory::Follower;
+use alibi_replica::Seats;
 use alibi_rpc::Node;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -133,6 +134,12 @@ impl Kept {
 
     pub fn all(&self) -> BTreeMap<u64, Reached> {
         self.held.borrow().marks.clone()
+    }
+
+    pub fn seats(&self) -> Vec<Seats> {
+        let mut seats = Vec::from_iter(self.held.borrow().marks.values().map(|reached| reached.mark.seats.clone()));
+        seats.dedup();
+        seats
     }
 
     /// Returns once a restart of this process would still have the mark.

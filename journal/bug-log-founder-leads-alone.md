@@ -1,0 +1,22 @@
+# A shard's founder led alone beside a directory that had been called back
+
+Case: `u2/log-founder-leads-alone`, also with `--all-return`. The independent test of the fixes to replicas and audits found it.
+
+**How it showed.** A network grew from one host to three. After a power cut the first host started first, on its disk from before. Its log replica led alone, even once the directory was sound again, and receipts that it called saved
+were gone when the others started. With nothing sent, it took the bureau's mark for proof of a loss. Its own marks then carried that loss to the sound shard, whose audits failed for good.
+
+**Cause.** [A lone disk waits for those that the roster names](bug-grown-group-splits.md), but it read the roster once, from the old directory beside it.
+
+**Fix.** A mark names the voters of the shard that gave it, and each save names those of the endpoint's marks. A replica that is alone, and is shown a voter that it has neither known nor removed, stops before it compares or saves
+(`infra/replica/src/seats.rs`). Marks from before a restore do not count. So whatever knows of a receipt of the grown shard also knows that it grew, in the same bytes, and there is no race between the two.
+The replica only waits for those named. It believes them once one shows a ticket, or the roster has them.
+
+**Test.** `a_shards_founder_that_follows_an_old_directory_is_stopped_by_the_bureaus_mark`, in `cli/tests/restore/grown.rs`.
+
+**Cost.** About 40 bytes for each voter, in each mark and each batch. An endpoint that lies can stop a shard of one replica until that restarts without it.
+
+**Passed over.** Stopping at each new replica in the roster would stop a sound lone shard from `add-replica` until the new one runs. A bureau that restarted in the same power cut has the old roster too, so its roster is no guide.
+Taking an endpoint's word for members would let it hand the shard, and every receipt, to keys of its choosing.
+
+**Left.** If the directory's founder leads alone too, and a bureau has no mark from since the growth, nothing within reach knows. What the founder saves for that bureau is set aside later, and the day's audit fails.
+That is the open case of [the directory's founder](bug-grown-group-splits.md).
