@@ -139,6 +139,10 @@ impl Worker {
 
     async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
         let day = self.calendar.today().await?;
+        // The first date marks where an earlier release's records end.
+        if self.replica.local(Log::is_undated)? {
+            self.replica.propose(&Command::Date(day)).await?;
+        }
         let (core, worker) = (self.cores.acquire().await, self.clone());
         let prepare = move || worker.prepare(day, worker.checker.check(&call.contexts, call.runs));
         let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;

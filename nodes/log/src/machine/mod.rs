@@ -150,6 +150,10 @@ impl Machine for Log {
                 Ok(Outcome::Done)
             }
             Command::Date(today) => {
+                if self.is_undated() {
+                    // Earlier releases filed all that it has, and their endpoints kept no marks.
+                    self.state.witnessed = self.state.segments.last().map(|last| last.day);
+                }
                 self.state.date = Some(today);
                 self.state.losses.iter_mut().for_each(|loss| *loss = loss.dated(today));
                 Ok(Outcome::Done)
@@ -215,6 +219,11 @@ impl Log {
 
     pub fn totals(&self) -> &Totals {
         &self.state.totals
+    }
+
+    /// Whether no leader has noted a date, as none did before 0.6.
+    pub fn is_undated(&self) -> bool {
+        self.state.date.is_none()
     }
 
     pub fn is_dated(&self, today: Day) -> bool {
