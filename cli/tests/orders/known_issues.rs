@@ -15,6 +15,8 @@ fn known_issue_a_folder_that_missed_a_change_of_keys_hands_out_none_though_its_b
         ran.fails(2, "another copy of this folder has changed the keys");
         return;
     }
-    let written = alibi_records::Network::of(&alibi_base::Home::new(network.path(copy))).unwrap();
-    assert!(written.log_keys == network.keys().log_keys, "a known issue: its network.toml has the old keys");
+    let mut written = alibi_records::Network::of(&alibi_base::Home::new(network.path(copy))).unwrap();
+    let current = network.keys();
+    written.directory.clone_from(&current.directory);
+    assert!(written == current, "a known issue: its network.toml has the old keys");
 }

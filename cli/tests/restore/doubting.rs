@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, eventually};
 use crate::switch;
 
 /// The switch's name for the operator's commands.
@@ -268,6 +268,17 @@ fn an_audit_waits_for_a_bureau_that_is_down_and_was_surveyed_since_the_restore()
     network.take_both_back(false);
     // At another place, so that it is not listed.
     eventually("the survey", || network.run(&["admin", "resurvey", BUREAU, LYON]).code.filter(|it| *it == 0).ok_or(()));
+    network.await_the_bureaus_word();
+}
+
+#[test]
+fn an_audit_waits_for_a_bureau_that_is_down_and_was_surveyed_again_at_its_own_place() {
+    let mut network = Network::start();
+    network.add_editor("eve");
+    network.take_both_back(false);
+    eventually("the survey", || {
+        network.run(&["admin", "resurvey", BUREAU, PLACE]).code.filter(|it| *it == 0).ok_or(())
+    });
     network.await_the_bureaus_word();
 }
 
