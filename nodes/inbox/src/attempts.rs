@@ -4,6 +4,7 @@
 //! byte of the file is forgotten, whether or not that byte arrived.
 
 use std::io;
+use std::path::PathBuf;
 
 use crate::partial::{self, unless_gone};
 use crate::store::{Folders, make_folder};
@@ -12,9 +13,13 @@ use crate::upload::{Tag, UploadId};
 /// So many fit an answer. A later attempt is not noted, which its sender sees.
 const MOST_ATTEMPTS: usize = 2048;
 
+pub fn path(folders: &Folders, id: UploadId) -> PathBuf {
+    folders.all_begun().join(id.to_string())
+}
+
 /// Notes an attempt, and returns all that are noted. Calls must take turns.
 pub fn note(folders: &Folders, id: UploadId, tag: Tag) -> io::Result<Vec<Tag>> {
-    let path = folders.all_begun().join(id.to_string());
+    let path = path(folders, id);
     let noted = unless_gone(std::fs::read(&path))?;
     let mut tags = match noted.as_ref().map(|bytes| bytes.as_chunks()) {
         None => Vec::from_iter(partial::begun_by(&folders.upload(id))?),

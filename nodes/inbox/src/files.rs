@@ -110,8 +110,14 @@ impl Files {
         Ok((lacking > 0).then(|| Answer::Missing { pieces, held_bytes: manifest.size - lacking }))
     }
 
+    /// An upload's first note needs room as the upload does, or notes alone could take what is kept for messages.
     pub fn attempts(&self, id: UploadId, visit: &Visit) -> io::Result<Answer> {
-        let _turn = self.checks.lock();
+        let checks = self.checks.lock();
+        if !attempts::path(&self.folders, id).exists()
+            && let Some(lack) = self.make_room(&self.folders.upload(id), 0, &checks)?
+        {
+            return Ok(Answer::Refused(lack.into()));
+        }
         attempts::note(&self.folders, id, visit.tag).map(Answer::Attempts)
     }
 

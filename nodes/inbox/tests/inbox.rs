@@ -300,11 +300,17 @@ fn uploads_under_way_are_promised_no_more_room_than_the_disk_has() {
     let (first, hour_ago) = (upload_folder(folder.path(), &large(0)), SystemTime::now() - Duration::from_secs(3600));
     fs::File::open(first.join("pieces")).unwrap().set_modified(hour_ago).unwrap();
     (admitted..=most + 1).take_while(|number| fits(*number)).for_each(drop);
-    (most + 2..most + 4).for_each(|number| {
+    let book = |number| {
         let booked = upload_folder(folder.path(), &large(number));
         fs::create_dir(&booked).and_then(|()| fs::copy(first.join("pieces"), booked.join("pieces"))).unwrap();
-    });
+    };
+    (most + 2..most + 4).for_each(book);
     assert_eq!(inbox.offer(&large(0)), Answer::Refused("its disk has no room for the file".into()));
+
+    // With more than the whole disk promised, no new upload gets even a note.
+    (most + 4..2 * most + 6).for_each(book);
+    assert!(matches!(inbox.ask(&Ask::Attempts(manifest("small", b"x").id(&Hash::ZERO))), Answer::Refused(_)));
+    assert!(!folder.path().join("begun").exists());
 }
 
 #[test]
