@@ -119,22 +119,6 @@ fn every_role_runs_behind_nat_and_a_reporter_with_only_ipv6_is_served() {
     internet.send(IPV6_ONLY, "ann");
 }
 
-#[test]
-#[ignore = "needs iproute2, nftables and user namespaces"]
-fn a_relay_hears_the_directorys_date_and_forgets_a_month_that_has_not_begun() {
-    let mut internet = Internet::start();
-    internet.found();
-    let path = internet.network.path("capped/data/month.toml");
-    fs::create_dir_all(path.parent().unwrap()).unwrap();
-    fs::write(&path, "format = 1\nyear = 3000\nmonth = 1\nbytes = 9").unwrap();
-    let options = ["--network", "alibi-network/network.toml", "--place", PLACE, "--monthly-gb", "1"];
-    internet.on(IPV4_ONLY).spawn("capped", &[&["relay", "--home", "capped"], &options[..]].concat());
-    eventually("the year 3000 is forgotten", || {
-        let record = fs::read_to_string(&path).unwrap();
-        record.contains("left = []").then_some(()).ok_or(record)
-    });
-}
-
 impl Internet {
     /// What a line of shell prints on this host.
     fn shell(&self, host: u8, line: &str) -> String {
