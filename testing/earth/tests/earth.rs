@@ -1,8 +1,9 @@
 //! Real sockets behind a real Earth, on a line where a degree of longitude takes a millisecond.
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use alibi_earth::{EXTRA_COPY, Earth, Node, NodeId, Physics, Place, SPOILED, Settings, TAG_BITS, Way};
@@ -35,8 +36,12 @@ fn address(last: u8) -> Ipv4Addr {
     Ipv4Addr::new(127, 0, 9, last)
 }
 
+/// Nobody else takes it or the next, which further workers use.
+/// The address is this process's own, and the kernel hands out no port so low.
 fn free_port() -> SocketAddrV4 {
-    SocketAddrV4::new(address(99), UdpSocket::bind((address(99), 0)).unwrap().local_addr().unwrap().port())
+    static NEXT: AtomicU16 = AtomicU16::new(15_000);
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    SocketAddrV4::new(Ipv4Addr::new(127, 128 | high, middle, low), NEXT.fetch_add(64, Ordering::Relaxed))
 }
 
 impl Lab {
