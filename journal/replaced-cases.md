@@ -23,6 +23,20 @@ someone other than the fix's author, and that check is also part of the independ
 | `clocks/paused-endpoint-hides-exit-detour` | Its never-twice circuit is refused with no steady anchor | Has a steady landmark in Lisbon. The paused endpoint is still not steady. |
 | `proof/late-ipv6-expires-position` | Its `ip neigh add` races with the client's asking for the router | `ip neigh replace` |
 
+Later fixes outdated these. Someone who wrote none of those fixes replaced them, and made the replacements above again. With them, none of the 175 cases showed its bug, though not all in one run.
+
+| Case | Why it no longer runs | Its replacement |
+|---|---|---|
+| Those with a server of their own under the name `inbox` | That name is held to the inbox's own answer | Lists it with `protocol = "custom"` |
+| `client/sent-twice-after-sleep`, `client/fixed-position-sleeps-after-reboot` | They count `status`'s empty calls as messages | Ignores those |
+| `sender/date-ahead-hides-stop` | It moves only the cooperative's date | Moves its raw clocks too |
+| `sender/lost-uploads-exits-0` | With a lost record, the whole file counts as unknown | Asks for that, and for an exit that is not 0. It is looser in one way: 30,000 bytes were unknown, and 30,410 had gone Unproved, with their framing. |
+| `hung-read-freezes-replica` without `--log` | The directory no longer reads as it applies | Its `--log` form |
+
+On that build `costly-policy-stalls-planners` showed once, by a message that was delivered too slowly on a busy machine, and three set-ups failed once each. `clocks/stall-gives-two-receipts`'s replacement does not show its bug on 0.5.0.
+
+## The earlier run
+
 Of 175 cases, run once on a build near the last on a very busy machine, 157 showed no bug, and 17 are in the table. The other is `sender/refusal-names-bureau-that-refuses`, which is
 [partly open](bug-refusal-names-bureau-that-refuses.md).
 
