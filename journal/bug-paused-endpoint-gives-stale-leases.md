@@ -15,7 +15,7 @@ Case: `clocks/paused-endpoint-gives-stale-leases`.
 **Cost.** One read of the directory whenever she turns to another instance. One that is cut off from the directory then gives her no lease on its older read.
 
 **Left.** An endpoint that is paused while it is cut off from every replica serves a revoked reporter for 30 s of its own running, however long the pause. She gets no proof.
-If it reaches even one, [that one's clock shows the pause](bug-both-ends-stop.md) within 100 ms and a call, and it stops: `one_replica_in_reach_keeps_a_paused_endpoint_from_serving_by_its_old_roster`.
+If it reaches even one, [that one's clock shows the pause](bug-both-ends-stop.md) within about 2 s, and it stops: `one_replica_in_reach_keeps_a_paused_endpoint_from_serving_by_its_old_roster`.
 Otherwise, after the pause its state is exactly what it would be with none, and nobody whom it trusts is in reach, so it cannot tell. It serves her for no longer in all than a cut alone allows, only later.
 The one sound rule is to pass a request on only after a read of the directory that began after it came. Every request would then wait for the directory, and every election there would stop every bureau that is not steady. That was not built.
 Her own clock is no witness, since she is the one who gains, and its wall clock is set right only if a time server is in reach.

@@ -1,7 +1,8 @@
 //! What an endpoint knows of the directory replicas' clocks, and by them, whether its own has stopped.
 //!
 //! A replica reads its clock after a call has left and before the answer has come, so each answer brackets how far that
-//! clock is ahead of this one. Delay only widens a bracket. One that lies wholly above an earlier one shows a stop.
+//! clock is ahead of this one. Delay only widens a bracket. One that lies wholly above an earlier one is a *gain*: this
+//! clock has stopped, or that one has leapt. A gain is taken for a stop unless a majority shows none.
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
@@ -17,8 +18,6 @@ use crate::Directory;
 
 /// Two raw clocks drift apart by at most one part in this many.
 const DRIFT_PART: i64 = 2_500;
-/// A replica's clock is forgotten once others have been heard for this long without it.
-const SILENT: Duration = Duration::from_secs(60);
 /// The tightest bracket is kept for this long, and a stop must exceed it by this much more than drift.
 const KEPT: Duration = Duration::from_secs(2);
 const LEAST_STOP_US: i64 = 1_000;
@@ -53,13 +52,18 @@ fn raw_us(stamp: Stamp) -> i64 {
 #[derive(Debug, Clone)]
 pub struct Clocks(Arc<Mutex<Known>>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Known {
     own: ClockId,
+    /// The operator's word that this clock never stops.
+    is_steady: bool,
     replicas: Vec<PublicKey>,
     heard: BTreeMap<PublicKey, Heard>,
-    /// When a stop was last found.
+    /// When each replica last answered, if only to refuse.
+    reached: BTreeMap<PublicKey, Stamp>,
+    /// When a stop was last found, and the moment before which a majority has shown no later one.
     stopped: Option<Stamp>,
+    until: Option<Stamp>,
 }
 
 #[derive(Debug)]
@@ -67,6 +71,36 @@ struct Heard {
     latest: Comparison,
     /// The one of late that leaves its clock the least lead.
     ceiling: Comparison,
+    /// When that clock was first heard.
+    since: Stamp,
+    /// When it last showed a gain, until a majority has shown none since. Meanwhile it checks nothing.
+    gained: Option<Stamp>,
+}
+
+impl Known {
+    /// The latest moment that a majority has reached.
+    fn by_majority(&self, moment: impl Fn(&PublicKey) -> Option<Stamp>) -> Option<Stamp> {
+        let moments = || self.replicas.iter().filter_map(&moment);
+        moments().filter(|it| 2 * moments().filter(|other| other >= it).count() > self.replicas.len()).max()
+    }
+
+    /// Whether answers wait. A majority that refuses this endpoint its clocks is in reach.
+    fn awaits_majority(&self, now: Stamp) -> bool {
+        let reached = self.by_majority(|replica| self.reached.get(replica).copied());
+        reached.is_some_and(|at| now < at + PATIENCE)
+    }
+
+    /// Takes the gains for a stop once no majority can speak against them, or none has in time.
+    fn settle(&mut self, now: Stamp) {
+        let Some(gained) = self.heard.values().filter_map(|it| it.gained).min() else { return };
+        let others = self.replicas.len().saturating_sub(self.heard.values().filter(|it| it.gained.is_some()).count());
+        let is_overdue = self.until.unwrap_or(gained) + PATIENCE <= now || !self.awaits_majority(now);
+        if 2 * others <= self.replicas.len() || is_overdue {
+            tracing::warn!("this machine's clocks were stopped, so its circuits are ended");
+            (self.own, self.stopped, self.until) = (self.own.after_stop(), Some(now), Some(now));
+            self.heard.retain(|_, it| it.gained.take().is_some());
+        }
+    }
 }
 
 /// What is known of stops.
@@ -93,52 +127,65 @@ impl<D: Directory> Directory for SinceStop<'_, D> {
 
 impl Clocks {
     pub fn new(own: ClockId) -> Self {
-        Self(Arc::new(Known { own, replicas: Vec::new(), heard: BTreeMap::new(), stopped: None }.into()))
+        Self(Arc::new(Known { own, ..Known::default() }.into()))
     }
 
-    /// Says whose majority counts.
-    pub fn follow(&self, replicas: Vec<PublicKey>) {
-        self.0.lock().replicas = replicas;
+    /// Says whose majority counts, and whether this endpoint is listed as steady.
+    pub fn follow(&self, replicas: Vec<PublicKey>, is_steady: bool) {
+        let mut known = self.0.lock();
+        (known.replicas, known.is_steady) = (replicas, is_steady);
+    }
+
+    /// Takes a replica's refusal, which is what a revoked endpoint gets.
+    pub fn refused(&self, replica: PublicKey, now: Stamp) {
+        self.0.lock().reached.insert(replica, now);
     }
 
     pub fn hear(&self, replica: PublicKey, answer: Comparison) {
-        let mut known = self.0.lock();
+        let known = &mut *self.0.lock();
+        known.reached.insert(replica, answer.arrived);
         // A call that spans a stop may show any part of it.
         if known.stopped.is_some_and(|found| answer.sent < found) {
             return;
         }
         let [least_us, most_us] = answer.bracket_us(answer.arrived);
-        let mut heard = Heard { latest: answer, ceiling: answer };
-        match known.heard.get(&replica) {
-            Some(earlier) if answer.sent < earlier.latest.sent => return,
-            Some(&Heard { ceiling, .. }) if ceiling.clock == answer.clock => {
-                let [_, ceiling_us] = ceiling.bracket_us(answer.arrived);
-                if least_us > ceiling_us + LEAST_STOP_US {
-                    let lost_ms = (least_us - ceiling_us) / 1_000;
-                    tracing::warn!(lost_ms, "this machine's clocks were stopped, so its circuits are ended");
-                    (known.own, known.stopped) = (known.own.after_stop(), Some(answer.arrived));
-                    known.heard.clear();
-                } else if ceiling_us < most_us && answer.sent < ceiling.sent + KEPT {
-                    heard.ceiling = ceiling;
-                }
+        let mut heard = Heard { latest: answer, ceiling: answer, since: answer.arrived, gained: None };
+        if let Some(&Heard { latest, ceiling, since, gained }) = known.heard.get(&replica) {
+            if answer.sent < latest.sent {
+                return;
             }
-            _ => {}
+            let is_same = ceiling.clock == answer.clock;
+            // A new boot's clock was at zero no sooner than the old one was last read.
+            let earlier = if is_same { ceiling } else { Comparison { reading: Duration::ZERO, ..latest } };
+            let [_, ceiling_us] = earlier.bracket_us(answer.arrived);
+            (heard.since, heard.gained) = (if is_same { since } else { heard.since }, gained);
+            if least_us > ceiling_us + LEAST_STOP_US {
+                heard.gained = (!known.is_steady).then_some(answer.arrived);
+            } else if is_same && ceiling_us < most_us && answer.sent < ceiling.sent + KEPT {
+                heard.ceiling = ceiling;
+            }
         }
         known.heard.insert(replica, heard);
-        known.heard.retain(|_, it| answer.sent < it.latest.sent + SILENT);
+        // A clock that was first heard after the last check cannot speak against a gain.
+        let is_in_doubt = known.heard.values().any(|it| it.gained.is_some());
+        let is_clean = |it: &&Heard| it.gained.is_none() && (!is_in_doubt || Some(it.since) <= known.until);
+        let clean = |replica: &PublicKey| known.heard.get(replica).filter(is_clean).map(|it| it.latest.sent);
+        known.until = known.until.max(known.by_majority(clean));
+        known.heard.values_mut().for_each(|it| _ = it.gained.take_if(|at| Some(*at) < known.until));
+        known.settle(answer.arrived);
     }
 
-    /// Whether any replica has answered a call that left after this moment.
+    /// Whether any replica has answered a call that left after this moment, and no gain from before that is in doubt.
     pub fn has_heard_since(&self, moment: Stamp) -> bool {
-        self.0.lock().heard.values().any(|it| it.latest.sent > moment)
+        let known = self.0.lock();
+        let is_settled = known.until > Some(moment) || known.heard.values().all(|it| it.gained.is_none());
+        is_settled && known.heard.values().any(|it| it.latest.sent > moment)
     }
 
     pub fn check(&self, now: Stamp) -> Check {
-        let known = self.0.lock();
-        let begun = || known.replicas.iter().filter_map(|replica| Some(known.heard.get(replica)?.latest.sent));
-        let has_majority = |sent: &Stamp| 2 * begun().filter(|other| other >= sent).count() > known.replicas.len();
-        let until = begun().filter(has_majority).max().max(known.stopped.filter(|_| !known.replicas.is_empty()));
-        Check { stopped: known.stopped, until: until.filter(|until| now < *until + PATIENCE) }
+        let mut known = self.0.lock();
+        known.settle(now);
+        Check { stopped: known.stopped, until: known.awaits_majority(now).then(|| known.until.unwrap_or_default()) }
     }
 
     /// What a welcome says. `None` until a replica has answered, and again after a suspend, which the raw clock misses.
@@ -163,7 +210,7 @@ impl Clocks {
 mod tests {
     use super::*;
 
-    const REPLICAS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
+    const REPLICAS: [PublicKey; 3] = [PublicKey([1; 32]), PublicKey([2; 32]), PublicKey([3; 32])];
 
     fn at(ms: u64) -> Stamp {
         Stamp::default() + Duration::from_millis(ms)
@@ -238,8 +285,9 @@ mod tests {
         for sent_ms in (0..1_000_000).step_by(100) {
             let [out_ms, back_ms] = [(); 2].map(|()| random.random_range(0..3u64) * random.random_range(0..500u64));
             let (boot, read_ms) = (sent_ms / 300_000, sent_ms + out_ms);
-            let reading =
-                Duration::from_millis(boot * 1_000_000 + read_ms - read_ms.saturating_sub(500_000).min(9_000));
+            let reading = Duration::from_millis(
+                read_ms - boot * 300_000 - read_ms.saturating_sub(500_000).min(9_000) * u64::from(boot == 1),
+            );
             let (clock, reading) = (ClockId([boot as u8; 8]), reading + reading / 2_500);
             clocks.hear(REPLICAS[0], Comparison { clock, reading, sent: at(sent_ms), arrived: at(read_ms + back_ms) });
         }
@@ -249,11 +297,80 @@ mod tests {
     #[test]
     fn a_check_reaches_as_far_as_a_majority_has_answered_and_is_waited_for_only_so_long() {
         let clocks = Clocks::new(ClockId::default());
-        clocks.follow(vec![REPLICAS[0], REPLICAS[1], PublicKey([3; 32])]);
+        clocks.follow(REPLICAS.into(), false);
         clocks.hear(REPLICAS[0], answer(0, 500));
         assert_eq!(clocks.check(at(600)).until, None);
         clocks.hear(REPLICAS[1], answer(1, 100));
-        assert_eq!([600, 2_099, 2_100].map(|ms| clocks.check(at(ms)).until), [Some(at(100)), Some(at(100)), None]);
+        assert_eq!([600, 2_139, 2_140].map(|ms| clocks.check(at(ms)).until), [Some(at(100)), Some(at(100)), None]);
+    }
+
+    /// Has those replicas answer ten times a second from then on, each with its clock so much further ahead.
+    fn run(
+        clocks: &Clocks,
+        ms: std::ops::Range<u64>,
+        replicas: &[usize],
+        gain_ms: impl Fn(usize, u64) -> u64,
+    ) -> Check {
+        for (sent_ms, &replica) in ms.clone().step_by(100).flat_map(|ms| replicas.iter().map(move |it| (ms, it))) {
+            clocks.hear(REPLICAS[replica], after_a_stop(replica, sent_ms, gain_ms(replica, sent_ms)));
+        }
+        clocks.check(at(ms.end))
+    }
+
+    fn following(is_steady: bool) -> Clocks {
+        let clocks = Clocks::new(ClockId::default());
+        clocks.follow(REPLICAS.into(), is_steady);
+        run(&clocks, 0..1_000, &[0, 1, 2], |_, _| 0);
+        clocks
+    }
+
+    #[test]
+    fn one_replicas_fast_clock_costs_nothing_and_nor_do_all_at_a_steady_endpoint() {
+        for (is_steady, fast) in [(false, 0..1), (false, 2..3), (true, 0..3)] {
+            let check =
+                run(&following(is_steady), 1_000..9_000, &[0, 1, 2], |it, ms| ms * u64::from(fast.contains(&it)));
+            assert_eq!(check, Check { stopped: None, until: Some(at(8_900)) });
+        }
+    }
+
+    #[test]
+    fn a_replica_that_stopped_with_it_hides_no_stop_whether_or_not_the_third_answers() {
+        let stop = |replica, _| 500 * u64::from(replica != 0);
+        assert_eq!(run(&following(false), 1_000..1_100, &[0, 1, 2], stop).stopped, Some(at(1_040)));
+        let clocks = following(false);
+        assert!(run(&clocks, 1_000..2_500, &[0, 1], stop).until.is_some_and(|until| until <= at(1_000)));
+        assert!(!clocks.has_heard_since(at(1_100)));
+        assert!(run(&clocks, 2_500..3_100, &[0, 1], stop).stopped.is_some());
+    }
+
+    /// The first answer of a machine that has been up for so long.
+    fn rebooted(sent_ms: u64, up_ms: u64) -> Comparison {
+        Comparison { clock: ClockId([9; 8]), reading: Duration::from_millis(up_ms), ..answer(0, sent_ms) }
+    }
+
+    #[test]
+    fn replicas_that_were_rebooted_meanwhile_hide_no_stop() {
+        for (sent_ms, up_ms, is_found) in [(1_000, 20_000, true), (21_000, 20_000, false)] {
+            let clocks = following(false);
+            REPLICAS.into_iter().for_each(|replica| clocks.hear(replica, rebooted(sent_ms, up_ms)));
+            assert_eq!(clocks.check(at(sent_ms + 50)).stopped.is_some(), is_found);
+        }
+        // One stopped with it, and one has only just come up.
+        let clocks = following(false);
+        for ms in (1_000..3_100).step_by(100) {
+            run(&clocks, ms..ms + 1, &[0, 1], |replica, _| 500 * replica as u64);
+            clocks.hear(REPLICAS[2], rebooted(ms, ms - 1_000));
+        }
+        assert!(clocks.check(at(3_100)).stopped.is_some());
+    }
+
+    #[test]
+    fn an_endpoint_that_the_replicas_refuse_never_answers_unchecked() {
+        let clocks = following(false);
+        for ms in (1_000..40_000).step_by(100) {
+            REPLICAS.into_iter().for_each(|replica| clocks.refused(replica, at(ms)));
+            assert_eq!(clocks.check(at(ms)).until, Some(at(900)));
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use alibi_base::Peer;
 use alibi_directory::calls::ReadClock;
 use alibi_net::clock;
 use alibi_protocol::ClockId;
-use alibi_rpc::Node;
+use alibi_rpc::{Error, Node};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
@@ -41,7 +41,8 @@ pub async fn keep_comparing(node: Node, backend: Arc<Backend>) {
     let mut room = BTreeMap::new();
     loop {
         let replicas = backend.directory.replicas();
-        backend.clocks.follow(replicas.iter().map(|replica| replica.key).collect());
+        let is_steady = backend.directory.view().anchors.get(&backend.key).is_some_and(|own| own.is_steady());
+        backend.clocks.follow(replicas.iter().map(|replica| replica.key).collect(), is_steady);
         for replica in replicas {
             let room = room.entry(replica).or_insert_with(|| Arc::new(Semaphore::new(CALLS_AT_ONCE)));
             if let Ok(turn) = room.clone().try_acquire_owned() {
@@ -55,9 +56,13 @@ pub async fn keep_comparing(node: Node, backend: Arc<Backend>) {
 
 async fn compare(node: Node, replica: Peer, backend: Arc<Backend>, _turn: OwnedSemaphorePermit) {
     let sent = clock::now();
-    if let Ok(Ok((boot, reading))) = node.call(replica, &ReadClock, TIMEOUT).await {
-        let answer = Comparison { clock: ClockId::new(&replica.key, &boot), reading, sent, arrived: clock::now() };
-        backend.clocks.hear(replica.key, answer);
-        backend.rounds.answered.notify_waiters();
+    match node.call(replica, &ReadClock, TIMEOUT).await {
+        Ok(Ok((boot, reading))) => {
+            let answer = Comparison { clock: ClockId::new(&replica.key, &boot), reading, sent, arrived: clock::now() };
+            backend.clocks.hear(replica.key, answer);
+            backend.rounds.answered.notify_waiters();
+        }
+        Err(Error::Denied) => backend.clocks.refused(replica.key, clock::now()),
+        _ => {}
     }
 }
