@@ -31,6 +31,9 @@ Such a directory replica knew of nobody. It led alone for good, even beside the 
 
 **Cost.** A group of one starts a second later. Replicas of a group that has changed or been restored keep `data/tickets`, and dial a silent member four times a second from a fresh port.
 
+**Refusals passed for answers.** The second of those tests failed now and then on a busy machine. A ticket went only to a peer that sent no packets, and a founder that lets strangers connect sends refusals. So it got one only if a member's
+first look came before its first call. A member that calls the others now also asks each for its report four times a second, and shows the ticket if that fails.
+
 **Passed over.** A node's word would let one landmark hand the directory to replicas of its choosing. The snapshot key as the caller's key fails after two changes of keys, and a removed replica keeps it.
 
 **Left.** While no member that has its ticket can reach it, the founder has the same key, disk, settings and packets as a lone directory after a restart, which must lead. The same goes for one that has since been removed.

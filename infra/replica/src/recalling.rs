@@ -1,7 +1,7 @@
 //! Telling a replica whose disk and settings are both from when it was alone that its group has grown.
 //!
 //! Such a replica knows no other, and would lead a group of its own. It cannot take a stranger's word, but it can take
-//! its own: each member gets a *ticket* from every other, and shows it to one that has fallen silent. The holder then
+//! its own: each member gets a *ticket* from every other, and shows it to one that does not answer. The holder then
 //! counts as named in the settings, so that the [recovery rule](crate::recovery) does the rest.
 //!
 //! A ticket is void on a disk that has recorded its holder's removal, or that is of a later restore.
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{interval, timeout};
 
 use crate::member::Member;
-use crate::recovery::ASK_TIMEOUT;
+use crate::recovery::{ASK_TIMEOUT, Ask};
 use crate::store::record;
 use crate::{History, Phase, blocking, raft};
 
@@ -125,8 +125,13 @@ impl Member {
                 if ticket.is_none_or(|it| Some(it.history) < status.history) && asking.insert(peer) {
                     asked.push(async move { (peer, self.node.call(peer, &GetTicket, ASK_TIMEOUT).await) });
                 }
-                let is_silent = calls_all && (packets == 0 || before.get(&peer) == Some(&packets));
-                shown.extend(ticket.filter(|_| is_silent).map(|ticket| show(peer, ticket.clone())));
+                let is_silent = packets == 0 || before.get(&peer) == Some(&packets);
+                shown.extend(ticket.filter(|_| calls_all).cloned().map(|ticket| async move {
+                    // Its packets may be only refusals, if its service lets strangers connect.
+                    if is_silent || self.node.call(peer, &Ask, ASK_TIMEOUT).await.is_err() {
+                        drop(show(peer, ticket).await);
+                    }
+                }));
             }
         }
     }
