@@ -85,6 +85,16 @@ impl Network {
         std::thread::sleep(Duration::from_secs(1));
     }
 
+    #[track_caller]
+    pub fn await_only_the_tower_missed(&self) {
+        eventually("only the landmark to be missed", || {
+            let status: Value = serde_json::from_str(&self.run(&["status", "--json"]).out).unwrap();
+            let problems = status["problems"].as_array().unwrap().clone();
+            let is_landmark = |problem: &Value| problem["subject"].as_str().unwrap().contains("tower");
+            problems.iter().all(is_landmark).then_some(()).ok_or(problems)
+        });
+    }
+
     /// Waits until these anchors are suspended, and nothing else is wrong.
     #[track_caller]
     pub fn await_suspended(&self, names: &[&str]) {
@@ -353,11 +363,7 @@ fn a_leader_that_restarts_alone_calls_no_roll() {
     // It is not always elected again.
     for _ in 0..3 {
         network.restart(&leader(&network));
-        eventually("only the landmark to be missed", || {
-            let problems = status(&network)["problems"].as_array().unwrap().clone();
-            let is_landmark = |problem: &Value| problem["subject"].as_str().unwrap().contains("tower");
-            problems.iter().all(is_landmark).then_some(()).ok_or(problems)
-        });
+        network.await_only_the_tower_missed();
     }
 }
 

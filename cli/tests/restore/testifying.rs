@@ -84,3 +84,38 @@ fn an_anchor_that_starts_before_old_disks_are_noticed_returns_with_the_restore()
     switch.heal();
     network.restore_and_expect_the_bureau(&replicas[0]);
 }
+
+#[test]
+fn new_orders_on_old_disks_hide_no_lost_revocation() {
+    let mut network = Network::start();
+    network.add_editor("sacked");
+    network.await_times(TOWER, 1);
+    let replicas = network.keep_directory_disks();
+    network.await_status("1 endpoint");
+    // Another copy of the operator's folder knows no more than the old disks.
+    fs::copy(network.path("alibi-network/orders"), network.path("old-orders")).unwrap();
+    network.run(&["admin", "revoke", "sacked"]).ok();
+    sleep(SETTLE);
+    [BUREAU, TOWER].iter().for_each(|name| network.kill(name));
+    let log = network.stop("log");
+    network.roll_back(&replicas);
+    fs::rename(network.path("old-orders"), network.path("alibi-network/orders")).unwrap();
+    ["ben", "cleo"].iter().for_each(|name| drop(network.invite(name)));
+    log.iter().map(String::as_str).chain([BUREAU, TOWER]).for_each(|name| network.start_node(name));
+    eventually("her refusal", || {
+        let ran = network.run(&["audit", "--home", "sacked", "--story", "harbour"]);
+        (ran.code == Some(1) && ran.err.contains("old disks")).then_some(()).ok_or(ran)
+    });
+}
+
+#[test]
+fn an_anchor_that_cannot_check_its_place_answers_each_roll_call() {
+    let (mut network, switch) = switch::start();
+    network.await_times(TOWER, 1);
+    network.kill(TOWER);
+    switch.cut(&[7300], &[7400]);
+    network.start_node(TOWER);
+    eventually("the check to fail", || network.log_of(TOWER).find("place cannot be checked").ok_or(()));
+    network.stop("directory").iter().for_each(|name| network.start_node(name));
+    network.await_only_the_tower_missed();
+}

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::listing::Application;
 use crate::view::Event;
 use crate::{Case, Sighting, Word};
-use crate::{FOLLOW_WAIT, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
+use crate::{FOLLOW_WAIT, Finding, Footprint, Learned, Ledger, Order, Recalled, Testimony, View};
 
 macro_rules! call {
     ($call:ty, $name:literal, $reply:ty, $max_request:expr $(, $more:item)?) => {
@@ -121,8 +121,13 @@ call!(Testify, "directory.testify", bool, 8 << 20);
 
 /// From an anchor that remembers the directory: the newest that it has seen. The reply says whether that counted.
 #[derive(Serialize, Deserialize)]
-pub struct Attend(pub Testimony);
+pub struct Attend(pub Testimony, pub Footprint);
 call!(Attend, "directory.attend", bool, 8 << 20);
+
+/// From an anchor: the footprint that it keeps, which the directory must have too. The reply is the one to keep next.
+#[derive(Serialize, Deserialize)]
+pub struct Retrace(pub Footprint);
+call!(Retrace, "directory.retrace", Footprint, 64);
 
 /// From another replica: whether this one's [`Resume`] has been answered, so that it has kept the group from going back.
 #[derive(Serialize, Deserialize)]

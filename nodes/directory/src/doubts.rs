@@ -42,7 +42,7 @@ pub struct Doubts {
     unheard: BTreeSet<PublicKey>,
     /// Volunteers that are listed as the copy had them, and have not registered since.
     pub volunteers: BTreeSet<PublicKey>,
-    /// The positions from which it is known to have gone back without a restore.
+    /// The positions, and links of its trail, from which it is known to have gone back without a restore.
     gone_back_from: BTreeSet<u64>,
 }
 
@@ -66,6 +66,10 @@ impl Doubts {
             self.anchors =
                 anchors.map(|key| (key, Evidence { missing_from: u64::MAX, ..Evidence::default() })).collect();
         }
+    }
+
+    pub fn knows_of(&self, loss: u64) -> bool {
+        self.gone_back_from.contains(&loss)
     }
 
     /// Whether it has gone back without a restore, and the operator has surveyed none of these since. She can do so only

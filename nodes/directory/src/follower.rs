@@ -17,10 +17,12 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
-use crate::calls::{Accuse, Attend, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, SetFull, Testify};
+use crate::calls::{
+    Accuse, Attend, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, Retrace, SetFull, Testify,
+};
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
 use crate::view::Event;
-use crate::{Case, Error, Finding, Recalled, View};
+use crate::{Case, Error, Finding, Footprint, Recalled, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
@@ -246,6 +248,11 @@ impl Follower {
     /// For anchors.
     pub async fn attend(&self, call: &Attend) -> Result<bool, Error> {
         self.0.group().call(call, TIMEOUT).await
+    }
+
+    /// For anchors.
+    pub async fn retrace(&self, seen: Footprint) -> Result<Footprint, Error> {
+        self.0.group().call(&Retrace(seen), TIMEOUT).await
     }
 
     /// For log replicas: has sessions start on other shards than this one's, or on it again.

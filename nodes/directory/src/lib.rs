@@ -23,6 +23,7 @@ mod second_address;
 mod sites;
 mod state;
 mod tidemarks;
+mod trail;
 mod view;
 
 pub use admin::{Admin, log_shards};
@@ -39,4 +40,5 @@ pub use node::{Config, FOLLOW_WAIT, PUBLISH_INTERVAL, VOLUNTEERS_INTERVAL, creat
 pub use restoring::{Seen, ledger_in, restore};
 pub use sites::{same_site, sites_of};
 pub use tidemarks::{Marked, SetTidemark};
+pub use trail::Footprint;
 pub use view::{Event, View};

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::allowance::Allowances;
 use crate::calls::{
     Accuse, Attend, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetSnapshot, GetStandings,
-    HasResumed, ReadClock, Redeem, Register, Remember, Report, Resume, SetFull, Testify, WriteNothing,
+    HasResumed, ReadClock, Redeem, Register, Remember, Report, Resume, Retrace, SetFull, Testify, WriteNothing,
 };
 use crate::charges::Accusation;
 use crate::checkup::Examine;
@@ -28,7 +28,7 @@ use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
 use crate::tidemarks::{GetTidemarks, Marked, SetTidemark};
-use crate::{Case, ListedKeys, Recalled, Testimony, inheriting};
+use crate::{Case, Footprint, ListedKeys, Recalled, Testimony, inheriting};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -261,6 +261,7 @@ impl Server {
             |server, _, HasResumed| async move { Ok(server.has_resumed.load(Ordering::SeqCst)) },
         );
         self.serve(Callers::Surveyors, Self::attend);
+        self.serve(Callers::Surveyors, |server, _, Retrace(seen)| async move { server.retrace(seen).await });
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
             server.replica.propose(&Command::Report(findings)).await.map(drop)
         });
@@ -412,8 +413,9 @@ impl Server {
         }
     }
 
-    async fn attend(self, anchor: PublicKey, Attend(testimony): Attend) -> Result<bool, Unavailable> {
+    async fn attend(self, anchor: PublicKey, Attend(testimony, seen): Attend) -> Result<bool, Unavailable> {
         self.call_roll_unless_resumed().await?;
+        self.retrace(seen).await?;
         if self.is_since_restore(&testimony).await? != Some(true) {
             return Ok(false);
         }
@@ -438,10 +440,23 @@ impl Server {
         let known = self.read_history(head.number, move |history| history.snapshot(head.number)).await?;
         let gone_back = is_ahead || known.is_none_or(|(known, _)| known.head != head);
         if gone_back {
-            tracing::error!("the directory is on old disks, so it suspends every anchor; run `alibi admin restore`");
-            self.replica.propose(&Command::GoneBack(testimony.position)).await?;
+            self.admit_loss(testimony.position).await?;
         }
         self.replica.local(|state| gone_back || state.may_lack_orders())
+    }
+
+    /// The same by the trail. Call it after a confirmed read. While the loss stands, the anchor keeps what shows it.
+    async fn retrace(&self, seen: Footprint) -> Result<Footprint, Unavailable> {
+        let is_news = |state: &State, loss: &u64| !state.listing.doubts().knows_of(*loss);
+        if let Some(loss) = self.replica.local(|state| state.trail.loss_of(seen).filter(|it| is_news(state, it)))? {
+            self.admit_loss(loss).await?;
+        }
+        self.replica.local(|state| if state.may_lack_orders() { seen } else { state.trail.end() })
+    }
+
+    async fn admit_loss(&self, loss: u64) -> Result<(), Unavailable> {
+        tracing::error!("the directory is on old disks, so it suspends every anchor; run `alibi admin restore`");
+        self.replica.propose(&Command::GoneBack(loss)).await.map(drop)
     }
 
     /// Gives `read` the files.

@@ -21,11 +21,12 @@ use crate::listing::{Application, Listing, anchors_of};
 use crate::memory::{Marks, Memory};
 use crate::restoring::RosterPart;
 use crate::tidemarks::{SetTidemark, Tidemarks};
+use crate::trail::Trail;
 use crate::view::Event;
 use crate::{Accusation, Word, same_site};
 use crate::{Fault, Finding, Learned, Ledger, Order, Recalled, Testimony, View};
 
-/// Format 4 lacks the ledger, bars, marks, tidemarks and roll, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
+/// Format 4 lacks the ledger, bars, marks, tidemarks, roll and trail, 3 the doubts, 2 all that restores leave, and 1 the memory of anchors' timings too.
 const FORMAT: u8 = 5;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
@@ -42,6 +43,7 @@ pub struct State {
     pub ledger: Ledger,
     pub tidemarks: Tidemarks,
     pub roll_call: RollCall,
+    pub trail: Trail,
     /// Anchors that the operator knew at a restore to have been surveyed or unlisted since the copy. They wait for a survey.
     doubted: BTreeSet<PublicKey>,
     /// The events that led to the view, the newest last.
@@ -86,7 +88,7 @@ pub enum Command {
         anchor: PublicKey,
         testimony: Box<Testimony>,
     },
-    /// An anchor has seen this position, and the directory has lost it without a restore.
+    /// An anchor has seen this position or link of the trail, and the directory has lost it without a restore.
     GoneBack(u64),
     /// Becomes a [`Command::Roster`] if the ledger admits it.
     Order(Order),
@@ -124,10 +126,11 @@ impl Machine for State {
         let (mut doubts, mut ledger) = (Doubts::default(), Ledger::default());
         let ((mut bars, mut marks, mut tidemarks), mut roll_call) = (Default::default(), RollCall::default());
         roll_call.is_inherited = matches!(saved, None | Some([4, ..]));
+        let mut trail = Trail::default();
         let decoded = match saved {
             None => Ok(Default::default()),
             Some([FORMAT, state @ ..]) => codec::decode(state).map(|(older, saved)| {
-                (doubts, ledger, bars, marks, tidemarks, roll_call) = saved;
+                (doubts, ledger, bars, marks, tidemarks, roll_call, trail) = saved;
                 older
             }),
             Some([4, state @ ..]) => codec::decode(state).map(|(older, saved)| {
@@ -143,7 +146,20 @@ impl Machine for State {
         let listing = Listing::with(listing, doubts, bars);
         memory.marks = marks;
         let (history, recent) = (History::open(files)?, VecDeque::new());
-        Ok(Self { view, listing, memory, founded, leapt_to, ledger, tidemarks, roll_call, doubted, history, recent })
+        Ok(Self {
+            view,
+            listing,
+            memory,
+            founded,
+            leapt_to,
+            ledger,
+            tidemarks,
+            roll_call,
+            trail,
+            doubted,
+            history,
+            recent,
+        })
     }
 
     fn apply(&mut self, command: Command) -> io::Result<Self::Outcome> {
@@ -163,6 +179,7 @@ impl Machine for State {
             }
             Command::Order(order) => {
                 if self.ledger.admit(&order, &self.view.roster) {
+                    self.trail.extend(&order.id);
                     return self.apply(Command::Roster { enrolled: order.enrolled, removed: order.removed });
                 }
             }
@@ -171,6 +188,7 @@ impl Machine for State {
             Command::Join { invitation, client } => {
                 if self.redeem(invitation, client) {
                     self.ledger.joined(&invitation);
+                    self.trail.extend(&(invitation, client));
                 }
             }
             Command::WereAnchors(keys) => {
@@ -200,6 +218,7 @@ impl Machine for State {
                 self.leapt_to = start.max(self.view.position + 1);
                 self.view.position = self.leapt_to;
                 self.ledger.leap(self.leapt_to);
+                self.trail = Trail::from(self.leapt_to);
                 self.recent.clear();
             }
             Command::Doubt => {
@@ -224,7 +243,7 @@ impl Machine for State {
 
     fn save(&self) -> Vec<u8> {
         let Self { view, listing, founded, memory, leapt_to, doubted, .. } = self;
-        let newest = (&self.ledger, listing.bars(), &memory.marks, &self.tidemarks, &self.roll_call);
+        let newest = (&self.ledger, listing.bars(), &memory.marks, &self.tidemarks, &self.roll_call, &self.trail);
         codec::encode(&(FORMAT, view, listing, founded, memory, leapt_to, doubted, listing.doubts(), newest))
     }
 }

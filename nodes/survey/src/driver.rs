@@ -86,9 +86,9 @@ pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold) -> io::Re
 
 impl Driver {
     fn run(mut self, home: &Home, key: PublicKey, hold: Hold) -> io::Result<Infallible> {
-        let testifier = Testifier::start(key, home, self.directory.clone(), self.runtime.clone());
+        let mut testifier = Testifier::start(key, home, self.directory.clone(), self.runtime.clone());
         let mut informer = Informer::new(key, home, &hold, self.directory.clone(), self.runtime.clone());
-        vet(key, &hold, &self.socket, &self.directory, &self.runtime, &mut informer)?;
+        vet(key, &hold, &self.socket, &self.directory, &self.runtime, &mut informer, &mut testifier)?;
         let (mut inbox, mut outbox, mut arrivals) = (Inbox::default(), Outbox::default(), Arrivals::new()?);
         let mut updates = self.directory.subscribe();
         let mut keeper = Keeper::start(key, home, hold, self.directory.clone(), self.runtime.clone(), testifier);

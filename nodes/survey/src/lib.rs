@@ -21,6 +21,7 @@ mod surveyor;
 mod targets;
 mod testifier;
 mod timekeeping;
+mod tracker;
 mod vetting;
 mod witness;
 

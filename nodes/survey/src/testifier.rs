@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 
 use alibi_base::{Hash, Home, PublicKey, codec};
 use alibi_directory::calls::{Attend, Testify};
-use alibi_directory::{Follower, Testimony, View};
+use alibi_directory::{Follower, Footprint, Testimony, View};
 use alibi_records::snapshot::CircuitKey;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use crate::note::Note;
+use crate::tracker::track;
 
 /// Holds its latest testimony.
 const FILE: &str = "testimony-1";
@@ -26,6 +28,7 @@ pub(crate) struct Testifier {
     directory: Follower,
     runtime: Handle,
     note: Note,
+    footprint: watch::Receiver<Footprint>,
     /// The root of the anchors in the file, and its times.
     written: (Hash, Times),
     /// Its position, and when it was written.
@@ -48,16 +51,18 @@ impl Testifier {
     pub fn start(key: PublicKey, home: &Home, directory: Follower, runtime: Handle) -> Self {
         runtime.block_on(directory.ready());
         let note = Note::new(home, FILE, runtime.clone());
+        let footprint = track(key, home, directory.clone(), &runtime);
         let has_gone_back = |it: &Testimony| runtime.block_on(tell(key, directory.clone(), it.clone(), Vec::new()));
         let left = read(&note);
         let testimony = left.clone().filter(has_gone_back);
         // The check of its place comes next, and may have to wait for others.
-        let attending = left.clone().map(|left| runtime.spawn(attend(directory.clone(), left)));
+        let attending = left.clone().map(|left| runtime.spawn(attend(directory.clone(), left, footprint.clone())));
         Self {
             key,
             directory,
             runtime,
             note,
+            footprint,
             written: (Hash::ZERO, Times::new()),
             written_at: (0, Instant::now()),
             testimony,
@@ -72,6 +77,15 @@ impl Testifier {
 
     /// Returns whether the directory has heard all that there is to tell. Until then its memory is not to be taken.
     pub fn poll(&mut self, run: CircuitKey, rtts_us: Times) -> bool {
+        self.speak(run, &rtts_us);
+        if self.remembers && self.testimony.is_none() && self.note.is_idle() {
+            self.write(run, rtts_us);
+        }
+        self.telling.is_none()
+    }
+
+    /// Tells of any gap, and answers any roll call. It leaves the note alone, so it suits a run that has no times yet.
+    pub fn speak(&mut self, run: CircuitKey, rtts_us: &Times) {
         if let Some(told) = self.telling.take_if(|telling| telling.is_finished())
             && self.runtime.block_on(told).is_ok_and(|gone_back| !gone_back)
         {
@@ -81,7 +95,7 @@ impl Testifier {
             && let Some((before, is_unvouched)) = self.directory.take_view_before_gap()
         {
             // A directory that knows it is on old disks lists no anchor, which says nothing against any.
-            let new = self.testimony_of(&before, run, &rtts_us).filter(|_| !is_unvouched);
+            let new = self.testimony_of(&before, run, rtts_us).filter(|_| !is_unvouched);
             self.testimony = self.testimony.take().or(new);
             let view = self.directory.view();
             let lost = before.entries.values().filter(|entry| !view.entries.contains_key(&entry.key));
@@ -100,12 +114,8 @@ impl Testifier {
         }
         self.remembers |= self.directory.last_read().is_some() && self.directory.vouched_view().is_some();
         if self.remembers && self.telling.is_none() {
-            self.attend(run, &rtts_us);
+            self.attend(run, rtts_us);
         }
-        if self.remembers && self.testimony.is_none() && self.note.is_idle() {
-            self.write(run, rtts_us);
-        }
-        self.telling.is_none()
     }
 
     /// Call this when the anchor is listed anew. What it saw before then no longer matters.
@@ -122,7 +132,8 @@ impl Testifier {
         if is_wanted && self.attending.is_none() && self.attend_at <= Instant::now() {
             let newest = || self.testimony_of(&*self.directory.vouched_view()?, run, rtts_us);
             let Some(testimony) = self.testimony.clone().or_else(newest) else { return };
-            self.attending = Some(self.runtime.spawn(attend(self.directory.clone(), testimony)));
+            self.attending =
+                Some(self.runtime.spawn(attend(self.directory.clone(), testimony, self.footprint.clone())));
             self.attend_at = Instant::now() + ATTEND_EVERY;
         }
     }
@@ -157,8 +168,9 @@ fn read(note: &Note) -> Option<Testimony> {
     note.read().or_else(|| unhashed().map(|it| Testimony { position: it.head.head.number, ..it }))
 }
 
-async fn attend(directory: Follower, testimony: Testimony) -> bool {
-    directory.attend(&Attend(testimony)).await.unwrap_or(false)
+async fn attend(directory: Follower, testimony: Testimony, footprint: watch::Receiver<Footprint>) -> bool {
+    let call = Attend(testimony, *footprint.borrow());
+    directory.attend(&call).await.unwrap_or(false)
 }
 
 /// Returns whether the directory has gone back without a restore.

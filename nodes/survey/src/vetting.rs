@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 
 use crate::informer::Informer;
 use crate::places::{Timed, beats_light, longest_too_soon_us};
+use crate::testifier::Testifier;
 
 /// A busy machine can only make an answer late, so each anchor is asked several times.
 const VOLLEYS: u32 = 3;
@@ -118,11 +119,14 @@ pub(crate) fn vet(
     directory: &Follower,
     runtime: &Handle,
     informer: &mut Informer,
+    testifier: &mut Testifier,
 ) -> io::Result<()> {
     runtime.block_on(directory.ready());
     let mut warned = false;
     loop {
         let case = runtime.block_on(directory.accuse(&Accuse { port: hold.port, sightings: Vec::new() }));
+        // The directory may restart before this check ends, and wait for this anchor.
+        testifier.speak(hold.run, &Vec::new());
         let view = directory.view();
         // Enrolling it later is the operator's word that it has just been surveyed.
         let Some(surveyed) = view.roster.surveyed(&key) else {

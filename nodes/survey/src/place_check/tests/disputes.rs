@@ -153,3 +153,24 @@ fn a_witness_that_was_surveyed_wrongly_stops_nobody() {
         assert!(scene.run(10, |_| 0) >= 80);
     }
 }
+
+/// It measures just the same if it has moved toward the witness itself, and a queue makes up part of the way.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_anchor_goes_on_once_a_witness_that_moved_is_back_on_shorter_routes() {
+    let (mut scene, rome) = (Scene::new(&PLACES), peer(ROME as u8).key);
+    scene.memory.entry(rome).and_modify(|rtt_us| *rtt_us += 9_000);
+    scene.anchors[ROME].added_us = 9_000;
+    scene.check.recall(Recalled { epoch: 1, ..scene.recalled() });
+    assert!(scene.run(4, |_| 0) >= 30);
+    scene.go(ROME, "48.9,2.4");
+    scene.dispute(ROME, Dispute::Firm);
+    scene.run(10, |_| 0);
+    scene.check.disputes.clear();
+    scene.go(ROME, PLACES[ROME]);
+    scene.anchors[ROME].added_us = 0;
+    let mut restarted = scene.clone();
+    restarted.restart();
+    assert!(restarted.run(10, |_| 0) >= 70);
+    assert!(scene.run(60, |_| 0) > 0, "a known issue");
+}
