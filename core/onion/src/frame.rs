@@ -1,5 +1,7 @@
 //! What the client and the endpoint say inside the innermost layer: a run of frames, then zeros.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::client::Trip;
@@ -7,6 +9,9 @@ use crate::message::{Chunk, Chunks};
 use crate::packet::Cell;
 use crate::stamping::Stamps;
 use crate::{CELL_BYTES, RELAYS, layer};
+
+/// The questions that may await their answers at once, some of them for a check of the clocks.
+pub const MOST_QUESTIONS: usize = 256;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Frame<'a> {
@@ -91,6 +96,7 @@ pub struct Unchecked(u8);
 
 impl Unchecked {
     const STEP_US: u32 = 4_000;
+    pub const LONGEST: Duration = Duration::from_micros(Self::STEP_US as u64 * u8::MAX as u64);
 
     pub fn new(us: u64) -> Self {
         Self(us.div_ceil(Self::STEP_US.into()).try_into().unwrap_or(u8::MAX))

@@ -3,8 +3,6 @@
 //! Every endpoint knows the replicas' clocks, so a client can time from a word of one endpoint to a word of another, and
 //! trust no date.
 
-use std::time::Duration;
-
 use alibi_base::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -46,13 +44,6 @@ impl Leads {
 
     pub fn own(&self) -> ClockId {
         self.0.first().map(|lead| lead.clock).unwrap_or_default()
-    }
-
-    /// About the time that the endpoint took to hear from most of the replicas.
-    pub fn time_to_majority(&self) -> Duration {
-        let mut doubts_ms = Vec::from_iter(self.0.iter().skip(1).map(|lead| lead.doubt_ms));
-        doubts_ms.sort_unstable();
-        Duration::from_millis(doubts_ms.get(doubts_ms.len() / 2).map_or(0, |&ms| ms.into()))
     }
 
     /// The length has a bound, whatever the readings.

@@ -24,6 +24,8 @@ const LEAST_STOP_US: i64 = 1_000;
 /// Answers wait this long for a majority, in which a broken connection can be made again. Then they leave unchecked, or
 /// a lease would be of no use.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Rounds of calls are further apart than this only if the process was kept from running.
+const STALL: Duration = Duration::from_millis(500);
 
 /// A replica's answer.
 #[derive(Debug, Clone, Copy)]
@@ -61,6 +63,8 @@ struct Known {
     heard: BTreeMap<PublicKey, Heard>,
     /// When each replica last answered, if only to refuse.
     reached: BTreeMap<PublicKey, Stamp>,
+    /// When the latest round of calls began, and the first since a stall.
+    rounds: Option<[Stamp; 2]>,
     /// When a stop was last found, and the moment before which a majority has shown no later one.
     stopped: Option<Stamp>,
     until: Option<Stamp>,
@@ -84,10 +88,12 @@ impl Known {
         moments().filter(|it| 2 * moments().filter(|other| other >= it).count() > self.replicas.len()).max()
     }
 
-    /// Whether answers wait. A majority that refuses this endpoint its clocks is in reach.
+    /// Whether answers wait. A majority that refuses this endpoint its clocks is in reach, and so may one be
+    /// that it has not been asking.
     fn awaits_majority(&self, now: Stamp) -> bool {
         let reached = self.by_majority(|replica| self.reached.get(replica).copied());
         reached.is_some_and(|at| now < at + PATIENCE)
+            || self.rounds.is_some_and(|[latest, first]| latest + STALL < now || now < first + PATIENCE)
     }
 
     /// Takes the gains for a stop once no majority can speak against them, or none has in time.
@@ -130,9 +136,11 @@ impl Clocks {
         Self(Arc::new(Known { own, ..Known::default() }.into()))
     }
 
-    /// Says whose majority counts, and whether this endpoint is listed as steady.
-    pub fn follow(&self, replicas: Vec<PublicKey>, is_steady: bool) {
+    /// Takes word that these replicas are being called, and whether this endpoint is listed as steady.
+    pub fn begin_round(&self, replicas: Vec<PublicKey>, is_steady: bool, now: Stamp) {
         let mut known = self.0.lock();
+        let first = known.rounds.filter(|[latest, _]| now <= *latest + STALL).map_or(now, |[_, first]| first);
+        known.rounds = Some([now, first]);
         (known.replicas, known.is_steady) = (replicas, is_steady);
     }
 
@@ -297,11 +305,26 @@ mod tests {
     #[test]
     fn a_check_reaches_as_far_as_a_majority_has_answered_and_is_waited_for_only_so_long() {
         let clocks = Clocks::new(ClockId::default());
-        clocks.follow(REPLICAS.into(), false);
-        clocks.hear(REPLICAS[0], answer(0, 500));
-        assert_eq!(clocks.check(at(600)).until, None);
+        let until = |ms| {
+            clocks.begin_round(REPLICAS.into(), false, at(ms));
+            clocks.check(at(ms)).until
+        };
+        until(0);
+        clocks.hear(REPLICAS[0], answer(0, 300));
+        assert_eq!(until(400), Some(at(0)));
         clocks.hear(REPLICAS[1], answer(1, 100));
-        assert_eq!([600, 2_139, 2_140].map(|ms| clocks.check(at(ms)).until), [Some(at(100)), Some(at(100)), None]);
+        assert!([800, 1_200, 1_700, 2_139].into_iter().all(|ms| until(ms) == Some(at(100))));
+        assert_eq!(until(2_140), None);
+    }
+
+    #[test]
+    fn time_in_which_the_process_was_kept_from_asking_is_no_silence_of_the_replicas() {
+        let clocks = following(false);
+        assert_eq!(clocks.check(at(5_000)).until, Some(at(900)));
+        for ms in (5_000..=7_000).step_by(100) {
+            clocks.begin_round(REPLICAS.into(), false, at(ms));
+            assert_eq!(clocks.check(at(ms)).until.is_some(), ms < 7_000);
+        }
     }
 
     /// Has those replicas answer ten times a second from then on, each with its clock so much further ahead.
@@ -319,7 +342,7 @@ mod tests {
 
     fn following(is_steady: bool) -> Clocks {
         let clocks = Clocks::new(ClockId::default());
-        clocks.follow(REPLICAS.into(), is_steady);
+        clocks.begin_round(REPLICAS.into(), is_steady, at(0));
         run(&clocks, 0..1_000, &[0, 1, 2], |_, _| 0);
         clocks
     }

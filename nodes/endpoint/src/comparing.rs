@@ -42,7 +42,7 @@ pub async fn keep_comparing(node: Node, backend: Arc<Backend>) {
     loop {
         let replicas = backend.directory.replicas();
         let is_steady = backend.directory.view().anchors.get(&backend.key).is_some_and(|own| own.is_steady());
-        backend.clocks.follow(replicas.iter().map(|replica| replica.key).collect(), is_steady);
+        backend.clocks.begin_round(replicas.iter().map(|replica| replica.key).collect(), is_steady, clock::now());
         for replica in replicas {
             let room = room.entry(replica).or_insert_with(|| Arc::new(Semaphore::new(CALLS_AT_ONCE)));
             if let Ok(turn) = room.clone().try_acquire_owned() {

@@ -11,7 +11,6 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use alibi_onion::client::{Crossing, Crossings, LATER_CELLS};
 use alibi_proof::{Reason, Timings};
-use alibi_protocol::Leads;
 use alibi_protocol::advice::Cause;
 
 use super::circuit::{Circuit, Role};
@@ -29,8 +28,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// Unanswered questions are repeated at times that double this often, and for this long.
 const MOST_DOUBLINGS: u8 = 3;
 const PATIENCE: Duration = Duration::from_secs(6);
-/// What a check may take beyond twice the usual time to the directory's replicas, and the most that is allowed for in all.
-const CHECK_WAIT: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+/// What a check may take beyond twice as long as the endpoint last said.
+const CHECK_WAIT: Duration = Duration::from_millis(100);
 
 /// A circuit's round trips that her own clock would prove, oldest first.
 #[derive(Default)]
@@ -67,10 +66,10 @@ impl Witness {
 }
 
 impl Pending {
-    fn ask(&mut self, circuit: &mut alibi_onion::ClientCircuit, leads: &Leads, wait: Duration, turn: &mut Turn) {
+    fn ask(&mut self, circuit: &mut alibi_onion::ClientCircuit, wait: Duration, turn: &mut Turn) {
         circuit.check_clocks(turn.now + wait);
-        let check = (CHECK_WAIT[0] + 2 * leads.time_to_majority()).min(CHECK_WAIT[1]);
-        let check = check * u32::from(circuit.dates().is_checking());
+        let check = circuit.dates().check_time();
+        let check = if check.is_zero() { check } else { CHECK_WAIT + 2 * check };
         let timeout = circuit.timeout() * (1 << self.repeats.min(MOST_DOUBLINGS));
         (self.asked, self.overdue) = (turn.now, turn.after(wait + check + timeout));
     }
@@ -98,7 +97,7 @@ impl Core {
         let (repeats, answers, borne_out, rests_on) = Default::default();
         let mut pending =
             Pending { flight, own, crossings, ended, asked, overdue, repeats, answers, borne_out, rests_on, wait };
-        pending.ask(&mut circuit.wire, &circuit.leads, wait, turn);
+        pending.ask(&mut circuit.wire, wait, turn);
         circuit.witness.pending.push(pending);
     }
 
@@ -132,7 +131,7 @@ impl Core {
         is_news: bool,
         turn: &mut Turn,
     ) -> Option<Result<Timings, Reason>> {
-        let Circuit { wire, witness, prover, health, leads, .. } = &mut self.circuits[index];
+        let Circuit { wire, witness, prover, health, .. } = &mut self.circuits[index];
         let (pending, terms) = (&mut witness.pending[place], &prover.as_ref()?.terms);
         if is_news
             && pending.rests_on.is_none()
@@ -142,14 +141,14 @@ impl Core {
             if terms.judge(&timings, 0).is_proved() {
                 pending.rests_on = wire.dates().last_arrival();
                 if pending.rests_on.is_some_and(|cell| !wire.dates().is_checked(cell)) {
-                    pending.ask(wire, leads, pending.wait, turn);
+                    pending.ask(wire, pending.wait, turn);
                 }
             } else if witness.edition >= Some(pending.asked) {
                 pending.answers += 1;
                 if usize::from(pending.answers) >= LATER_CELLS {
                     return Some(Ok(timings));
                 }
-                pending.ask(wire, leads, Duration::ZERO, turn);
+                pending.ask(wire, Duration::ZERO, turn);
             }
         }
         if pending.rests_on.is_some_and(|cell| wire.dates().is_checked(cell)) {
@@ -163,7 +162,7 @@ impl Core {
                 health.unanswered(turn);
             }
             pending.repeats = pending.repeats.saturating_add(1);
-            pending.ask(wire, leads, Duration::ZERO, turn);
+            pending.ask(wire, Duration::ZERO, turn);
         }
         None
     }

@@ -14,7 +14,7 @@ use alibi_proof::{Stage, StageTimes, Terms, Timings};
 
 use super::Route;
 use crate::create::Welcome;
-use crate::frame::{Frame, Held, Unchecked};
+use crate::frame::{Frame, Held, MOST_QUESTIONS, Unchecked};
 use crate::timing::{drift_apart_us, far_rtt_us, pair_rtt_us, steady_us};
 
 /// A quick cell is preferred to later ones for at most this long, since a stop of the far clock makes it seem quicker.
@@ -23,8 +23,6 @@ const PREFERRED: Duration = Duration::from_secs(10);
 const SHIFT_US: i64 = 1_000;
 /// The later cell may meet a queue that the payload did not, so a round trip gets this many.
 pub const LATER_CELLS: usize = 3;
-/// The questions whose answers are still taken.
-const MOST_QUESTIONS: usize = 8;
 /// A landmark's reading is compared only over a time in which it cannot have wrapped.
 const UNWRAPPED_US: i64 = 1 << 31;
 
@@ -174,9 +172,9 @@ pub struct Dates {
     /// When a question is to leave.
     pub(super) due: Option<Stamp>,
     pub(super) wants_check: bool,
-    /// The date up to which third clocks have checked the endpoint's, and whether its latest cell was later than that.
+    /// The date up to which third clocks have checked the endpoint's, and how far its latest cell was past that.
     checked_us: i64,
-    is_checking: bool,
+    unchecked: Duration,
     /// When a cell last came sooner than her clock can account for.
     stop_seen: Option<Stamp>,
 }
@@ -196,7 +194,8 @@ impl Dates {
         self.heard += 1;
         // An arrival's date is rounded up, and this one down.
         let checked_us = unchecked.us().map_or(0, |us| date_us - i64::from(us) + i64::from(us == 0));
-        (self.checked_us, self.is_checking) = (self.checked_us.max(checked_us), unchecked.us() != Some(0));
+        self.checked_us = self.checked_us.max(checked_us);
+        self.unchecked = unchecked.us().map_or(Unchecked::LONGEST, |us| Duration::from_micros(us.into()));
         let back = Crossing { own: now, date_us, stamp_us, heard: self.heard };
         self.note_stop(self.out.map(|(latest, _)| latest), back);
         self.told = Some(back);
@@ -318,9 +317,9 @@ impl Dates {
         self.is_steady || arrival.date_us <= self.checked_us
     }
 
-    /// Whether an answer may have to wait for that.
-    pub fn is_checking(&self) -> bool {
-        self.is_checking && !self.is_steady
+    /// About how long an answer would now wait for that.
+    pub fn check_time(&self) -> Duration {
+        self.unchecked * u32::from(!self.is_steady)
     }
 
     /// Times that hold if either end's clock ran throughout, given the client's `own`. `None` until the arrival of a cell

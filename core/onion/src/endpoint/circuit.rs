@@ -12,7 +12,7 @@ use super::{Event, Handle};
 use crate::channel::Channel;
 use crate::client::Trip;
 use crate::create::{Check, Greeting, Opened, UNCONFIRMED_TIMEOUT};
-use crate::frame::{Date, Draft, Frame, Unchecked, frames};
+use crate::frame::{Date, Draft, Frame, MOST_QUESTIONS, Unchecked, frames};
 use crate::layer::{CELL, CREATED};
 use crate::leg::{Heard, Leg};
 use crate::link::{Link, Signal};
@@ -22,9 +22,6 @@ use crate::packet::{Cell, put};
 use crate::stamping::{self, STAMPERS, Seal, Stamps};
 use crate::timing::steady_us;
 use crate::{CELL_BYTES, IDLE_TIMEOUT, Outgoing, RELAYS, SendError, WINDOW, control, noise};
-
-/// The questions that may wait for a check. The client forgets any before those.
-const MOST_QUESTIONS: usize = 8;
 
 /// What is fixed by the create.
 pub struct Mode {

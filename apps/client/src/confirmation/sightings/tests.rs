@@ -134,18 +134,22 @@ impl World {
     /// Anything but a restart of her machine, which ends a position.
     fn stir(&mut self, random: &mut StdRng) {
         let (machine, span_ms) = (random.random_range(0..MACHINES), *SPANS_MS.choose(random).unwrap());
-        match random.random_range(0..9) {
+        match random.random_range(0..8) {
             0 => self.true_ms += span_ms,
             1 => self.pause(span_ms, &[]),
             2 => self.pause(span_ms, &[machine]),
             3 => self.error_ms = span_ms * [-1, 0, 0, 1].choose(random).unwrap(),
-            8 => {
+            4 | 5 => self.reboot(machine),
+            _ => self.hear(machine % BUREAUS, |_| {}),
+        }
+        let (machine, span_ms) = (random.random_range(0..MACHINES), *SPANS_MS.choose(random).unwrap());
+        match random.random_range(0..8) {
+            0 => self.errors_ms[machine % BUREAUS] = span_ms * [-1, 0, 0, 1].choose(random).unwrap(),
+            1 => {
                 self.true_ms += span_ms;
                 self.machines[machine].origin_ms += span_ms;
             }
-            4 => self.errors_ms[machine % BUREAUS] = span_ms * [-1, 0, 0, 1].choose(random).unwrap(),
-            5 => self.reboot(machine),
-            _ => self.hear(machine % BUREAUS, |_| {}),
+            _ => {}
         }
     }
 

@@ -530,6 +530,22 @@ fn a_lease_from_before_a_stop_that_was_found_counts_on_no_new_circuit() {
 }
 
 #[test]
+fn a_directory_that_turns_far_holds_no_payload_back_for_long() {
+    for never_twice in [false, true] {
+        let mut sim = checked(89, ms(1), never_twice);
+        sim.load(2, 20.0);
+        sim.check_time = Some(ms(600));
+        sim.load(20, 20.0);
+        sim.run_s(5);
+        let trips = sim.history();
+        assert!(trips.values().all(Trip::is_proved));
+        let left = Vec::from_iter(trips.values().skip(1).map(|trip| trip.sent.unwrap().at));
+        let longest = left.windows(2).map(|two| two[1].at_most_since(two[0])).max().unwrap();
+        assert!(longest < ms(1_000), "{never_twice}: {longest:?}");
+    }
+}
+
+#[test]
 fn a_far_directory_delays_verdicts_and_costs_no_proof() {
     for (check_ms, never_twice) in [(1, false), (30, true), (300, false), (300, true)] {
         let mut sim = checked(86, ms(check_ms), never_twice);

@@ -394,7 +394,7 @@ impl Sim {
         let leads = leads.map(|((boot, lead), node): (_, u8)| Lead {
             clock: ClockId::new(&PublicKey([node; 32]), boot),
             least_ms: lead.as_millis() as i64,
-            doubt_ms: 1 + u32::from(node) * self.check_time.unwrap_or_default().as_millis() as u32,
+            doubt_ms: 1,
         });
         Welcome { record: self.bureau.record, leads: leads.collect(), ..Welcome::default() }.encode()
     }
