@@ -9,7 +9,7 @@
 **Fix.** A site that is away when the place is settled is *missed* until it has once answered in its time. While a missed site answers late, and too few in some direction have ever been prompt in this run, being steady excuses nothing.
 A handover names the missed, so a restart of the process does not silence them.
 
-That left it proving until they came back. So an anchor that starts, or has lapsed, now also stays out while every site behind some direction is down and no other that it asks lies on that side (`is_blind`). That they are dropped no longer frees it.
+That left it proving until they came back. So an anchor that starts, or has lapsed, now also stays out while every site behind some direction is down and no other that it asks lies on that side (`weigh_without_the_gone`). That they are dropped no longer frees it.
 
 **Tests.** `witnesses_that_were_away_at_a_steady_anchors_start_have_their_say_when_they_return`, `a_handover_does_not_silence_a_witness_that_was_away_when_the_anchor_moved`, `an_anchor_does_not_start_while_all_who_would_see_a_move_are_down_unless_they_are_revoked`.
 `an_objection_outlasts_both_the_objector_and_the_run_that_heard_it` ended by showing that such an anchor gets in with no objection on record. It now has two stand-ins, so that it still shows that the objection is what keeps it out.

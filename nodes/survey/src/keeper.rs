@@ -180,7 +180,8 @@ impl Keeper {
             ),
             (true, true) => tracing::error!(
                 "other anchors answer later than they did after this node's survey, or not at all, so it carries \
-                 nothing; if it has moved or its routes have changed, run `alibi admin resurvey`"
+                 nothing; start or revoke any anchor that `alibi status` shows as down; if this node has moved or its \
+                 routes have changed, run `alibi admin resurvey`"
             ),
             (true, false) => tracing::info!("this node's place is confirmed again"),
             _ => {}

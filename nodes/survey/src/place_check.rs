@@ -32,6 +32,8 @@ use crate::witness::{Heard, SILENCE, SPELL, Witness};
 
 /// How long a confirmation lasts, and so how long an anchor that is moved while it runs can go on.
 const GOOD_FOR: Duration = Duration::from_secs(8);
+/// No machine is carried farther in this time than a move can go unseen in any case.
+const BRIEF_LAPSE: Duration = Duration::from_secs(600);
 /// A site is asked again this long after a prompt answer. One of the many tries that follow is then enough.
 const RENEW_AFTER: Duration = Duration::from_secs(2);
 /// Sites that are due within this time are asked together, which saves wake-ups.
@@ -349,13 +351,34 @@ impl PlaceCheck {
         // An anchor in doubt is not cleared by having outlived all who knew it.
         let all_gone = voices.iter().any(|voice| matches!(voice, Voice::Gone))
             && voices.iter().all(|voice| matches!(voice, Voice::Gone | Voice::Unknown));
-        // Nor by the absence of all who would see a move in some direction.
-        let is_blind = |direction| {
-            let astern = || self.sites.iter().zip(&voices).filter(|(site, _)| site.is_astern(direction));
-            astern().any(|(site, voice)| site.is_behind(direction) && matches!(voice, Voice::Gone))
-                && astern().all(|(site, voice)| !site.consulted || matches!(voice, Voice::Gone | Voice::Unknown))
+        if doubted { vouched.min(self.weigh_without_the_gone(now, &voices)).filter(|_| !all_gone) } else { vouched }
+    }
+
+    /// If all the sites behind some direction are gone, the latest moment at which every other was unchanged.
+    ///
+    /// Delay can make up the time of a site that a move brings nearer. So one must also lie on that side, unless the anchor
+    /// was in its place too lately to have been carried far.
+    fn weigh_without_the_gone(&mut self, now: Stamp, voices: &[Voice]) -> Option<Stamp> {
+        let sites = || self.sites.iter().zip(voices).filter(|(site, _)| !site.beside);
+        let is_heard = |site: &Site, voice: &Voice| site.consulted && !site.beside && matches!(voice, Voice::Heard);
+        let heard = || sites().filter(|(site, voice)| is_heard(site, voice)).map(|(site, _)| site);
+        let is_unwatched = |&direction: &usize| {
+            sites().any(|(site, voice)| site.is_behind(direction) && matches!(voice, Voice::Gone))
+                && !heard().any(|site| site.is_behind(direction))
         };
-        vouched.filter(|_| !(doubted && (all_gone || (0..DIRECTIONS).any(is_blind))))
+        let unwatched = Vec::from_iter((0..DIRECTIONS).filter(is_unwatched));
+        if unwatched.is_empty() {
+            return Some(now);
+        }
+        let is_replaced = |direction| heard().any(|site| site.is_astern(direction));
+        let is_brief = self.confirmed.is_some_and(|confirmed| now < confirmed + BRIEF_LAPSE);
+        (is_brief || unwatched.into_iter().all(is_replaced)).then_some(())?;
+        let mut words = Vec::new();
+        for (site, _) in self.sites.iter_mut().zip(voices).filter(|(site, voice)| is_heard(site, voice)) {
+            site.word = site.last(&self.witnesses, Heard::unchanged);
+            words.push(site.word);
+        }
+        words.into_iter().min().flatten()
     }
 
     /// The latest moment at which no dispute stood against its place, or most sites that are in none bore it out.

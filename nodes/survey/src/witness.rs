@@ -124,7 +124,7 @@ impl Witness {
     pub fn answered(&mut self, sent: Stamp, rtt_us: u32, answer: &Answer, learns: bool) {
         let run = CircuitKey(answer.circuit_key);
         if learns && self.listed == Some(run) && self.too_soon_us < Some(rtt_us) {
-            self.lesson.take(sent, rtt_us);
+            self.lesson.take(sent, rtt_us, self.remembered_us.filter(|_| !self.outdated));
             self.heard.gave_the_standard |= self.remembered_us.is_none();
         }
         let usual_us = self.remembered_us.or(self.lesson.least_us.map(|(least_us, _)| least_us));
@@ -182,8 +182,9 @@ impl Witness {
         (news && self.lesson.answers >= FIRST_ANSWERS && ripe <= confirmed).then_some(least_us)
     }
 
+    /// Forgets what it measured, but not for how long it has been settling.
     pub fn unlearn(&mut self) {
-        self.lesson = Lesson::default();
+        self.lesson = Lesson { began: self.lesson.began, ..Lesson::default() };
     }
 }
 
@@ -221,7 +222,12 @@ impl Heard {
 }
 
 impl Lesson {
-    fn take(&mut self, sent: Stamp, rtt_us: u32) {
+    /// A witness with no time `known_us` since its survey settles afresh.
+    fn take(&mut self, sent: Stamp, rtt_us: u32, known_us: Option<u32>) {
+        let standard_us = self.least_us.map(|(least_us, _)| least_us).or(known_us);
+        if standard_us.is_none() {
+            self.began = None;
+        }
         if sent < *self.began.get_or_insert(sent) + SETTLING {
             self.answers += 1;
             if self.least_us.is_none_or(|(least_us, _)| rtt_us < least_us) {
@@ -229,7 +235,7 @@ impl Lesson {
             }
             return;
         }
-        if !self.least_us.is_some_and(|(least_us, _)| is_nearer(rtt_us, least_us)) {
+        if !standard_us.is_some_and(|standard_us| is_nearer(rtt_us, standard_us)) {
             self.nearer.take_if(|(_, last)| *last + SPELL <= sent);
             return;
         }

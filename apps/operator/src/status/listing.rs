@@ -109,15 +109,29 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
             "suspended, by timings that contradict its place or by a restore: check its place, and `resurvey` it"
                 .to_owned(),
         ),
-        Some(
-            standing @ (Standing::Unconfirmed
-            | Standing::NeedsSurvey
-            | Standing::Forgotten
-            | Standing::Strayed
-            | Standing::Unsteady),
-        ) => (Cause::PlaceUnconfirmed, standing.to_string()),
+        Some(Standing::Unconfirmed) => (Cause::PlaceUnconfirmed, why_unconfirmed(view, standings)),
+        Some(standing @ (Standing::NeedsSurvey | Standing::Forgotten | Standing::Strayed | Standing::Unsteady)) => {
+            (Cause::PlaceUnconfirmed, standing.to_string())
+        }
         Some(standing) => (Cause::AnchorUnlisted, standing.to_string()),
     })
+}
+
+/// An anchor waits for one that is down if no other would see it move, so those are named before a survey is advised.
+fn why_unconfirmed(view: &View, standings: &Standings) -> String {
+    let is_down = |node: &&Member| {
+        let is_silent = matches!(standings.get(&node.key), None | Some(Standing::Silent));
+        node.role.surveyed().is_some() && view.anchors.get(&node.key).is_none() && is_silent
+    };
+    let down = Vec::from_iter(view.roster.nodes().filter(is_down).map(|node| node.name.as_str())).join(", ");
+    let otherwise = Standing::Unconfirmed;
+    if down.is_empty() {
+        return otherwise.to_string();
+    }
+    format!(
+        "it may be waiting for an anchor that is down ({down}), since no other would see it move: start that one, or \
+         revoke it if it is gone for good. Otherwise it is {otherwise}"
+    )
 }
 
 impl Listing {
@@ -191,5 +205,28 @@ impl fmt::Display for Listing {
         }
         let Self { reporters, editors, invitations, .. } = self;
         writeln!(f, "people: {reporters} reporters, {editors} editors, {invitations} unused invitations")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use alibi_proof::Disc;
+
+    use super::*;
+
+    #[test]
+    fn an_unconfirmed_anchor_is_said_to_wait_for_those_that_are_down() {
+        let (mut view, [london, dublin]) = (View::default(), [1, 2].map(|byte| PublicKey([byte; 32])));
+        for (key, name, place) in [(london, "london", "51.5,-0.1"), (dublin, "dublin", "53.3,-6.3")] {
+            let role = Role::Landmark { surveyed: Disc::new(place.parse().unwrap(), 1000), steady: false };
+            Arc::make_mut(&mut view.roster).insert(Member { key, name: name.into(), role });
+        }
+        for (standing, is_named) in [(Standing::Silent, true), (Standing::Unconfirmed, false)] {
+            let standings = Standings::from([(london, Standing::Unconfirmed), (dublin, standing)]);
+            let (_, why) = why_unlisted(&london, &view, &standings).unwrap();
+            assert_eq!(why.contains("down (dublin)"), is_named, "{why}");
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! One anchor on virtual time, among others that answer from where they truly are.
 
+mod dead;
 mod disputes;
 mod handovers;
 mod moves;
@@ -163,18 +164,23 @@ impl Scene {
         (self.links.plain(here, there).delay_us + self.links.plain(there, here).delay_us) as u64
     }
 
-    /// London with Dublin and Edinburgh down, which are behind its way to Tunis. The far sites on that side cannot show
-    /// the move, since the ways to them have become straighter.
-    fn without_its_near_witnesses() -> Self {
+    /// London, taken to `place` with Dublin and Edinburgh down, which are behind its way to Tunis. No other site shows it.
+    fn without_its_near_witnesses(place: &str) -> Self {
         let places = [WORLD[1], WORLD[8], "55.9,-3.2", WORLD[14], WORLD[9], "36.8,3.1"];
         let mut scene = Scene { steady: true, ..Scene::new(&places) };
         scene.anchors[1..3].iter_mut().for_each(|anchor| (anchor.alive, anchor.listed_run) = (false, None));
-        scene.leave_room([3, 4]);
+        scene.go(0, place);
+        scene.hide_from([3, 4, 5]);
         scene
     }
 
-    fn leave_room<const N: usize>(&mut self, witnesses: [u8; N]) {
-        witnesses.iter().for_each(|&number| *self.memory.get_mut(&peer(number).key).unwrap() += 40_000);
+    /// Has the ways to these take just as long from where it is as they did from its surveyed place.
+    fn hide_from<const N: usize>(&mut self, witnesses: [u8; N]) {
+        for number in witnesses {
+            let [old_us, new_us] = self.times_us(number.into());
+            self.anchors[usize::from(number)].added_us = old_us.saturating_sub(new_us);
+            self.memory.insert(peer(number).key, old_us.max(new_us) as u32);
+        }
     }
 
     fn go(&mut self, number: usize, place: &str) {
@@ -331,10 +337,10 @@ fn a_witness_s_survey_frees_no_moved_anchor_and_one_in_its_place_learns_the_new_
 
 #[test]
 fn an_objection_outlasts_both_the_objector_and_the_run_that_heard_it() {
-    // The last two could stand in for Frankfurt, but the ways to them have become straighter.
+    // The last two could stand in for Frankfurt, but their times are unchanged.
     let mut scene = Scene::new(&[WORLD[0], WORLD[3], WORLD[14], "69.6,19.0", "6.5,13.4"]);
-    scene.leave_room([3, 4]);
     scene.go(0, "48.4,-4.5");
+    scene.hide_from([2, 3, 4]);
     scene.restart();
     assert_eq!(scene.run(3, |_| 0), 0);
     scene.objectors = scene.check.new_objectors(scene.now).unwrap();
@@ -366,8 +372,7 @@ fn an_anchor_does_not_start_while_all_who_would_see_a_move_are_down_unless_they_
 #[test]
 fn witnesses_that_were_away_at_a_steady_anchors_start_have_their_say_when_they_return() {
     for (place, goes_on) in [("36.8,10.2", false), (WORLD[1], true)] {
-        let mut scene = Scene::without_its_near_witnesses();
-        scene.go(0, place);
+        let mut scene = Scene::without_its_near_witnesses(place);
         scene.restart();
         assert!(scene.run(12, |_| 0) >= 80, "nobody is there to see it");
         scene.anchors[1..3].iter_mut().for_each(|it| (it.alive, it.run, it.listed_run) = (true, 1, Some(1)));
@@ -388,6 +393,23 @@ fn first_times_that_were_delayed_fall_however_long_that_lasted_but_not_for_a_pas
     for seconds in [8, 15, 15, 28] {
         scene.run(seconds, |_| 0);
         scene.run(41, |_| 25_000);
+    }
+    assert_eq!(scene.memory, delayed_us);
+    scene.run(50, |_| 0);
+    assert_eq!(scene.memory, true_us);
+}
+
+#[test]
+fn a_lapse_lets_no_passing_short_cut_become_the_standard_but_a_lasting_one_still_does() {
+    let mut scene = Scene::new(&WORLD[..4]);
+    let true_us = std::mem::take(&mut scene.memory);
+    scene.restart();
+    scene.anchors[0].listed_run = Some(1);
+    scene.run(630, |_| 8_000);
+    let delayed_us = scene.memory.clone();
+    assert!(scene.run(12, |_| 28_000) < 100);
+    for (seconds, added_us) in [(20, 8_000), (15, 0), (40, 8_000)] {
+        scene.run(seconds, |_| added_us);
     }
     assert_eq!(scene.memory, delayed_us);
     scene.run(50, |_| 0);

@@ -51,8 +51,7 @@ fn times_that_were_handed_over_admit_no_other_times_no_sleeper_and_no_anchor_tha
 
 #[test]
 fn a_handover_does_not_silence_a_witness_that_was_away_when_the_anchor_moved() {
-    let mut scene = Scene::without_its_near_witnesses();
-    scene.go(0, "36.8,10.2");
+    let mut scene = Scene::without_its_near_witnesses("36.8,10.2");
     scene.restart();
     scene.run(12, |_| 0);
     assert_eq!(scene.run(120, |_| 3 * RISE_US), 1200);
