@@ -20,3 +20,4 @@ Taking an endpoint's word for members would let it hand the shard, and every rec
 
 **Left.** If the directory's founder leads alone too, and a bureau has no mark from since the growth, nothing within reach knows. What the founder saves for that bureau is set aside later, and the day's audit fails.
 That is the open case of [the directory's founder](bug-grown-group-splits.md).
+Its test is `known_issue_a_shards_founder_beside_an_old_directory_saves_nothing_for_a_bureau_with_no_mark`.

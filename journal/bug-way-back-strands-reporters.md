@@ -9,3 +9,5 @@ Case: `u2/way-back-strands-reporters`. The independent test of the fixes to repl
 **Test.** None in the repository, since no code changed. With the ledger moved aside, the case's `send` by 0.5.0 is Proved and saved.
 
 **Cost.** She gets new first relays, and must state her position again.
+
+**Uploads.** The independent test of these fixes found that 0.5.0 also refuses the record of an upload that 0.6 began (`v4/way-back-strands-uploads`). The steps for going back now name that folder.

@@ -22,8 +22,8 @@ impl Network {
     }
 }
 
-#[test]
-fn a_shards_founder_that_follows_an_old_directory_is_stopped_by_the_bureaus_mark() {
+/// Grows the shard, and starts its founder and the directory's alone, on their old disks. Returns the grown seats too.
+fn founders_on_old_disks() -> (Network, Seats) {
     let mut network = Network::start();
     network.join("ana");
     for (group, ports) in [("directory", [7002, 7004]), ("log", [7101, 7102])] {
@@ -56,6 +56,20 @@ fn a_shards_founder_that_follows_an_old_directory_is_stopped_by_the_bureaus_mark
         fs::rename(network.path(name), data(&network, name)).unwrap();
     }
     founders.iter().for_each(|name| network.start_node(name));
+    (network, grown)
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_shards_founder_beside_an_old_directory_saves_nothing_for_a_bureau_with_no_mark() {
+    let (network, _) = founders_on_old_disks();
+    let has_saved = (0..30).any(|_| network.submit_naming(Vec::new()).is_ok());
+    assert!(!has_saved, "a known issue: it leads alone");
+}
+
+#[test]
+fn a_shards_founder_that_follows_an_old_directory_is_stopped_by_the_bureaus_mark() {
+    let (mut network, grown) = founders_on_old_disks();
     eventually("it leads alone", || network.submit_naming(Vec::new()));
     assert!(network.submit_naming(vec![grown]).is_err(), "it saves for a bureau that knows of others");
     network.kill("log-7100");

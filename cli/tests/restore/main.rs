@@ -8,6 +8,8 @@ mod forgetting;
 mod grown;
 mod known_issues;
 mod lagging;
+mod misplaced;
+mod pruning;
 #[path = "../outages/switch.rs"]
 mod switch;
 mod testifying;

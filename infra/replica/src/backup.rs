@@ -111,6 +111,11 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
     })
 }
 
+/// Whether the source is a copy of another group than that of these replicas, present or past.
+pub fn is_foreign(source: &Path, replicas: &[Peer]) -> io::Result<bool> {
+    Ok(last_save(source)?.is_foreign_to(replicas.iter().map(|peer| peer.key)))
+}
+
 /// The machine as a restore from this source would begin it, in memory.
 pub fn replay<M: Machine>(source: &Path, config: &M::Config) -> io::Result<M> {
     let (save, disk) = (last_save(source)?, Arc::new(Disk::open(source)?));

@@ -36,7 +36,7 @@ use alibi_base::Peer;
 use serde::{Deserialize, Serialize};
 
 pub use admin::{Admin, AdminError, answer_while_waiting, status};
-pub use backup::{Examined, create, examine, replay, restore};
+pub use backup::{Examined, create, examine, is_foreign, replay, restore};
 pub use changing::{Change, Changed, Edit};
 pub use group::{Group, GroupError};
 pub use history::History;

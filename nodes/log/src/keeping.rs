@@ -42,12 +42,21 @@ pub async fn find_prunable(log: Arc<Reading>, FindPrunable { before, keep_days }
         return Ok(Err(Refusal::InTheFuture { today }));
     }
     let holds = |state: &Log| (state.holds(), state.holds_mark());
-    search(&log, holds, move |files, segments, (holds, mark)| {
+    let found = search(&log, holds, move |files, segments, (holds, mark)| {
         let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));
         let doom = |segment: &Segment| Doomed { leaves: segment.leaves.clone(), day: segment.day, holds: mark };
-        Ok(unheld(files, segments, &holds, older(segments, before, today))?.into_iter().map(doom).collect())
-    })
-    .await
+        let doomed = unheld(files, segments, &holds, older(segments, before, today))?;
+        Ok((Vec::from_iter(doomed.into_iter().map(doom)), !holds.is_empty()))
+    });
+    let (doomed, has_holds) = match found.await? {
+        Ok(found) => found,
+        Err(why) => return Ok(Err(why)),
+    };
+    // An audit of what is held will pass over these segments, and no mark that ends in one can be checked again.
+    if let Some(last) = doomed.iter().map(|doomed| doomed.day).max().filter(|_| has_holds) {
+        log.need_all_heard(last).await?;
+    }
+    Ok(Ok(doomed))
 }
 
 pub async fn held_sessions(log: Arc<Reading>, HeldSessions { holds, after }: HeldSessions) -> Reply<Vec<SessionId>> {

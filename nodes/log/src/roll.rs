@@ -22,11 +22,12 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::Loss;
 use crate::machine::{Command, Log};
 use crate::reading::Reading;
+use crate::{Filter, Loss};
 
 const CALL_EVERY: Duration = Duration::from_millis(500);
+const CATCH_UP_POLL: Duration = Duration::from_millis(5);
 const CALL_TIME: Duration = Duration::from_secs(1);
 /// For so long after it catches up, a replica takes an endpoint to be running: one that is listed, and any other.
 const LISTED_IS_DUE: Duration = Duration::from_secs(10);
@@ -157,6 +158,19 @@ impl Reading {
         Ok(Some(Loss { from: first.map(|first| Day(first.min(today).0.saturating_sub(1))), to: Loss::UNDATED }))
     }
 
+    /// Fails while an endpoint may know of a loss on this day, or on one before it.
+    pub async fn need_all_heard(&self, to: Day) -> Result<(), Unavailable> {
+        let (unheard, days) = (self.unheard().await?, Filter { to: Some(to), ..Filter::default() });
+        let is_clear = async |savers| Ok(self.in_doubt(&unheard, savers).await?.is_none_or(|it| !it.touches(&days)));
+        // The directory is needed only to excuse an endpoint that has never run.
+        if is_clear(Some(self.endpoints().into_iter().collect())).await?
+            || is_clear(self.ask_directory().await?.savers).await?
+        {
+            return Ok(());
+        }
+        Err(Unavailable::NoWitness)
+    }
+
     /// Before the directory is told that the shard has started: nobody can have saved to it until then. Fails while
     /// too few of the other replicas have done the same.
     pub async fn clear_all_if_new(&self) -> Result<(), Unavailable> {
@@ -171,13 +185,15 @@ impl Reading {
 
     pub async fn keep_roll(self: Arc<Self>) {
         loop {
-            if self.replica.local(|_| ()).is_ok() {
-                self.roll().caught_up.get_or_insert_with(Instant::now);
-                if self.endpoints().iter().any(|key| !self.roll().cleared.contains(key)) {
-                    drop(self.call_roll().await);
-                }
-                drop(self.note_witnessed().await);
+            // The next replica may be restarted as soon as this one is seen to have caught up.
+            while self.replica.local(|_| ()).is_err() {
+                sleep(CATCH_UP_POLL).await;
             }
+            self.roll().caught_up.get_or_insert_with(Instant::now);
+            if self.endpoints().iter().any(|key| !self.roll().cleared.contains(key)) {
+                drop(self.call_roll().await);
+            }
+            drop(self.note_witnessed().await);
             sleep(CALL_EVERY).await;
         }
     }

@@ -256,12 +256,17 @@ impl Folder {
             groups.extend(unknown.iter().map(|old| Group { shard: old.shard, members: Vec::new() }));
             groups.retain(|group| named.is_empty() || named.contains(&group.to_string()));
             let copy = |group: Group| {
-                let folder = held.iter().any(|old| old.shard == group.shard).then(|| source.join(group.to_string()));
-                anyhow::Ok(Copy {
-                    absent_on: date.filter(|_| folder.is_none()),
-                    held: folder.map(examine).transpose()?,
-                    group,
-                })
+                let Some(old) = held.iter().find(|old| old.shard == group.shard) else {
+                    return anyhow::Ok(Copy { group, held: None, absent_on: date });
+                };
+                let (folder, examined) = examine(source.join(group.to_string()))?;
+                // A restore gives a copy new members, after which nothing shows whose it was.
+                let is_foreign = alibi_replica::is_foreign(&folder, &[&old.members[..], &group.members].concat())?;
+                ensure!(
+                    !is_foreign,
+                    files::blame(&folder, format!("is not a copy of {group}: put the right one there"))
+                );
+                Ok(Copy { group, held: Some((folder, examined)), absent_on: None })
             };
             return Ok((groups.into_iter().map(copy).collect::<Result<_, _>>()?, true));
         }

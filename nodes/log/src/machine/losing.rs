@@ -43,7 +43,8 @@ impl Standing {
             return Ok(false);
         }
         match view.root(0..tree.size) {
-            // Its records are gone by order, and audits of their day fail for that.
+            // Its records are gone by order, and audits of their day fail for that. Those of what was held do not, so
+            // under a hold nothing is pruned until every endpoint has shown its marks.
             Err(ReadError::Pruned(gone)) => Ok(gone.day == span.last && tree.size <= gone.leaves.end),
             root => Ok(Print::new(tree.size, root?) == tree),
         }

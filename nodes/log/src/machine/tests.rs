@@ -327,6 +327,15 @@ async fn an_earlier_releases_days_wait_for_no_endpoint_and_later_ones_do() {
     }
 }
 
+/// Its disks look just like those of a shard that has gone back to the day when it was made.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_shard_that_is_upgraded_empty_has_a_day_before_which_audits_wait_for_no_endpoint() {
+    let mut log = log_of_days(&[]).await;
+    log.apply(Command::Date(Day(41))).unwrap();
+    assert!(log.witnessed().is_some(), "a known issue");
+}
+
 fn hold(log: &mut Log, name: &str, version: u64, filter: Option<Filter>) {
     log.apply(Command::Hold { name: name.into(), hold: Hold { version, filter } }).unwrap();
 }
