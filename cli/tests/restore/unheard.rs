@@ -91,3 +91,21 @@ fn a_shard_at_wrong_addresses_is_moved_after_a_restore_and_fails_no_audit_of_day
     audit_to(today - 3).fails(1, "no receipts at all");
     assert!(!audit_to(today - 3).out.contains("restored"));
 }
+
+#[test]
+fn no_shard_starts_as_a_new_one_on_the_word_of_a_directory_that_may_be_on_old_disks() {
+    let mut network = Network::start();
+    network.join("ana");
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
+    network.run(&["admin", "add", "more.toml"]).ok();
+    // For all that the directory can tell, the shard has run since, and saved for this bureau.
+    network.kill("endpoint-7400");
+    network.stop("directory").iter().for_each(|name| network.start_node(name));
+    network.start_node("log-7120");
+    let has_said = |network: &Network, words| network.log_of("log-7120").find(words).ok_or(words);
+    eventually("the shard runs", || has_said(&network, "caught up"));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(has_said(&network, "told the directory").is_err(), "it has cleared a bureau that it never heard");
+    network.start_node("endpoint-7400");
+    eventually("the shard starts", || has_said(&network, "told the directory"));
+}

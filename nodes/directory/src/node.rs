@@ -274,7 +274,13 @@ impl Server {
         });
         self.serve(Callers::Gatekeepers, |server, replica, GetTidemarks| async move {
             let shard = server.shard_of(&replica)?;
-            server.replica.local(|state| Marked::of(shard, state))
+            let is_calling_roll = server.is_calling_roll();
+            let marked = |state: &State| {
+                // That a shard has never started excuses every endpoint, so disks that may be old must not say so.
+                let is_sure = state.view.roster.has_started(shard) || !is_calling_roll && !state.may_lack_orders();
+                is_sure.then(|| Marked::of(shard, state))
+            };
+            server.replica.local(marked)?.ok_or(Unavailable::CatchingUp)
         });
         self.serve(Callers::Gatekeepers, |server, replica, set: SetTidemark| async move {
             let (shard, new) = (server.shard_of(&replica)?, set.new.clone());
