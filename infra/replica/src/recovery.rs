@@ -108,6 +108,8 @@ struct Known {
 struct Lists {
     committed: Members,
     newest: Members,
+    /// Those that this process has seen leave.
+    departed: BTreeSet<PublicKey>,
 }
 
 impl Lists {
@@ -174,6 +176,9 @@ impl Roll {
     pub fn learn(&self, history: History, committed: &Members, newest: &Members) {
         let mut known = self.known.write();
         let lists = known.lists.entry(history).or_default();
+        if committed.log_id() > lists.committed.log_id() {
+            raft::note_departures(&mut lists.departed, &lists.committed, committed);
+        }
         for (held, heard) in [(&mut lists.committed, committed), (&mut lists.newest, newest)] {
             if heard.log_id() > held.log_id() {
                 *held = heard.clone();
@@ -310,10 +315,13 @@ impl Roll {
         let changes = reports.map(|report| &report.newest).chain([&lists.newest]);
         let groups = changes.filter(|change| change.log_id() > lists.committed.log_id()).chain([&lists.committed]);
         let mut needed: BTreeSet<_> = groups.flat_map(raft::voters).filter(|peer| peer.key != self.own).collect();
-        if needed.is_empty() {
-            // The disk may be from when the group had one replica, and any node that it knows of may have a vote by now.
-            let named = raft::nodes(&lists.newest).chain(known.hints.iter().chain(&known.rumoured).copied());
-            needed.extend(named.filter(|peer| peer.key != self.own));
+        // These voters' disks may all be from before the group grew, and any node that is named may have a vote by now.
+        // If they are no majority of them all, that takes only a minority of old disks, so the rest must answer too.
+        let named = raft::nodes(&lists.newest).chain(known.hints.iter().chain(&known.rumoured).copied());
+        let is_other = |peer: &Peer| peer.key != self.own && needed.iter().all(|voter| voter.key != peer.key);
+        let rest = BTreeSet::from_iter(named.filter(|peer| is_other(peer) && !lists.departed.contains(&peer.key)));
+        if rest.len() > needed.len() {
+            needed.extend(rest);
         }
         needed.retain(|peer| !known.excused.contains(&peer.key));
         let all_ran = needed.iter().filter_map(|peer| answers.get(&peer.key)).map(|answer| answer.running_since).max();
@@ -373,6 +381,23 @@ mod tests {
         };
         node.serve(|_| true, move |_, Ask| answer(shared.clone()));
         script
+    }
+
+    #[test]
+    fn voters_wait_for_the_others_that_are_named_unless_they_are_a_majority_of_them_all() {
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 1).into() };
+        let awaited = |sizes: &[u8], named: u8| {
+            let roll = Roll::new(peer(0).key, Some(History::default()), (0..named).map(peer).collect());
+            for (index, &size) in (0..).zip(sizes) {
+                let voters = BTreeMap::from_iter((0..size).map(peer).map(|peer| (peer.key, peer.address)));
+                let voters = openraft::Membership::new(vec![voters.keys().copied().collect()], voters).unwrap();
+                let members = Members::new(Some(raft::log_id(0, index)), voters);
+                roll.learn(History::default(), &members, &members);
+            }
+            roll.missing(History::default(), &roll.known.read(), &BTreeMap::new()).len()
+        };
+        assert_eq!([awaited(&[1], 2), awaited(&[2], 4), awaited(&[2], 5), awaited(&[3], 7)], [1, 3, 4, 6]);
+        assert_eq!([awaited(&[2], 3), awaited(&[3], 5), awaited(&[5, 2], 5)], [1, 2, 1]);
     }
 
     #[tokio::test]
