@@ -55,6 +55,8 @@ fn an_anchor_that_missed_what_old_disks_lack_returns_with_the_restore() {
     let (mut network, switch) = switch::start();
     network.add_editor("sacked");
     let replicas = network.keep_directory_disks();
+    // The roll call needs the landmark.
+    network.await_status("1 endpoint");
     switch.cut(&DIRECTORY_PORTS, &[LANDMARK]);
     network.run(&["admin", "revoke", "sacked"]).ok();
     // So that the endpoint hears of it.

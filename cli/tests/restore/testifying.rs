@@ -4,6 +4,10 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use alibi_base::Home;
+use alibi_directory::Follower;
+use alibi_rpc::Node;
+
 use crate::common::{DIRECTORY_PORTS, Network, eventually};
 use crate::forgetting::with_mast_and_spire;
 use crate::switch;
@@ -37,8 +41,10 @@ impl Network {
         self.restore(&[self.home_of(replica).to_str().unwrap()]);
         eventually("the directory is back", || self.run(&["admin", "members"]).out.find("tower").ok_or(()));
         let until = Instant::now() + Duration::from_secs(10);
-        while self.send("ana", "harbour", "hello").code != Some(0) {
-            assert!(Instant::now() < until, "the bureau stays suspended");
+        while let ran = self.send("ana", "harbour", "hello")
+            && ran.code != Some(0)
+        {
+            assert!(Instant::now() < until, "the bureau stays suspended: {ran:?}");
             sleep(Duration::from_millis(200));
         }
     }
@@ -102,10 +108,8 @@ fn new_orders_on_old_disks_hide_no_lost_revocation() {
     fs::rename(network.path("old-orders"), network.path("alibi-network/orders")).unwrap();
     ["ben", "cleo"].iter().for_each(|name| drop(network.invite(name)));
     log.iter().map(String::as_str).chain([BUREAU, TOWER]).for_each(|name| network.start_node(name));
-    eventually("her refusal", || {
-        let ran = network.run(&["audit", "--home", "sacked", "--story", "harbour"]);
-        (ran.code == Some(1) && ran.err.contains("old disks")).then_some(()).ok_or(ran)
-    });
+    network.await_old_disks_noticed(&replicas);
+    network.run(&["audit", "--home", "sacked", "--story", "harbour"]).fails(1, "old disks");
 }
 
 #[test]
@@ -118,4 +122,23 @@ fn an_anchor_that_cannot_check_its_place_answers_each_roll_call() {
     eventually("the check to fail", || network.log_of(TOWER).find("place cannot be checked").ok_or(()));
     network.stop("directory").iter().for_each(|name| network.start_node(name));
     network.await_only_the_tower_missed();
+}
+
+/// A follower with the bureau's key stands for the bureau.
+#[test]
+fn no_first_lease_rests_on_most_replicas_that_restarted_until_most_anchors_have_spoken() {
+    let mut network = Network::start();
+    [BUREAU, TOWER].iter().for_each(|name| network.await_times(name, 1));
+    [BUREAU, TOWER].iter().for_each(|name| network.kill(name));
+    let (home, runtime) = (Home::new(network.home_of(BUREAU)), tokio::runtime::Runtime::new().unwrap());
+    let (file, _entered) = (alibi_records::Network::of(&home).unwrap(), runtime.enter());
+    let bureau = Follower::start(&Node::caller(&home.identity().unwrap(), file.directory[0].address).unwrap(), &file);
+    runtime.block_on(bureau.refresh()).unwrap();
+
+    let most = DIRECTORY_PORTS[1..].iter().map(|port| format!("directory-{port}"));
+    most.clone().for_each(|name| network.kill(&name));
+    most.for_each(|name| network.start_node(&name));
+    eventually("a roll call", || bureau.is_calling_roll().then_some(()).ok_or(()));
+    let read = runtime.block_on(tokio::time::timeout(Duration::from_secs(2), bureau.refresh()));
+    assert!(!matches!(read, Ok(Ok(()))), "a read from before the restart counts as new");
 }

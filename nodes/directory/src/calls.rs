@@ -129,12 +129,12 @@ call!(Attend, "directory.attend", bool, 8 << 20);
 pub struct Retrace(pub Footprint);
 call!(Retrace, "directory.retrace", Footprint, 64);
 
-/// From another replica: whether this one's [`Resume`] has been answered, so that it has kept the group from going back.
+/// From another replica: whether this one's [`Resume`] has been answered, so that it has lost nothing since.
 #[derive(Serialize, Deserialize)]
 pub struct HasResumed;
 call!(HasResumed, "directory.has-resumed", bool, 0);
 
-/// From a replica that has started. Returns once the leader has found one that kept running, or has called the roll.
+/// From a replica that has started. Returns once the leader has found half that kept running, or has called the roll.
 #[derive(Serialize, Deserialize)]
 pub struct Resume;
 call!(Resume, "directory.resume", (), 0);

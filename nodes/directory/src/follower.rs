@@ -27,8 +27,6 @@ use crate::{Case, Error, Finding, Footprint, Recalled, View};
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
 const ROLL_CALL_RETRY: Duration = Duration::from_millis(50);
-/// Two thirds of a lease.
-const BRIDGES_ROLL_CALL: Duration = Duration::from_millis(alibi_proof::LEASE_MS as u64 * 2 / 3);
 /// Several minutes' worth.
 const REMEMBERED_SNAPSHOTS: usize = 512;
 const WAITING_UPDATES: usize = 1024;
@@ -157,16 +155,12 @@ impl Follower {
 
     /// Brings the view up to a read that begins after this call does.
     ///
-    /// An anchor also waits for a roll call to end, unless its last read before that still leaves time for a lease.
+    /// A lease may rest on that read, so an anchor waits for a roll call to end.
     pub async fn refresh(&self) -> Result<(), Error> {
+        let asked = Read { begun: clock::now() };
+        let given_up = asked.begun + TIMEOUT;
         self.read_anew().await?;
-        let is_recent = |read: Read| clock::now().at_most_since(read.begun) < BRIDGES_ROLL_CALL;
-        if self.last_read().is_some_and(is_recent) { Ok(()) } else { self.await_roll_call().await }
-    }
-
-    pub async fn await_roll_call(&self) -> Result<(), Error> {
-        let given_up = clock::now() + TIMEOUT;
-        while self.is_calling_roll() {
+        while self.last_read() < Some(asked) {
             if given_up <= clock::now() {
                 return Err(Unavailable::CatchingUp.into());
             }
@@ -191,7 +185,7 @@ impl Follower {
     /// One that knows that it has is not believed at all, since this node may have restarted and have no newer view.
     pub async fn role_now(&self, key: &PublicKey) -> Result<Option<Role>, Error> {
         let asked = Read { begun: clock::now() };
-        let refreshed = self.refresh().await;
+        let refreshed = self.read_anew().await;
         if self.0.says(Disks::Old) {
             return Err(Unavailable::CatchingUp.into());
         }

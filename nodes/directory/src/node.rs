@@ -40,6 +40,7 @@ pub const FOLLOW_WAIT: Duration = Duration::from_millis(1200);
 /// The same during a roll call, which is no news.
 const ROLL_CALL_WAIT: Duration = Duration::from_millis(200);
 const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
+const HAS_RESUMED_TIMEOUT: Duration = Duration::from_secs(2);
 /// Followers are many, and each makes few calls at once.
 const CALLS_PER_CALLER: u32 = 32;
 const DELTAS_A_CALL: usize = 256;
@@ -78,7 +79,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         ListedKeys::serve(&node, &network);
         let group = Group::new(&node, &network.directory_peers());
         let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
-        let (network, (reads, has_resumed, resuming, allowances)) = (Arc::new(network), Default::default());
+        let (network, (reads, has_resumed, roll_called, allowances)) = (Arc::new(network), Default::default());
         let server = Server {
             node: node.clone(),
             replica: replica.clone(),
@@ -88,7 +89,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             reminder,
             boot: alibi_net::clock::boot_id()?.into(),
             has_resumed,
-            resuming,
+            roll_called,
             allowances,
         };
         server.serve_all();
@@ -143,9 +144,9 @@ struct Server {
     reads: Arc<Reads>,
     reminder: Reminder,
     boot: Arc<str>,
-    /// Whether the roll has been called since the last moment at which no replica was running. This one has applied that.
+    /// Whether, since this one started, the roll has been called or found needless. This one has applied that.
     has_resumed: Arc<AtomicBool>,
-    resuming: Arc<tokio::sync::Mutex<()>>,
+    roll_called: Arc<tokio::sync::Mutex<Option<Instant>>>,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
 }
 
@@ -255,7 +256,7 @@ impl Server {
             server.call_roll_unless_resumed().await?;
             allowance::register(&server.replica, &server.allowances, all).await
         });
-        self.serve(Callers::Replicas, |server, _, Resume| async move { server.call_roll_unless_resumed().await });
+        self.serve(Callers::Replicas, |server, _, Resume| async move { server.call_roll_unless_enough_ran().await });
         self.serve(
             Callers::Replicas,
             |server, _, HasResumed| async move { Ok(server.has_resumed.load(Ordering::SeqCst)) },
@@ -265,7 +266,11 @@ impl Server {
         self.serve(Callers::Surveyors, |server, _, Report(findings)| async move {
             server.replica.propose(&Command::Report(findings)).await.map(drop)
         });
-        self.serve(Callers::Replicas, |server, _, WriteNothing| async move { server.replica.commit_nothing().await });
+        self.serve(Callers::Replicas, |server, _, WriteNothing| async move {
+            // A lease needs this, so a replica that kept running gives none before the others have resumed.
+            server.call_roll_unless_enough_ran().await?;
+            server.replica.commit_nothing().await
+        });
         self.serve(Callers::Surveyors, Self::remember);
         self.serve(Callers::Surveyors, Self::accuse);
         self.serve(Callers::Surveyors, Self::hear);
@@ -308,7 +313,6 @@ impl Server {
         });
     }
 
-    /// A replica that has kept running would have kept the others from going back.
     async fn resume(self) {
         while self.group.call(&Resume, RESUME_TIMEOUT).await.is_err() || self.replica.read(|_| ()).await.is_err() {
             tokio::time::sleep(ROLL_CALL_WAIT).await;
@@ -317,33 +321,46 @@ impl Server {
     }
 
     async fn call_roll_unless_resumed(&self) -> Result<(), Unavailable> {
-        let _turn = self.resuming.lock().await;
-        if !self.has_resumed.load(Ordering::SeqCst) {
-            self.replica.leading()?;
-            if self.has_another_resumed().await {
-                self.replica.read(|_| ()).await?;
-            } else {
+        if self.has_resumed.load(Ordering::SeqCst) { Ok(()) } else { self.call_roll_unless_enough_ran().await }
+    }
+
+    /// Nothing committed is lost if every majority has a voter that has kept running. One alone may have lagged.
+    async fn call_roll_unless_enough_ran(&self) -> Result<(), Unavailable> {
+        let arrived = Instant::now();
+        self.replica.leading()?;
+        if !self.have_half_resumed().await? {
+            let mut called = self.roll_called.lock().await;
+            if called.is_none_or(|called| called < arrived) {
                 self.replica.propose(&Command::CallRoll).await?;
+                *called = Some(Instant::now());
             }
-            self.has_resumed.store(true, Ordering::SeqCst);
+        } else if !self.has_resumed.load(Ordering::SeqCst) {
+            self.replica.read(|_| ()).await?;
         }
+        self.has_resumed.store(true, Ordering::SeqCst);
         Ok(())
     }
 
-    /// A leader that restarts at once is often elected again.
-    async fn has_another_resumed(&self) -> bool {
+    /// It fails unless most voters answer, so that a leader which is cut off proposes no roll call.
+    async fn have_half_resumed(&self) -> Result<bool, Unavailable> {
         let ask = |peer| {
             let node = self.node.clone();
-            async move { node.call(peer, &HasResumed, RESUME_TIMEOUT / 2).await == Ok(Ok(true)) }
+            async move { node.call(peer, &HasResumed, HAS_RESUMED_TIMEOUT).await.ok()?.ok() }
         };
-        let others = self.replica.status().voters.into_iter().filter(|peer| peer.key != self.node.peer().key);
-        let mut answers = tokio::task::JoinSet::from_iter(others.map(ask));
-        while let Some(answer) = answers.join_next().await {
-            if answer.unwrap_or(false) {
-                return true;
+        let voters = self.replica.status().voters;
+        let others = voters.iter().copied().filter(|peer| peer.key != self.node.peer().key);
+        let mut asking = tokio::task::JoinSet::from_iter(others.map(ask));
+        let (mut answered, mut resumed) = (1, usize::from(self.has_resumed.load(Ordering::SeqCst)));
+        while 2 * resumed < voters.len() {
+            let Some(answer) = asking.join_next().await else {
+                return if 2 * answered > voters.len() { Ok(false) } else { Err(Unavailable::NoQuorum) };
+            };
+            if let Ok(Some(has_resumed)) = answer {
+                (answered, resumed) = (answered + 1, resumed + usize::from(has_resumed));
             }
         }
-        false
+        asking.detach_all();
+        Ok(true)
     }
 
     fn is_calling_roll(&self) -> bool {
@@ -351,7 +368,7 @@ impl Server {
     }
 
     async fn follow(self, caller: PublicKey, Follow { after, wait }: Follow) -> Result<Feed, Unavailable> {
-        let arrived = Instant::now();
+        let mut arrived = Instant::now();
         if wait {
             let mut applied = self.replica.applied();
             let news = async {
@@ -361,7 +378,7 @@ impl Server {
         }
         // An endpoint gives leases on what it reads.
         if matches!(self.role(&caller), Some(Role::Endpoint { .. })) {
-            self.reads.confirm_writes(&self.group).await?;
+            arrived = self.reads.confirm_writes(&self.group, arrived).await?;
         }
         self.reads.confirm(&self.replica, arrived).await?;
         // A node that was revoked meanwhile still hears of that, but of no more people.

@@ -22,6 +22,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Reads {
     reads: Shared,
     writes: Shared,
+    writing_since: parking_lot::Mutex<Option<Instant>>,
 }
 
 /// The moment that the latest try to succeed vouches for, and the turn to make another.
@@ -43,21 +44,32 @@ impl Reads {
     }
 
     /// Returns once the group has lately recorded something. One that cannot would keep listing what it should drop,
-    /// so its newest snapshot is not fresh.
-    pub async fn confirm_writes(self: &Arc<Self>, group: &Group) -> Result<(), Unavailable> {
+    /// so its newest snapshot is not fresh. The read that follows must begin after the moment that this returns.
+    pub async fn confirm_writes(self: &Arc<Self>, group: &Group, arrived: Instant) -> Result<Instant, Unavailable> {
         let within = |age| move |ended: Instant| ended.elapsed() < age;
+        // The first write after a break may have called the roll.
+        let read_after = || self.writing_since.lock().map_or(arrived, |since| since.max(arrived));
         if self.writes.holds(within(WRITE_EVERY)) {
-            return Ok(());
+            return Ok(read_after());
         }
         let (this, group) = (self.clone(), group.clone());
-        let write = async move {
-            group.call(&WriteNothing, WRITE_TIMEOUT).await.map(|()| Instant::now()).map_err(|error| match error {
-                GroupError::Unavailable(why) => why,
-                GroupError::Rpc(_) => Unavailable::NoQuorum,
-            })
-        };
-        let renewal = tokio::spawn(async move { this.writes.ensure(within(WRITE_EVERY), write).await });
-        if self.writes.holds(within(WRITE_GOOD_FOR)) { Ok(()) } else { renewal.await.or(Err(Unavailable::NoQuorum))? }
+        let renewal = tokio::spawn(async move {
+            let write = async {
+                group.call(&WriteNothing, WRITE_TIMEOUT).await.map_err(|error| match error {
+                    GroupError::Unavailable(why) => why,
+                    GroupError::Rpc(_) => Unavailable::NoQuorum,
+                })?;
+                if !this.writes.holds(within(WRITE_GOOD_FOR)) {
+                    *this.writing_since.lock() = Some(Instant::now());
+                }
+                Ok(Instant::now())
+            };
+            this.writes.ensure(within(WRITE_EVERY), write).await
+        });
+        if !self.writes.holds(within(WRITE_GOOD_FOR)) {
+            renewal.await.or(Err(Unavailable::NoQuorum))??;
+        }
+        Ok(read_after())
     }
 }
 

@@ -110,7 +110,7 @@ pub enum Command {
     },
     /// Keys that were once anchors'. Those that are no nodes' any more were revoked.
     WereAnchors(Vec<PublicKey>),
-    /// No replica has kept running, so all may be on old disks.
+    /// Most replicas have been down together, and may be on old disks.
     CallRoll,
     /// What this anchor remembers has been compared with the directory.
     Attend(PublicKey),

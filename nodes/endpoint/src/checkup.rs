@@ -57,12 +57,8 @@ impl Examinee {
             let answer = self.node.call(replica, &GetRelease, PING_TIMEOUT).await;
             matches!(answer, Err(Error::TimedOut | Error::Unreachable(_))).then_some(replica.address)
         };
-        let read = async {
-            directory.refresh().await?;
-            directory.await_roll_call().await
-        };
         let (read, shards, unreached, inbox_down) = tokio::join!(
-            timeout(Examine::TRYING, read),
+            timeout(Examine::TRYING, directory.refresh()),
             join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
             join_all(replicas.chain(roster.planners()).map(unreached)),
             inboxes::any_is_down(&self.services, Examine::TRYING),

@@ -1,4 +1,4 @@
-//! Whom a directory must hear from before it gives leases, once all of its replicas have been down together.
+//! Whom a directory must hear from before it gives leases, once most of its replicas have been down together.
 //!
 //! No replica can tell a power cut from a return to old disks, which may lack a suspension or a revocation. The anchors
 //! remember how far it had come, so most of them must first have found nothing missing.
