@@ -34,3 +34,18 @@ those of the endpoint's `clocks.rs`, and `a_bureau_whose_clocks_were_stopped_end
 | Adding the time that was lost to the endpoint's clock, and keeping its circuits | It gives a new false proof. Her bound on the exit leg subtracts that clock, so a leap after a stop would hide the stop from her. |
 | Taking the first replica's answer | It may be on the same host. |
 | Landmarks as third clocks, whose brackets are narrower by light's time | A network need have none. It would serve beside the replicas, and was not built. |
+
+## Measured cost
+
+`alibi lab world fenwater --scale 0.07 --duration-s 30`, then `alibi lab run`, on release builds of 55059e2 and e401680 and an idle machine of 32 cores. Three runs each, in turn; medians, with ranges where they matter.
+The second commit has other fixes too, and lacks the later ones to this check.
+
+| | As generated | With `--not-steady --not-fixed` |
+|---|---|---|
+| Proved, of offers | 74.1 → 73.8% | 52.7 → 52.8% |
+| Reply to saved, median | 1,335 → 1,327 ms | 1,303 → 1,368 ms |
+| Packets a second | 37,983 → 38,582 | 28,432 → 30,578 |
+| The directory's cores | 0.10 → 0.16 | 0.11 → 0.24 |
+| CPU a round trip | 1,264 (1,175 to 1,470) → 1,496 (1,288 to 1,552) µs | 1,862 (1,626 to 1,862) → 2,060 (1,756 to 2,483) µs |
+
+Every promise held in all twelve runs. Three of the six sets waited for the host's CPUs, so the last row is noisy.
