@@ -3,6 +3,9 @@
 //! A replica reads its clock after a call has left and before the answer has come, so each answer brackets how far that
 //! clock is ahead of this one. Delay only widens a bracket. One that lies wholly above an earlier one is a *gain*: this
 //! clock has stopped, or that one has leapt. A gain is taken for a stop unless a majority shows none.
+//!
+//! That majority may have stopped too, and a circuit ages her position by the leads in its welcome. So those allow each
+//! clock some *leeway*, and one that gains more ends the circuits, whatever the others show.
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
@@ -26,6 +29,10 @@ const LEAST_STOP_US: i64 = 1_000;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Rounds of calls are further apart than this only if the process was kept from running.
 const STALL: Duration = Duration::from_millis(500);
+/// A clock that uses its leeway up gets twice as much, so a fast one ends circuits ever more seldom. It is back at this
+/// once it keeps time, so long after the last stop.
+const LEEWAY_US: i64 = 10_000_000;
+const PROBATION: Duration = Duration::from_secs(60);
 
 /// A replica's answer.
 #[derive(Debug, Clone, Copy)]
@@ -79,6 +86,30 @@ struct Heard {
     since: Stamp,
     /// When it last showed a gain, until a majority has shown none since. Meanwhile it checks nothing.
     gained: Option<Stamp>,
+    limit: Limit,
+}
+
+/// The most that a clock may lead by. It rises only by drift until a stop is found, so no open circuit was told less.
+#[derive(Debug, Clone, Copy)]
+struct Limit {
+    lowest: Comparison,
+    leeway_us: i64,
+}
+
+impl Limit {
+    fn lead_us(&self, now: Stamp) -> i64 {
+        self.lowest.bracket_us(now)[1] + self.leeway_us
+    }
+
+    fn is_passed_by(&self, answer: &Comparison) -> bool {
+        answer.bracket_us(answer.arrived)[0] > self.lead_us(answer.arrived)
+    }
+
+    fn after(self, answer: Comparison, stopped: Option<Stamp>) -> Self {
+        let is_on_probation = stopped.is_some_and(|found| answer.sent < found + PROBATION);
+        let lowered = Self { lowest: answer, leeway_us: if is_on_probation { self.leeway_us } else { LEEWAY_US } };
+        if answer.bracket_us(answer.arrived)[1] <= self.lowest.bracket_us(answer.arrived)[1] { lowered } else { self }
+    }
 }
 
 impl Known {
@@ -96,6 +127,11 @@ impl Known {
             || self.rounds.is_some_and(|[latest, first]| latest + STALL < now || now < first + PATIENCE)
     }
 
+    /// Whether circuits can outlive a gain that may be a stop.
+    fn gives_leeway(&self) -> bool {
+        !self.is_steady && self.replicas.len() > 2
+    }
+
     /// Takes the gains for a stop once no majority can speak against them, or none has in time.
     fn settle(&mut self, now: Stamp) {
         let Some(gained) = self.heard.values().filter_map(|it| it.gained).min() else { return };
@@ -103,9 +139,14 @@ impl Known {
         let is_overdue = self.until.unwrap_or(gained) + PATIENCE <= now || !self.awaits_majority(now);
         if 2 * others <= self.replicas.len() || is_overdue {
             tracing::warn!("this machine's clocks were stopped, so its circuits are ended");
-            (self.own, self.stopped, self.until) = (self.own.after_stop(), Some(now), Some(now));
-            self.heard.retain(|_, it| it.gained.take().is_some());
+            self.stop(now);
         }
+    }
+
+    fn stop(&mut self, now: Stamp) {
+        (self.own, self.stopped, self.until) = (self.own.after_stop(), Some(now), Some(now));
+        self.heard.retain(|_, it| it.gained.take().is_some());
+        self.heard.values_mut().for_each(|it| it.limit.lowest = it.latest);
     }
 }
 
@@ -157,8 +198,9 @@ impl Clocks {
             return;
         }
         let [least_us, most_us] = answer.bracket_us(answer.arrived);
-        let mut heard = Heard { latest: answer, ceiling: answer, since: answer.arrived, gained: None };
-        if let Some(&Heard { latest, ceiling, since, gained }) = known.heard.get(&replica) {
+        let limit = Limit { lowest: answer, leeway_us: LEEWAY_US };
+        let mut heard = Heard { latest: answer, ceiling: answer, since: answer.arrived, gained: None, limit };
+        if let Some(&Heard { latest, ceiling, since, gained, limit }) = known.heard.get(&replica) {
             if answer.sent < latest.sent {
                 return;
             }
@@ -172,6 +214,15 @@ impl Clocks {
             } else if is_same && ceiling_us < most_us && answer.sent < ceiling.sent + KEPT {
                 heard.ceiling = ceiling;
             }
+            if is_same && known.gives_leeway() {
+                heard.limit = limit.after(answer, known.stopped);
+            }
+        }
+        if heard.limit.is_passed_by(&answer) {
+            tracing::warn!(%replica, "this machine's clocks were stopped or that replica's is fast, so circuits are ended");
+            (heard.gained, heard.limit.leeway_us) = (Some(answer.arrived), 2 * heard.limit.leeway_us);
+            known.heard.insert(replica, heard);
+            return known.stop(answer.arrived);
         }
         known.heard.insert(replica, heard);
         // A clock that was first heard after the last check cannot speak against a gain.
@@ -204,12 +255,15 @@ impl Clocks {
             doubt_ms: u32::try_from((most_us - least_us) / 1_000 + 2).unwrap_or(u32::MAX),
         };
         let known = self.0.lock();
-        let latest = || known.heard.values().map(|it| it.latest).filter(|it| !now.slept_since(it.sent));
-        let newest = latest().map(|it| it.sent).max()?;
+        let latest = || known.heard.values().filter(|it| !now.slept_since(it.latest.sent));
+        let newest = latest().map(|it| it.latest.sent).max()?;
         // A clock may have stood still since it was read. One that alone is silent would only make her position older.
-        let replicas = latest().filter(|it| newest < it.sent + PATIENCE);
         let replicas =
-            replicas.map(|it| lead(it.clock, [it.reading.as_micros() as i64 - raw_us(now), it.bracket_us(now)[1]]));
+            latest().filter(|it| newest < it.latest.sent + PATIENCE).map(|Heard { latest, limit, .. }| {
+                let most_us = latest.bracket_us(now)[1];
+                let most_us = if known.gives_leeway() { most_us.max(limit.lead_us(now)) } else { most_us };
+                lead(latest.clock, [latest.reading.as_micros() as i64 - raw_us(now), most_us])
+            });
         Some(Leads::from_iter([lead(known.own, [0, 0])].into_iter().chain(replicas)))
     }
 }
@@ -364,6 +418,37 @@ mod tests {
         assert!(run(&clocks, 1_000..2_500, &[0, 1], stop).until.is_some_and(|until| until <= at(1_000)));
         assert!(!clocks.has_heard_since(at(1_100)));
         assert!(run(&clocks, 2_500..3_100, &[0, 1], stop).stopped.is_some());
+    }
+
+    #[test]
+    fn no_circuit_outlives_its_welcomes_leads_though_a_majority_stopped_with_it() {
+        for (pause_ms, every_ms) in [(100_000, 50_000), (9_000, 20_000), (300, 1_000), (5, 100)] {
+            let (clocks, mut told) = (following(false), (None, i64::MAX));
+            for ms in (1_000..400_000).step_by(100) {
+                let lost_ms = ms / every_ms * pause_ms;
+                let stopped = run(&clocks, ms..ms + 1, &[0, 1, 2], |it, _| lost_ms * u64::from(it == 2)).stopped;
+                let Lead { least_ms, doubt_ms, .. } = *clocks.leads(at(ms + 40)).unwrap().all().last().unwrap();
+                // She allows for drift, and no call shows less than its own length.
+                let (most_ms, drift_ms) = (least_ms + i64::from(doubt_ms), ms as i64 / DRIFT_PART);
+                told = (stopped, (most_ms - drift_ms).min(if stopped == told.0 { told.1 } else { i64::MAX }));
+                assert!(7_000 + lost_ms as i64 <= told.1 + drift_ms + 40, "{pause_ms} at {ms}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_clock_that_stays_fast_ends_circuits_ever_more_seldom_and_one_leap_costs_nothing_lasting() {
+        let clocks = following(false);
+        let minute =
+            |n: u64| run(&clocks, n * 60_000 + 1_000..n * 60_000 + 61_000, &[0, 1, 2], |it, ms| [0, 0, ms / 20][it]);
+        let mut stops = Vec::from_iter((0..60).filter_map(|n| minute(n).stopped));
+        stops.dedup();
+        assert_eq!(Vec::from_iter(stops.iter().map(|it| it.raw_ns / 60_000_000_000)), [3, 10, 23, 50]);
+
+        let clocks = following(false);
+        let check = run(&clocks, 1_000..62_000, &[0, 1, 2], |it, _| [0, 0, 100_000][it]);
+        assert_eq!(check.stopped, Some(at(1_040)));
+        assert!(clocks.leads(at(62_000)).unwrap().all().iter().all(|it| it.doubt_ms < 10_200));
     }
 
     /// The first answer of a machine that has been up for so long.

@@ -21,6 +21,8 @@ const FRESH_MS: u64 = 2_000;
 const NEGLIGIBLE_MS: u64 = 10_000;
 /// The endpoints whose dates are remembered.
 const MOST_DATES: usize = 16;
+/// The replicas' clocks that are remembered from earlier words.
+const MOST_SPARES: usize = 16;
 
 /// An endpoint's word of the clocks that it knows.
 #[derive(Debug, Clone, Copy)]
@@ -84,16 +86,23 @@ impl Sighting {
             || now.wall_ms.abs_diff(self.floors.any_date_ms) > NEGLIGIBLE_MS
     }
 
-    /// The one that was heard last, with the others' dates. A wrong choice only makes her position older.
+    /// The one that was heard last, with the others' dates and replicas. A wrong choice only makes her position older.
     pub fn latest(all: impl IntoIterator<Item = Self>, now: &Reading) -> Option<Self> {
         let mut all = Vec::from_iter(all);
         all.sort_by_key(|it| ((it.at.boot == now.boot).then_some(it.at.steady_ms), it.at.wall_ms));
         all.into_iter().reduce(|earlier, later| later.after(Some(earlier)))
     }
 
-    /// Takes over the dates of other endpoints from an `earlier` one.
+    /// Takes over the dates of other endpoints from an `earlier` one, and the clocks of other replicas.
     pub fn after(mut self, earlier: Option<Self>) -> Self {
-        for (endpoint, ms) in earlier.into_iter().flat_map(|it| it.floors.dates) {
+        let Floors { clocks, spares, dates, .. } = earlier.map(|it| it.floors).unwrap_or_default();
+        for (clock, ms) in clocks.into_iter().skip(1).chain(spares) {
+            let mut known = self.floors.clocks.iter().chain(&self.floors.spares);
+            if self.floors.spares.len() < MOST_SPARES && known.all(|(known, _)| *known != clock) {
+                self.floors.spares.push((clock, ms));
+            }
+        }
+        for (endpoint, ms) in dates {
             if self.floors.dates.len() < MOST_DATES && self.floors.dates.iter().all(|(known, _)| *known != endpoint) {
                 self.floors.dates.push((endpoint, ms));
             }
@@ -106,7 +115,10 @@ impl Sighting {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Floors {
+    /// Those of the latest word. The endpoint's own comes first.
     clocks: Vec<(ClockId, i64)>,
+    /// Replicas that only earlier words named. They serve at an endpoint that is cut off from all of the others.
+    spares: Vec<(ClockId, i64)>,
     /// A date that is right shows a stop of all those clocks together. This is a guess at any endpoint's.
     any_date_ms: i64,
     /// What each that she has lately heard told, so that one whose date is fast refuses her only once.
@@ -119,22 +131,22 @@ impl Floors {
         let back = |ms: i64| ms.saturating_sub(time.as_millis() as i64);
         let clocks = told.readings_ms().map(|(clock, [least_ms, _])| (clock, back(least_ms))).collect();
         let date_ms = back(told.date.as_millis() as i64);
-        Self { clocks, any_date_ms: date_ms, dates: vec![(told.endpoint, date_ms)] }
+        Self { clocks, spares: Vec::new(), any_date_ms: date_ms, dates: vec![(told.endpoint, date_ms)] }
     }
 
     fn date_of(&self, endpoint: PublicKey) -> i64 {
         self.dates.iter().filter(|(known, _)| *known == endpoint).fold(self.any_date_ms, |ms, it| ms.max(it.1))
     }
 
-    fn of(&self, clock: ClockId) -> Option<i64> {
-        self.clocks.iter().find(|(known, _)| *known == clock).map(|&(_, ms)| ms)
-    }
-
     /// At least the time since that moment, if any clock that both name has run since. `None` if they name none alike,
     /// or those have all gone back, as a machine's does when it is put back to an earlier state.
     pub(crate) fn age(&self, told: Told<'_>) -> Option<Duration> {
-        let gone_ms = told.readings_ms().filter_map(|(clock, [_, ms])| Some(ms.saturating_sub(self.of(clock)?)));
-        let gone_ms = gone_ms.max().filter(|ms| *ms > -(NEGLIGIBLE_MS as i64))?;
+        let gone_ms = |floors: &[(ClockId, i64)]| {
+            let floor_ms = |clock| floors.iter().find(|(known, _)| *known == clock).map(|&(_, ms)| ms);
+            told.readings_ms().filter_map(|(clock, [_, ms])| Some(ms.saturating_sub(floor_ms(clock)?))).max()
+        };
+        let gone_ms =
+            gone_ms(&self.clocks).or_else(|| gone_ms(&self.spares)).filter(|ms| *ms > -(NEGLIGIBLE_MS as i64))?;
         let by_date_ms = (told.date.as_millis() as i64).saturating_sub(self.date_of(told.endpoint));
         let gone_ms = gone_ms.max(by_date_ms);
         Some(Duration::from_millis(gone_ms.saturating_add(gone_ms / DRIFT_PART + 1).try_into().unwrap_or(0)))

@@ -36,6 +36,8 @@ struct World {
     heard: (usize, [Machine; MACHINES]),
     /// Whether her date and that bureau's were wrong alike then.
     erred_alike: bool,
+    /// Whether the first bureau and the first replica are cut off from the rest.
+    is_split: bool,
 }
 
 struct Confirmed {
@@ -87,7 +89,8 @@ impl World {
             least_ms: self.machines[bureau].origin_ms - self.machines[index].origin_ms - 20,
             doubt_ms: 50,
         };
-        let leads = &[bureau].into_iter().chain(BUREAUS..MACHINES).map(lead).collect();
+        let replicas = (BUREAUS..MACHINES).filter(|&index| !self.is_split || (index == BUREAUS) == (bureau == 0));
+        let leads = &[bureau].into_iter().chain(replicas).map(lead).collect();
         let steady_ms = self.true_ms - self.machines[bureau].origin_ms;
         let date = time(self.true_ms + self.errors_ms[bureau]);
         let told = Told { endpoint: PublicKey([bureau as u8; 32]), leads, given_ms: steady_ms, steady_ms, date };
@@ -198,14 +201,17 @@ fn her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_restarts_d
 
 #[test]
 fn any_bureau_shows_a_pause_in_full_though_it_was_paused_too_or_she_has_never_met_it() {
-    let mut random = StdRng::seed_from_u64(2);
+    let (mut random, mut judged) = (StdRng::seed_from_u64(2), 0);
     for case in 0..10_000 {
         let mut world = World::after_a_history(&mut random);
         world.hear(0, |_| {});
         let (confirmed, pause_ms) = (world.confirm(None), *SPANS_MS.choose(&mut random).unwrap());
         world.pause(pause_ms, &[0, 1, BUREAUS][..case % 4]);
-        assert!(world.send(&confirmed, case % BUREAUS).is_none_or(|age| age >= time(pause_ms)), "{case}");
+        let age = world.send(&confirmed, case % BUREAUS);
+        judged += u32::from(age.is_some());
+        assert!(age.is_none_or(|age| age >= time(pause_ms)), "{case}");
     }
+    assert!(judged > 8_000, "{judged}");
 }
 
 #[test]
@@ -244,6 +250,42 @@ fn her_position_holds_while_one_clock_that_she_heard_runs_on_and_expires_with_th
         rebooted.for_each(|machine| world.reboot(machine));
         assert_eq!(world.send(&confirmed, bureau).is_some(), holds);
     }
+}
+
+#[test]
+fn a_split_directory_ends_no_position_and_hides_no_pause_on_either_side() {
+    let mut world = World::new();
+    world.hear(0, |_| {});
+    world.is_split = true;
+    for answers in [0, 1, 1, 0] {
+        world.true_ms += 5_000;
+        assert!([0, 1].into_iter().all(|bureau| world.sends_at_once(Some(answers), bureau)));
+        let (mut paused, confirmed) = (world.clone(), world.confirm(Some(answers)));
+        paused.pause(HOUR_MS, &[0, 1]);
+        paused.errors_ms = [-HOUR_MS; BUREAUS];
+        assert!([0, 1].into_iter().all(|bureau| paused.send(&confirmed, bureau) >= Some(time(HOUR_MS))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_one_confirmation_lets_her_send_on_the_side_of_a_split_that_she_has_not_heard_for_hours() {
+    let mut world = World::new();
+    world.hear(0, |_| {});
+    (world.is_split, world.true_ms) = (true, world.true_ms + 2 * HOUR_MS);
+    assert!(world.clone().sends_at_once(Some(0), 0));
+    assert!(world.sends_at_once(Some(0), 1), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_confirmation_is_new_though_the_instance_that_answers_is_cut_off_from_the_directory() {
+    let (mut world, silent_ms) = (World::new(), 100_000);
+    let mut confirmed = world.confirm(Some(0));
+    assert!(world.send(&confirmed, 1) < Some(time(1_000)));
+    // Such an instance tells the replicas' last readings as their least.
+    confirmed.position.floors.as_mut().unwrap().clocks[1..].iter_mut().for_each(|(_, ms)| *ms -= silent_ms);
+    assert!(world.send(&confirmed, 1) < Some(time(1_000)), "a known issue");
 }
 
 #[test]
