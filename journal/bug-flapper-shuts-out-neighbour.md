@@ -8,4 +8,4 @@
 
 **Fix.** The reserve also serves a relay that has made under a quarter of a neighbour's changes.
 
-**Test.** Those of `nodes/directory/src/allowance.rs`.
+**Test.** `a_relay_that_keeps_restarting_shuts_out_only_itself`.

@@ -383,19 +383,28 @@ mod tests {
         script
     }
 
+    /// How many a replica waits for, once it has heard of groups of these sizes in turn.
+    fn awaited(sizes: &[u8], named: u8) -> usize {
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 1).into() };
+        let roll = Roll::new(peer(0).key, Some(History::default()), (0..named).map(peer).collect());
+        for (index, &size) in (0..).zip(sizes) {
+            let voters = BTreeMap::from_iter((0..size).map(peer).map(|peer| (peer.key, peer.address)));
+            let voters = openraft::Membership::new(vec![voters.keys().copied().collect()], voters).unwrap();
+            let members = Members::new(Some(raft::log_id(0, index)), voters);
+            roll.learn(History::default(), &members, &members);
+        }
+        roll.missing(History::default(), &roll.known.read(), &BTreeMap::new()).len()
+    }
+
+    /// Five have shrunk to two, and the other's report names only those two.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_wiped_replica_with_old_settings_waits_for_none_that_was_removed() {
+        assert_eq!(awaited(&[2], 5), 1, "a known issue");
+    }
+
     #[test]
     fn voters_wait_for_the_others_that_are_named_unless_they_are_a_majority_of_them_all() {
-        let peer = |number| Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 1).into() };
-        let awaited = |sizes: &[u8], named: u8| {
-            let roll = Roll::new(peer(0).key, Some(History::default()), (0..named).map(peer).collect());
-            for (index, &size) in (0..).zip(sizes) {
-                let voters = BTreeMap::from_iter((0..size).map(peer).map(|peer| (peer.key, peer.address)));
-                let voters = openraft::Membership::new(vec![voters.keys().copied().collect()], voters).unwrap();
-                let members = Members::new(Some(raft::log_id(0, index)), voters);
-                roll.learn(History::default(), &members, &members);
-            }
-            roll.missing(History::default(), &roll.known.read(), &BTreeMap::new()).len()
-        };
         assert_eq!([awaited(&[1], 2), awaited(&[2], 4), awaited(&[2], 5), awaited(&[3], 7)], [1, 3, 4, 6]);
         assert_eq!([awaited(&[2], 3), awaited(&[3], 5), awaited(&[5, 2], 5)], [1, 2, 1]);
     }
