@@ -323,6 +323,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_service_that_only_another_instance_has_is_sought_while_she_has_streams() {
+        let (prospects, keys, request) = at_the_first(&["paris", "paris"]);
+        let errand = Errand { has_streams: true, ..errand(keys[0], &request) };
+        assert_eq!(prospects.ranked(errand)[0].peer.key, keys[1], "a known issue");
+    }
+
+    #[test]
     fn a_silent_bureau_is_waited_for_with_a_message_and_not_with_a_programs_connection() {
         let (mut prospects, keys, message) = at_the_first(&["paris", "berlin"]);
         let connection = Request::Stream { id: 1, step: Step::Open { host: "www.example.org".into(), port: 80 } };

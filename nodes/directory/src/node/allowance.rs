@@ -131,4 +131,14 @@ mod tests {
         assert!(!spend(1, 0, 3599) && spend(2, 0, 3599));
         assert!((0..3 * 64).all(|change| spend(1, change % 64, 86_400)));
     }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_relay_that_keeps_making_new_keys_shuts_out_no_neighbour() {
+        let (mut allowances, ip, now) = (Allowances::default(), [192, 0, 2, 1].into(), Instant::now());
+        for key in 0..2 * MOST {
+            allowances.spend(ip, PublicKey(std::array::from_fn(|at| key.to_le_bytes()[at % 2])), now);
+        }
+        assert!(allowances.spend(ip, PublicKey([255; 32]), now), "a known issue");
+    }
 }
