@@ -10,6 +10,7 @@ mod known_issues;
 mod lagging;
 mod misplaced;
 mod pruning;
+mod replaced;
 #[path = "../outages/switch.rs"]
 mod switch;
 mod testifying;

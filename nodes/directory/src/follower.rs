@@ -16,6 +16,7 @@ use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
+use tokio::task::spawn_blocking;
 
 use crate::calls::{
     Accuse, Attend, Feed, Follow, GetDeltas, GetSnapshot, Redeem, Remember, Report, Retrace, SetFull, Testify,
@@ -25,6 +26,8 @@ use crate::view::Event;
 use crate::{Case, Error, Finding, Footprint, Recalled, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// Enough for an election.
+const FILE_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(200);
 const ROLL_CALL_RETRY: Duration = Duration::from_millis(50);
 /// Several minutes' worth.
@@ -58,6 +61,9 @@ enum Disks {
 }
 
 struct Following {
+    node: Node,
+    /// The replicas that it started from.
+    first: Vec<Peer>,
     group: Mutex<Group>,
     view: RwLock<View>,
     read: watch::Sender<Option<Read>>,
@@ -82,6 +88,8 @@ impl Follower {
     /// Starts following, inside a tokio runtime.
     pub fn start(node: &Node, network: &Network) -> Self {
         let follower = Self(Arc::new(Following {
+            node: node.clone(),
+            first: network.directory_peers(),
             group: Group::new(node, &network.directory_peers()).into(),
             view: RwLock::default(),
             read: watch::Sender::new(None),
@@ -101,16 +109,28 @@ impl Follower {
     /// As [`Self::start`], for a node that runs for long: it also tries the replicas of each file that is handed out.
     pub fn of_home(node: &Node, network: &Network, home: &Home) -> io::Result<Self> {
         let follower = Self::start(node, network);
-        let (following, node, runtime) = (Arc::downgrade(&follower.0), node.clone(), Handle::current());
+        let (following, runtime) = (Arc::downgrade(&follower.0), Handle::current());
         network.clone().follow_file(home, move |network| {
             let (Some(following), _entered) = (following.upgrade(), runtime.enter()) else { return };
             // The file may be older than what this node has heard.
             let mut replicas = [network.directory_peers(), following.group().members()].concat();
             replicas.sort();
             replicas.dedup();
-            *following.group.lock() = Group::new(&node, &replicas);
+            *following.group.lock() = Group::new(&following.node, &replicas);
         })?;
         Ok(follower)
+    }
+
+    /// Brings the view up to the directory that the home's file names at this moment, if that was handed out and answers.
+    ///
+    /// Until the file has been noticed, and its replicas heard from, other reads may go to hosts that were replaced.
+    pub async fn heed_file(&self, home: Home) {
+        let heed = async {
+            let replicas = spawn_blocking(move || Network::of(&home)).await.ok()?.ok()?.directory_peers();
+            let group = (replicas != self.0.first).then(|| Group::new(&self.0.node, &replicas))?;
+            self.0.catch_up(group, false).await.ok()
+        };
+        drop(tokio::time::timeout(FILE_PATIENCE, heed).await);
     }
 
     /// Hold it briefly: updates wait for it.
@@ -174,7 +194,7 @@ impl Follower {
         let asked = Read { begun: clock::now() };
         let refreshed = async {
             let _turn = self.0.refreshing.lock().await;
-            if *self.0.read.borrow() > Some(asked) { Ok(()) } else { self.0.catch_up(false).await }
+            if *self.0.read.borrow() > Some(asked) { Ok(()) } else { self.0.catch_up(self.0.group(), false).await }
         };
         tokio::time::timeout(TIMEOUT, refreshed).await.unwrap_or(Err(alibi_rpc::Error::TimedOut.into()))
     }
@@ -274,7 +294,7 @@ async fn follow(following: Weak<Following>) {
     let mut failing = false;
     while let Some(following) = following.upgrade() {
         let known = following.read.borrow().is_some();
-        let outcome = following.catch_up(known).await;
+        let outcome = following.catch_up(following.group(), known).await;
         if let Err(error) = &outcome {
             if !failing {
                 tracing::warn!(%error, "cannot read the directory");
@@ -294,7 +314,7 @@ impl Following {
         self.disks.lock().is_some_and(|(_, said)| said == disks)
     }
 
-    async fn catch_up(&self, wait: bool) -> Result<(), Error> {
+    async fn catch_up(&self, group: Group, wait: bool) -> Result<(), Error> {
         let read = Read { begun: clock::now() };
         let (seen, newest) = {
             let view = self.view.read();
@@ -302,7 +322,7 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.behind.lock().is_some() { 0 } else { seen };
-        let (feed, disks) = match self.group().call_any(&Follow { after, wait }, TIMEOUT).await? {
+        let (feed, disks) = match group.call_any(&Follow { after, wait }, TIMEOUT).await? {
             Feed::Unvouched(feed) => (*feed, Disks::Old),
             Feed::RollCall(feed) => (*feed, Disks::InDoubt),
             feed => (feed, Disks::Sound),
@@ -316,6 +336,8 @@ impl Following {
         }
         let refused = match feed {
             Feed::Unvouched(_) | Feed::RollCall(_) => return Err(Unavailable::CatchingUp.into()),
+            // What was replaced hears of no revocation and no new shard, so it vouches for nobody.
+            Feed::Whole(whole) if whole.is_a_restore_behind(seen) => Some(Arc::default()),
             Feed::Whole(whole) if whole.position < seen || whole.number() < newest => Some(whole.roster),
             Feed::Whole(whole) => {
                 self.take_whole(*whole, is_unvouched);

@@ -8,6 +8,9 @@ use alibi_records::roster::{Member, Roster};
 use alibi_records::snapshot::{Anchors, Delta, Entry, SignedHead, SnapshotId};
 use serde::{Deserialize, Serialize};
 
+/// Less than any restore adds to the position, and more than old disks lack.
+const LEAST_LEAP: u64 = 1 << 20;
+
 /// The roster and the newest snapshot.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct View {
@@ -36,6 +39,11 @@ impl View {
 
     pub fn snapshot(&self) -> Option<SnapshotId> {
         self.head.map(|signed| signed.head.id())
+    }
+
+    /// Whether a restore lies between this view and one at that position.
+    pub(crate) fn is_a_restore_behind(&self, position: u64) -> bool {
+        position.saturating_sub(self.position) >= LEAST_LEAP
     }
 
     /// What the next snapshot names as the one before it.

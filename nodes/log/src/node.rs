@@ -144,7 +144,7 @@ impl Server {
         tasks.spawn(log.clone().keep_witness());
         tasks.spawn(log.clone().keep_roll());
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
-        serve(&node, log, intake);
+        serve(&node, home, log, intake);
         node.ready_when(move || directory.is_fresher_than(IN_TOUCH));
         tracing::info!(shard, address = %own.address, "serving");
         Ok(Self { node, _tasks: tasks })
@@ -174,7 +174,7 @@ fn answer_early(home: &Home, operator: PublicKey) -> Option<(Peer, Node)> {
     Some((own, node))
 }
 
-fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
+fn serve(node: &Node, home: &Home, log: Arc<Reading>, intake: Intake) {
     let endpoint = || with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. }));
     ListedKeys::serve(node, &log.network);
     let operators = log.network.operator_keys.clone();
@@ -193,11 +193,8 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(endpoint(), move |caller, call: Attest| it.clone().hear_attest(caller, call));
     let (it, replicas) = (log.clone(), with_role(&log.directory, |role| matches!(role, Role::Log { .. })));
     node.serve(replicas, move |_, Cleared| std::future::ready(it.cleared()));
-    serve_readers(node, &log, |log, _, _, AllShards| async move {
-        // The gate has just brought it up to date.
-        let roster = log.directory.view().roster.clone();
-        Ok(Ok((0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect()))
-    });
+    let home = home.clone();
+    serve_readers(node, &log, move |log, _, _, AllShards| all_shards(log, home.clone()));
     serve_readers(node, &log, |log, _, _, Latest| log.latest());
     serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
@@ -216,6 +213,13 @@ fn serve(node: &Node, log: Arc<Reading>, intake: Intake) {
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
 }
 
+/// The gate has just brought the view up to the directory that is followed.
+async fn all_shards(log: Arc<Reading>, home: Home) -> <AllShards as Call>::Reply {
+    log.directory.heed_file(home).await;
+    let roster = log.directory.view().roster.clone();
+    Ok(Ok((0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect()))
+}
+
 fn with_role(directory: &Follower, allowed: fn(&Role) -> bool) -> impl Fn(&PublicKey) -> bool + use<> {
     let directory = directory.clone();
     move |key| directory.view().roster.role(key).is_some_and(allowed)
@@ -225,11 +229,11 @@ fn with_role(directory: &Follower, allowed: fn(&Role) -> bool) -> impl Fn(&Publi
 fn serve_readers<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
     node: &Node,
     log: &Arc<Reading>,
-    handler: fn(Arc<Reading>, PublicKey, Role, C) -> F,
+    handler: impl Fn(Arc<Reading>, PublicKey, Role, C) -> F + Clone + Send + Sync + 'static,
 ) {
     let (gate, it) = (Gate { own: node.peer().key, directory: log.directory.clone() }, log.clone());
     node.serve_or_refuse(with_role(&log.directory, is_reader), move |reader, call| {
-        let (gate, log) = (gate.clone(), it.clone());
+        let (gate, log, handler) = (gate.clone(), it.clone(), handler.clone());
         async move { Ok(handler(log, reader, gate.admit(&reader).await?, call).await) }
     });
 }

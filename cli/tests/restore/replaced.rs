@@ -1,0 +1,74 @@
+//! Hosts that `restore --replace` has left behind may run on. No audit passes by what they say.
+
+use std::fs;
+
+use alibi_base::Home;
+use alibi_directory::Follower;
+use alibi_rpc::Node;
+
+use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, Ran, eventually};
+
+const AUDIT: [&str; 5] = ["audit", "--home", "eve", "--story", "harbour"];
+
+impl Network {
+    /// One with a receipt, a backup, and an editor who keeps her first `network.toml`.
+    fn to_be_replaced() -> Self {
+        let network = Self::start();
+        network.add_editor("eve");
+        network.join("ana");
+        network.send("ana", "harbour", "hello").ok();
+        network.run(&["admin", "backup", "backup"]).ok();
+        // The nodes run in the first folder, so they get no file that is not handed to them.
+        network.copy(&network.path("alibi-network"), "operator");
+        network
+    }
+
+    fn admin(&self, arguments: &[&str]) -> Ran {
+        self.run(&[&["admin"], arguments, &["--home", "operator"]].concat())
+    }
+
+    /// Restores a group at other ports. Its old hosts then start again.
+    fn replace_and_run_on(&mut self, group: &str, ports: [u16; 3]) {
+        let program = group.split('-').next().unwrap();
+        let old = self.stop(program);
+        let moves = ports.map(|old| format!("--replace={}={}", self.address(old), self.address(old + 10)));
+        self.admin(&["restore", "backup", "--group", group, &moves[0], &moves[1], &moves[2]]).ok();
+        for name in ports.map(|old| format!("{program}-{}", old + 10)) {
+            self.spawn(&name, &[program, "--home", &format!("operator/hosts/{}/{name}", self.ip)]);
+        }
+        old.iter().for_each(|name| self.start_node(name));
+        eventually("the new directory", || self.admin(&["members"]).out.find("eve").ok_or(()));
+    }
+
+    fn hand_out_to(&self, name: &str) {
+        fs::copy(self.path("operator/network.toml"), self.home_of(name).join("network.toml")).unwrap();
+    }
+}
+
+#[test]
+fn an_audit_refuses_a_replaced_directory_as_soon_as_the_shards_have_been_handed_the_new_file() {
+    let mut network = Network::to_be_replaced();
+    network.replace_and_run_on("directory", DIRECTORY_PORTS);
+    fs::write(network.path("more.toml"), format!("log_shards = [[\"{}\"]]", network.address(7120))).unwrap();
+    network.admin(&["add", "more.toml"]).ok();
+    // No node has heard of the new directory, so the old shard still has every receipt.
+    network.run(&AUDIT).ok();
+    LOG_PORTS.iter().for_each(|port| network.hand_out_to(&format!("log-{port}")));
+    network.run(&AUDIT).fails(1, "the present network.toml");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_directory_vouches_for_no_reader_to_a_node_that_has_seen_the_present_one() {
+    let mut network = Network::to_be_replaced();
+    network.replace_and_run_on("directory", DIRECTORY_PORTS);
+    let (home, eve) = (Home::new(network.home_of("log-7100")), Home::new(network.path("eve")));
+    let (old, eve) = (alibi_records::Network::of(&home).unwrap(), eve.identity().unwrap().public());
+    let follower = Follower::start(&Node::caller(&home.identity().unwrap(), old.directory[0].address).unwrap(), &old);
+    follower.ready().await;
+    assert!(follower.role_now(&eve).await.unwrap().is_some());
+    let before = follower.view().position;
+    network.hand_out_to("log-7100");
+    follower.heed_file(home).await;
+    assert!(follower.view().position > before + 1000);
+    assert!(follower.role_now(&eve).await.is_err());
+}
