@@ -62,6 +62,15 @@ const MOST_FEEDBACK: usize = 8;
 
 type Triple = [RelayId; 3];
 
+/// Why a relay is avoided.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Found {
+    Full,
+    /// One failed circuit says so, and a stall or a few lost packets can cause that.
+    Dead,
+    Unlisted,
+}
+
 /// Chooses one session's circuits, one at a time.
 #[derive(Debug)]
 pub struct Chooser {
@@ -77,8 +86,8 @@ pub struct Chooser {
     stopped: BTreeSet<RelayId>,
     /// Those of them that plans have offered again, the latest first. The planner is told to leave them out.
     reoffered: Vec<RelayId>,
-    /// Relays that were found dead or full, and until when.
-    avoided: Vec<(RelayId, Stamp)>,
+    /// Relays that are not drawn, and until when.
+    avoided: Vec<(RelayId, Stamp, Found)>,
     pub suspects: Suspects,
     scouts: Vec<Peer>,
     scouting_rounds: u32,
@@ -155,7 +164,7 @@ impl Chooser {
 
     /// Call this whenever the client wants a circuit, and is not in the middle of an earlier step.
     pub fn next(&mut self, now: Stamp, standpoint: Standpoint) -> Step {
-        self.avoided.retain(|&(_, until)| now < until);
+        self.avoided.retain(|&(_, until, _)| now < until);
         self.suspects.forget_old(now);
         match self.pending.take() {
             Some(step @ (Step::Wait(until) | Step::Refuse { until, .. })) if now < until => {
@@ -192,7 +201,9 @@ impl Chooser {
                 return;
             }
             // The plan in hand has given one circuit that works, so it is kept.
-            Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => return self.refuse(now, refusal),
+            Some(Answer::Refused(refusal)) if standpoint.holds.is_none() => {
+                return if self.relents(&refusal) { self.tries_left = 0 } else { self.refuse(now, refusal) };
+            }
             _ if self.usable(standpoint).is_empty() => silence,
             _ => return self.tries_left = TRIES_PER_PLAN,
         };
@@ -240,18 +251,21 @@ impl Chooser {
         let Choice { relays, route, ample, .. } = *choice;
         let entry_excess_us =
             choice.pings_us[0].zip(self.pings.least_us()).map_or(0, |(us, least)| us.saturating_sub(least));
-        let mut avoid = |hop: u8, time| self.avoided.extend(relays.get(usize::from(hop)).map(|&id| (id, now + time)));
+        let mut avoid = |hop: u8, found| {
+            let time = if found == Found::Full { AVOID_FULL } else { AVOID_DEAD };
+            self.avoided.extend(relays.get(usize::from(hop)).map(|&id| (id, now + time, found)));
+        };
         let blame = |spoiled| Some(if spoiled { Outcome::Spoiled } else { Outcome::Tight });
         // A sign of congestion counts as several tries, since each takes a little more from those who have room.
         let (tries, outcome, cause) = match ending {
             Ending::Full { hop } => {
-                avoid(hop, AVOID_FULL);
+                avoid(hop, Found::Full);
                 // Whatever the plan says, there is a crowd now.
                 self.memory.plan.iter_mut().flat_map(|plan| &mut plan.routes).for_each(|route| route.crowded = true);
                 (2.0, None, Cause::Busy)
             }
             Ending::Broken { hop } => {
-                hop.into_iter().for_each(|hop| avoid(hop, AVOID_DEAD));
+                hop.into_iter().for_each(|hop| avoid(hop, Found::Dead));
                 (1.5, hop.and(blame(true)), Cause::ProbesFail)
             }
             Ending::Outdated => {
@@ -268,7 +282,7 @@ impl Chooser {
             Ending::Queued => (4.0, blame(false), Cause::Busy),
             // No later hop can make the entry's own answer slow, so this leads to no fresh entry at their will.
             Ending::Late { by_us, far: true } if entry_excess_us >= by_us => {
-                avoid(0, AVOID_DEAD);
+                avoid(0, Found::Dead);
                 (1.0, blame(false), Cause::ProbesFail)
             }
             Ending::Late { far: true, .. } if route.crowded => (3.0, blame(ample), Cause::Busy),
@@ -306,7 +320,7 @@ impl Chooser {
 
     /// Takes word that the snapshot has dropped a relay, which shows that the plan is out of date.
     pub fn unlisted(&mut self, now: Stamp, relay: &alibi_base::PublicKey) {
-        self.avoided.push((RelayId::from(relay), now + AVOID_DEAD));
+        self.avoided.push((RelayId::from(relay), now + AVOID_DEAD, Found::Unlisted));
         if let Some(plan) = &mut self.memory.plan
             && let Some(index) = plan.relays.iter().position(|entry| entry.key == *relay)
         {
@@ -343,7 +357,7 @@ impl Chooser {
     }
 
     fn request(&self, may_scout: bool, standpoint: Standpoint) -> Request {
-        let relays = self.avoided.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, _)| relay);
+        let relays = self.avoided.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, ..)| relay);
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
@@ -372,7 +386,7 @@ impl Chooser {
     /// The plan's routes that may be drawn now.
     fn usable(&self, standpoint: Standpoint) -> Vec<(Triple, Route)> {
         let allowed = |&(relays, _): &(Triple, Route)| {
-            let fresh = !self.tried.contains(&relays) && self.avoided.iter().all(|(id, _)| !relays.contains(id));
+            let fresh = !self.tried.contains(&relays) && self.avoided.iter().all(|(id, ..)| !relays.contains(id));
             let circuit = RelayId::of_circuit(relays);
             fresh && !self.stopped.contains(&circuit) && standpoint.holds.map(RelayId::of_circuit) != Some(circuit)
         };
@@ -446,6 +460,15 @@ impl Chooser {
             let late_stage = choice.late_stage.filter(|_| outcome != Outcome::Good);
             self.feedback.push(Feedback { relays: choice.relays, outcome, pings_us, late_stage });
         }
+    }
+
+    /// A planner takes the relays that she shuns for full ones. So if she has met no crowd, its word that the relays
+    /// are full may only mean that no way is left without those that she took for dead. They then get another try, at
+    /// the budget's pace. Returns whether there were any.
+    fn relents(&mut self, refusal: &Refusal) -> bool {
+        refusal.cause == Cause::Busy
+            && self.trouble != Some(Cause::Busy)
+            && self.avoided.extract_if(.., |(.., found)| *found == Found::Dead).count() > 0
     }
 
     /// A refusal stands for as long as its cause is likely to last.

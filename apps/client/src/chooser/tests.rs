@@ -40,7 +40,19 @@ impl Client {
         Self { chooser, random, volunteers, planner_answers: true, standpoint, now: Stamp::default() }
     }
 
+    /// One whose every circuit takes the same three relays.
+    fn in_smallest_network() -> Self {
+        Self { volunteers: (0..3).map(volunteer).collect(), ..Self::new(Memory::default(), 1) }
+    }
+
     fn plan(&mut self, request: &Request) -> Answer {
+        if self.volunteers.len() == 3 {
+            let routes = vec![Route { hops: [0, 1, 2], rtt_us: 30_000, slack_us: 20_000, crowded: false }];
+            return match request.shunned[..] {
+                [] => Answer::Plan(Plan { relays: self.volunteers.clone(), routes }),
+                _ => Answer::Refused(Cause::Busy.into()),
+            };
+        }
         self.volunteers.shuffle(&mut self.random);
         self.volunteers.sort_by_key(|relay| !request.guards.contains(&id(relay)));
         let route =
@@ -152,6 +164,31 @@ fn a_client_in_a_crowd_tries_a_few_times_and_then_twice_a_minute() {
     let (tries_s, causes) = Client::new(Memory::default(), 1).tries_s(8_000, Ending::Full { hop: 1 });
     assert!(tries_s[3] < 7 && (20..32).contains(&tries_s.len()), "{tries_s:?}");
     assert_eq!(causes, [Cause::Busy]);
+}
+
+#[test]
+fn a_relay_that_she_cannot_do_without_is_tried_again_after_a_silence_and_never_called_full() {
+    let (mut client, silent) = (Client::in_smallest_network(), Ending::Broken { hop: Some(2) });
+    let choice = client.build().unwrap();
+    client.chooser.ended(client.now, &choice, silent);
+    assert_eq!((client.build().map(|again| again.relays), client.now), (Ok(choice.relays), Stamp::default()));
+
+    let (tries_s, causes) = Client::in_smallest_network().tries_s(8_000, silent);
+    assert!((20..60).contains(&tries_s.len()), "{tries_s:?}");
+    assert_eq!(causes, [Cause::ProbesFail]);
+}
+
+#[test]
+fn a_relay_that_is_full_or_unlisted_is_not_tried_again_for_want_of_others() {
+    for (ending, is_unlisted) in [(Ending::Full { hop: 2 }, false), (Ending::Broken { hop: Some(2) }, true)] {
+        let mut client = Client::in_smallest_network();
+        let choice = client.build().unwrap();
+        if is_unlisted {
+            client.chooser.unlisted(client.now, &volunteer(2).key);
+        }
+        client.chooser.ended(client.now, &choice, ending);
+        assert!(client.build().is_err());
+    }
 }
 
 #[test]
