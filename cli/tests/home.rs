@@ -251,8 +251,11 @@ fn whatever_the_library_has_called_proved_gets_a_receipt_if_its_program_is_kille
     assert!(
         Command::new("cp").arg("-r").args(["ana", "killed"].map(|it| network.path(it))).status().unwrap().success()
     );
+    // The bureau would go on offering the log whatever it has had from her, and only the copy may bring it.
+    network.kill("endpoint-7400");
     runtime.block_on(client.close(Duration::ZERO)).unwrap_err();
 
+    network.start_node("endpoint-7400");
     logs.iter().for_each(|name| network.start_node(name));
     eventually("her claims are saved", || match network.run(&["doctor", "--home", "killed"]) {
         Ran { code: Some(0), .. } => Ok(()),

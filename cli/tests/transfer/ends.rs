@@ -146,14 +146,16 @@ fn a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost() {
     fs::write(network.path("note"), "a note").unwrap();
     network.signal("inbox", Signal::STOP);
     let sending = bureau.send("note", "leak");
-    let is_begun = |entry: fs::DirEntry| fs::read_to_string(entry.path()).is_ok_and(|text| text.contains("paris"));
-    eventually("the upload begins", || {
-        uploads.read_dir().is_ok_and(|all| all.flatten().any(is_begun)).then_some(()).ok_or(())
+    let record = eventually("the upload begins", || {
+        let mut paths = uploads.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.find(|path| path.extension().is_some_and(|it| it == "toml")).ok_or(())
     });
-    eventually("the record is gone", || fs::remove_dir_all(&uploads));
+    // The first write may not be over yet, and still needs the folder. No later one can replace this.
+    fs::remove_file(&record).and_then(|()| fs::create_dir(&record)).unwrap();
     network.signal("inbox", Signal::CONT);
     let ran = sending.wait();
     assert!(ran.out.contains("cannot record what was sent") && bureau.stored(&ran) == b"a note", "{ran:?}");
+    fs::remove_dir_all(&uploads).unwrap();
     bureau.send("note", "leak").wait().fails(1, "The record of an earlier attempt is lost");
 }
 

@@ -19,6 +19,7 @@ impl Bureau {
             format!("services.inbox.address = \"{inbox_address}\"\nservices.echo.address = \"{}\"", echo_service());
         let mut bureau = Self { network: Network::with_services(&services), inbox_address };
         bureau.start_inbox();
+        eventually("the inbox listens", || bureau.network.log_of("inbox").find("inbox started").ok_or(()));
         bureau.network.join(REPORTER);
         bureau
     }
