@@ -147,10 +147,11 @@ fn a_stored_file_is_told_of_although_her_record_cannot_be_written_or_is_lost() {
     network.signal("inbox", Signal::STOP);
     let sending = bureau.send("note", "leak");
     let record = eventually("the upload begins", || {
-        let mut paths = uploads.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
-        paths.find(|path| path.extension().is_some_and(|it| it == "toml")).ok_or(())
+        let paths = uploads.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        let mut records = paths.filter(|path| path.extension().is_some_and(|it| it == "toml"));
+        records.find(|path| fs::read_to_string(path).is_ok_and(|text| text.contains("paris"))).ok_or(())
     });
-    // The first write may not be over yet, and still needs the folder. No later one can replace this.
+    // That write may not be over yet, and still needs the folder. No later one can replace this.
     fs::remove_file(&record).and_then(|()| fs::create_dir(&record)).unwrap();
     network.signal("inbox", Signal::CONT);
     let ran = sending.wait();
