@@ -83,9 +83,11 @@ impl Link {
     pub fn is_left_for(&self, now: &Self) -> bool {
         // A VPN comes back later than the link beneath it, and until then packets leave from that.
         let is_new_source = now.source != self.source && now.source != self.uplink;
+        // No router is asked for while the relays are on this machine, so other programs decide when one shows.
+        let router = self.router.or(now.router.filter(|_| self.is_local()));
         now.source.is_some()
             && (is_new_source
-                || self.leads_elsewhere(self.router, now)
+                || self.leads_elsewhere(router, now)
                 || self.has_way_replaced_in(now)
                 || self.is_renumbered_in(now))
     }
@@ -144,10 +146,11 @@ impl Link {
     /// Whether `now` lacks something by which this network is recognised.
     pub(crate) fn is_missed_in(&self, now: &Self) -> bool {
         // What seems a VPN that is late may be a line that she has left, with a spare link beneath it.
-        now.source.is_some() && now.source != self.source
+        let lacks_any = now.source.is_some() && now.source != self.source
             || self.router.is_some() && now.router != self.router
             || self.uplink.is_some() && now.uplink.is_none()
-            || !self.keeps_ways(now, Way::eq)
+            || !self.keeps_ways(now, Way::eq);
+        lacks_any && !self.is_local()
     }
 
     /// Whether `now` has all the addresses and routes of this, so that at most the kernel has forgotten a router.
@@ -195,6 +198,18 @@ mod tests {
         ] {
             assert!(then.is_left_for(&now), "{then:?} {now:?}");
         }
+    }
+
+    #[test]
+    fn with_the_relays_on_this_machine_a_router_that_shows_late_is_no_move() {
+        let on_loopback = |router| {
+            let link = under_vpn("192.168.1.2", router);
+            let ways = vec![Way { address: link.uplink, router: link.router }];
+            Link { source: Some(IpAddr::from([127, 0, 0, 1]).into()), ways, ..link }
+        };
+        assert!(!on_loopback(None).is_left_for(&on_loopback(Some(1))));
+        assert!(!on_loopback(Some(1)).is_missed_in(&on_loopback(None)));
+        assert!(on_loopback(Some(1)).is_left_for(&on_loopback(Some(2))));
     }
 
     #[test]

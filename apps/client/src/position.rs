@@ -163,7 +163,7 @@ impl Watch {
     /// Returns whether this is another network. So is one that carries packets, and shows nothing to recognise it by.
     pub fn see_link(&mut self, link: &Link, last_heard: Stamp, now: Stamp) -> bool {
         let home = &self.position.link;
-        let is_missed = home.is_missed_in(link) && !home.is_local();
+        let is_missed = home.is_missed_in(link);
         self.recognised = if is_missed { self.recognised } else { Some(now) };
         self.asked_since = is_missed.then(|| self.asked_since.unwrap_or(now));
         // Packets come in without the router's address.
