@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use alibi_base::{Home, Peer};
-use tokio::runtime::Handle;
+use tokio::runtime::Runtime;
 
 use crate::FOLDER;
 use crate::common::{DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
@@ -20,6 +20,16 @@ impl Network {
 
     pub fn restore_with_a_new_replica(&self, source: &str) -> String {
         format!("admin restore {source} --group directory --replace {}={}", self.address(7004), self.address(7014))
+    }
+
+    /// Returns once it answers the operator. A command takes one that is still starting for one that is down.
+    fn start_replica(&mut self, program: &str, port: u16) {
+        let name = format!("{program}-{port}");
+        self.start_node(&name);
+        let replica = Peer { key: self.key_in(self.home_of(&name)), address: (self.ip, port).into() };
+        let (operator, runtime) = (Home::new(self.path(FOLDER)).identity().unwrap(), Runtime::new().unwrap());
+        let node = runtime.block_on(async { alibi_rpc::Node::caller(&operator, replica.address).unwrap() });
+        eventually("it answers", || runtime.block_on(alibi_replica::status(&node, replica, Duration::from_secs(1))));
     }
 
     /// Asserts that the command is refused in that copy, and leaves its `network.toml` and homes as they were.
@@ -53,8 +63,8 @@ fn a_restore_learns_of_a_change_of_keys_from_its_source() {
     assert!(alibi_records::Network::of(&Home::new(network.path(home))).unwrap() == network.keys());
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restore_learns_of_a_change_of_keys_from_a_running_replica_or_a_survivors_unsaved_entries() {
+#[test]
+fn a_restore_learns_of_a_change_of_keys_from_a_running_replica_or_a_survivors_unsaved_entries() {
     let mut network = Network::start();
     let copy = network.copy_folder();
     network.say("admin backup backup").ok();
@@ -63,11 +73,7 @@ async fn a_restore_learns_of_a_change_of_keys_from_a_running_replica_or_a_surviv
     network.await_status("directory");
     network.kill_replicas();
     network.refuses(copy, &format!("admin restore {}", network.home_of("directory-7000").display()));
-    network.start_node("log-7100");
-    let replica = Peer { key: network.key_in(network.home_of("log-7100")), address: (network.ip, 7100).into() };
-    let node = alibi_rpc::Node::caller(&Home::new(network.path(FOLDER)).identity().unwrap(), replica.address).unwrap();
-    let ask = || Handle::current().block_on(alibi_replica::status(&node, replica, Duration::from_secs(1)));
-    tokio::task::block_in_place(|| eventually("it answers", ask));
+    network.start_replica("log", 7100);
     network.refuses(copy, &network.restore_with_a_new_replica("backup"));
 }
 
@@ -77,7 +83,7 @@ fn a_forced_removal_is_refused_before_it_is_made() {
     let (copy, [old, new]) = (network.copy_folder(), [7004, 7014].map(|port| network.address(port)));
     network.say("admin change-keys").ok();
     DIRECTORY_PORTS.iter().for_each(|port| network.kill(&format!("directory-{port}")));
-    ["directory-7000", "directory-7002"].iter().for_each(|name| network.start_node(name));
+    [7000, 7002].into_iter().for_each(|port| network.start_replica("directory", port));
     network.refuses(copy, &format!("admin remove-replica {old} --force"));
     network.refuses(copy, &format!("admin replace-replica {old} --new {new} --force --wait-s 0"));
     network.start_node("directory-7004");
