@@ -195,17 +195,21 @@ fn a_new_command_is_not_kept_three_seconds_by_an_instance_that_is_cut_off_from_t
         network.join(reporter);
         network.send(reporter, "harbour", "before").ok();
     }
-    switch.cut(&[ENDPOINT], &DIRECTORY_PORTS);
-    switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
     let send = |reporter: &String| {
         let start = Instant::now();
         network.send(reporter, "harbour", "after").fails(0, "Proved and saved");
         assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
     };
-    // Both before the instance has found out for itself, and after.
-    std::thread::scope(|scope| {
-        reporters.iter().for_each(|reporter| _ = scope.spawn(|| send(reporter)));
-        std::thread::sleep(Duration::from_secs(7));
-    });
+    // Before the instance has found out for itself. Commands that start together slow each other's first round trips,
+    // by which each sets its time-outs, so each has a cut of its own.
+    for reporter in &reporters {
+        switch.heal();
+        network.await_status("2 endpoints");
+        switch.cut(&[ENDPOINT], &DIRECTORY_PORTS);
+        switch.cut(&DIRECTORY_PORTS, &[ENDPOINT]);
+        send(reporter);
+    }
+    // And after.
+    std::thread::sleep(Duration::from_secs(7));
     reporters.iter().for_each(send);
 }
