@@ -13,7 +13,7 @@ The replica only waits for those named. It believes them once one shows a ticket
 
 **Test.** `a_shards_founder_that_follows_an_old_directory_is_stopped_by_the_bureaus_mark`, in `cli/tests/restore/grown.rs`.
 
-**Cost.** About 40 bytes for each voter, in each mark and each batch. An endpoint that lies can stop a shard of one replica until that restarts without it.
+**Cost.** About 40 bytes for each voter, in each mark and each batch. An endpoint that lies can stop a shard of one replica until that restarts without it, as `known_issue_a_bureau_that_names_a_made_up_replica_stops_no_shard` shows.
 
 **Passed over.** Stopping at each new replica in the roster would stop a sound lone shard from `add-replica` until the new one runs. A bureau that restarted in the same power cut has the old roster too, so its roster is no guide.
 Taking an endpoint's word for members would let it hand the shard, and every receipt, to keys of its choosing.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use alibi_base::{Home, Peer};
+use alibi_base::{Home, Identity, Peer};
 use alibi_log::calls::Submit;
 use alibi_replica::{Group, GroupError, Seats};
 use alibi_rpc::Node;
@@ -86,4 +86,21 @@ fn a_shards_founder_that_follows_an_old_directory_is_stopped_by_the_bureaus_mark
     network.start_node("log-7111");
     let (ran, receipts) = network.audit("harbour");
     assert_eq!((ran.code, receipts), (Some(0), 1));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_bureau_that_names_a_made_up_replica_stops_no_shard() {
+    let mut network = Network::start();
+    for port in [7101, 7102] {
+        network.run(&["admin", "remove-replica", &network.address(port)]).ok();
+        network.kill(&format!("log-{port}"));
+    }
+    let mut lie = eventually("a mark", || network.submit_naming(Vec::new()));
+    lie.voters.push(Peer { key: Identity::generate().public(), address: network.address(7111).parse().unwrap() });
+    eventually("the lie is heard", || match network.submit_naming(vec![lie.clone()]) {
+        Err(why) if !network.log_of("log-7100").contains("before its group grew") => Err(why),
+        _ => Ok(()),
+    });
+    assert!((0..5).any(|_| network.submit_naming(Vec::new()).is_ok()), "a known issue: it saves for nobody");
 }

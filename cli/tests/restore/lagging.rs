@@ -5,10 +5,19 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::{DIRECTORY_PORTS, LOG_PORTS};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
 use crate::switch;
 
 const ENDPOINT: u16 = 7400;
+
+impl Network {
+    fn start_and_catch_up(&mut self, name: &str) {
+        let times = |network: &Self| network.log_of(name).matches("caught up").count();
+        let before = times(self);
+        self.start_node(name);
+        eventually("it catches up", || (times(self) > before).then_some(()).ok_or(()));
+    }
+}
 
 #[test]
 fn a_replica_that_lagged_clears_no_dead_bureau_for_others_that_went_back() {
@@ -40,4 +49,34 @@ fn a_replica_that_lagged_clears_no_dead_bureau_for_others_that_went_back() {
     network.start_node("endpoint-7400");
     let printed = String::from_utf8(audit.unwrap().wait_with_output().unwrap().stdout).unwrap();
     assert!(printed.contains("may have lost receipts"), "{printed}");
+}
+
+/// A cut link stands for the round trip in which the first has yet to hear from the second.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_no_audit_waits_for_a_dead_bureau_though_a_replica_stops_as_soon_as_another_has_caught_up() {
+    let (mut network, switch) = switch::start();
+    network.add_editor("eve");
+    network.send("ana", "harbour", "kept").ok();
+    network.run(&["audit", "--home", "eve", "--story", "harbour"]).ok();
+    network.kill("endpoint-7400");
+    // That takes it off the list sooner than its silence would.
+    network.run(&["admin", "resurvey", BUREAU, "45.76,4.84"]).ok();
+
+    network.kill("log-7100");
+    switch.cut(&[7101], &[7100]);
+    // So the second leaves the lead to the third, through which the first can catch up.
+    switch.cut(&DIRECTORY_PORTS, &[7101]);
+    network.start_and_catch_up("log-7100");
+    network.kill("log-7101");
+    switch.heal();
+    network.start_and_catch_up("log-7101");
+
+    let mut audit = network.command(&["audit", "--home", "eve", "--story", "harbour"]).spawn().unwrap();
+    // Longer than a replica waits for a bureau that is not listed.
+    sleep(Duration::from_secs(6));
+    let has_waited = audit.try_wait().unwrap().is_none();
+    network.start_node("endpoint-7400");
+    assert!(audit.wait().unwrap().success());
+    assert!(!has_waited, "a known issue: it waits for the bureau");
 }

@@ -136,6 +136,17 @@ async fn a_mark_stays_small_and_is_exact_for_its_last_days() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_shard_that_goes_back_more_than_64_days_fails_no_sound_day() {
+    let shard = Shard::with_days(1..=200).await;
+    for kept in [130, 100, 99] {
+        let mut old = shard.after(kept).await;
+        old.show(&shard.log.tidemark(), 200);
+        assert_eq!(old.failing().first(), Some(&(kept as u16 + 1)), "a known issue");
+    }
+}
+
+#[tokio::test]
 async fn every_day_that_lost_a_record_fails_after_any_run_of_wrong_dates_restores_and_old_disks() {
     for seed in 0..12 {
         let (mut rng, mut shard, mut today) = (StdRng::seed_from_u64(seed), Shard::of(&[]).await, 500);
